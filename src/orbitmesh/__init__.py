@@ -1,0 +1,1 @@
+"""Serve a mixture-of-experts language model across an emulated low-orbit constellation."""

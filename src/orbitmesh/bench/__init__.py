@@ -1,0 +1,1 @@
+"""Workloads, load client, history checker and reports."""

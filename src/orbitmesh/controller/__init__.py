@@ -1,0 +1,1 @@
+"""Controller logic: the lease, epochs and block migration."""

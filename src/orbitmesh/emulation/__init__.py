@@ -1,0 +1,1 @@
+"""Link and board physics, and faults."""

@@ -1,0 +1,1 @@
+"""Checkpoints, kernels, tokenizer, the stand-in model and the reference decoder."""

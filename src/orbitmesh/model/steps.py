@@ -1,0 +1,40 @@
+"""The numbering of a pass's steps and the names of the blocks that they read.
+
+Step 0 is the embedding lookup. Layer l has attention at step 2l + 1, and its router and experts at
+step 2l + 2. The last step is the output head.
+"""
+
+from typing import Literal
+
+StepKind = Literal["embedding", "attention", "experts", "head"]
+
+
+def get_step_count(layer_count: int) -> int:
+    return 2 * layer_count + 2
+
+
+def get_step_kind(step: int, layer_count: int) -> StepKind:
+    if step % 2:
+        return "attention" if step < 2 * layer_count else "head"
+    return "experts" if step else "embedding"
+
+
+def get_step_layer(step: int) -> int:
+    """Return the layer of an attention or experts step. The head's is the layer count."""
+    return (step - 1) // 2
+
+
+def get_attention_layers(first_step: int, end_step: int, layer_count: int) -> range:
+    return range(first_step // 2, min(end_step // 2, layer_count))
+
+
+def get_step_block_id(step: int, layer_count: int) -> str:
+    """Return the block that the members of the step's stage hold: the router for an experts step."""
+    kind = get_step_kind(step, layer_count)
+    if kind in ("embedding", "head"):
+        return kind
+    return f"layer-{get_step_layer(step)}-{'router' if kind == 'experts' else kind}"
+
+
+def get_expert_block_id(layer: int, expert: int) -> str:
+    return f"layer-{layer}-expert-{expert}"

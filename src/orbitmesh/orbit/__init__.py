@@ -1,0 +1,1 @@
+"""Orbit geometry and the contact plan."""

@@ -1,0 +1,1 @@
+"""Plan types, the planner and the baselines, as pure functions."""

@@ -1,0 +1,79 @@
+"""Plan types: which satellite holds which block and runs which step."""
+
+import hashlib
+from collections.abc import Iterator
+from functools import cached_property
+from typing import Literal
+
+import msgspec
+
+from orbitmesh.model import steps
+
+DecodeMode = Literal["sharded", "alternate", "primary"]
+"""How the two members of a stage divide a decode pass.
+
+sharded: both compute half of every step, and fall back to `alternate` while their link is down.
+alternate: consecutive passes go to alternating members, each of which computes alone.
+primary: the first member computes and the second only stands by.
+"""
+
+ExpertHosts = tuple[tuple[tuple[int, ...], ...], ...]
+"""Satellite ids, indexed [layer][expert][preference]."""
+
+
+class Stage(msgspec.Struct, frozen=True):
+    """The steps first_step <= step < end_step, and the one or two satellites that run them.
+
+    Each member holds every block of these steps except the experts, and all their KV rows, so each
+    is the other's standby and KV mirror. Two members are in different planes.
+    """
+
+    first_step: int
+    end_step: int
+    members: tuple[int, ...]
+
+
+class LanePlan(msgspec.Struct, frozen=True, dict=True):
+    """An immutable closed chain of stages that holds the whole model, in one epoch."""
+
+    lane: int
+    epoch: int
+    stages: tuple[Stage, ...]
+    """In step order. A satellite is a member of at most one stage of a lane."""
+    expert_hosts: ExpertHosts
+    """The replicas that this plan keeps in memory. A host need not be a member of any stage."""
+    backup_hosts: ExpertHosts
+    """Replicas of other lanes, used when no expert host responds. This plan does not reserve them."""
+    decode_mode: DecodeMode
+    prefill_chunk_size: int
+    exchange_delay_s: float
+    """The typical delay between the members of a stage."""
+
+    @cached_property
+    def digest(self) -> bytes:
+        return hashlib.blake2b(msgspec.msgpack.encode(self), digest_size=8).digest()
+
+    @cached_property
+    def stage_indexes(self) -> dict[int, int]:
+        """The index of each member's stage, by satellite id."""
+        return {member: index for index, stage in enumerate(self.stages) for member in stage.members}
+
+    def get_attention_layers(self, stage: Stage) -> range:
+        """Return the layers whose KV rows the members of stage hold."""
+        return steps.get_attention_layers(stage.first_step, stage.end_step, len(self.expert_hosts))
+
+    def iterate_assignments(self) -> Iterator[tuple[int, str]]:
+        """Yield (satellite id, block id) for every block that this plan keeps in memory."""
+        layer_count = len(self.expert_hosts)
+        for stage in self.stages:
+            for step in range(stage.first_step, stage.end_step):
+                for member in stage.members:
+                    yield member, steps.get_step_block_id(step, layer_count)
+        for layer, experts in enumerate(self.expert_hosts):
+            for expert, hosts in enumerate(experts):
+                for host in hosts:
+                    yield host, steps.get_expert_block_id(layer, expert)
+
+
+Plan = tuple[LanePlan, ...]
+"""The plans of all lanes, indexed by lane. Lanes commit separately, so their epochs may differ."""

@@ -1,0 +1,1 @@
+"""Messages, and the interface between node logic and its driver."""

@@ -1,0 +1,23 @@
+"""What every node knows before it starts."""
+
+from dataclasses import dataclass
+
+from orbitmesh.model.blocks import BlockCatalog
+from orbitmesh.model.config import ModelConfig
+from orbitmesh.model.kernels import Kernels
+from orbitmesh.orbit.contact_plan import ContactPlan
+from orbitmesh.scenario.costs import CostModel
+from orbitmesh.scenario.nodes import NodeDirectory
+from orbitmesh.scenario.settings import Scenario
+
+
+@dataclass(frozen=True)
+class NodeContext:
+    scenario: Scenario
+    nodes: NodeDirectory
+    contact_plan: ContactPlan
+    costs: CostModel
+    model: ModelConfig
+    model_digest: str
+    catalog: BlockCatalog
+    kernels: Kernels

@@ -1,0 +1,80 @@
+"""The interface between node logic and the driver that runs it.
+
+Node logic performs no I/O and reads no clock. The process driver and the simulator each implement
+Environment, and call a Node one event at a time. No callback runs before the call that registered
+it has returned. All times are emulated seconds since the start of the orbit.
+"""
+
+from collections.abc import Callable
+from random import Random
+from typing import Any, Protocol
+
+from orbitmesh.protocol.transactions import StoreCallback, Transaction
+from orbitmesh.scenario.costs import Work
+
+
+class Cancellable(Protocol):
+    def cancel(self) -> None:
+        """Prevent the callback. Has no effect after the callback has run."""
+
+
+class Disk(Protocol):
+    """The node's state directory. Files may be missing, old or corrupt after a restart."""
+
+    def read_file(self, name: str) -> bytes | None: ...
+
+    def write_file(self, name: str, data: bytes) -> None:
+        """Replace the file atomically. The write may be lost in a crash."""
+
+    def delete_file(self, name: str) -> None: ...
+
+    def list_files(self) -> list[str]: ...
+
+
+class Environment(Protocol):
+    node_id: int
+    now: float
+    """The node's own clock, which never decreases. Clocks of different nodes may differ."""
+    random: Random
+    """Seeded in the simulator, unpredictable in a real process. Differs after each restart."""
+    disk: Disk
+
+    def call_at(self, time: float, callback: Callable[..., None], *arguments: Any) -> Cancellable: ...
+
+    def transmit_frame(self, neighbor: int, frame: bytes, extra_bytes: int) -> float:
+        """Queue a frame on the link to neighbor, and return the time at which its last bit leaves.
+
+        The link charges 64 + len(frame) + extra_bytes. The frame may be lost without notice.
+        """
+
+    def send_terrestrial(self, destination: int, payload: bytes) -> None:
+        """Send from a station or controller to another one. The payload may be lost without notice."""
+
+    def run_operation(
+        self, work: Work, priority: float, callback: Callable[..., None], *arguments: Any
+    ) -> Cancellable:
+        """Call back when the board has spent the time that work costs.
+
+        The lowest priority value runs and preempts the others. Equal values run in submission order.
+        """
+
+    def get_utilization(self) -> float:
+        """Return the board's recent busy share, from 0 to 1."""
+
+    def request_store(self, transactions: list[Transaction], callback: StoreCallback) -> None:
+        """Run the transactions from a station or controller. The callback runs exactly once."""
+
+
+class Node(Protocol):
+    def handle_frame(self, neighbor: int, frame: bytes) -> None: ...
+
+    def handle_terrestrial(self, source: int, payload: bytes) -> None: ...
+
+    def handle_link_change(self, neighbor: int, is_up: bool) -> None:
+        """Learn, after the detection delay, that a link changed, whether scheduled or not.
+
+        Every link counts as down at start, and the driver reports the live ones at once.
+        """
+
+    def get_status(self) -> dict[str, Any]:
+        """Return JSON-compatible gauges and counters for the admin API."""

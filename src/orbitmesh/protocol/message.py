@@ -1,0 +1,11 @@
+"""The base class of wire messages."""
+
+import msgspec
+
+from orbitmesh.scenario.costs import CostModel
+
+
+class Message(msgspec.Struct, tag=True, array_like=True, gc=False):
+    def get_extra_bytes(self, costs: CostModel) -> int:
+        """Return the full size of the tensors in this message minus their real size."""
+        return 0

@@ -1,0 +1,89 @@
+"""The types that a station's HTTP API, stream manager and generator exchange."""
+
+from typing import Literal, Protocol
+
+import msgspec
+
+FinishReason = Literal["stop", "length", "cancelled"]
+
+
+class TraceEntry(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    layer: int
+    block: str
+    """"attention", "expert-N" or "head"."""
+    satellite: int
+    epoch: int
+
+
+class Token(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    sequence_number: int
+    token_id: int
+    epoch: int
+    state_digest: str
+    trace: tuple[TraceEntry, ...] | None = None
+
+
+class StreamRequest(msgspec.Struct, frozen=True, kw_only=True):
+    prompt_token_ids: tuple[int, ...]
+    max_tokens: int
+    """At least 1, and at most the context limit minus the prompt length."""
+    ignore_eos: bool = False
+    stop: tuple[str, ...] = ()
+    return_trace: bool = False
+    scope: str = ""
+    """A digest of the API key. Streams, idempotency keys and cached prefixes belong to one scope."""
+    options: bytes = b""
+    """Saved for the HTTP API, which needs the original request's options on a resume."""
+    idempotency_key: str | None = None
+    body_digest: str = ""
+
+
+ErrorCode = Literal[
+    "overloaded",
+    "no_lane_available",
+    "generation_stalled",
+    "context_lost",
+    "store_unavailable",
+    "token_conflict",
+    "stream_not_found",
+    "idempotency_conflict",
+    "model_changed",
+    "invalid_position",
+    "slow_reader",
+]
+
+
+class StreamError(msgspec.Struct, frozen=True):
+    """Ends a connection, and never the stream."""
+
+    code: ErrorCode
+    message: str
+
+
+class StreamListener(Protocol):
+    """One connection. It gets handle_start, tokens in order, then one of handle_finish and handle_error.
+
+    A refusal is handle_error without handle_start. Nothing is called after the connection is closed.
+    """
+
+    def handle_start(self, stream_id: str, request: StreamRequest) -> None: ...
+
+    def handle_token(self, token: Token, text: str, finish_reason: FinishReason | None) -> None:
+        """Receive a saved token, the whole characters that it releases, and the reason if it is last."""
+
+    def handle_finish(self, finish_reason: FinishReason, token_count: int) -> None: ...
+
+    def handle_error(self, error: StreamError) -> None: ...
+
+
+class GenerationListener(Protocol):
+    """Receives the output of one generation. No method is called from within Generator.start_generation."""
+
+    def handle_admitted(self) -> None:
+        """Learn that the generation has capacity. Called once, before any token."""
+
+    def handle_generated(self, token: Token) -> None:
+        """Receive the next token: in order, with no gaps or duplicates, and not yet saved."""
+
+    def handle_failed(self, error: StreamError) -> None:
+        """Learn that the generation was refused or cannot continue. It is already stopped."""

@@ -1,0 +1,1 @@
+"""Contact-graph routes, detours and link reliability."""

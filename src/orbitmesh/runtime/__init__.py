@@ -1,0 +1,1 @@
+"""The process driver, the simulator and the launcher."""

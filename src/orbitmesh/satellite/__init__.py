@@ -1,0 +1,1 @@
+"""Satellite logic: executor, KV cache and block store."""

@@ -1,0 +1,1 @@
+"""Configuration, bundled scenarios and the cost formulas."""

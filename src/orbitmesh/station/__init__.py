@@ -1,0 +1,1 @@
+"""Station logic: streams, admission, lane choice and recovery."""

@@ -1,0 +1,1 @@
+"""The durable store: SQLite and etcd back ends."""
