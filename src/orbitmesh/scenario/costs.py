@@ -1,0 +1,103 @@
+"""The full-size costs of operations, tensors and blocks."""
+
+from dataclasses import dataclass
+
+from orbitmesh.scenario.settings import Scenario
+
+FRAME_HEADER_BYTES = 64
+BYTES_PER_MB = 10**6
+
+Work = tuple[float, float]
+"""(flops, bytes_read)"""
+
+
+@dataclass(frozen=True)
+class ModelShape:
+    layer_count: int
+    expert_count: int
+    top_k: int
+    head_group_count: int
+    """The number of KV heads."""
+    hidden_size: int
+    expert_size: int
+    vocabulary_size: int
+    query_size: int
+    kv_size: int
+    """KV heads x head dimension."""
+
+
+class CostModel:
+    """Costs of the full-size model. `shape` is the served checkpoint's shape, not the charged one."""
+
+    FRAME_HEADER_BYTES = FRAME_HEADER_BYTES
+
+    def __init__(self, scenario: Scenario, shape: ModelShape) -> None:
+        settings = scenario.cost_model
+        if settings.source == "checkpoint":
+            sizes = (shape.hidden_size, shape.expert_size, shape.vocabulary_size)
+            query_size, kv_size = shape.query_size, shape.kv_size
+        else:
+            sizes = (settings.hidden_size, settings.expert_size, settings.vocabulary_size)
+            query_size = kv_size = settings.hidden_size
+        hidden_size, expert_size, vocabulary_size = sizes
+        weight_bytes = settings.weight_bytes
+
+        self.shape = shape
+        self.state_bytes = hidden_size * settings.activation_bytes
+        self.kv_row_bytes = 2 * kv_size * settings.activation_bytes
+        self.attention_bytes = 2 * hidden_size * (query_size + kv_size) * weight_bytes
+        self.router_bytes = hidden_size * shape.expert_count * weight_bytes
+        self.expert_bytes = 3 * hidden_size * expert_size * weight_bytes
+        self.head_bytes = self.embedding_bytes = hidden_size * vocabulary_size * weight_bytes
+        self.weight_capacity_bytes = int(scenario.board.weight_memory_mb * BYTES_PER_MB)
+        self.kv_capacity_bytes = int(scenario.board.kv_memory_mb * BYTES_PER_MB)
+
+        flops_per_weight_byte = 2 / weight_bytes
+        self._attention_flops = self.attention_bytes * flops_per_weight_byte
+        self._router_flops = self.router_bytes * flops_per_weight_byte
+        self._expert_flops = self.expert_bytes * flops_per_weight_byte
+        self._head_flops = self.head_bytes * flops_per_weight_byte
+        self._flops_per_kv_row = 4.0 * query_size
+        self._embedding_row_bytes = float(hidden_size * weight_bytes)
+        self._flops_per_s = scenario.board.gflops * 1e9
+        self._memory_bytes_per_s = scenario.board.memory_bandwidth_gb_s * 1e9
+        self._link_bytes_per_s = scenario.links.rate_mbit_s * 1e6 / 8
+        self._ground_bytes_per_s = scenario.ground.rate_mbit_s * 1e6 / 8
+        self._block_bytes = {
+            "embedding": self.embedding_bytes,
+            "attention": self.attention_bytes,
+            "router": self.router_bytes,
+            "expert": self.expert_bytes,
+            "head": self.head_bytes,
+        }
+
+    def get_attention_work(self, position: int, count: int, fraction: float = 1.0) -> Work:
+        """Return the work of count positions from position. Position p reads p + 1 KV rows."""
+        row_count = count * (position + (count + 1) / 2)
+        return (
+            (count * self._attention_flops + row_count * self._flops_per_kv_row) * fraction,
+            (self.attention_bytes + row_count * self.kv_row_bytes) * fraction,
+        )
+
+    def get_router_work(self, count: int) -> Work:
+        return count * self._router_flops, self.router_bytes
+
+    def get_expert_work(self, count: int, fraction: float = 1.0) -> Work:
+        """Return the work of one expert for count positions."""
+        return count * self._expert_flops * fraction, self.expert_bytes * fraction
+
+    def get_head_work(self, fraction: float = 1.0) -> Work:
+        return self._head_flops * fraction, self.head_bytes * fraction
+
+    def get_embedding_work(self, count: int) -> Work:
+        return 0.0, count * self._embedding_row_bytes
+
+    def get_duration(self, work: Work) -> float:
+        return max(work[0] / self._flops_per_s, work[1] / self._memory_bytes_per_s)
+
+    def get_transmission_time(self, byte_count: float, is_ground: bool = False) -> float:
+        return byte_count / (self._ground_bytes_per_s if is_ground else self._link_bytes_per_s)
+
+    def get_block_bytes(self, block_id: str) -> int:
+        """Return the full size of "embedding", "head" or "layer-L-KIND[-E]"."""
+        return self._block_bytes[block_id.split("-")[2] if "-" in block_id else block_id]

@@ -1,0 +1,115 @@
+"""Reading of scenario files, with inheritance and command-line overrides."""
+
+import difflib
+import tomllib
+from collections.abc import Mapping, Sequence
+from pathlib import Path
+from typing import Any, get_args
+
+from pydantic import ValidationError
+
+from orbitmesh.errors import UsageError
+from orbitmesh.scenario.settings import Scenario
+
+BUNDLED_DIRECTORY = Path(__file__).parent / "bundled"
+
+Table = dict[str, Any]
+
+
+def list_bundled_scenarios() -> list[str]:
+    return sorted(path.stem for path in BUNDLED_DIRECTORY.glob("*.toml"))
+
+
+def load_scenario(name_or_path: str, overrides: Sequence[str] = ()) -> Scenario:
+    """Load a bundled scenario or a TOML file, then apply overrides of the form section.key=value."""
+    path = _resolve_path(name_or_path, Path())
+    table = {"name": path.stem} | _read_table(path, ())
+    for override in overrides:
+        table = _merge_tables(table, _parse_override(override))
+    try:
+        return Scenario.model_validate(table)
+    except ValidationError as error:
+        # A misspelled key is both unknown and missing. The unknown key is the more useful report.
+        first_error = min(error.errors(), key=lambda details: details["type"] != "extra_forbidden")
+        raise UsageError(f"scenario {name_or_path}: {_describe_error(first_error)}") from None
+
+
+def _resolve_path(name_or_path: str, base_directory: Path) -> Path:
+    bundled_names = list_bundled_scenarios()
+    if name_or_path in bundled_names:
+        return BUNDLED_DIRECTORY / f"{name_or_path}.toml"
+    path = base_directory / name_or_path
+    if not path.exists():
+        raise UsageError(
+            f"scenario {name_or_path!r} does not exist; "
+            f"give the path of a TOML file or one of: {', '.join(bundled_names)}"
+        )
+    return path.resolve()
+
+
+def _read_table(path: Path, descendant_paths: tuple[Path, ...]) -> Table:
+    if path in descendant_paths:
+        raise UsageError(f"scenario {path}: extends leads back to this file; remove the cycle")
+    try:
+        table = tomllib.loads(path.read_text(encoding="utf-8-sig"))
+    except OSError as error:
+        raise UsageError(f"scenario {path}: {error.strerror}; give a readable TOML file") from None
+    except UnicodeDecodeError:
+        raise UsageError(f"scenario {path}: the encoding is not UTF-8; save the file as UTF-8") from None
+    except tomllib.TOMLDecodeError as error:
+        raise UsageError(f"scenario {path}: {error}; correct the TOML syntax") from None
+    if "extends" not in table:
+        return table
+    parent = table.pop("extends")
+    if not isinstance(parent, str):
+        raise UsageError(f"scenario {path}: extends = {parent!r} is invalid; give a quoted name or path")
+    parent_table = _read_table(_resolve_path(parent, path.parent), (*descendant_paths, path))
+    parent_table.pop("name", None)
+    return _merge_tables(parent_table, table)
+
+
+def _merge_tables(base: Table, changes: Table) -> Table:
+    merged = dict(base)
+    for key, value in changes.items():
+        is_nested = isinstance(value, dict) and isinstance(base.get(key), dict)
+        merged[key] = _merge_tables(base[key], value) if is_nested else value
+    return merged
+
+
+def _parse_override(override: str) -> Table:
+    key, separator, text = (part.strip() for part in override.partition("="))
+    if not separator or not key:
+        raise UsageError(
+            f"--set {override!r} is invalid; write section.key=value, such as links.failure_probability=0"
+        )
+    try:
+        table: Any = tomllib.loads(f"value = {text}")["value"]
+    except tomllib.TOMLDecodeError:
+        table = text  # The shell removes the quotes around a string.
+    for part in reversed(key.split(".")):
+        table = {part: table}
+    return dict(table)
+
+
+def _describe_error(details: Mapping[str, Any]) -> str:
+    location, value = details["loc"], details["input"]
+    key = "".join(f"[{part}]" if isinstance(part, int) else f".{part}" for part in location)[1:]
+    if details["type"] == "missing":
+        return f'{key} is missing; add it, or inherit it with extends = "lumara"'
+    if details["type"] == "extra_forbidden":
+        valid_keys = _list_keys(location[:-1])
+        suggestions = difflib.get_close_matches(location[-1].lower(), valid_keys, n=1)
+        fix = f"did you mean {suggestions[0]}?" if suggestions else f"use one of: {', '.join(valid_keys)}"
+        return f"{key} = {value!r:.80} has an unknown key; {fix}"
+    requirement = {"model_type": "Input should be a table", "tuple_type": "Input should be an array"}.get(
+        details["type"], details["msg"]
+    )
+    return f"{key} = {value!r:.80} is invalid; it {requirement.partition(' ')[2]}"
+
+
+def _list_keys(location: Sequence[str | int]) -> list[str]:
+    """Return the valid keys of the table at location."""
+    section: Any = Scenario
+    for part in location:
+        section = get_args(section)[0] if isinstance(part, int) else section.model_fields[part].annotation
+    return list(section.model_fields)

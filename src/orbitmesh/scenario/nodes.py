@@ -1,0 +1,48 @@
+"""The ids, names and roles of a scenario's nodes."""
+
+from typing import Literal
+
+from orbitmesh.errors import UsageError
+from orbitmesh.scenario.settings import Scenario
+
+Role = Literal["satellite", "station", "controller", "store"]
+STORE_COUNT = 3
+
+
+class NodeDirectory:
+    """Consecutive id ranges: satellites (plane * satellites_per_plane + slot), then the ground nodes."""
+
+    def __init__(self, scenario: Scenario) -> None:
+        slot_count = scenario.constellation.satellites_per_plane
+        self.satellites = range(scenario.constellation.satellite_count)
+        self.stations = _create_next_range(self.satellites, len(scenario.ground.stations))
+        self.controllers = _create_next_range(self.stations, scenario.service.controller_count)
+        self.stores = _create_next_range(self.controllers, STORE_COUNT)
+        self._names = [
+            *(f"sat-{node // slot_count:02}-{node % slot_count:02}" for node in self.satellites),
+            *(f"station-{index:02}" for index in range(len(self.stations))),
+            *(f"controller-{index}" for index in range(len(self.controllers))),
+            *(f"store-{index}" for index in range(len(self.stores))),
+        ]
+        self._ids = {name: node for node, name in enumerate(self._names)}
+
+    def get_name(self, node: int) -> str:
+        return self._names[node]
+
+    def get_id(self, name: str) -> int:
+        if name not in self._ids:
+            groups = (self.satellites, self.stations, self.controllers, self.stores)
+            valid = ", ".join(f"{self._names[ids[0]]} to {self._names[ids[-1]]}" for ids in groups if ids)
+            raise UsageError(f"node {name!r} does not exist; use {valid}")
+        return self._ids[name]
+
+    def get_role(self, node: int) -> Role:
+        if node in self.satellites:
+            return "satellite"
+        if node in self.stations:
+            return "station"
+        return "controller" if node in self.controllers else "store"
+
+
+def _create_next_range(previous: range, count: int) -> range:
+    return range(previous.stop, previous.stop + count)

@@ -1,0 +1,107 @@
+"""The scenario schema: one frozen model per TOML section."""
+
+from typing import Annotated, Literal
+
+from pydantic import (
+    BaseModel,
+    ConfigDict,
+    Field,
+    NonNegativeFloat,
+    NonNegativeInt,
+    PositiveFloat,
+    PositiveInt,
+)
+
+Probability = Annotated[float, Field(ge=0, le=1)]
+
+
+class Section(BaseModel):
+    model_config = ConfigDict(frozen=True, extra="forbid", strict=True, allow_inf_nan=False)
+
+
+class ConstellationSettings(Section):
+    plane_count: int = Field(ge=1, le=200)
+    satellites_per_plane: int = Field(ge=1, le=200)
+    altitude_km: float = Field(ge=100, le=40_000)
+    inclination_deg: float = Field(ge=0, le=180)
+    raan_spread_deg: float = Field(gt=0, le=360)
+    """360 is a Walker delta, whose last plane is adjacent to the first. Any other value has a seam."""
+    phasing: NonNegativeFloat
+
+    @property
+    def satellite_count(self) -> int:
+        return self.plane_count * self.satellites_per_plane
+
+
+class LinkSettings(Section):
+    rate_mbit_s: PositiveFloat
+    max_cross_plane_latitude_deg: float = Field(ge=0, le=90)
+    snapshot_s: PositiveFloat
+    failure_probability: Probability
+    detection_delay_ms: NonNegativeFloat
+    frame_loss_probability: Probability
+    max_frame_bytes: int = Field(ge=65_536)
+
+
+class BoardSettings(Section):
+    gflops: PositiveFloat
+    memory_bandwidth_gb_s: PositiveFloat
+    weight_memory_mb: PositiveFloat
+    kv_memory_mb: PositiveFloat
+
+
+class CostModelSettings(Section):
+    source: Literal["scenario", "checkpoint"] = "scenario"
+    """With "checkpoint", the served model's dimensions replace the next three values."""
+    hidden_size: PositiveInt
+    expert_size: PositiveInt
+    vocabulary_size: PositiveInt
+    weight_bytes: PositiveInt
+    activation_bytes: PositiveInt
+
+
+class EmulationSettings(Section):
+    time_scale: PositiveFloat = 1.0
+    start_time_s: NonNegativeFloat = 0.0
+    seed: NonNegativeInt = 0
+
+
+class StationSettings(Section):
+    name: str = Field(min_length=1)
+    latitude_deg: float = Field(ge=-90, le=90)
+    longitude_deg: float = Field(ge=-180, le=360)
+
+
+class GroundSettings(Section):
+    rate_mbit_s: PositiveFloat
+    min_elevation_deg: float = Field(ge=0, lt=90)
+    antenna_count: PositiveInt
+    store_round_trip_ms: NonNegativeFloat
+    stations: tuple[StationSettings, ...] = Field(strict=False, min_length=1, max_length=100)
+
+
+class ServiceSettings(Section):
+    context_limit: int = Field(default=2048, ge=2)
+    retention_s: PositiveFloat = 3600.0
+    prefix_cache_s: NonNegativeFloat = 90.0
+    on_time_base_s: NonNegativeFloat = 3.0
+    on_time_per_prompt_token_s: NonNegativeFloat = 0.25
+    on_time_budget_s: PositiveFloat = 0.8
+    controller_count: int = Field(default=2, ge=0, le=9)
+    replacement: bool = True
+    """Move streams and roles ahead of the contact plan."""
+    frequency_placement: bool = True
+    """Assign and replicate experts by activation frequency."""
+    overlap: bool = True
+    """Compute redundantly while the members of a stage exchange partial sums."""
+
+
+class Scenario(Section):
+    name: str
+    constellation: ConstellationSettings
+    links: LinkSettings
+    board: BoardSettings
+    cost_model: CostModelSettings
+    emulation: EmulationSettings = EmulationSettings()
+    ground: GroundSettings
+    service: ServiceSettings = ServiceSettings()
