@@ -1,0 +1,116 @@
+"""The scheduled links that every node knows in advance. t is seconds into the orbit."""
+
+import math
+
+import numpy as np
+from scipy.sparse import csr_array
+
+from orbitmesh.orbit.geometry import FloatArray, Geometry
+from orbitmesh.orbit.ground_links import GroundLinks
+from orbitmesh.orbit.satellite_links import SatelliteLinks
+from orbitmesh.scenario.nodes import NodeDirectory
+from orbitmesh.scenario.settings import Scenario
+
+CHANGE_MARGIN_S = 1e-7
+"""Added to the time of a change, so that rounding never reports the earlier state at that time."""
+
+
+class ContactPlan:
+    def __init__(self, scenario: Scenario) -> None:
+        nodes = NodeDirectory(scenario)
+        self._stations = nodes.stations
+        self._satellite_count = len(nodes.satellites)
+        self._geometry = Geometry(scenario)
+        self._satellite_links = SatelliteLinks(scenario, self._geometry)
+        self._ground_links = GroundLinks(scenario, self._geometry)
+        self.period_s = self._geometry.period_s
+        self.links = self._satellite_links.ends
+        """(lower id, higher id) of every inter-satellite link that can exist, [link_count, 2]."""
+        self._link_indexes: list[dict[int, int]] = [{} for _ in range(nodes.stores.stop)]
+        for index, (a, b) in enumerate(self.links.tolist()):
+            self._link_indexes[a][b] = self._link_indexes[b][a] = index
+
+    def get_neighbors(self, satellite: int) -> tuple[int, ...]:
+        """Return the satellites to which satellite can ever have a link."""
+        return tuple(self._link_indexes[satellite])
+
+    def get_link_index(self, a: int, b: int) -> int:
+        """Return the row of `links` that joins a and b. Raises KeyError if there is none."""
+        return self._link_indexes[a][b]
+
+    def is_scheduled(self, a: int, b: int, t: float) -> bool:
+        index = self._link_indexes[a].get(b)
+        if index is None:
+            return b in self._ground_links.get_neighbors(a, t)
+        return self._satellite_links.is_scheduled(index, t)
+
+    def get_delay(self, a: int, b: int, t: float) -> float:
+        """Return the propagation delay, scheduled or not, or inf if a and b can never have a link."""
+        index = self._link_indexes[a].get(b)
+        if index is not None:
+            return self._satellite_links.get_delay(index, t)
+        satellite, station = (a, b) if a < b else (b, a)
+        if satellite < self._satellite_count and station in self._stations:
+            return self._ground_links.get_delay(station, satellite, t)
+        return math.inf
+
+    def get_scheduled_neighbors(self, node: int, t: float) -> tuple[int, ...]:
+        satellites = (
+            neighbor
+            for neighbor, index in self._link_indexes[node].items()
+            if self._satellite_links.is_scheduled(index, t)
+        )
+        return (*satellites, *self._ground_links.get_neighbors(node, t))
+
+    def get_next_change(self, node: int, t: float) -> float:
+        """Return the earliest time after t at which the node's scheduled neighbors may change."""
+        times = [
+            self._satellite_links.get_next_change(index, t) for index in self._link_indexes[node].values()
+        ]
+        return min([self._ground_links.get_next_change(node, t), *times]) + CHANGE_MARGIN_S
+
+    def get_contact_end(self, a: int, b: int, t: float) -> float:
+        """Return the time until which a link stays scheduled, or t if it is not scheduled at t.
+
+        For a ground link that lasts more than 45 s the result is a lower bound, at least 45 s after t.
+        """
+        if not self.is_scheduled(a, b, t):
+            return t
+        index = self._link_indexes[a].get(b)
+        if index is None:
+            return self._ground_links.get_next_change(a, t, b)
+        return self._satellite_links.get_next_change(index, t)
+
+    def get_link_delays(self, t: float, duration_s: float = 0.0) -> FloatArray:
+        """Return the delay at t of each row of `links`: inf unless scheduled for all of duration_s."""
+        return self._satellite_links.get_delays(t, duration_s)
+
+    def get_station_links(self, station: int, t: float, duration_s: float = 0.0) -> list[tuple[int, float]]:
+        """Return (satellite id, delay_s) of the station's links that are scheduled for all of duration_s."""
+        return [
+            (satellite, self._ground_links.get_delay(station, satellite, t))
+            for satellite in self._ground_links.get_lasting_neighbors(station, t, duration_s)
+        ]
+
+    def get_ground_links(self, t: float, duration_s: float = 0.0) -> list[tuple[int, int, float]]:
+        """Return (station id, satellite id, delay_s) of the links scheduled for all of duration_s."""
+        return [
+            (station, satellite, delay_s)
+            for station in self._stations
+            for satellite, delay_s in self.get_station_links(station, t, duration_s)
+        ]
+
+    def get_coordinates(self, t: float) -> tuple[FloatArray, FloatArray]:
+        """Return the satellites' Earth-fixed latitudes and longitudes in degrees."""
+        x, y, z = self._geometry.get_satellite_directions(t).T
+        return np.degrees(np.arcsin(z)), np.degrees(np.arctan2(y, x))
+
+    def get_graph(self, t: float, duration_s: float = 0.0) -> "csr_array[np.float64]":
+        """Return the symmetric matrix of get_link_delays over satellites, without unscheduled links."""
+        delays = self.get_link_delays(t, duration_s)
+        is_scheduled = np.isfinite(delays)
+        a, b = self.links[is_scheduled].T.astype(np.int32)
+        return csr_array(
+            (np.tile(delays[is_scheduled], 2), (np.concatenate([a, b]), np.concatenate([b, a]))),
+            shape=(self._satellite_count, self._satellite_count),
+        )

@@ -1,0 +1,107 @@
+"""The schedule and delay of inter-satellite links, in closed form.
+
+In a circular shell the cosine of the angle between two satellites is
+mean + amplitude * cos(2nt + phase), where n is the mean motion, and the squared sine of a latitude
+has the same form. Each scheduling condition therefore fails during one interval (an outage) of every
+half period. A link has three: line of sight, and the latitude limit at each end.
+"""
+
+import math
+
+import numpy as np
+from numpy.typing import NDArray
+
+from orbitmesh.orbit.geometry import EARTH_RADIUS_KM, LIGHT_SPEED_KM_S, FloatArray, Geometry
+from orbitmesh.scenario.settings import ConstellationSettings, Scenario
+
+MIN_SEPARATION = 1e-12
+"""Lower bound of 1 - cosine. Satellites may coincide, and a sparse graph treats weight 0 as no edge."""
+
+
+class SatelliteLinks:
+    def __init__(self, scenario: Scenario, geometry: Geometry) -> None:
+        self._cycle_s = geometry.period_s / 2
+        self._frequency_rad_s = 2 * geometry.mean_motion_rad_s
+        self._delay_scale_s = math.sqrt(2) * geometry.radius_km / LIGHT_SPEED_KM_S
+
+        ends = _list_adjacent_pairs(scenario.constellation)
+        means, amplitudes, phases = self._fit_cosines(geometry, ends)
+        horizon_cosine = 2 * (EARTH_RADIUS_KM / geometry.radius_km) ** 2 - 1
+        max_latitude_rad = math.radians(scenario.links.max_cross_plane_latitude_deg)
+        max_sine_ratio = math.sin(max_latitude_rad) / max(math.sin(geometry.inclination_rad), 1e-12)
+        planes = ends // scenario.constellation.satellites_per_plane
+        latitude_thresholds = np.where(planes[:, 0] != planes[:, 1], 1 - 2 * max_sine_ratio**2, -1.0)
+
+        # Condition k of a link fails while cos(2nt + condition_phases[k]) < thresholds[k].
+        thresholds = np.column_stack(
+            [
+                (horizon_cosine - means) / np.maximum(amplitudes, 1e-12),
+                latitude_thresholds,
+                latitude_thresholds,
+            ]
+        )
+        condition_phases = np.column_stack([phases, 2 * geometry.initial_arguments_rad[ends]])
+        start_angles = np.arccos(np.clip(thresholds, -1, 1))
+        can_exist = (start_angles > 0).all(axis=1)
+
+        self.ends: NDArray[np.int64] = ends[can_exist]
+        self._cosines = np.stack([means, amplitudes, phases])[:, can_exist]
+        self._outage_starts = ((start_angles - condition_phases) / self._frequency_rad_s)[can_exist]
+        self._outage_lengths = (2 * (math.pi - start_angles) / self._frequency_rad_s)[can_exist]
+        # Python floats for the scalar methods, which run for each frame.
+        self._cosine_rows: list[list[float]] = self._cosines.T.tolist()
+        self._outage_rows: list[list[tuple[float, float]]] = [
+            [(start, length) for start, length in zip(starts, lengths, strict=True) if length > 0]
+            for starts, lengths in zip(
+                self._outage_starts.tolist(), self._outage_lengths.tolist(), strict=True
+            )
+        ]
+
+    def _fit_cosines(self, geometry: Geometry, ends: NDArray[np.int64]) -> tuple[FloatArray, ...]:
+        """Return each link's (mean, amplitude, phase) from samples at 2nt = 0, pi / 2 and pi."""
+        first, second, third = (
+            geometry.get_satellite_directions(self._cycle_s * share)[ends].prod(axis=1).sum(axis=1)
+            for share in (0, 0.25, 0.5)
+        )
+        means = (first + third) / 2
+        return means, np.hypot(first - means, means - second), np.arctan2(means - second, first - means)
+
+    def is_scheduled(self, index: int, t: float) -> bool:
+        for start, length in self._outage_rows[index]:  # noqa: SIM110 (a generator is three times slower)
+            if (t - start) % self._cycle_s < length:
+                return False
+        return True
+
+    def get_delay(self, index: int, t: float) -> float:
+        mean, amplitude, phase = self._cosine_rows[index]
+        separation = 1 - mean - amplitude * math.cos(self._frequency_rad_s * t + phase)
+        return self._delay_scale_s * math.sqrt(max(separation, MIN_SEPARATION))
+
+    def get_next_change(self, index: int, t: float) -> float:
+        """Return the time of the link's next outage start or end, or inf if it has no outage."""
+        wait_s = math.inf
+        for start, length in self._outage_rows[index]:
+            offset = (t - start) % self._cycle_s
+            wait_s = min(wait_s, (length if offset < length else self._cycle_s) - offset)
+        return t + wait_s
+
+    def get_delays(self, t: float, duration_s: float) -> FloatArray:
+        """Return all delays at t, with inf for links that have an outage in [t, t + duration_s]."""
+        offsets = (t + duration_s - self._outage_starts) % self._cycle_s
+        has_outage = (self._outage_lengths > 0) & (offsets < self._outage_lengths + duration_s)
+        means, amplitudes, phases = self._cosines
+        separations = 1 - means - amplitudes * np.cos(self._frequency_rad_s * t + phases)
+        delays = self._delay_scale_s * np.sqrt(np.maximum(separations, MIN_SEPARATION))
+        return np.where(has_outage.any(axis=1), np.inf, delays)
+
+
+def _list_adjacent_pairs(shell: ConstellationSettings) -> NDArray[np.int64]:
+    """Return the sorted distinct (lower id, higher id) pairs of in-plane and cross-plane neighbors."""
+    grid = np.arange(shell.satellite_count).reshape(shell.plane_count, shell.satellites_per_plane)
+    in_plane = np.stack([grid, np.roll(grid, -1, axis=1)], axis=-1)
+    cross_plane = np.stack([grid, np.roll(grid, -1, axis=0)], axis=-1)
+    if shell.raan_spread_deg < 360:
+        cross_plane = cross_plane[:-1]
+    pairs = np.sort(np.concatenate([in_plane, cross_plane]).reshape(-1, 2), axis=1)
+    distinct_pairs: NDArray[np.int64] = np.unique(pairs[pairs[:, 0] != pairs[:, 1]], axis=0)
+    return distinct_pairs
