@@ -1,1 +1,1 @@
-"""The OpenAI-compatible HTTP API of a station."""
+"""A station's OpenAI-compatible HTTP API."""

@@ -1,1 +1,1 @@
-"""The operator's dashboard."""
+"""The live dashboard on the admin port."""

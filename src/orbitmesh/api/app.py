@@ -1,0 +1,53 @@
+"""The routes of a station's API, and the conversion of exceptions to OpenAI-shaped errors."""
+
+from collections.abc import Sequence
+
+from fastapi import FastAPI, Request, Response
+from fastapi.exceptions import RequestValidationError
+from starlette.exceptions import HTTPException
+
+from orbitmesh.api.connection import EnterNode
+from orbitmesh.api.endpoints import Endpoints
+from orbitmesh.api.errors import ApiError
+from orbitmesh.api.request_limiter import RequestLimiter
+from orbitmesh.api.station_interface import StationInterface
+
+
+def create_app(
+    station: StationInterface, api_keys: Sequence[str], enter_node: EnterNode, time_scale: float = 1.0
+) -> FastAPI:
+    """Create the API of a station that runs on the same event loop. With no api_keys, none is required."""
+    endpoints = Endpoints(station, api_keys, enter_node, time_scale)
+    app = FastAPI(openapi_url=None, redirect_slashes=False)
+    for path in ("/v1/chat/completions", "/v1/completions"):
+        app.post(path)(endpoints.create_completion)
+        app.get(path + "/{completion_id}")(endpoints.resume_completion)
+        app.delete(path + "/{completion_id}")(endpoints.delete_completion)
+    app.get("/v1/models")(endpoints.list_models)
+    app.post("/tokenize")(endpoints.tokenize_prompt)
+    app.post("/detokenize")(endpoints.detokenize_tokens)
+    app.get("/health")(endpoints.check_health)
+    app.get("/metrics")(endpoints.render_metrics)
+
+    async def handle_exception(request: Request, exception: Exception) -> Response:
+        error = _convert_exception(request, exception)
+        endpoints.metrics.count_error(error.code)
+        return error.create_response()
+
+    for exception_type in (ApiError, RequestValidationError, HTTPException, Exception):
+        app.add_exception_handler(exception_type, handle_exception)
+    app.add_middleware(RequestLimiter, metrics=endpoints.metrics)
+    return app
+
+
+def _convert_exception(request: Request, exception: Exception) -> ApiError:
+    if isinstance(exception, ApiError):
+        return exception
+    if isinstance(exception, RequestValidationError):
+        detail = exception.errors()[0]
+        parameter = detail["loc"][-1]
+        return ApiError("invalid_value", f"{parameter}={detail['input']!r}: {detail['msg']}.", parameter)
+    if isinstance(exception, HTTPException):
+        code = "method_not_allowed" if exception.status_code == 405 else "unknown_url"
+        return ApiError(code, f"{request.method} {request.url.path} is not part of this API.")
+    return ApiError("internal_error", "The station failed to handle the request; see its log.")

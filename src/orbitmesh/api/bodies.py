@@ -1,0 +1,63 @@
+"""Reading and decoding of JSON request bodies within the size and nesting limits."""
+
+import re
+from typing import Any, TypeVar
+
+import msgspec
+import numpy as np
+from fastapi import Request
+from starlette.requests import ClientDisconnect
+
+from orbitmesh.api import limits
+from orbitmesh.api.errors import ApiError
+
+Schema = TypeVar("Schema")
+
+_DEPTH_CHANGES = np.zeros(256, np.int8)
+_DEPTH_CHANGES[list(b"[{")] = 1
+_DEPTH_CHANGES[list(b"]}")] = -1
+
+
+async def read_body(request: Request) -> bytes:
+    _check_body_size(int(request.headers.get("content-length", 0)))
+    body = bytearray()
+    try:
+        async for data in request.stream():
+            body += data
+            _check_body_size(len(body))
+    except ClientDisconnect:
+        raise ApiError("invalid_json", "The connection closed before the end of the body.") from None
+    return bytes(body)
+
+
+def _check_body_size(byte_count: int) -> None:
+    if byte_count > limits.MAX_BODY_BYTES:
+        raise ApiError("body_too_large", f"The body exceeds the limit of {limits.MAX_BODY_BYTES} bytes.")
+
+
+def measure_nesting_depth(body: bytes) -> int:
+    """Return the deepest nesting of arrays and objects in JSON text, without parsing it."""
+    characters = np.frombuffer(body.replace(b"\\\\", b"").replace(b'\\"', b""), np.uint8)
+    is_in_string = np.logical_xor.accumulate(characters == ord('"'))
+    return int(_DEPTH_CHANGES[characters[~is_in_string]].cumsum(dtype=np.int32).max(initial=0))
+
+
+def decode_fields(body: bytes) -> dict[str, Any]:
+    """Return the fields of a JSON object. A null field counts as absent."""
+    depth = measure_nesting_depth(body)
+    if depth > limits.MAX_NESTING_DEPTH:
+        message = f"The body is nested {depth} levels deep; the limit is {limits.MAX_NESTING_DEPTH}."
+        raise ApiError("invalid_json", message)
+    try:
+        fields = msgspec.json.decode(body, type=dict[str, Any])
+    except (msgspec.DecodeError, UnicodeDecodeError) as error:
+        raise ApiError("invalid_json", f"The body is not a valid JSON object: {error}") from None
+    return {name: value for name, value in fields.items() if value is not None}
+
+
+def convert_fields(fields: dict[str, Any], schema: type[Schema]) -> Schema:
+    try:
+        return msgspec.convert(fields, schema)
+    except msgspec.ValidationError as error:
+        match = re.search(r"`\$\.(\w+)", str(error)) or re.search(r"field `(\w+)`", str(error))
+        raise ApiError("invalid_value", str(error).replace("`$.", "`"), match[1] if match else None) from None

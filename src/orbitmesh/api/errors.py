@@ -1,0 +1,60 @@
+"""Error codes, their HTTP statuses and their OpenAI-shaped bodies."""
+
+from typing import Any
+
+from fastapi.responses import JSONResponse
+
+RETRY_AFTER_S = 2
+
+STATUS_BY_CODE = {
+    "invalid_json": 400,
+    "invalid_value": 400,
+    "unsupported_value": 400,
+    "context_length_exceeded": 400,
+    "invalid_position": 400,
+    "invalid_api_key": 401,
+    "unknown_url": 404,
+    "stream_not_found": 404,
+    "method_not_allowed": 405,
+    "model_changed": 410,
+    "body_too_large": 413,
+    "idempotency_conflict": 422,
+    "overloaded": 429,
+    "too_many_connections": 429,
+    "token_conflict": 500,
+    "internal_error": 500,
+    "no_lane_available": 503,
+    "generation_stalled": 503,
+    "context_lost": 503,
+    "store_unavailable": 503,
+    "slow_reader": 503,
+    "not_ready": 503,
+}
+
+
+class ApiError(Exception):
+    """An error for the client. parameter names the request field that caused it, if any."""
+
+    def __init__(self, code: str, message: str, parameter: str | None = None) -> None:
+        super().__init__(message)
+        self.code = code
+        self.parameter = parameter
+        self.status = STATUS_BY_CODE[code]
+
+    def create_body(self) -> dict[str, Any]:
+        if self.status >= 500:
+            error_type = "server_error"
+        else:
+            types = {401: "authentication_error", 429: "rate_limit_error"}
+            error_type = types.get(self.status, "invalid_request_error")
+        return {
+            "error": {"message": str(self), "type": error_type, "param": self.parameter, "code": self.code}
+        }
+
+    def create_response(self) -> JSONResponse:
+        response = JSONResponse(self.create_body(), self.status)
+        if self.status in (429, 503):
+            response.headers["Retry-After"] = str(RETRY_AFTER_S)
+        elif self.status == 401:
+            response.headers["WWW-Authenticate"] = "Bearer"
+        return response

@@ -1,0 +1,83 @@
+"""Delivery of a connection's tokens as server-sent events."""
+
+import asyncio
+
+from starlette.types import Send
+
+from orbitmesh.api import limits
+from orbitmesh.api.connection import Connection
+from orbitmesh.api.formatting import KEEP_ALIVE_COMMENT, CompletionFormatter, encode_event
+from orbitmesh.protocol.streams import StreamError
+
+MAX_TOKENS_PER_WRITE = 16
+"""A long replay yields to the other streams after this many tokens."""
+
+
+class EventStreamWriter:
+    """One timer, re-armed only when it fires, covers keep-alive comments and slow readers."""
+
+    def __init__(
+        self, connection: Connection, formatter: CompletionFormatter, send: Send, keep_alive_interval_s: float
+    ) -> None:
+        self._connection = connection
+        self._formatter = formatter
+        self._send = send
+        self._interval_s = keep_alive_interval_s
+        self._loop = asyncio.get_running_loop()
+        self._last_write_time = self._loop.time()
+        self._is_writing = False
+        self._is_comment_due = False
+
+    async def write_response(self) -> None:
+        headers = [
+            (b"content-type", b"text/event-stream; charset=utf-8"),
+            (b"cache-control", b"no-cache"),
+            (b"x-accel-buffering", b"no"),
+            (b"x-stream-id", self._formatter.completion_id.encode()),
+        ]
+        await self._send({"type": "http.response.start", "status": 200, "headers": headers})
+        self._timer = self._loop.call_later(self._interval_s, self._check_progress)
+        try:
+            await self._write_tokens()
+        finally:
+            self._timer.cancel()
+        if self._connection.finish:
+            body = self._formatter.encode_final_events(*self._connection.finish)
+        elif self._connection.error:
+            body = encode_event(self._connection.error.create_body())
+        else:
+            return  # The client disconnected.
+        await self._send({"type": "http.response.body", "body": body})
+
+    async def _write_tokens(self) -> None:
+        connection, deliveries = self._connection, self._connection.deliveries
+        encode_token_event = self._formatter.encode_token_event
+        while deliveries or not connection.is_closed:
+            if deliveries:
+                count = min(len(deliveries), MAX_TOKENS_PER_WRITE)
+                await self._write(b"".join([encode_token_event(*deliveries.popleft()) for _ in range(count)]))
+                if deliveries:
+                    await asyncio.sleep(0)
+            elif self._is_comment_due:
+                await self._write(KEEP_ALIVE_COMMENT)
+            else:
+                await connection.wait_for_change()
+
+    async def _write(self, body: bytes) -> None:
+        self._last_write_time = self._loop.time()
+        self._is_writing = True
+        await self._send({"type": "http.response.body", "body": body, "more_body": True})
+        self._is_writing = self._is_comment_due = False
+
+    def _check_progress(self) -> None:
+        elapsed_s = self._loop.time() - self._last_write_time
+        if self._is_writing and elapsed_s >= limits.SLOW_READER_TIMEOUT_S:
+            message = f"The client read nothing for {limits.SLOW_READER_TIMEOUT_S:g} s; resume the stream."
+            self._connection.close()
+            self._connection.handle_error(StreamError("slow_reader", message))
+            return
+        if elapsed_s >= self._interval_s:
+            self._is_comment_due = True
+            self._connection.changed.set()
+            elapsed_s = 0.0
+        self._timer = self._loop.call_later(self._interval_s - elapsed_s, self._check_progress)

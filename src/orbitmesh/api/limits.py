@@ -1,0 +1,25 @@
+"""The limits that a station enforces on its clients. Timeouts are in wall-clock seconds."""
+
+MAX_HEADER_BYTES = 64 * 1024
+MAX_BODY_BYTES = 1024 * 1024
+MAX_NESTING_DEPTH = 32
+MAX_MESSAGE_COUNT = 1024
+MAX_STOP_COUNT = 16
+MAX_STOP_LENGTH = 256
+MAX_IDEMPOTENCY_KEY_LENGTH = 255
+MAX_CHARACTERS_PER_TOKEN = 32
+"""Text longer than this multiple of the context limit is refused without being tokenized."""
+
+MAX_REQUEST_COUNT = 2048
+"""Concurrent requests. Further ones get a 429."""
+MAX_SOCKET_COUNT = 4096
+"""Open sockets, idle ones included. Further ones are closed without a response."""
+
+KEEP_ALIVE_INTERVAL_S = 2.0
+REQUEST_TIMEOUT_S = 15.0
+"""The time allowed for receiving a request's headers and body."""
+IDLE_TIMEOUT_S = 75
+SLOW_READER_TIMEOUT_S = 10.0
+"""A write that blocks for this long suspends the stream and queues a slow_reader error."""
+WRITE_TIMEOUT_S = 60.0
+"""A write that blocks for this long closes the socket."""

@@ -1,0 +1,36 @@
+"""The part of a station that the HTTP API uses."""
+
+from collections.abc import Callable
+from typing import Any, Protocol
+
+from orbitmesh.model.tokenizer import Tokenizer
+from orbitmesh.protocol.context import NodeContext
+from orbitmesh.protocol.environment import Cancellable
+from orbitmesh.protocol.streams import StreamError, StreamListener, StreamRequest
+
+
+class StreamService(Protocol):
+    def create_stream(self, request: StreamRequest, listener: StreamListener) -> Cancellable: ...
+
+    def resume_stream(
+        self, stream_id: str, scope: str, starting_after: int, listener: StreamListener
+    ) -> Cancellable: ...
+
+    def delete_stream(
+        self, stream_id: str, scope: str, callback: Callable[[StreamError | None], None]
+    ) -> None: ...
+
+
+class StationInterface(Protocol):
+    @property
+    def streams(self) -> StreamService: ...
+
+    @property
+    def tokenizer(self) -> Tokenizer: ...
+
+    @property
+    def context(self) -> NodeContext: ...
+
+    def can_serve(self) -> bool: ...
+
+    def get_status(self) -> dict[str, Any]: ...
