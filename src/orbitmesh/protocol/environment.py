@@ -39,6 +39,10 @@ class Environment(Protocol):
     """Seeded in the simulator, unpredictable in a real process. Differs after each restart."""
     disk: Disk
 
+    @property
+    def wall_time(self) -> float:
+        """Unix time in a real process, which continues across cluster restarts; `now` in the simulator."""
+
     def call_at(self, time: float, callback: Callable[..., None], *arguments: Any) -> Cancellable: ...
 
     def transmit_frame(self, neighbor: int, frame: bytes, extra_bytes: int) -> float:

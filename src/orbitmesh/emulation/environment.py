@@ -1,0 +1,104 @@
+"""The Environment of both drivers: a clock, a board, links and the terrestrial network."""
+
+from random import Random
+from typing import Any, Protocol
+
+import msgspec
+
+from orbitmesh.emulation.board import Board
+from orbitmesh.emulation.clock import NodeClock, Timer
+from orbitmesh.emulation.failure_draw import FailureDraw
+from orbitmesh.emulation.faults import LinkFaults
+from orbitmesh.emulation.links import Links
+from orbitmesh.emulation.terrestrial import TerrestrialNetwork
+from orbitmesh.protocol.context import NodeContext
+from orbitmesh.protocol.environment import Disk, Node
+from orbitmesh.protocol.transactions import StoreCallback, Transaction
+
+
+class Driver(Protocol):
+    """Pops the timer heap, and carries payloads and store requests. It applies no physics."""
+
+    timers: list[Timer]
+
+    def deliver_frame(self, source: int, destination: int, time: float, payload: bytes) -> None:
+        """Call Links.receive_frame of destination at time."""
+
+    def deliver_terrestrial(self, source: int, destination: int, time: float, payload: bytes) -> None:
+        """Call TerrestrialNetwork.receive_payload of destination at time."""
+
+    def execute_transactions(
+        self, source: int, transactions: list[Transaction], callback: StoreCallback
+    ) -> None: ...
+
+    def get_wall_time(self, clock: NodeClock) -> float: ...
+
+
+class NodeReport(msgspec.Struct, frozen=True):
+    """What a node tells the admin API. Counters start from zero in each incarnation."""
+
+    utilization: float = 0.0
+    busy_s: float = 0.0
+    frame_count: int = 0
+    details: dict[str, Any] = {}
+
+
+class EmulatedEnvironment(NodeClock):
+    """One incarnation of one node. Methods are bound directly to the parts, which saves a call per event."""
+
+    def __init__(
+        self,
+        node_id: int,
+        context: NodeContext,
+        driver: Driver,
+        failure_draw: FailureDraw,
+        disk: Disk,
+        random: Random,
+        time: float,
+        skew_s: float = 0.0,
+    ) -> None:
+        super().__init__(driver.timers, time, skew_s)
+        self.node_id = node_id
+        self.random = random
+        self.disk = disk
+        self._driver = driver
+        self._has_links = node_id < context.nodes.stations.stop
+        self._board = Board(self, context.costs)
+        loss_random = Random(random.getrandbits(64))
+        self._links = Links(node_id, self, context, failure_draw, loss_random, driver.deliver_frame)
+        self._terrestrial = TerrestrialNetwork(
+            node_id, self, context, driver.deliver_terrestrial, driver.execute_transactions
+        )
+        self.run_operation = self._board.run_operation
+        self.get_utilization = self._board.get_utilization
+        self.transmit_frame = self._links.transmit_frame
+        self.receive_frame = self._links.receive_frame
+        self.receive_terrestrial = self._terrestrial.receive_payload
+        self.request_store = self._terrestrial.request_store
+        self.node: Node
+
+    @property
+    def wall_time(self) -> float:
+        return self._driver.get_wall_time(self)
+
+    def send_terrestrial(self, destination: int, payload: bytes) -> None:
+        self._terrestrial.send_payload(destination, payload)
+
+    def attach_node(self, node: Node) -> None:
+        """Start to deliver events to node."""
+        self.node = node
+        self._terrestrial.attach_node(node)
+        if self._has_links:
+            self._links.attach_node(node)
+
+    def set_link_faults(self, faults: LinkFaults) -> None:
+        self._terrestrial.is_isolated = faults.is_isolated
+        self._links.set_faults(faults)
+
+    def get_report(self) -> NodeReport:
+        return NodeReport(
+            self.get_utilization(),
+            self._board.get_busy_time(),
+            self._links.frame_count,
+            self.node.get_status(),
+        )

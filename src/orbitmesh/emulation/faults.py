@@ -1,0 +1,133 @@
+"""Injected faults, and the state of each node that follows from them."""
+
+import math
+from typing import Literal, Self
+
+import msgspec
+from pydantic import BaseModel, ConfigDict, Field, model_validator
+
+from orbitmesh.errors import UsageError
+from orbitmesh.protocol.context import NodeContext
+
+FaultAction = Literal["kill", "pause", "wipe", "isolate", "cut", "drop"]
+NodeState = Literal["running", "paused", "killed"]
+
+LINK_ACTIONS = ("cut", "drop")
+KILL_ACTIONS = ("kill", "wipe")
+MAX_ACTIVE_FAULT_COUNT = 4096
+
+
+class Fault(BaseModel):
+    """The body of POST /faults.
+
+    `cut` takes a link down, and both ends detect it. `drop` loses the frames from the first node of
+    each pair to the second, and neither end detects it.
+    """
+
+    model_config = ConfigDict(frozen=True, extra="forbid")
+
+    action: FaultAction
+    nodes: tuple[str, ...] = ()
+    links: tuple[tuple[str, str], ...] = ()
+    duration_s: float | None = Field(default=None, ge=0, allow_inf_nan=False)
+
+    @model_validator(mode="after")
+    def check_targets(self) -> Self:
+        expected, unexpected = ("links", "nodes") if self.action in LINK_ACTIONS else ("nodes", "links")
+        if not getattr(self, expected) or getattr(self, unexpected):
+            raise ValueError(f"action={self.action} requires a non-empty '{expected}' and no '{unexpected}'")
+        return self
+
+
+class FaultRecord(msgspec.Struct, frozen=True):
+    """A validated fault with node ids and emulated times."""
+
+    fault_id: str
+    action: FaultAction
+    nodes: frozenset[int]
+    """The nodes that the fault affects, which for a link fault are the ends of its links."""
+    links: frozenset[tuple[int, int]]
+    start_time: float
+    end_time: float
+
+
+class LinkFaults(msgspec.Struct, frozen=True):
+    """The faults on one node's traffic."""
+
+    cut_neighbors: frozenset[int] = frozenset()
+    dropped_sources: frozenset[int] = frozenset()
+    is_isolated: bool = False
+
+
+def create_fault_record(
+    fault: Fault, fault_id: str, time: float, context: NodeContext, is_store_replicated: bool = False
+) -> FaultRecord:
+    """Resolve the names in fault. Raises UsageError if the fault cannot apply to this cluster."""
+    directory = context.nodes
+    nodes = {directory.get_id(name) for name in fault.nodes}
+    if fault.action == "wipe" and not is_store_replicated and nodes.intersection(directory.stores):
+        raise UsageError(
+            f"nodes={list(fault.nodes)}: the embedded store has no replica and cannot be wiped; "
+            "use action=kill, or start the cluster with --store etcd"
+        )
+    links = frozenset((directory.get_id(a), directory.get_id(b)) for a, b in fault.links)
+    for link in links:
+        if not can_link(context, *link):
+            raise UsageError(
+                f"links={[directory.get_name(node) for node in link]}: no link ever joins these nodes; "
+                "name two neighboring satellites, or a station and a satellite"
+            )
+        nodes.update(link)
+    end_time = math.inf if fault.duration_s is None else time + fault.duration_s
+    return FaultRecord(fault_id, fault.action, frozenset(nodes), links, time, end_time)
+
+
+def can_link(context: NodeContext, a: int, b: int) -> bool:
+    """Return whether the contact plan can ever schedule a link between a and b."""
+    satellite, other = sorted((a, b))
+    return satellite in context.nodes.satellites and (
+        other in context.nodes.stations or other in context.contact_plan.get_neighbors(satellite)
+    )
+
+
+class ActiveFaults:
+    """The faults in effect. They may overlap: a node recovers when the last one on it has ended."""
+
+    def __init__(self) -> None:
+        self.records: dict[str, FaultRecord] = {}
+
+    def add_record(self, record: FaultRecord) -> None:
+        if len(self.records) >= MAX_ACTIVE_FAULT_COUNT:
+            raise UsageError(f"faults: {MAX_ACTIVE_FAULT_COUNT} are already active; wait until some end")
+        self.records[record.fault_id] = record
+
+    def remove_record(self, record: FaultRecord) -> None:
+        del self.records[record.fault_id]
+
+    def get_node_state(self, node: int) -> NodeState:
+        actions = {record.action for record in self.records.values() if node in record.nodes}
+        if actions.intersection(KILL_ACTIONS):
+            return "killed"
+        return "paused" if "pause" in actions else "running"
+
+    def get_link_faults(self, node: int) -> LinkFaults:
+        cut_neighbors: set[int] = set()
+        dropped_sources: set[int] = set()
+        is_isolated = False
+        for record in self.records.values():
+            if node not in record.nodes:
+                continue
+            is_isolated |= record.action == "isolate"
+            if record.action == "cut":
+                cut_neighbors.update(a if b == node else b for a, b in record.links if node in (a, b))
+            elif record.action == "drop":
+                dropped_sources.update(a for a, b in record.links if b == node)
+        return LinkFaults(frozenset(cut_neighbors), frozenset(dropped_sources), is_isolated)
+
+    def get_cut_links(self) -> set[frozenset[int]]:
+        return {
+            frozenset(link)
+            for record in self.records.values()
+            if record.action == "cut"
+            for link in record.links
+        }

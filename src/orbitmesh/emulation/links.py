@@ -1,0 +1,145 @@
+"""Link physics for one node: which links are up, serialization, propagation and loss."""
+
+import math
+from collections.abc import Callable
+from dataclasses import dataclass
+from random import Random
+
+from orbitmesh.emulation.clock import ROUNDING_MARGIN_S, NodeClock, Timer
+from orbitmesh.emulation.failure_draw import FailureDraw
+from orbitmesh.emulation.faults import LinkFaults, can_link
+from orbitmesh.protocol.context import NodeContext
+from orbitmesh.protocol.environment import Node
+from orbitmesh.scenario.costs import FRAME_HEADER_BYTES
+
+DELAY_CACHE_S = 1.0
+"""A link's delay is the larger of its values at the two ends of a window of this length."""
+
+DeliverPayload = Callable[[int, int, float, bytes], None]
+"""Takes (source, destination, arrival time, payload)."""
+
+
+@dataclass(slots=True)
+class Transmitter:
+    """The outgoing direction of one link."""
+
+    seconds_per_byte: float
+    idle_time: float = -math.inf
+    delay_s: float = 0.0
+    delay_expiry_time: float = -math.inf
+
+
+class Links:
+    def __init__(
+        self,
+        node_id: int,
+        clock: NodeClock,
+        context: NodeContext,
+        failure_draw: FailureDraw,
+        random: Random,
+        deliver_frame: DeliverPayload,
+    ) -> None:
+        self.faults = LinkFaults()
+        self.frame_count = 0
+        self._node_id = node_id
+        self._clock = clock
+        self._context = context
+        self._contact_plan = context.contact_plan
+        self._failure_draw = failure_draw
+        self._draw_uniform = random.random
+        self._deliver_frame = deliver_frame
+        self._max_frame_bytes = context.scenario.links.max_frame_bytes
+        self._loss_probability = context.scenario.links.frame_loss_probability
+        self._transmitters: dict[int, Transmitter] = {}
+        self._live_neighbors: set[int] = set()
+        self._next_change_time = -math.inf
+        self._change_timer: Timer | None = None
+        self._has_faults = False
+        self._node: Node
+
+    def attach_node(self, node: Node) -> None:
+        self._node = node
+        self._update_links(detection_delay_s=0.0)
+
+    def set_faults(self, faults: LinkFaults) -> None:
+        if faults == self.faults:
+            return
+        self.faults = faults
+        self._has_faults = faults != LinkFaults()
+        if self._change_timer is not None:
+            self._change_timer.cancel()
+            self._handle_change()
+
+    def transmit_frame(self, neighbor: int, frame: bytes, extra_bytes: int) -> float:
+        """Queue frame, decide whether it is lost, and return the node's time when its last bit leaves."""
+        byte_count = FRAME_HEADER_BYTES + len(frame) + extra_bytes
+        if byte_count > self._max_frame_bytes:
+            raise ValueError(f"frame of {byte_count} bytes exceeds max_frame_bytes={self._max_frame_bytes}")
+        transmitter = self._transmitters.get(neighbor) or self._add_transmitter(neighbor)
+        clock = self._clock
+        start_time = transmitter.idle_time if transmitter.idle_time > clock.time else clock.time
+        end_time = transmitter.idle_time = start_time + byte_count * transmitter.seconds_per_byte
+        if end_time > transmitter.delay_expiry_time:
+            self._update_delay(neighbor, transmitter, end_time)
+        arrival_time = end_time + transmitter.delay_s
+        if arrival_time < self._next_change_time:
+            is_live = neighbor in self._live_neighbors
+        else:
+            is_live = self._is_live_during(neighbor, start_time, arrival_time)
+        self.frame_count += 1
+        if is_live and self._draw_uniform() >= self._loss_probability and not self.faults.is_isolated:
+            self._deliver_frame(self._node_id, neighbor, arrival_time, frame)
+        return end_time + clock.skew_s
+
+    def receive_frame(self, neighbor: int, frame: bytes) -> None:
+        """Pass frame to the node, unless a fault that the sender could not foresee has lost it."""
+        if self._has_faults:
+            faults = self.faults
+            if faults.is_isolated or neighbor in faults.cut_neighbors or neighbor in faults.dropped_sources:
+                return
+        self._node.handle_frame(neighbor, frame)
+
+    def _add_transmitter(self, neighbor: int) -> Transmitter:
+        if not can_link(self._context, self._node_id, neighbor):
+            raise ValueError(f"node {neighbor} is never a neighbor of node {self._node_id}")
+        is_ground = max(self._node_id, neighbor) not in self._context.nodes.satellites
+        transmitter = Transmitter(self._context.costs.get_transmission_time(1, is_ground))
+        self._transmitters[neighbor] = transmitter
+        return transmitter
+
+    def _update_delay(self, neighbor: int, transmitter: Transmitter, time: float) -> None:
+        transmitter.delay_expiry_time = time + DELAY_CACHE_S
+        transmitter.delay_s = max(
+            self._contact_plan.get_delay(self._node_id, neighbor, time),
+            self._contact_plan.get_delay(self._node_id, neighbor, transmitter.delay_expiry_time),
+        )
+
+    def _is_live_during(self, neighbor: int, start_time: float, end_time: float) -> bool:
+        return (
+            neighbor not in self.faults.cut_neighbors
+            and self._contact_plan.is_scheduled(self._node_id, neighbor, start_time)
+            and self._contact_plan.is_scheduled(self._node_id, neighbor, end_time)
+            and not self._failure_draw.is_failed(self._node_id, neighbor, start_time, end_time)
+        )
+
+    def _handle_change(self) -> None:
+        self._update_links(self._context.scenario.links.detection_delay_ms / 1000)
+
+    def _update_links(self, detection_delay_s: float) -> None:
+        node_id, time = self._node_id, self._clock.time
+        scheduled_neighbors = self._contact_plan.get_scheduled_neighbors(node_id, time)
+        live_neighbors = {
+            neighbor
+            for neighbor in scheduled_neighbors
+            if neighbor not in self.faults.cut_neighbors
+            and not self._failure_draw.is_failed(node_id, neighbor, time, time)
+        }
+        for neighbor in sorted(live_neighbors ^ self._live_neighbors):
+            arguments = (neighbor, neighbor in live_neighbors)
+            self._clock.add_timer(time + detection_delay_s, self._node.handle_link_change, arguments)
+        self._live_neighbors = live_neighbors
+        self._next_change_time = min(
+            self._contact_plan.get_next_change(node_id, time) + ROUNDING_MARGIN_S,
+            self._failure_draw.get_next_change(node_id, scheduled_neighbors, time),
+        )
+        self._change_timer = self._clock.add_timer(self._next_change_time, self._handle_change)

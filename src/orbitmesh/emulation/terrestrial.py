@@ -1,0 +1,70 @@
+"""The terrestrial network, which joins stations, controllers and the store."""
+
+from collections.abc import Callable
+
+from orbitmesh.emulation.clock import NodeClock
+from orbitmesh.emulation.links import DeliverPayload
+from orbitmesh.protocol.context import NodeContext
+from orbitmesh.protocol.environment import Node
+from orbitmesh.protocol.transactions import STORE_TIMEOUT_S, StoreCallback, Transaction, TransactionResult
+
+ExecuteTransactions = Callable[[int, list[Transaction], StoreCallback], None]
+"""Takes (source, transactions, callback). Calls back at most once, with the source's clock up to date."""
+
+
+class TerrestrialNetwork:
+    def __init__(
+        self,
+        node_id: int,
+        clock: NodeClock,
+        context: NodeContext,
+        deliver_payload: DeliverPayload,
+        execute_transactions: ExecuteTransactions,
+    ) -> None:
+        self.is_isolated = False
+        self._node_id = node_id
+        self._clock = clock
+        self._members = range(context.nodes.stations.start, context.nodes.controllers.stop)
+        self._one_way_delay_s = context.scenario.ground.store_round_trip_ms / 2000
+        self._deliver_payload = deliver_payload
+        self._execute_transactions = execute_transactions
+        self._node: Node
+
+    def attach_node(self, node: Node) -> None:
+        self._node = node
+
+    def send_payload(self, destination: int, payload: bytes) -> None:
+        self._check_member(self._node_id)
+        self._check_member(destination)
+        if not self.is_isolated:
+            arrival_time = self._clock.time + self._one_way_delay_s
+            self._deliver_payload(self._node_id, destination, arrival_time, payload)
+
+    def receive_payload(self, source: int, payload: bytes) -> None:
+        if not self.is_isolated:
+            self._node.handle_terrestrial(source, payload)
+
+    def request_store(self, transactions: list[Transaction], callback: StoreCallback) -> None:
+        self._check_member(self._node_id)
+        clock = self._clock
+        is_finished = False
+
+        def finish_request(results: list[TransactionResult] | None) -> None:
+            nonlocal is_finished
+            if not is_finished:
+                is_finished = True
+                timeout_timer.cancel()
+                callback(results)
+
+        def return_results(results: list[TransactionResult] | None) -> None:
+            if not self.is_isolated:
+                clock.add_timer(clock.time + self._one_way_delay_s, finish_request, (results,))
+
+        timeout_timer = clock.add_timer(clock.time + STORE_TIMEOUT_S, finish_request, (None,))
+        if not self.is_isolated:
+            arguments = (self._node_id, transactions, return_results)
+            clock.add_timer(clock.time + self._one_way_delay_s, self._execute_transactions, arguments)
+
+    def _check_member(self, node: int) -> None:
+        if node not in self._members:
+            raise ValueError(f"node {node} is not on the terrestrial network")
