@@ -17,6 +17,8 @@ class Transaction(msgspec.Struct, frozen=True, kw_only=True):
     delete_prefixes: tuple[str, ...] = ()
     read_prefixes: tuple[str, ...] = ()
     """Read whether or not the conditions hold, before the writes apply."""
+    read_limit: int = 0
+    """The most entries to read under each prefix, lowest keys first. 0 means all."""
 
 
 class TransactionResult(msgspec.Struct, frozen=True):

@@ -1,0 +1,102 @@
+"""A station's access to the store for streams: coalesces transactions and retries unknown outcomes."""
+
+import math
+from collections.abc import Callable
+from dataclasses import dataclass
+from functools import partial
+
+from orbitmesh.protocol.environment import Environment
+from orbitmesh.protocol.streams import StreamError
+from orbitmesh.protocol.transactions import STORE_TIMEOUT_S, Transaction, TransactionResult
+
+COALESCING_INTERVAL_S = 0.002
+"""The least time between requests. A transaction after a longer idle time is sent at once."""
+MAX_GROUP_SIZE = 64
+RETRY_DELAY_S = 0.2
+OPERATION_TIMEOUT_S = 9.0
+PROBE_INTERVAL_S = 2.0
+REACHABILITY_TIMEOUT_S = PROBE_INTERVAL_S + STORE_TIMEOUT_S
+
+STORE_UNAVAILABLE = StreamError(
+    "store_unavailable", f"The store did not confirm a request within {OPERATION_TIMEOUT_S:g} s."
+)
+
+
+@dataclass(eq=False, slots=True)
+class _Operation:
+    transaction: Transaction
+    handle_result: Callable[[TransactionResult], None] | None
+    handle_error: Callable[[StreamError], None] | None
+
+
+class GroupCommitter:
+    """Requests overlap, so a transaction never waits for an earlier commit."""
+
+    def __init__(self, environment: Environment) -> None:
+        self._environment = environment
+        self._deadlines: dict[_Operation, float] = {}
+        self._group: list[_Operation] = []
+        self._flushed_at = -math.inf
+        self._written_at = -math.inf
+        self._probed_at = -math.inf
+        self.request_count = 0
+        self.failed_request_count = 0
+
+    @property
+    def is_store_reachable(self) -> bool:
+        """Whether a write was confirmed recently. Reads do not count: a full store still serves them."""
+        return self._environment.now - self._written_at < REACHABILITY_TIMEOUT_S
+
+    def submit_transaction(
+        self,
+        transaction: Transaction,
+        handle_result: Callable[[TransactionResult], None] | None = None,
+        handle_error: Callable[[StreamError], None] | None = None,
+    ) -> None:
+        """Repeat the idempotent transaction until it has a result or times out, then call one handler."""
+        operation = _Operation(transaction, handle_result, handle_error)
+        self._deadlines[operation] = self._environment.now + OPERATION_TIMEOUT_S
+        self._enqueue_operations([operation])
+
+    def check_timeouts(self) -> None:
+        """Fail overdue transactions, and probe an idle store. Called several times a second."""
+        now = self._environment.now
+        for operation in [operation for operation, deadline in self._deadlines.items() if deadline <= now]:
+            del self._deadlines[operation]
+            if operation.handle_error is not None:
+                operation.handle_error(STORE_UNAVAILABLE)
+        interval_s = PROBE_INTERVAL_S if self.is_store_reachable else RETRY_DELAY_S
+        if now - max(self._written_at, self._probed_at) >= interval_s:
+            self._probed_at = now
+            probe = Transaction(writes={f"probes/{self._environment.node_id}": b"%d" % now})
+            self._send_group([_Operation(probe, None, None)])  # Without a deadline, it is not retried.
+
+    def _enqueue_operations(self, operations: list[_Operation]) -> None:
+        if not self._group:
+            flush_time = max(self._environment.now, self._flushed_at + COALESCING_INTERVAL_S)
+            self._environment.call_at(flush_time, self._flush_group)
+        self._group += operations
+
+    def _flush_group(self) -> None:
+        operations = [operation for operation in self._group if operation in self._deadlines]
+        self._group = []
+        self._flushed_at = self._environment.now
+        for start in range(0, len(operations), MAX_GROUP_SIZE):
+            self._send_group(operations[start : start + MAX_GROUP_SIZE])
+
+    def _send_group(self, group: list[_Operation]) -> None:
+        self.request_count += 1
+        transactions = [operation.transaction for operation in group]
+        self._environment.request_store(transactions, partial(self._handle_results, group))
+
+    def _handle_results(self, group: list[_Operation], results: list[TransactionResult] | None) -> None:
+        now = self._environment.now
+        if results is None:
+            self.failed_request_count += 1
+            self._environment.call_at(now + RETRY_DELAY_S, self._enqueue_operations, group)
+            return
+        for operation, result in zip(group, results, strict=True):
+            if result.succeeded and operation.transaction.writes:
+                self._written_at = now
+            if self._deadlines.pop(operation, None) is not None and operation.handle_result is not None:
+                operation.handle_result(result)

@@ -1,0 +1,134 @@
+"""The replicated back end: runs each transaction as a nested etcd transaction."""
+
+from base64 import b64decode
+from collections.abc import Iterator, Sequence
+from typing import Any
+
+from orbitmesh.protocol.transactions import Transaction, TransactionResult
+from orbitmesh.store.etcd_gateway import EtcdGateway
+from orbitmesh.store.interface import get_key_range
+
+KEY_NAMESPACE = "orbitmesh/v1/"
+MAX_OPERATIONS = 128
+"""etcd's default --max-txn-ops. It limits the nested transactions plus the operations of each one."""
+MAX_BATCH_BYTES = 1_000_000
+"""Below etcd's default --max-request-bytes of 1.5 MiB."""
+_OPERATION_OVERHEAD_BYTES = 64
+
+
+class EtcdStoreClient:
+    def __init__(self, addresses: Sequence[str]) -> None:
+        self._gateway = EtcdGateway(addresses)
+
+    async def execute(self, transactions: list[Transaction]) -> list[TransactionResult]:
+        results: list[TransactionResult] = []
+        for batch in split_transactions(transactions):
+            operations = [{"request_txn": _encode_transaction(transaction)} for transaction in batch]
+            reply = await self._gateway.call_method("kv/txn", {"success": operations})
+            results += [_decode_result(response["response_txn"]) for response in reply["responses"]]
+        return results
+
+    async def close(self) -> None:
+        await self._gateway.close()
+
+
+class _Batch:
+    """The transactions of one etcd request.
+
+    etcd evaluates all conditions of a request before its first write, and rejects a request that
+    modifies a key twice. So no transaction may check or modify what an earlier one modifies.
+    """
+
+    def __init__(self) -> None:
+        self.transactions: list[Transaction] = []
+        self._written_keys: set[str] = set()
+        self._deleted_prefixes: tuple[str, ...] = ()
+        self._max_operation_count = 0
+        self._byte_count = 0
+
+    def try_add(self, transaction: Transaction) -> bool:
+        entries = [*transaction.conditions.items(), *transaction.writes.items()]
+        prefixes = transaction.delete_prefixes + transaction.read_prefixes * 2
+        byte_count = self._byte_count
+        byte_count += sum(_get_key_size(key) + len(value or b"") for key, value in entries)
+        byte_count += sum(2 * _get_key_size(prefix) for prefix in prefixes)
+        operation_count = max(self._max_operation_count, len(entries) + len(prefixes))
+        if self.transactions and (
+            byte_count > MAX_BATCH_BYTES
+            or len(self.transactions) + 1 + operation_count > MAX_OPERATIONS
+            or any(key in self._written_keys or key.startswith(self._deleted_prefixes) for key, _ in entries)
+            or any(
+                key.startswith(prefix) for prefix in transaction.delete_prefixes for key in self._written_keys
+            )
+        ):
+            return False
+        self.transactions.append(transaction)
+        self._written_keys.update(transaction.writes)
+        self._deleted_prefixes += transaction.delete_prefixes
+        self._max_operation_count = operation_count
+        self._byte_count = byte_count
+        return True
+
+
+def split_transactions(transactions: Sequence[Transaction]) -> Iterator[list[Transaction]]:
+    """Yield consecutive batches that are independent and within etcd's limits."""
+    batch = _Batch()
+    for transaction in transactions:
+        while not batch.try_add(transaction):
+            yield batch.transactions
+            batch = _Batch()
+    if batch.transactions:
+        yield batch.transactions
+
+
+def _get_key_size(key: str) -> int:
+    return len(_encode_key(key)) + _OPERATION_OVERHEAD_BYTES
+
+
+def _encode_key(key: str) -> bytes:
+    return (KEY_NAMESPACE + key).encode()
+
+
+def _encode_range(prefix: str) -> dict[str, Any]:
+    start, end = get_key_range(KEY_NAMESPACE + prefix)
+    return {"key": start, "range_end": end}
+
+
+def _encode_deletions(transaction: Transaction) -> Iterator[dict[str, Any]]:
+    """Yield the ranges to delete, without the written keys: etcd rejects a put inside a deleted range."""
+    for prefix in transaction.delete_prefixes:
+        start, end = get_key_range(KEY_NAMESPACE + prefix)
+        for key in sorted(_encode_key(key) for key in transaction.writes if key.startswith(prefix)):
+            if start < key:
+                yield {"key": start, "range_end": key}
+            start = key + b"\x00"
+        yield {"key": start, "range_end": end}
+
+
+def _encode_transaction(transaction: Transaction) -> dict[str, Any]:
+    comparisons = [
+        {"key": _encode_key(key), "target": "VERSION", "version": 0}
+        if value is None
+        else {"key": _encode_key(key), "target": "VALUE", "value": value}
+        for key, value in transaction.conditions.items()
+    ]
+    reads = [
+        {"request_range": {**_encode_range(prefix), "limit": transaction.read_limit}}
+        for prefix in transaction.read_prefixes
+    ]
+    deletions = [{"request_delete_range": key_range} for key_range in _encode_deletions(transaction)]
+    puts = [
+        {"request_put": {"key": _encode_key(key), "value": value}}
+        for key, value in transaction.writes.items()
+    ]
+    return {"compare": comparisons, "success": [*reads, *deletions, *puts], "failure": reads}
+
+
+def _decode_result(reply: dict[str, Any]) -> TransactionResult:
+    """Decode a nested transaction's reply, in which the gateway omits false and empty fields."""
+    entries = sorted(
+        (b64decode(entry["key"]).decode().removeprefix(KEY_NAMESPACE), b64decode(entry.get("value", "")))
+        for response in reply.get("responses", ())
+        for entry in response.get("response_range", {}).get("kvs", ())
+    )
+    return TransactionResult(reply.get("succeeded", False), dict(entries))

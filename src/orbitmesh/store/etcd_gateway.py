@@ -1,0 +1,55 @@
+"""Calls to etcd's JSON gateway, with failover between members."""
+
+import random
+from collections.abc import Sequence
+from typing import Any
+
+import aiohttp
+import msgspec
+
+from orbitmesh.store.interface import StoreUnavailableError
+
+CALL_TIMEOUT_S = 1.5
+"""Longer than an election, and short enough to try every member before a stream times out."""
+
+_HEADERS = {"Grpc-Metadata-Hasleader": "true"}
+"""A member without a leader then fails at once, instead of queueing the call."""
+
+
+class EtcdGateway:
+    def __init__(self, addresses: Sequence[str]) -> None:
+        self._addresses = addresses
+        self._member_index = random.randrange(len(addresses))
+        self._session: aiohttp.ClientSession | None = None
+
+    async def call_method(self, method: str, arguments: dict[str, Any]) -> Any:
+        """Post arguments (bytes become base64) to /v3/METHOD, and return the decoded reply.
+
+        A failure makes the next member the current one. The call is repeated there only if it was
+        never sent, because a repeated transaction could report that its own write made it fail.
+        """
+        if self._session is None:
+            timeout = aiohttp.ClientTimeout(total=CALL_TIMEOUT_S)
+            self._session = aiohttp.ClientSession(timeout=timeout, headers=_HEADERS)
+        body = msgspec.json.encode(arguments)
+        first_index = self._member_index
+        for offset in range(len(self._addresses)):
+            index = (first_index + offset) % len(self._addresses)
+            url = f"http://{self._addresses[index]}/v3/{method}"
+            try:
+                async with self._session.post(url, data=body, allow_redirects=False) as response:
+                    payload = await response.read()
+                if response.status == 200:
+                    return msgspec.json.decode(payload)
+                failure: object = payload[:200].decode(errors="replace")
+            except (aiohttp.ClientError, TimeoutError, msgspec.DecodeError) as error:
+                failure = error
+            if self._member_index == index:
+                self._member_index = (index + 1) % len(self._addresses)
+            if not isinstance(failure, aiohttp.ClientConnectorError):
+                break
+        raise StoreUnavailableError(f"etcd call {url} failed: {str(failure) or repr(failure)}")
+
+    async def close(self) -> None:
+        if self._session is not None:
+            await self._session.close()

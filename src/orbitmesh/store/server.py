@@ -1,0 +1,78 @@
+"""The embedded store's process: serves one SQLite file, and commits concurrent requests in groups."""
+
+import asyncio
+import logging
+import socket
+from contextlib import closing
+from itertools import islice
+from pathlib import Path
+
+import msgspec
+
+from orbitmesh.protocol.transactions import STORE_TIMEOUT_S
+from orbitmesh.store.interface import StoreUnavailableError
+from orbitmesh.store.sqlite import SqliteStore
+from orbitmesh.store.wire import CONNECTION_ERRORS, Reply, Request, authenticate_peer, read_frame, write_frame
+
+MAX_GROUP_REQUESTS = 512
+
+_logger = logging.getLogger(__name__)
+_decode_request = msgspec.msgpack.Decoder(Request).decode
+
+
+async def serve_store(path: Path | str, listening_socket: socket.socket, key: bytes | None) -> None:
+    """Serve the database at path until cancelled. Only clients that have the same key are served."""
+    with closing(SqliteStore(path)) as store:
+        await _StoreServer(store, key).serve(listening_socket)
+
+
+class _StoreServer:
+    def __init__(self, store: SqliteStore, key: bytes | None) -> None:
+        self._store = store
+        self._key = key
+        self._queue: asyncio.Queue[tuple[Request, asyncio.StreamWriter]] = asyncio.Queue(MAX_GROUP_REQUESTS)
+        self._is_failing = False
+
+    async def serve(self, listening_socket: socket.socket) -> None:
+        async with asyncio.TaskGroup() as connections:
+
+            def accept_connection(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+                connections.create_task(self._read_requests(reader, writer))
+
+            with closing(await asyncio.start_server(accept_connection, sock=listening_socket)):
+                while True:
+                    group = [await self._queue.get()]
+                    group += [self._queue.get_nowait() for _ in range(self._queue.qsize())]
+                    self._commit_group(group)
+
+    async def _read_requests(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        try:
+            # asyncio sets this option only if the listening socket was created with IPPROTO_TCP.
+            writer.get_extra_info("socket").setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            async with asyncio.timeout(STORE_TIMEOUT_S):
+                await authenticate_peer(reader, writer, self._key, "server")
+            while True:
+                await self._queue.put((_decode_request(await read_frame(reader)), writer))
+                await writer.drain()  # A client that does not read its replies delays only itself.
+        except CONNECTION_ERRORS as error:
+            level = logging.WARNING if isinstance(error, PermissionError) else logging.DEBUG
+            _logger.log(level, "closed the connection from %s: %s", writer.get_extra_info("peername"), error)
+        finally:
+            writer.close()
+
+    def _commit_group(self, group: list[tuple[Request, asyncio.StreamWriter]]) -> None:
+        """Block the event loop during the sync. The requests that arrive meanwhile are the next group."""
+        try:
+            results = iter(
+                self._store.execute([each for request, _ in group for each in request.transactions])
+            )
+        except StoreUnavailableError as error:
+            if not self._is_failing:
+                _logger.error("cannot commit: %s", error)
+            self._is_failing = True
+            for request, writer in group:
+                write_frame(writer, Reply(request.request_id, [], str(error)))
+            return
+        self._is_failing = False
+        for request, writer in group:
+            write_frame(writer, Reply(request.request_id, list(islice(results, len(request.transactions)))))
