@@ -1,10 +1,101 @@
-"""Messages of the control plane: plans, blocks and reports."""
+"""Messages of the control plane: reports, plans and blocks."""
 
+import msgspec
+
+from orbitmesh.placement.plan import LanePlan
 from orbitmesh.protocol.message import Message
+from orbitmesh.scenario.costs import CostModel
+
+REPORT_INTERVAL_S = 15.0
+"""The time between a satellite's periodic reports."""
 
 
-class PlanRequest(Message):
+class HeldPlan(msgspec.Struct, frozen=True, array_like=True):
+    digest: bytes
+    missing_bytes: int
+    """The full size of the blocks that the plan assigns to the satellite and that it lacks."""
+
+
+class HeldLane(msgspec.Struct, frozen=True, array_like=True):
+    revision: int
+    plans: tuple[HeldPlan, ...]
+
+
+class SatelliteReport(Message):
+    """From a satellite to a station, which corrects its plans and forwards it to every controller."""
+
+    satellite: int
+    lanes: dict[int, HeldLane]
+    unlocated_block_ids: tuple[str, ...]
+    """Missing blocks for which the satellite knows no source."""
+    activations: dict[int, bytes]
+    """Co-activation counts since the last report by layer, as little-endian uint32 [expert, expert]."""
+    is_reply_expected: bool
+
+
+class LaneAssignment(msgspec.Struct, frozen=True, array_like=True):
     lane: int
+    revision: int
+    plans: tuple[LanePlan, ...]
+    """Every live plan of the lane that names the satellite, in the order in which to fetch their blocks."""
 
 
-ControlMessage = PlanRequest
+class AssignmentUpdate(Message):
+    """A station's reply to a SatelliteReport. It lists only the lanes that differ from the report."""
+
+    assignments: tuple[LaneAssignment, ...]
+    block_holders: dict[str, tuple[int, ...]]
+    """The satellites that hold each unlocated block, nearest first."""
+
+
+class PollSatellites(Message):
+    """From a controller to a station, which sends a ReportRequest to each satellite."""
+
+    satellites: tuple[int, ...]
+
+
+class ReportRequest(Message):
+    """From a station to a satellite, which replies with a SatelliteReport."""
+
+
+class StationReport(Message):
+    """From a station to every controller."""
+
+    revision: int
+    """The station has applied every lane record up to this revision."""
+    epochs_in_use: frozenset[tuple[int, int]]
+    """(lane, epoch) pairs."""
+    has_uplink: bool
+
+
+class ChunkRequest(Message):
+    block_id: str
+    chunk_count: int
+    chunk_indexes: tuple[int, ...]
+
+
+class BlockChunk(Message):
+    block_id: str
+    chunk_count: int
+    chunk_index: int
+    data: bytes
+
+    def get_extra_bytes(self, costs: CostModel) -> int:
+        full_bytes = -(-int(costs.get_block_bytes(self.block_id)) // self.chunk_count)
+        return max(0, full_bytes - len(self.data))
+
+
+class BlockUnavailable(Message):
+    block_id: str
+
+
+ControlMessage = (
+    SatelliteReport
+    | AssignmentUpdate
+    | PollSatellites
+    | ReportRequest
+    | StationReport
+    | ChunkRequest
+    | BlockChunk
+    | BlockUnavailable
+)

@@ -1,0 +1,33 @@
+"""The store's first entries for a deployment: one model, scenario and placement."""
+
+import hashlib
+
+from orbitmesh.placement.plan import Plan
+from orbitmesh.protocol.context import NodeContext
+from orbitmesh.protocol.lane_records import DEPLOYMENT_KEY, LAST_EPOCH_KEY, DeploymentKeys, encode_first_plan
+from orbitmesh.protocol.transactions import Transaction
+
+
+def get_deployment_keys(initial_plan: Plan, context: NodeContext, placement: str) -> DeploymentKeys:
+    parts = [context.model_digest, context.scenario.model_dump_json(), placement]
+    parts += [lane_plan.digest.hex() for lane_plan in initial_plan]
+    return DeploymentKeys(hashlib.blake2b("\n".join(parts).encode(), digest_size=8).hexdigest())
+
+
+def create_bootstrap_transactions(
+    initial_plan: Plan, context: NodeContext, placement: str
+) -> list[Transaction]:
+    """Return idempotent transactions that select the deployment and, in a new store, commit initial_plan.
+
+    A store that has served another deployment has already used initial_plan's epoch number. There, the
+    first leader commits initial_plan under a new number.
+    """
+    keys = get_deployment_keys(initial_plan, context, placement)
+    last_epoch = max(lane_plan.epoch for lane_plan in initial_plan)
+    return [
+        Transaction(
+            conditions={LAST_EPOCH_KEY: None},
+            writes={LAST_EPOCH_KEY: b"%d" % last_epoch, keys.first_plan_key: encode_first_plan(initial_plan)},
+        ),
+        Transaction(writes={DEPLOYMENT_KEY: keys.deployment.encode()}),
+    ]

@@ -1,0 +1,104 @@
+"""What a controller knows about stations and satellites from their reports."""
+
+import math
+from collections.abc import Iterable
+
+from orbitmesh.placement.plan import LanePlan
+from orbitmesh.protocol.context import NodeContext
+from orbitmesh.protocol.control_messages import (
+    REPORT_INTERVAL_S,
+    HeldLane,
+    PollSatellites,
+    SatelliteReport,
+    StationReport,
+)
+from orbitmesh.routing.network import Network
+
+SATELLITE_PROBE_DELAY_S = REPORT_INTERVAL_S + 5.0
+"""A satellite that is silent for this long is polled, because its nearest station may be down."""
+SATELLITE_TIMEOUT_S = 3 * REPORT_INTERVAL_S
+STATION_TIMEOUT_S = 15.0
+PROBE_INTERVAL_S = 4.0
+POLL_INTERVAL_S = 2.0
+MAX_POLL_COUNT = 128
+"""The satellites that are polled in one tick at most."""
+
+
+class Fleet:
+    def __init__(self, context: NodeContext, network: Network) -> None:
+        self._network = network
+        self.time = 0.0
+        """Advances only while stations report, so that this controller's own outage times out nobody."""
+        self.failed_satellites: frozenset[int] = frozenset()
+        self._satellite_times = dict.fromkeys(context.nodes.satellites, 0.0)
+        self._station_times = dict.fromkeys(context.nodes.stations, 0.0)
+        self._poll_times = dict.fromkeys(context.nodes.satellites, -math.inf)
+        self._held_lanes: dict[int, dict[int, HeldLane]] = {}
+        self._station_reports: dict[int, StationReport] = {}
+        self._new_reports: dict[int, StationReport] = {}
+        self._relay_stations: list[int] = []
+        self._requested_polls: set[int] = set()
+        self._poll_count = 0
+
+    def record_satellite_report(self, report: SatelliteReport) -> None:
+        self._satellite_times[report.satellite] = self.time
+        self._held_lanes[report.satellite] = report.lanes
+
+    def record_station_report(self, station: int, report: StationReport) -> None:
+        self._station_times[station] = self.time
+        self._station_reports[station] = self._new_reports[station] = report
+
+    def advance_time(self, duration_s: float) -> None:
+        self._relay_stations = sorted(
+            station for station, report in self._new_reports.items() if report.has_uplink
+        )
+        self._new_reports.clear()
+        if self._relay_stations:
+            self.time += duration_s
+        self.failed_satellites = frozenset(self._get_silent_satellites(SATELLITE_TIMEOUT_S))
+
+    def get_missing_bytes(self, satellite: int, plan: LanePlan) -> int | None:
+        """Return the bytes of plan that satellite lacked in its last report, or None if it lacked plan."""
+        lane = self._held_lanes.get(satellite, {}).get(plan.lane)
+        held_plans = lane.plans if lane else ()
+        return next((held.missing_bytes for held in held_plans if held.digest == plan.digest), None)
+
+    def get_stations_using(self, plan: LanePlan, revision: int) -> list[int]:
+        """Return the live stations that use plan, or may start to because they have not seen revision."""
+        return [
+            station
+            for station, time in self._station_times.items()
+            if self.time - time < STATION_TIMEOUT_S
+            and (
+                (report := self._station_reports.get(station)) is None
+                or report.revision < revision
+                or (plan.lane, plan.epoch) in report.epochs_in_use
+            )
+        ]
+
+    def request_polls(self, satellites: Iterable[int]) -> None:
+        """Have satellites report soon, which also brings their plans up to date."""
+        self._requested_polls.update(satellites)
+
+    def send_polls(self) -> None:
+        """Poll the requested and the silent satellites, each time through another station."""
+        if not self._relay_stations:
+            return
+        intervals = dict.fromkeys(self._get_silent_satellites(SATELLITE_PROBE_DELAY_S), PROBE_INTERVAL_S)
+        intervals.update(dict.fromkeys(self.failed_satellites, REPORT_INTERVAL_S))
+        intervals.update(dict.fromkeys(self._requested_polls, POLL_INTERVAL_S))
+        due_times = sorted(
+            (self._poll_times[node] + interval_s, node) for node, interval_s in intervals.items()
+        )
+        satellites = tuple(satellite for time, satellite in due_times[:MAX_POLL_COUNT] if time <= self.time)
+        if satellites:
+            self._poll_count += 1
+            self._poll_times.update(dict.fromkeys(satellites, self.time))
+            self._requested_polls.difference_update(satellites)
+            station = self._relay_stations[self._poll_count % len(self._relay_stations)]
+            self._network.send(station, PollSatellites(satellites))
+
+    def _get_silent_satellites(self, duration_s: float) -> list[int]:
+        return [
+            satellite for satellite, time in self._satellite_times.items() if self.time - time >= duration_s
+        ]

@@ -1,0 +1,131 @@
+"""The phases through which a lane moves from one epoch to the next."""
+
+import logging
+from collections import deque
+from collections.abc import Mapping
+from dataclasses import dataclass, field
+from typing import Any
+
+from orbitmesh.controller.fleet import Fleet
+from orbitmesh.placement.plan import LanePlan
+from orbitmesh.protocol.assignments import get_assigned_blocks, get_named_satellites
+from orbitmesh.protocol.lane_records import LaneRecord, Phase
+from orbitmesh.scenario.nodes import NodeDirectory
+
+PHASE_TIMEOUTS_S: dict[Phase, float] = {
+    "preparing": 120.0,
+    "draining": 60.0,
+    "replacing": 60.0,
+    "restoring": 60.0,
+}
+"""A retiring lane has no timeout, because only a station's use of the previous epoch delays it."""
+HISTORY_LENGTH = 20
+
+logger = logging.getLogger(__name__)
+
+
+@dataclass
+class Migration:
+    record: LaneRecord
+    start_time: float
+    """When this controller first saw the record's phase, in Fleet.time."""
+    awaited_nodes: list[int] = field(default_factory=list)
+    missing_bytes: int = 0
+
+
+class MigrationTracker:
+    """Derives each lane's next record from its stored record and the reports, so any leader can continue."""
+
+    def __init__(self, nodes: NodeDirectory, fleet: Fleet) -> None:
+        self._nodes = nodes
+        self._fleet = fleet
+        self._records: dict[int, LaneRecord] = {}
+        self._migrations: dict[int, Migration] = {}
+        self._history: deque[dict[str, Any]] = deque(maxlen=HISTORY_LENGTH)
+        self.abandon_times: dict[int, float] = {}
+        """By lane, the Fleet.time at which its last migration was abandoned."""
+
+    def observe_records(self, records: Mapping[int, LaneRecord]) -> None:
+        """Learn the stored records, and poll the satellites whose plans they change."""
+        for lane, record in records.items():
+            previous = self._records.get(lane, record)
+            self._records[lane] = record
+            migration = self._migrations.get(lane)
+            if migration and migration.record.revision == record.revision:
+                continue
+            for plan in set(previous.live_plans) ^ set(record.live_plans):
+                self._fleet.request_polls(get_named_satellites(plan))
+            if migration:
+                self._end_phase(self._migrations.pop(lane), record)
+            if record.phase != "serving":
+                logger.info("lane %d in epoch %d is %s", lane, record.plan.epoch, record.phase)
+                self._migrations[lane] = Migration(record, self._fleet.time)
+
+    def advance_migrations(self) -> list[LaneRecord]:
+        """Return the next record of every lane whose phase is complete or has timed out."""
+        records = (self._advance_migration(migration) for migration in self._migrations.values())
+        return [record for record in records if record]
+
+    def get_status(self) -> list[dict[str, Any]]:
+        return [self._describe_migration(migration) for migration in self._migrations.values()]
+
+    def get_abandoned_status(self) -> list[dict[str, Any]]:
+        return list(self._history)
+
+    def _advance_migration(self, migration: Migration) -> LaneRecord | None:
+        record = migration.record
+        plan, other_plan = record.plan, record.other_plan or record.plan
+        if record.phase in ("draining", "retiring"):
+            previous_plan = plan if record.phase == "draining" else other_plan
+            migration.awaited_nodes = self._fleet.get_stations_using(previous_plan, record.revision)
+        else:
+            self._poll_unready_satellites(migration, other_plan)
+        if not migration.awaited_nodes:
+            match record.phase:
+                case "preparing":
+                    return LaneRecord(other_plan, "retiring", plan)
+                case "draining":
+                    return LaneRecord(plan, "replacing", other_plan)
+                case "replacing":
+                    return LaneRecord(other_plan)
+                case _:
+                    return LaneRecord(plan)
+        if self._fleet.time - migration.start_time >= PHASE_TIMEOUTS_S.get(record.phase, float("inf")):
+            return LaneRecord(plan, "restoring" if record.phase == "replacing" else "serving")
+        return None
+
+    def _poll_unready_satellites(self, migration: Migration, plan: LanePlan) -> None:
+        """Wait for every satellite of plan, except a failed one to which plan assigns nothing new."""
+        committed_blocks = get_assigned_blocks(migration.record.plan)
+        missing_bytes = {
+            satellite: self._fleet.get_missing_bytes(satellite, plan)
+            for satellite, block_ids in get_assigned_blocks(plan).items()
+            if satellite not in self._fleet.failed_satellites
+            or not block_ids <= committed_blocks.get(satellite, frozenset())
+        }
+        migration.awaited_nodes = [satellite for satellite, count in missing_bytes.items() if count != 0]
+        migration.missing_bytes = sum(count or 0 for count in missing_bytes.values())
+        self._fleet.request_polls(migration.awaited_nodes)
+
+    def _end_phase(self, migration: Migration, record: LaneRecord) -> None:
+        previous = migration.record
+        if previous.phase == "retiring" or previous.other_plan is None:
+            return
+        if previous.other_plan not in (record.plan, record.other_plan):
+            status = self._describe_migration(migration)
+            logger.warning("abandoned a migration: %s", status)
+            self._history.append(status)
+            self.abandon_times[record.plan.lane] = self._fleet.time
+
+    def _describe_migration(self, migration: Migration) -> dict[str, Any]:
+        record = migration.record
+        epochs = [plan.epoch for plan in (record.plan, record.other_plan) if plan]
+        return {
+            "lane": record.plan.lane,
+            "phase": record.phase,
+            "from_epoch": min(epochs),
+            "to_epoch": max(epochs),
+            "age_s": self._fleet.time - migration.start_time,
+            "missing_bytes": migration.missing_bytes,
+            "waiting_for": [self._nodes.get_name(node) for node in migration.awaited_nodes],
+        }

@@ -1,0 +1,83 @@
+"""The controller node. It changes plans, and is never on a token's path."""
+
+from typing import Any
+
+from orbitmesh.controller.activations import ActivationHistory
+from orbitmesh.controller.bootstrap import get_deployment_keys
+from orbitmesh.controller.fleet import Fleet
+from orbitmesh.controller.lease import Lease
+from orbitmesh.controller.migrations import MigrationTracker
+from orbitmesh.controller.record_store import RecordStore
+from orbitmesh.controller.scheduler import MigrationScheduler
+from orbitmesh.placement.plan import LanePlan, Plan
+from orbitmesh.protocol.context import NodeContext
+from orbitmesh.protocol.control_messages import SatelliteReport, StationReport
+from orbitmesh.protocol.environment import Environment
+from orbitmesh.routing.network import Network
+
+TICK_INTERVAL_S = 1.0
+
+
+class Controller:
+    """Every controller receives all reports, so a standby takes over with current health and counts."""
+
+    def __init__(
+        self, environment: Environment, context: NodeContext, placement: str, initial_plan: Plan
+    ) -> None:
+        self._environment = environment
+        self._nodes = context.nodes
+        self._network = Network(environment, context)
+        self._lease = Lease(environment)
+        self._fleet = Fleet(context, self._network)
+        self._activations = ActivationHistory(context.costs.shape)
+        self._tracker = MigrationTracker(context.nodes, self._fleet)
+        self._scheduler = MigrationScheduler(context, self._fleet, self._activations, placement == "mesh")
+        keys = get_deployment_keys(initial_plan, context, placement)
+        self._store = RecordStore(environment, keys, initial_plan, self._tracker.observe_records)
+        self._network.subscribe(SatelliteReport, self._handle_satellite_report)
+        self._network.subscribe(StationReport, self._fleet.record_station_report)
+        environment.call_at(environment.now + TICK_INTERVAL_S, self._run_tick)
+
+    def handle_frame(self, neighbor: int, frame: bytes) -> None:
+        self._network.handle_frame(neighbor, frame)
+
+    def handle_terrestrial(self, source: int, payload: bytes) -> None:
+        self._network.handle_terrestrial(source, payload)
+
+    def handle_link_change(self, neighbor: int, is_up: bool) -> None:
+        self._network.handle_link_change(neighbor, is_up)
+
+    def propose_lane(self, lane_plan: LanePlan) -> None:
+        """Move the lane to lane_plan under a new epoch number, once this node leads and the lane is idle."""
+        self._scheduler.propose_lane(lane_plan)
+
+    def get_status(self) -> dict[str, Any]:
+        is_leader = self._lease.get_token() is not None
+        return {
+            "leader": is_leader,
+            "epoch": max((record.plan.epoch for record in self._store.records.values()), default=0),
+            "migrations": self._tracker.get_status() if is_leader else [],
+            "abandoned_migrations": self._tracker.get_abandoned_status(),
+            "failed_satellites": [
+                self._nodes.get_name(node) for node in sorted(self._fleet.failed_satellites)
+            ],
+            "activations": self._activations.get_counts().diagonal(axis1=1, axis2=2).tolist(),
+        }
+
+    def _handle_satellite_report(self, station: int, report: SatelliteReport) -> None:
+        self._fleet.record_satellite_report(report)
+        self._activations.add_counts(report.activations)
+
+    def _run_tick(self) -> None:
+        now = self._environment.now
+        self._environment.call_at(now + TICK_INTERVAL_S, self._run_tick)
+        self._fleet.advance_time(TICK_INTERVAL_S)
+        self._activations.decay_counts(TICK_INTERVAL_S)
+        token = self._lease.get_token()
+        if token and self._store.prepare_write(token):
+            records = self._tracker.advance_migrations() + self._scheduler.start_migrations(
+                self._store.records, self._tracker.abandon_times, now, self._store.assign_epoch
+            )
+            if records:
+                self._store.write_records(records)
+        self._fleet.send_polls()

@@ -1,0 +1,129 @@
+"""Which lanes start a migration, and when."""
+
+import math
+from collections.abc import Callable, Iterator, Mapping
+
+from orbitmesh.controller.activations import ActivationHistory
+from orbitmesh.controller.fleet import Fleet
+from orbitmesh.placement.plan import LanePlan, Plan
+from orbitmesh.placement.planner import fits_during_move, revise_lane
+from orbitmesh.protocol.assignments import get_assigned_blocks
+from orbitmesh.protocol.context import NodeContext
+from orbitmesh.protocol.lane_records import CLOSED_PHASES, LaneRecord, Phase
+
+REVISIONS_PER_TICK = 2
+"""Calls of revise_lane in one tick, few enough that the lease is renewed on time."""
+REVISION_INTERVAL_S = 30.0
+REPAIR_INTERVAL_S = 5.0
+"""The time between revisions of a lane that has a failed satellite."""
+ABANDON_BACKOFF_S = 30.0
+MAX_MIGRATION_COUNT = 8
+MAX_CLOSED_LANE_COUNT = 2
+MIN_LANES_PER_CLOSED_LANE = 8
+MAX_FAILED_SHARE = 0.5
+"""More silent satellites than this indicate a ground outage, which no new plan can repair."""
+
+
+class MigrationScheduler:
+    def __init__(
+        self, context: NodeContext, fleet: Fleet, activations: ActivationHistory, is_revision_enabled: bool
+    ) -> None:
+        self._context = context
+        self._fleet = fleet
+        self._activations = activations
+        self._is_revision_enabled = is_revision_enabled
+        self._proposals: dict[int, LanePlan] = {}
+        self._revision_times: dict[int, float] = {}
+
+    def propose_lane(self, lane_plan: LanePlan) -> None:
+        self._proposals[lane_plan.lane] = lane_plan
+
+    def start_migrations(
+        self,
+        records: Mapping[int, LaneRecord],
+        abandon_times: Mapping[int, float],
+        time: float,
+        assign_epoch: Callable[[LanePlan], LanePlan],
+    ) -> list[LaneRecord]:
+        """Return the first record of each migration that starts now. time is the time into the orbit."""
+        records = dict(records)
+        started = []
+        for proposal in self._iterate_proposals(records, abandon_times, time):
+            lane = proposal.lane
+            if not self._can_start(records, proposal):
+                continue
+            is_fitting = fits_during_move(_get_plan(records), proposal, self._context.costs)
+            if is_fitting or self._can_close_lane(records):
+                phase: Phase = "preparing" if is_fitting else "draining"
+                records[lane] = LaneRecord(records[lane].plan, phase, assign_epoch(proposal))
+                started.append(records[lane])
+                self._proposals.pop(lane, None)
+        return started
+
+    def _iterate_proposals(
+        self, records: Mapping[int, LaneRecord], abandon_times: Mapping[int, float], time: float
+    ) -> Iterator[LanePlan]:
+        """Yield the explicit proposals, then the planner's. records may change between items."""
+        yield from list(self._proposals.values())
+        context, fleet = self._context, self._fleet
+        failed_share = len(fleet.failed_satellites) / len(context.nodes.satellites)
+        if not self._is_revision_enabled or failed_share > MAX_FAILED_SHARE:
+            return
+        due_lanes = sorted(
+            (interval_s, self._revision_times.get(lane, 0.0), lane)
+            for lane, record in records.items()
+            if record.phase == "serving"
+            and lane not in self._proposals
+            and fleet.time - abandon_times.get(lane, -math.inf) >= ABANDON_BACKOFF_S
+            and fleet.time - self._revision_times.get(lane, 0.0) >= (interval_s := self._get_interval(record))
+        )
+        for _, _, lane in due_lanes[:REVISIONS_PER_TICK]:
+            self._revision_times[lane] = fleet.time
+            proposal = revise_lane(
+                _get_plan(records),
+                lane,
+                context.scenario,
+                context.contact_plan,
+                context.costs,
+                self._activations.get_counts(),
+                fleet.failed_satellites,
+                time,
+            )
+            if proposal:
+                yield proposal
+
+    def _get_interval(self, record: LaneRecord) -> float:
+        failed_satellites = self._fleet.failed_satellites
+        if failed_satellites and not failed_satellites.isdisjoint(get_assigned_blocks(record.plan)):
+            return REPAIR_INTERVAL_S
+        return REVISION_INTERVAL_S
+
+    @staticmethod
+    def _can_start(records: Mapping[int, LaneRecord], proposal: LanePlan) -> bool:
+        """Check that the lane is idle, and that no other migration counts on the memory of its satellites."""
+        migrating = [record for record in records.values() if record.phase != "serving"]
+        satellites = get_assigned_blocks(proposal).keys()
+        return (
+            records[proposal.lane].phase == "serving"
+            and len(migrating) < MAX_MIGRATION_COUNT
+            and all(
+                satellites.isdisjoint(get_assigned_blocks(plan))
+                for record in migrating
+                for plan in (record.plan, record.other_plan)
+                if plan
+            )
+        )
+
+    @staticmethod
+    def _can_close_lane(records: Mapping[int, LaneRecord]) -> bool:
+        """Check that the streams of one more closed lane would have other lanes to move to."""
+        limit = min(MAX_CLOSED_LANE_COUNT, math.ceil((len(records) - 1) / MIN_LANES_PER_CLOSED_LANE))
+        return sum(record.phase in CLOSED_PHASES for record in records.values()) < limit
+
+
+def _get_plan(records: Mapping[int, LaneRecord]) -> Plan:
+    """Return the plan that will hold once the migrations in progress have committed."""
+    return tuple(
+        record.other_plan if record.other_plan and record.phase != "retiring" else record.plan
+        for _, record in sorted(records.items())
+    )

@@ -1,0 +1,79 @@
+"""The keys and values under which the store keeps plans. The key prefix holds the format's version."""
+
+import zlib
+from collections.abc import Mapping
+from functools import cached_property
+from typing import Literal
+
+import msgspec
+
+from orbitmesh.placement.plan import LanePlan, Plan
+
+CONTROL_PREFIX = "control/v1/"
+DEPLOYMENT_KEY = CONTROL_PREFIX + "deployment"
+"""The digest of the deployment that is running."""
+LAST_EPOCH_KEY = CONTROL_PREFIX + "last-epoch"
+"""The highest epoch number that any deployment has allocated, in decimal."""
+
+Phase = Literal["serving", "preparing", "retiring", "draining", "replacing", "restoring"]
+CLOSED_PHASES = ("draining", "replacing", "restoring")
+"""The phases in which stations move streams off the lane."""
+
+
+class LaneRecord(msgspec.Struct, frozen=True, dict=True):
+    plan: LanePlan
+    """The committed plan."""
+    phase: Phase = "serving"
+    other_plan: LanePlan | None = None
+    """The previous plan while retiring. The next plan while preparing, draining or replacing."""
+    revision: int = 0
+    """Increases with each write to any lane of the deployment."""
+
+    @cached_property
+    def live_plans(self) -> tuple[LanePlan, ...]:
+        """The plans whose blocks satellites must hold in this phase, the most urgent first."""
+        if self.other_plan is None or self.phase == "draining":
+            return (self.plan,)
+        return (self.other_plan,) if self.phase == "replacing" else (self.plan, self.other_plan)
+
+
+class DeploymentKeys:
+    """The keys of one deployment. A lane without a key of its own is still in its first epoch."""
+
+    def __init__(self, deployment: str) -> None:
+        self.deployment = deployment
+        self.prefix = f"{CONTROL_PREFIX}plans/{deployment}/"
+        self.first_plan_key = self.prefix + "first"
+        self.revisions_key = self.prefix + "revisions"
+        self._lane_prefix = self.prefix + "lanes/"
+
+    def get_lane_key(self, lane: int) -> str:
+        return f"{self._lane_prefix}{lane:06d}"
+
+    def decode_records(self, values: Mapping[str, bytes]) -> dict[int, LaneRecord]:
+        """Return the records that values holds, by lane. values may hold other keys too."""
+        records = {}
+        if self.first_plan_key in values:
+            plan = msgspec.msgpack.decode(zlib.decompress(values[self.first_plan_key]), type=Plan)
+            records = {lane_plan.lane: LaneRecord(lane_plan) for lane_plan in plan}
+        for key, value in values.items():
+            if key.startswith(self._lane_prefix):
+                record = msgspec.msgpack.decode(value, type=LaneRecord)
+                records[record.plan.lane] = record
+        return records
+
+    def decode_revisions(self, values: Mapping[str, bytes]) -> dict[int, int]:
+        """Return the revision of each lane that has a key of its own."""
+        value = values.get(self.revisions_key)
+        return msgspec.msgpack.decode(value, type=dict[int, int]) if value else {}
+
+
+def encode_first_plan(plan: Plan) -> bytes:
+    """Compress the plans of all lanes into one value, so that one transaction commits them all."""
+    return zlib.compress(msgspec.msgpack.encode(plan))
+
+
+def decode_committed_plans(values: Mapping[str, bytes]) -> list[LanePlan]:
+    """Return the running deployment's committed plans, given the store's entries under CONTROL_PREFIX."""
+    keys = DeploymentKeys(values.get(DEPLOYMENT_KEY, b"").decode())
+    return [record.plan for record in keys.decode_records(values).values()]

@@ -1,0 +1,64 @@
+"""A satellite's verified blocks, in memory and on disk, within its weight memory."""
+
+from collections.abc import Collection
+from typing import Any
+
+from numpy.typing import NDArray
+
+from orbitmesh.protocol.context import NodeContext
+from orbitmesh.protocol.environment import Disk
+
+BLOCK_FILE_PREFIX = "block-v1-"
+
+
+class BlockStore:
+    def __init__(self, disk: Disk, context: NodeContext) -> None:
+        self._disk = disk
+        self._catalog = context.catalog
+        self._costs = context.costs
+        self.blocks: dict[str, NDArray[Any]] = {}
+        self.used_bytes = 0
+        """The full size of blocks."""
+        self.corrupt_block_count = 0
+
+    def load_blocks(self, block_ids: Collection[str]) -> None:
+        """Load those of block_ids whose files are intact and fit, and delete every other block file."""
+        for name in self._disk.list_files():
+            if name.startswith(BLOCK_FILE_PREFIX):
+                block_id = name.removeprefix(BLOCK_FILE_PREFIX)
+                if block_id not in block_ids or not self._admit_block(block_id, self._read_file(block_id)):
+                    self._disk.delete_file(name)
+
+    def has_capacity(self, block_id: str) -> bool:
+        return self.used_bytes + self._costs.get_block_bytes(block_id) <= self._costs.weight_capacity_bytes
+
+    def add_block(self, block_id: str, data: bytes) -> bool:
+        """Keep the block, unless it does not fit or the digest of data is wrong. Return whether it is kept."""
+        is_admitted = self._admit_block(block_id, data)
+        if is_admitted:
+            self._disk.write_file(BLOCK_FILE_PREFIX + block_id, data)
+        return is_admitted
+
+    def retain_blocks(self, block_ids: Collection[str]) -> None:
+        """Delete every block that is not in block_ids."""
+        for block_id in [block_id for block_id in self.blocks if block_id not in block_ids]:
+            del self.blocks[block_id]
+            self.used_bytes -= self._costs.get_block_bytes(block_id)
+            self._disk.delete_file(BLOCK_FILE_PREFIX + block_id)
+
+    def get_block_data(self, block_id: str) -> bytes | None:
+        return self._read_file(block_id) if block_id in self.blocks else None
+
+    def _read_file(self, block_id: str) -> bytes:
+        return self._disk.read_file(BLOCK_FILE_PREFIX + block_id) or b""
+
+    def _admit_block(self, block_id: str, data: bytes) -> bool:
+        if not self.has_capacity(block_id):
+            return False
+        block = self._catalog.load_block(block_id, data)
+        if block is None:
+            self.corrupt_block_count += 1
+            return False
+        self.blocks[block_id] = block
+        self.used_bytes += self._costs.get_block_bytes(block_id)
+        return True

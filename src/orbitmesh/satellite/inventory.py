@@ -1,0 +1,150 @@
+"""The plans that name a satellite, and the blocks that they assign to it."""
+
+import hashlib
+from typing import Any
+
+from orbitmesh.model.checkpoint import Checkpoint
+from orbitmesh.placement.plan import LanePlan, Plan
+from orbitmesh.protocol.assignments import get_assigned_blocks, get_named_satellites
+from orbitmesh.protocol.context import NodeContext
+from orbitmesh.protocol.control_messages import (
+    AssignmentUpdate,
+    HeldLane,
+    HeldPlan,
+    LaneAssignment,
+    SatelliteReport,
+)
+from orbitmesh.protocol.environment import Disk, Environment
+from orbitmesh.routing.network import Network
+from orbitmesh.satellite.activations import ActivationCounter
+from orbitmesh.satellite.block_fetcher import BlockFetcher
+from orbitmesh.satellite.block_server import BlockServer
+from orbitmesh.satellite.block_store import BLOCK_FILE_PREFIX, BlockStore
+from orbitmesh.satellite.manifest import read_manifest, write_manifest
+from orbitmesh.satellite.reporter import Reporter
+
+PRELOAD_FILE = "preload-v1"
+"""Holds a digest of the model and the first placement that the disk was preloaded with."""
+UNKNOWN_REVISION = -1
+"""The revision of a plan from the disk, which any station's record supersedes."""
+
+
+class Inventory:
+    """Converges on what the stations say that this satellite should hold, whatever the disk held."""
+
+    def __init__(self, environment: Environment, context: NodeContext, network: Network) -> None:
+        self._environment = environment
+        self._context = context
+        self._store = BlockStore(environment.disk, context)
+        self._server = BlockServer(network, self._store.get_block_data)
+        self._fetcher = BlockFetcher(environment, context, network, self._store, self._update_missing_blocks)
+        self._reporter = Reporter(environment, context, network, self._create_report)
+        self._activations = ActivationCounter()
+        self.get_block = self._store.blocks.get
+        """Return the verified block with that id, or None."""
+        self.count_activations = self._activations.count_activations
+        self._assignments: dict[int, LaneAssignment] = {}
+        self._plans: dict[bytes, LanePlan] = {}
+        self._assigned_blocks: dict[bytes, list[str]] = {}
+        self._missing_bytes: dict[bytes, int] = {}
+        self._plan_miss_count = 0
+        network.subscribe(AssignmentUpdate, self._handle_update)
+        self._load_disk()
+
+    def get_plan(self, lane: int, epoch: int, digest: bytes) -> LanePlan | None:
+        """Return the plan if this satellite has it. Otherwise ask a station for an update and return None."""
+        plan = self._plans.get(digest)
+        if plan is not None and plan.epoch == epoch and plan.lane == lane:
+            return plan
+        self._plan_miss_count += 1
+        self._reporter.request_update()
+        return None
+
+    def is_ready(self, plan: LanePlan) -> bool:
+        """Return whether this satellite has plan, and every block that plan assigns to it."""
+        return self._missing_bytes.get(plan.digest) == 0
+
+    def get_status(self) -> dict[str, Any]:
+        return {
+            "epochs": sorted([plan.lane, plan.epoch] for plan in self._plans.values()),
+            "block_count": len(self._store.blocks),
+            "weight_bytes": self._store.used_bytes,
+            "corrupt_block_count": self._store.corrupt_block_count,
+            "plan_miss_count": self._plan_miss_count,
+            "sent_chunk_count": self._server.sent_chunk_count,
+            **self._fetcher.get_status(),
+        }
+
+    def _load_disk(self) -> None:
+        plans = read_manifest(self._environment.disk, self._context.model_digest)
+        if plans is None:
+            self._store.load_blocks(set(self._context.catalog.block_ids))
+            self._reporter.request_update()
+            return
+        for lane in dict.fromkeys(plan.lane for plan in plans):
+            lane_plans = tuple(plan for plan in plans if plan.lane == lane)
+            self._assignments[lane] = LaneAssignment(lane, UNKNOWN_REVISION, lane_plans)
+        self._store.load_blocks(self._index_plans())
+        self._update_missing_blocks()
+
+    def _handle_update(self, station: int, update: AssignmentUpdate) -> None:
+        self._reporter.confirm_update()
+        for assignment in update.assignments:
+            previous = self._assignments.get(assignment.lane)
+            if previous is None or assignment.revision >= previous.revision:
+                self._assignments[assignment.lane] = assignment
+        self._store.retain_blocks(self._index_plans())
+        if update.assignments:
+            write_manifest(self._environment.disk, self._context.model_digest, self._plans.values())
+        self._fetcher.add_sources(update.block_holders, station)
+        self._update_missing_blocks()
+
+    def _index_plans(self) -> set[str]:
+        """Rebuild the indexes by plan digest, and return the ids of all assigned blocks."""
+        self._plans = {plan.digest: plan for lane in self._assignments.values() for plan in lane.plans}
+        self._assigned_blocks = {
+            digest: sorted(get_assigned_blocks(plan).get(self._environment.node_id, ()))
+            for digest, plan in self._plans.items()
+        }
+        return {block_id for block_ids in self._assigned_blocks.values() for block_id in block_ids}
+
+    def _update_missing_blocks(self) -> None:
+        all_missing: dict[str, None] = {}
+        self._missing_bytes = {}
+        for digest, block_ids in self._assigned_blocks.items():
+            missing = [block_id for block_id in block_ids if block_id not in self._store.blocks]
+            self._missing_bytes[digest] = sum(map(self._context.costs.get_block_bytes, missing))
+            all_missing.update(dict.fromkeys(missing))
+        self._fetcher.set_missing_blocks(list(all_missing))
+        if self._fetcher.get_unlocated_blocks():
+            self._reporter.request_update()
+
+    def _create_report(self, is_reply_expected: bool) -> SatelliteReport:
+        lanes = {
+            lane: HeldLane(
+                assignment.revision,
+                tuple(HeldPlan(plan.digest, self._missing_bytes[plan.digest]) for plan in assignment.plans),
+            )
+            for lane, assignment in self._assignments.items()
+            if assignment.plans
+        }
+        return SatelliteReport(
+            satellite=self._environment.node_id,
+            lanes=lanes,
+            unlocated_block_ids=self._fetcher.get_unlocated_blocks(),
+            activations=self._activations.flush_counts(),
+            is_reply_expected=is_reply_expected,
+        )
+
+
+def preload_disk(disk: Disk, satellite: int, plan: Plan, checkpoint: Checkpoint) -> None:
+    """Write the satellite's part of the first placement, unless the disk already descends from it."""
+    digest = hashlib.sha256(checkpoint.digest.encode() + b"".join(lane.digest for lane in plan)).digest()
+    if disk.read_file(PRELOAD_FILE) == digest:
+        return
+    lane_plans = [lane_plan for lane_plan in plan if satellite in get_named_satellites(lane_plan)]
+    for lane_plan in lane_plans:
+        for block_id in sorted(get_assigned_blocks(lane_plan).get(satellite, ())):
+            disk.write_file(BLOCK_FILE_PREFIX + block_id, checkpoint.get_block_data(block_id))
+    write_manifest(disk, checkpoint.digest, lane_plans)
+    disk.write_file(PRELOAD_FILE, digest)

@@ -1,0 +1,99 @@
+"""A station's service to satellites: their plans, the holders of blocks, and the relay to the controllers."""
+
+from collections.abc import Iterator, Sequence
+
+import numpy as np
+from scipy.sparse.csgraph import dijkstra
+
+from orbitmesh.protocol.assignments import get_assigned_blocks, get_named_satellites
+from orbitmesh.protocol.context import NodeContext
+from orbitmesh.protocol.control_messages import (
+    AssignmentUpdate,
+    HeldLane,
+    LaneAssignment,
+    PollSatellites,
+    ReportRequest,
+    SatelliteReport,
+)
+from orbitmesh.protocol.environment import Environment
+from orbitmesh.protocol.lane_records import LaneRecord
+from orbitmesh.routing.network import Network
+
+HOLDER_COUNT = 3
+"""The holders that a satellite tries for a block before the station."""
+TRANSFER_DURATION_S = 30.0
+"""The distance to a holder is measured on the links that are scheduled for this long."""
+NO_PLANS = HeldLane(revision=0, plans=())
+
+
+class SatelliteGateway:
+    def __init__(self, environment: Environment, context: NodeContext, network: Network) -> None:
+        self._environment = environment
+        self._context = context
+        self._network = network
+        self._records: dict[int, LaneRecord] = {}
+        self._named_satellites: dict[int, list[set[int]]] = {}
+        """By lane, the satellites that each of its live plans names."""
+        self._satellite_lanes: dict[int, set[int]] = {
+            satellite: set() for satellite in context.nodes.satellites
+        }
+        """By satellite, the lanes that name it or have named it."""
+        network.subscribe(SatelliteReport, self._handle_report)
+        network.subscribe(PollSatellites, self._handle_poll)
+
+    def set_record(self, record: LaneRecord) -> None:
+        lane = record.plan.lane
+        self._records[lane] = record
+        self._named_satellites[lane] = [get_named_satellites(plan) for plan in record.live_plans]
+        for satellite in set().union(*self._named_satellites[lane]):
+            self._satellite_lanes[satellite].add(lane)
+
+    def _handle_poll(self, controller: int, poll: PollSatellites) -> None:
+        for satellite in poll.satellites:
+            self._network.send(satellite, ReportRequest())
+
+    def _handle_report(self, satellite: int, report: SatelliteReport) -> None:
+        for controller in self._context.nodes.controllers:
+            self._network.send(controller, report)
+        if not self._records:
+            return
+        assignments = tuple(self._iterate_corrections(report))
+        if assignments or report.unlocated_block_ids or report.is_reply_expected:
+            holders = self._find_holders(satellite, report.unlocated_block_ids)
+            self._network.send(satellite, AssignmentUpdate(assignments, holders))
+
+    def _iterate_corrections(self, report: SatelliteReport) -> Iterator[LaneAssignment]:
+        """Yield the lanes in which the report's plans differ from records that are at least as recent."""
+        for lane in sorted(self._satellite_lanes[report.satellite].union(report.lanes)):
+            held = report.lanes.get(lane, NO_PLANS)
+            record = self._records.get(lane)
+            if record is None:
+                yield LaneAssignment(lane, held.revision, ())
+            elif record.revision >= held.revision:
+                named = zip(record.live_plans, self._named_satellites[lane], strict=True)
+                plans = tuple(plan for plan, satellites in named if report.satellite in satellites)
+                if {plan.digest for plan in plans} != {plan.digest for plan in held.plans}:
+                    yield LaneAssignment(lane, record.revision, plans)
+
+    def _find_holders(self, satellite: int, block_ids: Sequence[str]) -> dict[str, tuple[int, ...]]:
+        """Return the nearest other satellites to which a committed plan assigns each block."""
+        holders: dict[str, tuple[int, ...]] = dict.fromkeys(block_ids, ())
+        if not holders:
+            return holders
+        graph = self._context.contact_plan.get_graph(self._environment.now, TRANSFER_DURATION_S)
+        delays = dijkstra(graph, directed=False, indices=satellite)
+        remaining = set(block_ids)
+        for candidate in np.argsort(delays, kind="stable")[1:].tolist():
+            for block_id in remaining & self._get_committed_blocks(candidate):
+                holders[block_id] += (candidate,)
+                if len(holders[block_id]) == HOLDER_COUNT:
+                    remaining.remove(block_id)
+            if not remaining:
+                break
+        return holders
+
+    def _get_committed_blocks(self, satellite: int) -> set[str]:
+        block_ids: set[str] = set()
+        for lane in self._satellite_lanes[satellite]:
+            block_ids.update(get_assigned_blocks(self._records[lane].plan).get(satellite, ()))
+        return block_ids
