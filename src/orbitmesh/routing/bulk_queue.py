@@ -1,0 +1,48 @@
+"""The low-priority queue of one link."""
+
+from collections import deque
+
+from orbitmesh.protocol.environment import Environment
+from orbitmesh.routing.channel import Channel
+from orbitmesh.routing.counters import RoutingCounters
+from orbitmesh.routing.frames import Packet
+
+MAX_QUEUED_PACKETS = 256
+
+
+class BulkQueue:
+    """Sends one packet whenever the link is idle, so other traffic waits for at most one bulk frame."""
+
+    def __init__(self, environment: Environment, channel: Channel, counters: RoutingCounters) -> None:
+        self.byte_count = 0
+        """The charged size of the waiting packets."""
+        self._environment = environment
+        self._channel = channel
+        self._counters = counters
+        self._packets: deque[Packet] = deque()
+        self._has_timer = False
+
+    def add_packet(self, packet: Packet) -> None:
+        if len(self._packets) >= MAX_QUEUED_PACKETS:
+            self._counters.dropped_packets += 1
+            return
+        self._packets.append(packet)
+        self.byte_count += packet.get_charged_bytes()
+        if not self._has_timer:
+            self._send_if_idle(self._environment.now)
+
+    def take_packets(self) -> list[Packet]:
+        packets = list(self._packets)
+        self._packets.clear()
+        self.byte_count = 0
+        return packets
+
+    def _send_if_idle(self, time: float) -> None:
+        if self._packets and self._channel.idle_time <= time:
+            packet = self._packets.popleft()
+            self.byte_count -= packet.get_charged_bytes()
+            self._channel.send_packet(packet)
+        self._has_timer = bool(self._packets)
+        if self._has_timer:
+            idle_time = max(self._channel.idle_time, self._environment.now)
+            self._environment.call_at(idle_time, self._send_if_idle, idle_time)

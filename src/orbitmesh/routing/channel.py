@@ -1,0 +1,199 @@
+"""Reliable, unordered transfer of packets to one neighbor."""
+
+from collections.abc import Callable
+from dataclasses import dataclass
+from math import inf
+
+from orbitmesh.orbit.contact_plan import ContactPlan
+from orbitmesh.protocol.environment import Cancellable, Environment
+from orbitmesh.routing.counters import RoutingCounters
+from orbitmesh.routing.duplicates import WINDOW_SIZE, DuplicateFilter
+from orbitmesh.routing.frames import Frame, Packet, encode_frame
+
+ACKNOWLEDGEMENT_DELAY_S = 0.015
+TIMER_SLACK_S = 0.003
+"""The timer may fire this long after a deadline, which saves replacing it for a small difference."""
+RETRANSMISSION_MARGIN_S = 0.010
+"""Covers TIMER_SLACK_S, host lateness and a frame ahead of the acknowledgement on the reverse link."""
+SILENCE_TIMEOUT_S = 0.2
+MIN_ATTEMPTS_BEFORE_SILENCE = 3
+"""Keeps a pause of this process from being taken for silence of the neighbor."""
+MAX_ATTEMPT_COUNT = 10
+PROBE_INTERVAL_S = 0.25
+MAX_PENDING_ACKNOWLEDGEMENTS = 64
+
+
+@dataclass(slots=True)
+class Transmission:
+    packet: Packet
+    first_departure_time: float
+    deadline: float
+    attempt_count: int = 1
+
+
+class Channel:
+    """Sequence numbers, acknowledgements, retransmission and silence detection, on one timer."""
+
+    def __init__(
+        self,
+        environment: Environment,
+        contact_plan: ContactPlan,
+        neighbor: int,
+        counters: RoutingCounters,
+        handle_silence_change: Callable[[], None],
+    ) -> None:
+        self.is_silent = False
+        self.idle_time = -inf
+        """The time at which the last queued frame has left."""
+        self._environment = environment
+        self._contact_plan = contact_plan
+        self._neighbor = neighbor
+        self._counters = counters
+        self._handle_silence_change = handle_silence_change
+        self._sequence = environment.random.getrandbits(31)
+        self._unacknowledged: dict[int, Transmission] = {}
+        self._duplicates = DuplicateFilter()
+        self._pending_acknowledgements: list[int] = []
+        self._last_acknowledged_time = -inf
+        self._acknowledgement_deadline = inf
+        self._retry_deadline = inf
+        """The time of the next retransmission or, while the neighbor is silent, of the next probe."""
+        self._timer: Cancellable | None = None
+        self._timer_time = inf
+
+    def send_packet(self, packet: Packet) -> None:
+        if len(self._unacknowledged) >= WINDOW_SIZE:
+            self._counters.dropped_packets += 1
+            return
+        self._sequence += 1
+        self._counters.sent_frames += 1
+        self._transmit_frame(self._sequence, packet)
+        deadline = self.idle_time + self._get_timeout()
+        self._unacknowledged[self._sequence] = Transmission(packet, self.idle_time, deadline)
+        if deadline < self._retry_deadline:
+            self._retry_deadline = deadline
+        self._update_timer()
+
+    def receive_frame(self, frame: Frame) -> Packet | None:
+        """Return the frame's packet unless it has none or is a duplicate."""
+        packet = None
+        was_silent = self.is_silent
+        if frame.acknowledgements:
+            self._apply_acknowledgements(frame.acknowledgements)
+        if frame.sequence is not None:
+            pending = self._pending_acknowledgements
+            if not pending:
+                self._acknowledgement_deadline = self._environment.now + ACKNOWLEDGEMENT_DELAY_S
+            pending.append(frame.sequence)
+            if self._duplicates.add_sequence(frame.sequence):
+                packet = frame.packet
+            else:
+                self._counters.duplicate_frames += 1
+            if self.is_silent:
+                # The frame proves only the inbound direction, so test the outbound one.
+                self._transmit_probe()
+            elif packet is None or len(pending) >= MAX_PENDING_ACKNOWLEDGEMENTS:
+                self._transmit_acknowledgements()
+        self._update_timer()
+        if was_silent and not self.is_silent:
+            self._handle_silence_change()
+        return packet
+
+    def take_unacknowledged(self) -> list[Packet]:
+        """Stop retransmitting and probing, and return the packets that may not have arrived."""
+        packets = [transmission.packet for transmission in self._unacknowledged.values()]
+        self._unacknowledged.clear()
+        self._retry_deadline = inf
+        self._update_timer()
+        return packets
+
+    def start_probing(self) -> None:
+        """Probe the silent neighbor until it acknowledges or take_unacknowledged is called."""
+        self._transmit_probe()
+        self._retry_deadline = self._environment.now + PROBE_INTERVAL_S
+        self._update_timer()
+
+    def _get_timeout(self) -> float:
+        environment = self._environment
+        delay_s = self._contact_plan.get_delay(environment.node_id, self._neighbor, environment.now)
+        return 2 * delay_s + ACKNOWLEDGEMENT_DELAY_S + RETRANSMISSION_MARGIN_S
+
+    def _transmit_frame(self, sequence: int | None, packet: Packet | None) -> None:
+        data = encode_frame(Frame(self._pending_acknowledgements, sequence, packet))
+        self._pending_acknowledgements.clear()
+        self._acknowledgement_deadline = inf
+        extra_bytes = 0 if packet is None else packet.extra_bytes
+        self.idle_time = self._environment.transmit_frame(self._neighbor, data, extra_bytes)
+
+    def _transmit_acknowledgements(self) -> None:
+        self._counters.acknowledgement_frames += 1
+        self._transmit_frame(None, None)
+
+    def _transmit_probe(self) -> None:
+        self._sequence += 1
+        self._transmit_frame(self._sequence, None)
+
+    def _apply_acknowledgements(self, sequences: list[int]) -> None:
+        for sequence in sequences:
+            self._unacknowledged.pop(sequence, None)
+        self._last_acknowledged_time = self._environment.now
+        self.is_silent = False
+        self._update_retry_deadline()
+
+    def _update_retry_deadline(self) -> None:
+        deadline = inf
+        for transmission in self._unacknowledged.values():
+            if transmission.deadline < deadline:
+                deadline = transmission.deadline
+        self._retry_deadline = deadline
+
+    def _update_timer(self) -> None:
+        """Replace the timer if it is too late, or if it would soon fire with nothing to do.
+
+        A wake-up of the process costs far more than replacing a timer.
+        """
+        deadline = min(self._acknowledgement_deadline, self._retry_deadline)
+        if deadline <= self._timer_time <= deadline + TIMER_SLACK_S:
+            return
+        if self._environment.now + ACKNOWLEDGEMENT_DELAY_S < self._timer_time < deadline < inf:
+            return
+        if self._timer is not None:
+            self._timer.cancel()
+        self._timer_time = deadline
+        self._timer = self._environment.call_at(deadline, self._handle_timer) if deadline < inf else None
+
+    def _handle_timer(self) -> None:
+        # A driver that converts between clocks may round `now` to just below the timer's time.
+        now = max(self._environment.now, self._timer_time)
+        self._timer, self._timer_time = None, inf
+        if self._retry_deadline <= now:
+            if self.is_silent:
+                self.start_probing()
+            else:
+                self._retransmit_overdue(now)
+        if self._acknowledgement_deadline <= now:
+            self._transmit_acknowledgements()
+        self._update_timer()
+
+    def _retransmit_overdue(self, now: float) -> None:
+        timeout_s = self._get_timeout()
+        for sequence, transmission in list(self._unacknowledged.items()):
+            if transmission.deadline > now:
+                continue
+            wait_start_time = max(transmission.first_departure_time, self._last_acknowledged_time)
+            silence_time = wait_start_time + SILENCE_TIMEOUT_S
+            if now >= silence_time and transmission.attempt_count >= MIN_ATTEMPTS_BEFORE_SILENCE:
+                self.is_silent = True
+                self._handle_silence_change()
+                return
+            if transmission.attempt_count >= MAX_ATTEMPT_COUNT:
+                del self._unacknowledged[sequence]
+                self._counters.dropped_packets += 1
+                continue
+            self._counters.sent_frames += 1
+            self._counters.retransmitted_frames += 1
+            self._transmit_frame(sequence, transmission.packet)
+            transmission.attempt_count += 1
+            backoff_time = self.idle_time + timeout_s * transmission.attempt_count
+            transmission.deadline = max(self.idle_time + timeout_s, min(backoff_time, silence_time))
+        self._update_retry_deadline()

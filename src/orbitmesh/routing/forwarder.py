@@ -1,0 +1,122 @@
+"""The choice of each packet's next link."""
+
+from collections import deque
+from collections.abc import Mapping
+
+from orbitmesh.protocol.context import NodeContext
+from orbitmesh.protocol.environment import Environment
+from orbitmesh.routing.counters import RoutingCounters
+from orbitmesh.routing.frames import Packet, get_link_key
+from orbitmesh.routing.link import Link
+from orbitmesh.routing.routes import RouteTable
+
+MAX_FAILED_LINKS = 48
+MAX_HELD_PACKETS = 256
+HOLD_TIMEOUT_S = 0.5
+
+
+class Forwarder:
+    """Follows a packet's source route, replaces it when its next link is unusable, or holds the packet."""
+
+    def __init__(
+        self,
+        environment: Environment,
+        context: NodeContext,
+        usable_links: Mapping[int, Link],
+        counters: RoutingCounters,
+    ) -> None:
+        self._environment = environment
+        self._usable_links = usable_links
+        self._counters = counters
+        self._routes = RouteTable(environment.node_id, context.nodes, context.contact_plan)
+        shell = context.scenario.constellation
+        self._max_hop_count = 2 * (shell.plane_count + shell.satellites_per_plane) + 16
+        self._held_packets: deque[tuple[float, Packet]] = deque()
+        """(expiry time, packet), oldest first."""
+        self._has_hold_timer = False
+
+    @property
+    def held_count(self) -> int:
+        return len(self._held_packets)
+
+    def get_route_delay(self, destination: int) -> float:
+        tree = self._routes.get_tree(self._environment.now, tuple(sorted(self._usable_links)), ())
+        return tree.delays.item(destination)
+
+    def forward_packet(self, packet: Packet) -> None:
+        if packet.hop_count >= self._max_hop_count or len(packet.failed_links) > MAX_FAILED_LINKS:
+            self._counters.dropped_packets += 1
+        elif not self._send_packet(packet):
+            self._hold_packet(packet)
+
+    def reroute_packet(self, packet: Packet, failed_neighbor: int) -> None:
+        self._discard_route(packet, failed_neighbor)
+        self.forward_packet(packet)
+
+    def retry_held_packets(self) -> None:
+        self._held_packets = deque(entry for entry in self._held_packets if not self._send_packet(entry[1]))
+
+    def _send_packet(self, packet: Packet) -> bool:
+        """Queue the packet on a link. Return False if there is no route."""
+        link = self._usable_links.get(packet.destination)
+        if link is not None:
+            packet.route = (packet.destination,)
+        elif packet.route:
+            link = self._usable_links.get(packet.route[0])
+            if link is None:
+                self._discard_route(packet, packet.route[0])
+        if packet.is_bulk and (link is None or not link.has_volume(packet.get_charged_bytes())):
+            byte_count = packet.get_charged_bytes()
+            first_hops = [hop for hop, other in self._usable_links.items() if other.has_volume(byte_count)]
+            link = self._assign_route(packet, tuple(sorted(first_hops))) or link
+        if link is None:
+            link = self._assign_route(packet, tuple(sorted(self._usable_links)))
+            if link is None:
+                return False
+        packet.route = packet.route[1:]
+        packet.hop_count += 1
+        if packet.is_bulk:
+            link.bulk_queue.add_packet(packet)
+        else:
+            link.channel.send_packet(packet)
+        return True
+
+    def _discard_route(self, packet: Packet, failed_neighbor: int) -> None:
+        self._counters.rerouted_packets += 1
+        packet.route = ()
+        _add_failed_links(packet, (get_link_key(self._environment.node_id, failed_neighbor),))
+
+    def _assign_route(self, packet: Packet, first_hops: tuple[int, ...]) -> Link | None:
+        """Give the packet the shortest route through one of first_hops, and return its first link."""
+        if not first_hops:
+            return None
+        tree = self._routes.get_tree(self._environment.now, first_hops, packet.failed_links)
+        route = tree.get_route(packet.destination)
+        if not route:
+            return None
+        packet.route = route
+        _add_failed_links(packet, tree.own_failed_links)
+        return self._usable_links[route[0]]
+
+    def _hold_packet(self, packet: Packet) -> None:
+        if len(self._held_packets) >= MAX_HELD_PACKETS:
+            self._held_packets.popleft()
+            self._counters.dropped_packets += 1
+        self._held_packets.append((self._environment.now + HOLD_TIMEOUT_S, packet))
+        if not self._has_hold_timer:
+            self._expire_held_packets(self._environment.now)
+
+    def _expire_held_packets(self, time: float) -> None:
+        while self._held_packets and self._held_packets[0][0] <= time:
+            if not self._send_packet(self._held_packets.popleft()[1]):
+                self._counters.dropped_packets += 1
+        self._has_hold_timer = bool(self._held_packets)
+        if self._has_hold_timer:
+            expiry_time = self._held_packets[0][0]
+            self._environment.call_at(expiry_time, self._expire_held_packets, expiry_time)
+
+
+def _add_failed_links(packet: Packet, keys: tuple[int, ...]) -> None:
+    if keys:
+        # Sorted, so that equal sets share one cached route tree.
+        packet.failed_links = tuple(sorted({*packet.failed_links, *keys}))

@@ -1,0 +1,43 @@
+"""The wire format of frames, and of the routed packets that they carry."""
+
+from typing import Annotated
+
+import msgspec
+
+NodeId = Annotated[int, msgspec.Meta(ge=0, lt=1 << 16)]
+LinkKey = Annotated[int, msgspec.Meta(ge=0, lt=1 << 32)]
+NonNegative = Annotated[int, msgspec.Meta(ge=0)]
+
+
+class Packet(msgspec.Struct, array_like=True, omit_defaults=True, gc=False):
+    source: NodeId
+    destination: NodeId
+    payload: bytes
+    """An encoded message. Only the destination decodes it."""
+    extra_bytes: int
+    is_bulk: bool = False
+    route: tuple[NodeId, ...] = ()
+    """The nodes after the receiver of this frame, ending with the destination."""
+    hop_count: NonNegative = 0
+    failed_links: tuple[LinkKey, ...] = ()
+    """The unusable links of the nodes that have chosen a route for this packet."""
+
+    def get_charged_bytes(self) -> int:
+        return len(self.payload) + self.extra_bytes
+
+
+class Frame(msgspec.Struct, array_like=True, omit_defaults=True, gc=False):
+    """A data frame, a probe (no packet) or a standalone acknowledgement (no sequence number)."""
+
+    acknowledgements: list[int]
+    sequence: NonNegative | None = None
+    packet: Packet | None = None
+
+
+def get_link_key(a: int, b: int) -> int:
+    return a << 16 | b if a < b else b << 16 | a
+
+
+encode_frame = msgspec.msgpack.Encoder().encode
+decode_frame = msgspec.msgpack.Decoder(Frame).decode
+DECODE_ERRORS = (msgspec.DecodeError, UnicodeDecodeError)

@@ -1,0 +1,151 @@
+"""A node's message interface to all other nodes."""
+
+from collections.abc import Callable
+from dataclasses import asdict
+from typing import Any, TypeVar
+
+from orbitmesh.protocol.codec import decode_message, encode_message
+from orbitmesh.protocol.context import NodeContext
+from orbitmesh.protocol.environment import Environment
+from orbitmesh.protocol.message import Message
+from orbitmesh.routing.counters import RoutingCounters
+from orbitmesh.routing.forwarder import Forwarder
+from orbitmesh.routing.frames import DECODE_ERRORS, Packet, decode_frame
+from orbitmesh.routing.link import Link
+
+MessageType = TypeVar("MessageType", bound=Message)
+
+
+class Network:
+    """Delivery is reliable hop by hop and best effort end to end.
+
+    A message may be lost or reordered, and may arrive twice when a link on its route fails.
+    """
+
+    def __init__(self, environment: Environment, context: NodeContext) -> None:
+        self._environment = environment
+        self._context = context
+        self._node_id = environment.node_id
+        self._node_count = context.nodes.stores.stop
+        self._satellite_count = len(context.nodes.satellites)
+        self._counters = RoutingCounters()
+        self._links: dict[int, Link] = {}
+        self._usable_links: dict[int, Link] = {}
+        self._forwarder = Forwarder(environment, context, self._usable_links, self._counters)
+        self._message_handlers: dict[type[Message], list[Callable[[int, Any], None]]] = {}
+        self._link_handlers: list[Callable[[int, bool], None]] = []
+
+    def subscribe(self, message_type: type[MessageType], handler: Callable[[int, MessageType], None]) -> None:
+        """Call handler(source, message) for each received message of exactly this type."""
+        self._message_handlers.setdefault(message_type, []).append(handler)
+
+    def subscribe_link_changes(self, handler: Callable[[int, bool], None]) -> None:
+        """Call handler(neighbor, is_usable) whenever is_link_usable(neighbor) changes."""
+        self._link_handlers.append(handler)
+
+    def send(self, destination: int, message: Message, is_bulk: bool = False) -> None:
+        """Send a message. A bulk message uses only idle link time, and should be at most 256 KiB charged."""
+        if destination == self._node_id:
+            self._environment.call_at(self._environment.now, self._dispatch_message, destination, message)
+            return
+        payload = encode_message(message)
+        if self._is_terrestrial(destination):
+            self._environment.send_terrestrial(destination, payload)
+            return
+        extra_bytes = message.get_extra_bytes(self._context.costs)
+        packet = Packet(self._node_id, destination, payload, extra_bytes, is_bulk)
+        link = self._usable_links.get(destination)
+        if link is None or is_bulk:
+            self._forwarder.forward_packet(packet)
+        else:
+            link.channel.send_packet(packet)
+
+    @property
+    def has_usable_link(self) -> bool:
+        return bool(self._usable_links)
+
+    def is_link_usable(self, neighbor: int) -> bool:
+        """Return whether the link is up, acknowledges frames and is not about to end by schedule."""
+        return neighbor in self._usable_links
+
+    def is_neighbor_silent(self, neighbor: int) -> bool:
+        """Return whether the link is up but the neighbor does not acknowledge frames."""
+        link = self._links.get(neighbor)
+        return link is not None and link.is_up and link.channel.is_silent
+
+    def get_route_delay(self, destination: int) -> float:
+        """Return the propagation delay of the route that a message would start on, or inf."""
+        if destination == self._node_id or self._is_terrestrial(destination):
+            return 0.0
+        if destination in self._usable_links:
+            return self._context.contact_plan.get_delay(self._node_id, destination, self._environment.now)
+        return self._forwarder.get_route_delay(destination)
+
+    def get_status(self) -> dict[str, Any]:
+        return asdict(self._counters) | {
+            "usable_link_count": len(self._usable_links),
+            "silent_neighbor_count": sum(map(self.is_neighbor_silent, self._links)),
+            "held_packet_count": self._forwarder.held_count,
+            "queued_bulk_bytes": sum(link.bulk_queue.byte_count for link in self._usable_links.values()),
+        }
+
+    def handle_frame(self, neighbor: int, frame: bytes) -> None:
+        try:
+            decoded_frame = decode_frame(frame)
+        except DECODE_ERRORS:
+            self._counters.malformed_frames += 1
+            return
+        packet = self._get_link(neighbor).channel.receive_frame(decoded_frame)
+        if packet is None:
+            return
+        if packet.source >= self._node_count or packet.destination >= self._node_count:
+            self._counters.malformed_frames += 1
+        elif packet.destination == self._node_id:
+            self._deliver_payload(packet.source, packet.payload)
+        elif self._node_id < self._satellite_count:
+            self._counters.relayed_packets += 1
+            self._forwarder.forward_packet(packet)
+        else:
+            self._counters.dropped_packets += 1
+
+    def handle_terrestrial(self, source: int, payload: bytes) -> None:
+        self._deliver_payload(source, payload)
+
+    def handle_link_change(self, neighbor: int, is_up: bool) -> None:
+        self._get_link(neighbor).set_up(is_up)
+
+    def _is_terrestrial(self, destination: int) -> bool:
+        return self._node_id >= self._satellite_count and destination >= self._satellite_count
+
+    def _get_link(self, neighbor: int) -> Link:
+        link = self._links.get(neighbor)
+        if link is None:
+            link = Link(self._environment, self._context, neighbor, self._counters, self._handle_link_state)
+            self._links[neighbor] = link
+        return link
+
+    def _handle_link_state(self, link: Link, undelivered_packets: list[Packet]) -> None:
+        neighbor, is_usable = link.neighbor, link.is_usable
+        was_usable = neighbor in self._usable_links
+        if is_usable:
+            self._usable_links[neighbor] = link
+            self._forwarder.retry_held_packets()
+        else:
+            self._usable_links.pop(neighbor, None)
+        for packet in undelivered_packets:
+            self._forwarder.reroute_packet(packet, neighbor)
+        if is_usable != was_usable:
+            for handler in self._link_handlers:
+                handler(neighbor, is_usable)
+
+    def _deliver_payload(self, source: int, payload: bytes) -> None:
+        try:
+            message = decode_message(payload)
+        except DECODE_ERRORS:
+            self._counters.malformed_frames += 1
+            return
+        self._dispatch_message(source, message)
+
+    def _dispatch_message(self, source: int, message: Message) -> None:
+        for handler in self._message_handlers.get(type(message), ()):
+            handler(source, message)
