@@ -1,0 +1,45 @@
+"""The blocks of a checkpoint and their digests."""
+
+import hashlib
+from collections.abc import Iterable
+
+import numpy as np
+
+from orbitmesh.model.arithmetic import Block
+
+CACHE_LINE_BYTES = 64
+
+
+class BlockCatalog:
+    """All blocks in one read-only array, which forked processes share.
+
+    Block i is weights[offsets[i]:offsets[i + 1]], in the order of block_ids.
+    """
+
+    def __init__(self, named_blocks: Iterable[tuple[str, Block]]) -> None:
+        blocks = dict(named_blocks)
+        self.block_ids = tuple(blocks)
+        self.offsets = np.cumsum([0, *map(len, blocks.values())])
+        buffer = np.empty(self.offsets[-1] + CACHE_LINE_BYTES, blocks["head"].dtype)
+        self.weights: Block = buffer[-buffer.ctypes.data % CACHE_LINE_BYTES // buffer.itemsize :][
+            : self.offsets[-1]
+        ]
+        np.concatenate(list(blocks.values()), out=self.weights)
+        self.weights.flags.writeable = False
+        self._blocks = dict(zip(self.block_ids, np.split(self.weights, self.offsets[1:-1]), strict=True))
+        self._digests = {name: hashlib.sha256(block.data).hexdigest() for name, block in self._blocks.items()}
+
+    def get_block(self, block_id: str) -> Block:
+        return self._blocks[block_id]
+
+    def get_digest(self, block_id: str) -> str:
+        """Return the SHA-256 of the block's bytes, in hex."""
+        return self._digests[block_id]
+
+    def get_size(self, block_id: str) -> int:
+        return self._blocks[block_id].nbytes
+
+    def load_block(self, block_id: str, data: bytes) -> Block | None:
+        """Return the shared array that equals data, or None if data has another digest."""
+        is_intact = hashlib.sha256(data).hexdigest() == self._digests.get(block_id)
+        return self._blocks[block_id] if is_intact else None

@@ -1,0 +1,93 @@
+"""Loading of a checkpoint from a directory, the Hugging Face Hub or the stand-in's cache."""
+
+import hashlib
+import json
+import re
+from dataclasses import asdict, dataclass
+from pathlib import Path
+
+import huggingface_hub
+import platformdirs
+from filelock import FileLock
+from huggingface_hub.errors import HFValidationError
+
+from orbitmesh.errors import UsageError
+from orbitmesh.model.arithmetic import Block
+from orbitmesh.model.blocks import BlockCatalog
+from orbitmesh.model.config import ModelConfig, read_model_config
+from orbitmesh.model.packing import pack_blocks
+from orbitmesh.model.stand_in import STAND_IN_VERSION, create_stand_in
+from orbitmesh.model.tensors import TensorReader
+from orbitmesh.model.tokenizer import Tokenizer
+
+# Part of every model digest. Increment it when a change to the kernels or the block layout changes any bit.
+ARITHMETIC_VERSION = 1
+HUB_ID_PATTERN = re.compile(r"\w[\w.-]*/\w[\w.-]*")
+HUB_FILE_PATTERNS = ["*.json", "*.jinja", "model*.safetensors"]
+
+
+@dataclass(frozen=True, eq=False)
+class Checkpoint:
+    directory: Path
+    config: ModelConfig
+    digest: str
+    catalog: BlockCatalog
+    tokenizer: Tokenizer
+
+    def get_block(self, block_id: str) -> Block:
+        return self.catalog.get_block(block_id)
+
+    def get_block_data(self, block_id: str) -> bytes:
+        return self.catalog.get_block(block_id).tobytes()
+
+
+def load_checkpoint(directory_or_hub_id: str | Path | None) -> Checkpoint:
+    """Load and validate a checkpoint. None selects the stand-in with seed 0."""
+    if directory_or_hub_id is None:
+        directory, name = _cache_stand_in(), "stand-in"
+    elif Path(directory_or_hub_id).is_dir():
+        directory = Path(directory_or_hub_id).resolve()
+        name = directory.name
+    else:
+        name = str(directory_or_hub_id)
+        directory = _download_checkpoint(name)
+    reader = TensorReader(directory)
+    config = read_model_config(directory, name, reader.block_dtype)
+    tokenizer = Tokenizer(directory, config.eos_token_ids)
+    if tokenizer.vocabulary_size > config.shape.vocabulary_size:
+        raise UsageError(
+            f"model {directory}: tokenizer.json has {tokenizer.vocabulary_size} tokens, but vocab_size = "
+            f"{config.shape.vocabulary_size}; use the tokenizer that belongs to the weights"
+        )
+    catalog = BlockCatalog(pack_blocks(reader, config))
+    return Checkpoint(directory, config, _compute_model_digest(config, catalog), catalog, tokenizer)
+
+
+def _compute_model_digest(config: ModelConfig, catalog: BlockCatalog) -> str:
+    settings = asdict(config) | {"name": None, "eos_token_ids": sorted(config.eos_token_ids)}
+    block_digests = [catalog.get_digest(block_id) for block_id in catalog.block_ids]
+    content = json.dumps([ARITHMETIC_VERSION, settings, block_digests], default=str, sort_keys=True)
+    return hashlib.sha256(content.encode()).hexdigest()
+
+
+def _cache_stand_in() -> Path:
+    directory = (
+        platformdirs.user_cache_path("orbitmesh", ensure_exists=True) / f"stand-in-v{STAND_IN_VERSION}"
+    )
+    with FileLock(directory.with_suffix(".lock")):
+        if not directory.exists():
+            create_stand_in(directory.with_suffix(".partial"))
+            directory.with_suffix(".partial").rename(directory)
+    return directory
+
+
+def _download_checkpoint(hub_id: str) -> Path:
+    advice = "give a checkpoint directory or a Hugging Face id such as owner/name"
+    if not HUB_ID_PATTERN.fullmatch(hub_id):
+        raise UsageError(f"--model {hub_id} is not a directory; {advice}")
+    try:
+        return Path(huggingface_hub.snapshot_download(hub_id, allow_patterns=HUB_FILE_PATTERNS))
+    except (OSError, HFValidationError) as error:
+        raise UsageError(
+            f"--model {hub_id} is not a directory, and its download failed ({type(error).__name__}); {advice}"
+        ) from error

@@ -1,0 +1,253 @@
+"""The compiled steps of a pass. They read the block layouts that packing.py writes.
+
+`parameters` is an array of one PARAMETER_DTYPE record, which Numba dispatches faster than a tuple.
+Every row of a batch is computed by itself, so batching cannot change a result.
+"""
+
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from orbitmesh.model.arithmetic import (
+    Block,
+    FixedArray,
+    FloatArray,
+    add_fixed_point,
+    add_unit,
+    compile_inline,
+    compile_kernel,
+    compute_cosine_and_sine,
+    compute_exp,
+    multiply_columns,
+    multiply_tile,
+    normalize_row,
+    pad_to_tiles,
+)
+from orbitmesh.model.simd import LANE_COUNT, broadcast_scalar, load_lanes, load_vector, store_vector
+
+EXPERT_SLICE_COUNT = 4
+HEAD_SHARD_COUNT = 16
+
+Parameters = NDArray[Any]
+PARAMETER_DTYPE = np.dtype(
+    [
+        ("hidden_size", np.int64),
+        ("head_size", np.int64),
+        ("query_size", np.int64),
+        ("group_count", np.int64),
+        ("expert_size", np.int64),
+        ("expert_count", np.int64),
+        ("top_k", np.int64),
+        ("vocabulary_size", np.int64),
+        ("norm_epsilon", np.float64),
+        ("embedding_scale", np.float64),
+        ("attention_scale", np.float64),
+        ("residual_scale", np.float64),
+        ("logit_divisor", np.float64),
+    ]
+)
+
+
+@compile_kernel
+def embed_tokens(parameters: Parameters, block: Block, token_ids: FixedArray) -> FixedArray:
+    model = parameters[0]
+    state = np.zeros((len(token_ids), model.hidden_size), np.int64)
+    for row, token_id in enumerate(token_ids):
+        if not 0 <= token_id < model.vocabulary_size:
+            raise ValueError("token_ids has an id outside the vocabulary")
+        for column in range(0, model.hidden_size, LANE_COUNT):
+            values = load_vector(block, token_id * model.hidden_size + column)
+            add_fixed_point(state[row], column, values * model.embedding_scale)
+    return state
+
+
+@compile_inline
+def rotate_heads(
+    projected: FloatArray, frequencies: FloatArray, position: int, first: int, end: int, group_width: int
+) -> None:
+    """Apply the rotary embedding to the queries and keys of the groups first to end."""
+    half_size = len(frequencies)
+    for index in range(half_size):
+        cosine, sine = compute_cosine_and_sine(np.float64(np.float32(position) * frequencies[index]))
+        for group in range(first, end):
+            value_column = (group + 1) * group_width - 2 * half_size
+            for column in range(group * group_width + index, value_column, 2 * half_size):
+                lower, upper = projected[column], projected[column + half_size]
+                projected[column] = lower * cosine - upper * sine
+                projected[column + half_size] = upper * cosine + lower * sine
+
+
+@compile_inline
+def attend_head(
+    head: FloatArray, rows: FloatArray, first_group: int, lane_count: int, scale: float, scores: FloatArray
+) -> None:
+    """Replace the queries in head [head_size, lanes] by their attention outputs, one group per lane.
+
+    The context is the first len(scores) rows.
+    """
+    head_size, group_count = len(head), rows.shape[2]
+    stride = 2 * head_size * group_count
+    maximum = broadcast_scalar(-np.inf)
+    for position in range(len(scores)):
+        offset = position * stride + first_group
+        score = broadcast_scalar(0.0)
+        for index in range(0, head_size, 2):
+            first_key = load_lanes(rows, offset + index * group_count, lane_count)
+            second_key = load_lanes(rows, offset + (index + 1) * group_count, lane_count)
+            first_term = first_key * load_vector(head, index * LANE_COUNT)
+            score = score + (first_term + second_key * load_vector(head, (index + 1) * LANE_COUNT))
+        score = score * scale
+        maximum = max(score, maximum)
+        store_vector(scores, position * LANE_COUNT, score)
+    weight_sum = broadcast_scalar(0.0)
+    for position in range(len(scores)):
+        weight = compute_exp(load_vector(scores, position * LANE_COUNT) - maximum)
+        weight_sum = weight_sum + weight
+        store_vector(scores, position * LANE_COUNT, weight)
+    for index in range(0, head_size, 2):
+        first_total = second_total = broadcast_scalar(0.0)
+        for position in range(len(scores)):
+            offset = position * stride + (head_size + index) * group_count + first_group
+            weight = load_vector(scores, position * LANE_COUNT)
+            first_total = first_total + weight * load_lanes(rows, offset, lane_count)
+            second_total = second_total + weight * load_lanes(rows, offset + group_count, lane_count)
+        store_vector(head, index * LANE_COUNT, first_total / weight_sum)
+        store_vector(head, (index + 1) * LANE_COUNT, second_total / weight_sum)
+
+
+@compile_kernel
+def run_attention(
+    parameters: Parameters,
+    frequencies: FloatArray,
+    block: Block,
+    state: FixedArray,
+    position: int,
+    rows: FloatArray,
+    first_group: int,
+    end_group: int,
+    partial: FixedArray,
+) -> None:
+    model = parameters[0]
+    hidden_size, head_size = model.hidden_size, model.head_size
+    if position < 0 or position + len(state) > len(rows):
+        raise ValueError("position + count exceeds the capacity of rows")
+    if state.shape[1] != hidden_size or not 0 <= first_group <= end_group <= model.group_count:
+        raise ValueError("the width of state or the range first_group:end_group does not match the model")
+    query_width = model.query_size // model.group_count
+    group_width = query_width + 2 * head_size
+    normalized = np.empty(hidden_size, np.float32)
+    projected = np.empty(pad_to_tiles(model.group_count * group_width), np.float32)
+    attended = np.empty(model.query_size, np.float32)
+    head = np.zeros((head_size, LANE_COUNT), np.float32)
+    scores = np.empty((position + len(state), LANE_COUNT), np.float32)
+    output_offset = hidden_size + hidden_size * len(projected)
+    for row in range(len(state)):
+        normalize_row(block, state[row], model.norm_epsilon, normalized)
+        first_column, end_column = first_group * group_width, end_group * group_width
+        multiply_columns(block, hidden_size, normalized, first_column, end_column, projected)
+        rotate_heads(projected, frequencies, position + row, first_group, end_group, group_width)
+        for group in range(first_group, end_group):
+            for index in range(2 * head_size):
+                rows[position + row, index, group] = projected[group * group_width + query_width + index]
+        for group in range(first_group, end_group, LANE_COUNT):
+            lane_count = min(LANE_COUNT, end_group - group)
+            for column in range(0, query_width, head_size):
+                for index in range(head_size):
+                    for lane in range(lane_count):
+                        head[index, lane] = projected[(group + lane) * group_width + column + index]
+                attend_head(
+                    head, rows, group, lane_count, model.attention_scale, scores[: position + row + 1]
+                )
+                for index in range(head_size):
+                    for lane in range(lane_count):
+                        attended[(group + lane) * query_width + column + index] = head[index, lane]
+        for first in range(first_group * query_width, end_group * query_width, query_width):
+            add_unit(
+                block, output_offset, attended, first, first + query_width, model.residual_scale, partial[row]
+            )
+
+
+@compile_kernel
+def run_router(
+    parameters: Parameters, block: Block, state: FixedArray, normalized: FloatArray, gates: FloatArray
+) -> None:
+    """Overwrite normalized and gates. The gates are the softmax of the top_k logits."""
+    model = parameters[0]
+    if state.shape[1] != model.hidden_size:
+        raise ValueError("the width of state does not match the model")
+    logits = np.empty(pad_to_tiles(model.expert_count), np.float32)
+    chosen = np.empty(model.top_k, np.int64)
+    for row in range(len(state)):
+        normalize_row(block, state[row], model.norm_epsilon, normalized[row])
+        multiply_columns(block, model.hidden_size, normalized[row], 0, model.expert_count, logits)
+        for expert in range(model.expert_count):
+            gates[row, expert] = 0
+        for rank in range(model.top_k):
+            best = -1
+            for expert in range(model.expert_count):
+                if gates[row, expert] == 0 and (best < 0 or logits[expert] > logits[best]):
+                    best = expert
+            chosen[rank] = best
+            gates[row, best] = 1
+        maximum = logits[chosen[0]]
+        for column in range(0, len(logits), LANE_COUNT):
+            store_vector(logits, column, compute_exp(load_vector(logits, column) - maximum))
+        total = np.float32(0)
+        for expert in chosen:
+            total += logits[expert]
+        for expert in chosen:
+            gates[row, expert] = logits[expert] / total
+
+
+@compile_kernel
+def run_expert(
+    parameters: Parameters,
+    block: Block,
+    normalized: FloatArray,
+    gates: FloatArray,
+    expert: int,
+    first_slice: int,
+    end_slice: int,
+    partial: FixedArray,
+) -> None:
+    model = parameters[0]
+    hidden_size, slice_size = model.hidden_size, model.expert_size // EXPERT_SLICE_COUNT
+    if not (normalized.shape == partial.shape == (len(gates), hidden_size) and 0 <= expert < gates.shape[1]):
+        raise ValueError("the shapes of normalized, gates and partial do not match each other or expert")
+    if not 0 <= first_slice <= end_slice <= EXPERT_SLICE_COUNT:
+        raise ValueError("the range first_slice:end_slice exceeds EXPERT_SLICE_COUNT")
+    matrix_size = hidden_size * model.expert_size
+    first_column, end_column = first_slice * slice_size, end_slice * slice_size
+    activations = np.empty(model.expert_size, np.float32)
+    for row in range(len(gates)):
+        if gates[row, expert] > 0:
+            for column in range(first_column - first_column % LANE_COUNT, end_column, LANE_COUNT):
+                gate = multiply_tile(block, 0, normalized[row], column, 0, hidden_size)
+                up = multiply_tile(block, matrix_size, normalized[row], column, 0, hidden_size)
+                store_vector(activations, column, gate / (compute_exp(gate * -1.0) + 1.0) * up)
+            scale = gates[row, expert] * model.residual_scale
+            for first in range(first_column, end_column, slice_size):
+                add_unit(block, 2 * matrix_size, activations, first, first + slice_size, scale, partial[row])
+
+
+@compile_kernel
+def run_head(
+    parameters: Parameters, block: Block, state: FixedArray, first_shard: int, end_shard: int
+) -> tuple[float, int]:
+    model = parameters[0]
+    if len(state) == 0 or state.shape[1] != model.hidden_size:
+        raise ValueError("state is empty or its width does not match the model")
+    if not 0 <= first_shard < end_shard <= HEAD_SHARD_COUNT:
+        raise ValueError("the range first_shard:end_shard is empty or exceeds HEAD_SHARD_COUNT")
+    first_id = model.vocabulary_size * first_shard // HEAD_SHARD_COUNT
+    end_id = model.vocabulary_size * end_shard // HEAD_SHARD_COUNT
+    normalized = np.empty(model.hidden_size, np.float32)
+    logits = np.empty(pad_to_tiles(model.vocabulary_size), np.float32)
+    normalize_row(block, state[-1], model.norm_epsilon, normalized)
+    multiply_columns(block, model.hidden_size, normalized, first_id, end_id, logits)
+    best_id, best_logit = first_id, -np.inf
+    for token_id in range(first_id, end_id):
+        if logits[token_id] > best_logit:
+            best_id, best_logit = token_id, logits[token_id]
+    return best_logit / model.logit_divisor, best_id

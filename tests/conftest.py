@@ -1,0 +1,32 @@
+"""Checkpoints that all test packages share. Tests must not modify their directories."""
+
+from pathlib import Path
+
+import pytest
+
+from orbitmesh.model.checkpoint import Checkpoint, load_checkpoint
+from orbitmesh.model.stand_in import create_stand_in
+
+
+@pytest.fixture(scope="session")
+def stand_in_directory(tmp_path_factory: pytest.TempPathFactory) -> Path:
+    directory = tmp_path_factory.mktemp("stand-in", numbered=False)
+    create_stand_in(directory)
+    return directory
+
+
+@pytest.fixture(scope="session")
+def stand_in(stand_in_directory: Path) -> Checkpoint:
+    return load_checkpoint(stand_in_directory)
+
+
+@pytest.fixture(scope="session")
+def tiny_model_directory(tmp_path_factory: pytest.TempPathFactory) -> Path:
+    directory = tmp_path_factory.mktemp("tiny-model", numbered=False)
+    create_stand_in(directory, layer_count=4)
+    return directory
+
+
+@pytest.fixture(scope="session")
+def tiny_model(tiny_model_directory: Path) -> Checkpoint:
+    return load_checkpoint(tiny_model_directory)
