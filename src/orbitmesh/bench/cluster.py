@@ -1,0 +1,64 @@
+"""Starts `orbitmesh up` as a child process, and stops it again."""
+
+import random
+import select
+import socket
+import subprocess
+import sys
+import tempfile
+from collections.abc import Iterator, Sequence
+from contextlib import ExitStack, contextmanager, suppress
+from dataclasses import dataclass
+from pathlib import Path
+
+from orbitmesh.errors import UsageError
+
+PORT_RANGE = range(12000, 30000)
+"""Below the range from which the kernel assigns ephemeral ports."""
+PORT_ATTEMPT_COUNT = 100
+READY_TIMEOUT_S = 900.0
+STOP_TIMEOUT_S = 30.0
+
+
+@dataclass(frozen=True)
+class Cluster:
+    process: subprocess.Popen[bytes]
+    admin_url: str
+
+
+def find_free_ports(count: int) -> range:
+    for first_port in random.sample(PORT_RANGE, PORT_ATTEMPT_COUNT):
+        ports = range(first_port, first_port + count)
+        with suppress(OSError), ExitStack() as sockets:
+            for port in ports:
+                sockets.enter_context(socket.create_server(("127.0.0.1", port)))
+            return ports
+    raise UsageError(f"ports: no {count} consecutive ones are free in {PORT_RANGE}; stop other servers")
+
+
+@contextmanager
+def start_cluster(arguments: Sequence[str], port: int, admin_port: int, log_path: Path) -> Iterator[Cluster]:
+    """Run `orbitmesh up` with arguments and a temporary state directory, and wait until it is ready."""
+    with tempfile.TemporaryDirectory(prefix="orbitmesh-") as state_directory, log_path.open("wb") as log_file:
+        command = [sys.executable, "-m", "orbitmesh", "up", *arguments, "--state-directory", state_directory]
+        command += ["--port", str(port), "--admin-port", str(admin_port)]
+        with subprocess.Popen(
+            command, bufsize=0, stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, stderr=log_file
+        ) as process:
+            try:
+                _wait_until_ready(process, log_path)
+                yield Cluster(process, f"http://127.0.0.1:{admin_port}")
+            finally:
+                process.terminate()
+                with suppress(subprocess.TimeoutExpired):
+                    process.wait(STOP_TIMEOUT_S)
+                process.kill()
+
+
+def _wait_until_ready(process: subprocess.Popen[bytes], log_path: Path) -> None:
+    assert process.stdout is not None
+    while select.select([process.stdout], [], [], READY_TIMEOUT_S)[0] and (line := process.stdout.readline()):
+        if line.startswith(b"ready"):
+            return
+    last_line = log_path.read_text(errors="replace").strip().rpartition("\n")[2].removeprefix("error: ")
+    raise UsageError(f"the cluster did not start: {last_line or 'no output'} (log: {log_path})")

@@ -1,0 +1,58 @@
+"""The content of one session's turns. It depends on the seed and the replies, not on their timing."""
+
+from random import Random
+
+from orbitmesh.bench.transport import ChatRequest
+from orbitmesh.bench.workload import Workload
+from orbitmesh.model.stand_in import TOPIC_COUNT, create_prompt
+from orbitmesh.model.tokenizer import Tokenizer
+
+
+def draw_zipf_rank(count: int, exponent: float, random: Random) -> int:
+    return random.choices(range(count), [rank**-exponent for rank in range(1, count + 1)])[0]
+
+
+class Conversation:
+    def __init__(self, workload: Workload, tokenizer: Tokenizer, context_limit: int, random: Random) -> None:
+        self._workload = workload
+        self._tokenizer = tokenizer
+        self._context_limit = context_limit
+        self._random = random
+        self._messages: list[dict[str, str]] = []
+        self._topic_rank = 0
+
+    def create_request(self, request_id: int, time_s: float) -> ChatRequest:
+        """Draw the next turn. The oldest turns are dropped until it fits the context limit."""
+        turns, random = self._workload.turns, self._random
+        if not self._messages:
+            self._topic_rank = draw_zipf_rank(TOPIC_COUNT, self._workload.topic_exponent, random)
+        self._messages.append({"role": "user", "content": self._create_prompt(time_s)})
+        max_tokens = max(1, round(turns.output_tokens.draw_value(random)))
+        token_ids = self._tokenizer.encode_chat(self._messages)
+        while len(token_ids) + max_tokens > self._context_limit and len(self._messages) > 1:
+            del self._messages[:2]
+            token_ids = self._tokenizer.encode_chat(self._messages)
+        return ChatRequest(
+            request_id=request_id,
+            messages=list(self._messages),
+            max_tokens=max(1, min(max_tokens, self._context_limit - len(token_ids))),
+            prompt_token_ids=tuple(token_ids),
+            ignore_eos=True,
+            return_trace=random.random() < self._workload.trace_share,
+        )
+
+    def finish_turn(self, reply: str) -> float:
+        """Add the reply to the history or end the conversation, and return the pause in seconds."""
+        turns = self._workload.turns
+        self._messages.append({"role": "assistant", "content": reply})
+        if self._random.random() < 1 / turns.mean_per_conversation:
+            self._messages.clear()
+        return turns.pause_s.draw_value(self._random)
+
+    def _create_prompt(self, time_s: float) -> str:
+        turns, drift_s = self._workload.turns, self._workload.topic_drift_s
+        if turns.prompts:
+            return self._random.choice(turns.prompts)
+        topic = (self._topic_rank - (int(time_s / drift_s) if drift_s else 0)) % TOPIC_COUNT
+        token_count = min(round(turns.prompt_tokens.draw_value(self._random)), self._context_limit * 3 // 4)
+        return create_prompt(topic, max(1, token_count), Random(self._random.getrandbits(64)))

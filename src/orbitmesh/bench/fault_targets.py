@@ -1,0 +1,63 @@
+"""Resolves the selectors of a scheduled fault to the nodes and links of a running cluster."""
+
+from random import Random
+from typing import Any
+
+from orbitmesh.bench.workload import ScheduledFault, Workload
+from orbitmesh.emulation.faults import Fault
+from orbitmesh.errors import UsageError
+from orbitmesh.scenario.nodes import NodeDirectory
+from orbitmesh.scenario.settings import Scenario
+
+
+def validate_fault_targets(workload: Workload, scenario: Scenario) -> None:
+    """Raise UsageError before a run starts if a fault names a node or plane that does not exist."""
+    nodes, plane_count = NodeDirectory(scenario), scenario.constellation.plane_count
+    for index, fault in enumerate(workload.faults):
+        for name in (*fault.nodes, *(name for link in fault.links for name in link)):
+            nodes.get_id(name)
+        if planes := fault.between_planes:
+            first, second = sorted(planes)
+            if first < 0 or second >= plane_count or second - first not in (1, plane_count - 1):
+                raise UsageError(
+                    f"workload {workload.name}: faults.{index}.between_planes = {list(planes)}: "
+                    f"give two adjacent planes from 0 to {plane_count - 1}"
+                )
+
+
+def resolve_fault(scheduled: ScheduledFault, status: dict[str, Any], random: Random) -> Fault:
+    """Raise UsageError if a selector matches nothing in status, the JSON of GET /status."""
+    nodes = list(scheduled.nodes) or _select_nodes(scheduled, status, random)
+    links = list(scheduled.links) or _select_links(scheduled, status, random)
+    if not nodes and not links:
+        raise UsageError("the selector matches no running node or scheduled link")
+    return Fault(
+        action=scheduled.action, nodes=tuple(nodes), links=tuple(links), duration_s=scheduled.duration_s
+    )
+
+
+def _select_nodes(scheduled: ScheduledFault, status: dict[str, Any], random: Random) -> list[str]:
+    if scheduled.select is None:
+        return []
+    nodes = [node for node in status["nodes"] if (node["role"], node["state"]) == (scheduled.role, "running")]
+    if scheduled.select == "leader":
+        nodes = [node for node in nodes if node.get("leader")]
+    elif scheduled.select == "busiest":
+        nodes.sort(key=lambda node: (-node["utilization"], -node["details"].get("running_count", 0)))
+    else:
+        random.shuffle(nodes)
+    return [node["name"] for node in nodes[: scheduled.count]]
+
+
+def _select_links(scheduled: ScheduledFault, status: dict[str, Any], random: Random) -> list[tuple[str, str]]:
+    satellites = {node["name"] for node in status["nodes"] if node["role"] == "satellite"}
+    links = [(link["a"], link["b"]) for link in status["links"] if {link["a"], link["b"]} <= satellites]
+    if scheduled.link_share is not None:
+        return random.sample(links, min(len(links), max(1, round(scheduled.link_share * len(links)))))
+    if scheduled.between_planes is None:
+        return []
+    first, second = (
+        sorted(name for name in satellites if name.startswith(f"sat-{plane:02}-"))
+        for plane in scheduled.between_planes
+    )
+    return list(zip(first, second, strict=True))

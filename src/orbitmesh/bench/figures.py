@@ -1,0 +1,186 @@
+"""Computes the figures of a history. docs/benchmarks.md defines each one."""
+
+from collections import Counter
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from orbitmesh.bench.gaps import Gaps, collect_gaps, compute_percentile
+from orbitmesh.bench.history import FaultRecord, History, RequestRecord
+from orbitmesh.scenario.nodes import NodeDirectory
+
+HOST_LIMIT_LATENESS_MS = 5.0
+MINUTE_S = 60.0
+FAULT_WINDOW_S = 10.0
+AFFECTED_GAP_RATIO = 1.5
+PERCENTILES = {"p50": 50, "p90": 90, "p99": 99, "p99.9": 99.9, "max": 100}
+
+
+def compute_figures(history: History, incorrect_request_ids: set[int | None]) -> dict[str, Any]:
+    gaps = collect_gaps(history)
+    warmup_s, ended_s = history.workload.warmup_s, history.footer.ended_s
+    offered = [request for request in history.requests if request.sent_s >= warmup_s]
+    on_time_count = sum(
+        request.request_id not in incorrect_request_ids and is_on_time(request, history)
+        for request in offered
+    )
+    token_count = sum(
+        int(np.count_nonzero(np.array(request.arrival_times_s) > warmup_s)) for request in history.requests
+    )
+    minutes = _compute_minutes(gaps, warmup_s, ended_s)
+    stations = _compute_stations(history, gaps)
+    return {
+        "itl_ms": summarize_values(gaps.durations_ms),
+        "longest_stall_ms": compute_percentile(gaps.durations_ms, 100),
+        "time_to_first_token_ms": summarize_values(collect_first_token_delays(history)),
+        "on_time_share": on_time_count / len(offered) if offered else None,
+        "output_tokens_per_s": round(token_count / (ended_s - warmup_s), 2),
+        "offered_request_count": len(offered),
+        "token_count": sum(len(request.token_ids) for request in history.requests),
+        **_count_failures(history),
+        "worst_minute": _find_worst_entry(minutes),
+        "worst_station": _find_worst_entry(stations),
+        **_compute_cluster_figures(history),
+        "minutes": minutes,
+        "stations": stations,
+        "faults": [_compute_fault_figures(fault, gaps) for fault in history.faults],
+    }
+
+
+def collect_first_token_delays(history: History) -> NDArray[np.float64]:
+    """Return milliseconds. An accepted request without a token counts with the time that it waited."""
+    delays_s = [
+        (request.arrival_times_s or [request.ended_s])[0] - request.sent_s
+        for request in history.requests
+        if request.sent_s >= history.workload.warmup_s and request.outcome != "refused"
+    ]
+    return np.array(delays_s) * 1000
+
+
+def summarize_values(values: NDArray[np.float64]) -> dict[str, float | None]:
+    return {name: compute_percentile(values, percent) for name, percent in PERCENTILES.items()}
+
+
+def is_refused(request: RequestRecord) -> bool:
+    return any(connection.ending in ("refused", "error", "rejected") for connection in request.connections)
+
+
+def is_on_time(request: RequestRecord, history: History) -> bool:
+    if is_refused(request) or request.outcome == "failed":
+        return False
+    service = history.scenario.service
+    allowance_s = service.on_time_base_s + service.on_time_per_prompt_token_s * len(request.prompt_token_ids)
+    times_s = request.arrival_times_s
+    if request.outcome == "unfinished" and len(times_s) != request.max_tokens:
+        times_s = [*times_s, request.ended_s]
+    deadlines_s = request.sent_s + allowance_s + service.on_time_budget_s * np.arange(len(times_s))
+    return bool(np.all(np.array(times_s) <= deadlines_s))
+
+
+def _count_failures(history: History) -> dict[str, Any]:
+    requests = history.requests
+    endings = Counter(
+        f"{connection.ending} {connection.code}".strip()
+        for request in requests
+        for connection in request.connections
+        if connection.ending not in ("done", "open")
+    )
+    delays_s = [request.ended_s - request.sent_s for request in requests if request.outcome == "refused"]
+    return {
+        "refusal_count": sum(map(is_refused, requests)),
+        "longest_refusal_delay_ms": compute_percentile(np.array(delays_s) * 1000, 100),
+        "resume_count": sum(len(request.connections) - 1 for request in requests),
+        "outcomes": dict(Counter(request.outcome for request in requests)),
+        "connection_failures": dict(endings),
+        "replayed_stream_count": sum(replay.outcome == "completed" for replay in history.replays),
+    }
+
+
+def _compute_minutes(gaps: Gaps, warmup_s: float, ended_s: float) -> list[dict[str, Any]]:
+    """The last interval absorbs a remainder of less than half a minute."""
+    minute_count = max(1, round((ended_s - warmup_s) / MINUTE_S))
+    indexes = np.minimum((gaps.ends_s - warmup_s) // MINUTE_S, minute_count - 1)
+    return [
+        {"start_s": warmup_s + index * MINUTE_S} | _summarize_gaps(gaps.durations_ms[indexes == index])
+        for index in range(minute_count)
+    ]
+
+
+def _compute_stations(history: History, gaps: Gaps) -> list[dict[str, Any]]:
+    nodes = NodeDirectory(history.scenario)
+    first_stations = np.array([request.connections[0].station for request in history.requests], dtype=int)
+    gap_stations = first_stations[gaps.request_indexes]
+    refusals = Counter(request.connections[0].station for request in history.requests if is_refused(request))
+    return [
+        {"name": nodes.get_name(node), "refusal_count": refusals[index]}
+        | _summarize_gaps(gaps.durations_ms[gap_stations == index])
+        for index, node in enumerate(nodes.stations)
+    ]
+
+
+def _summarize_gaps(durations_ms: NDArray[np.float64]) -> dict[str, Any]:
+    return {
+        "gap_count": len(durations_ms),
+        "itl_p50_ms": compute_percentile(durations_ms, 50),
+        "itl_p99_ms": compute_percentile(durations_ms, 99),
+    }
+
+
+def _find_worst_entry(entries: list[dict[str, Any]]) -> dict[str, Any]:
+    return max(entries, key=lambda entry: entry["itl_p99_ms"] or 0)
+
+
+def _compute_cluster_figures(history: History) -> dict[str, Any]:
+    footer, samples = history.footer, history.samples
+    utilizations = np.array(list(footer.utilizations.values()))
+    cpu_samples = [
+        (sample.time_s * history.scenario.emulation.time_scale, sample.host_cpu_s)
+        for sample in samples
+        if sample.host_cpu_s is not None and sample.time_s >= history.workload.warmup_s
+    ]
+    cpu_cores = None
+    if history.header.driver == "processes" and len(cpu_samples) > 1:
+        (start_s, start_cpu_s), (end_s, end_cpu_s) = cpu_samples[0], cpu_samples[-1]
+        cpu_cores = round((end_cpu_s - start_cpu_s) / (end_s - start_s), 2)
+    return {
+        "busiest_satellite_utilization": compute_percentile(utilizations, 100),
+        "median_satellite_utilization": compute_percentile(utilizations, 50),
+        "migrated_bytes": samples[-1].migrated_bytes - samples[0].migrated_bytes if samples else None,
+        "epochs_seen": sorted({epoch for request in history.requests for epoch in request.epochs}),
+        "lateness_p99_ms": footer.lateness_p99_ms,
+        "client_lateness_p99_ms": footer.client_lateness_p99_ms,
+        "is_host_limited": (footer.lateness_p99_ms or 0) > HOST_LIMIT_LATENESS_MS,
+        "host_cpu_cores": cpu_cores,
+        "memory": [
+            {"time_s": round(sample.time_s, 1), "pss_bytes": sample.memory_pss_bytes}
+            for sample in samples
+            if sample.memory_pss_bytes
+        ],
+    }
+
+
+def _compute_fault_figures(record: FaultRecord, gaps: Gaps) -> dict[str, Any]:
+    """Take each stream's longest gap that overlaps the FAULT_WINDOW_S after the fault."""
+    starts_s = gaps.ends_s - gaps.durations_ms / 1000
+    indexes = np.flatnonzero((gaps.ends_s > record.time_s) & (starts_s < record.time_s + FAULT_WINDOW_S))
+    indexes = indexes[np.argsort(-gaps.durations_ms[indexes], kind="stable")]
+    longest = indexes[np.unique(gaps.request_indexes[indexes], return_index=True)[1]]
+    threshold_ms = AFFECTED_GAP_RATIO * (compute_percentile(gaps.durations_ms, 50) or 0)
+    affected = longest[gaps.durations_ms[longest] > threshold_ms]
+    return {
+        "time_s": round(record.time_s, 3),
+        "description": _describe_fault(record.fault),
+        "duration_s": record.fault.get("duration_s"),
+        "error": record.error,
+        "stream_count": len(longest),
+        "affected_count": len(affected),
+        "resumed_count": int(np.count_nonzero(~gaps.is_open[affected])),
+        "resume_gap_ms": summarize_values(gaps.durations_ms[affected]),
+    }
+
+
+def _describe_fault(fault: dict[str, Any]) -> str:
+    nodes, links = fault.get("nodes", ()), fault.get("links", ())
+    target = f"{len(links)} links" if links else f"{len(nodes)} nodes" if len(nodes) > 2 else ", ".join(nodes)
+    return f"{fault['action']} {target}".strip()

@@ -1,0 +1,155 @@
+"""The client history: one JSON record per line. Times are emulated seconds since the run began."""
+
+from collections.abc import Iterable, Iterator
+from dataclasses import dataclass
+from functools import cached_property
+from pathlib import Path
+from typing import Any, Literal
+
+import msgspec
+
+from orbitmesh.bench.transport import EndingKind
+from orbitmesh.bench.workload import Workload
+from orbitmesh.errors import UsageError
+from orbitmesh.placement.plan import LanePlan
+from orbitmesh.scenario.settings import Scenario
+
+HISTORY_VERSION = 1
+
+Outcome = Literal["completed", "refused", "failed", "unfinished"]
+
+
+class Header(msgspec.Struct, tag="header", kw_only=True):
+    version: int = HISTORY_VERSION
+    driver: Literal["processes", "simulator"]
+    placement: str
+    model_directory: str
+    model_digest: str
+    orbit_time_s: float
+    """The time into the orbit at which the run began."""
+    scenario: dict[str, Any]
+    workload: dict[str, Any]
+
+
+class ConnectionRecord(msgspec.Struct, kw_only=True):
+    station: int
+    opened_s: float
+    started_s: float | None = None
+    """When the station accepted the connection."""
+    ended_s: float = 0.0
+    token_count: int = 0
+    ending: EndingKind = "open"
+    code: str = ""
+
+
+class RequestRecord(msgspec.Struct, tag="request", kw_only=True):
+    """One request over all its connections. The token lists are parallel and in order of arrival."""
+
+    request_id: int
+    stream_id: str | None = None
+    is_replay: bool = False
+    """A second reading, after the run, of the request with the same request_id."""
+    prompt_token_ids: tuple[int, ...]
+    max_tokens: int | None
+    sent_s: float
+    ended_s: float = 0.0
+    outcome: Outcome = "unfinished"
+    connections: list[ConnectionRecord] = []
+    arrival_times_s: list[float] = []
+    sequence_numbers: list[int] = []
+    token_ids: list[int] = []
+    epochs: list[int] = []
+    state_digests: list[str] = []
+    traces: list[msgspec.Raw] = []
+    """Empty unless requested. Each stays encoded, as [[layer, block, satellite id, epoch]] or null."""
+
+
+class FaultRecord(msgspec.Struct, tag="fault", kw_only=True):
+    time_s: float
+    fault: dict[str, Any]
+    """The body of POST /faults."""
+    error: str | None = None
+    """Why the fault was not injected."""
+
+
+class StatusSample(msgspec.Struct, tag="sample", kw_only=True):
+    time_s: float
+    epoch: int
+    migrated_bytes: float
+    host_cpu_s: float | None
+    memory_pss_bytes: int | None
+
+
+class Footer(msgspec.Struct, tag="footer", kw_only=True):
+    ended_s: float
+    lateness_p99_ms: float | None
+    client_lateness_p99_ms: float | None
+    utilizations: dict[str, float]
+    """Each satellite's mean over the samples after the warm-up."""
+    plans: list[LanePlan]
+
+
+Record = Header | RequestRecord | FaultRecord | StatusSample | Footer
+
+
+@dataclass(frozen=True)
+class History:
+    header: Header
+    requests: list[RequestRecord]
+    replays: list[RequestRecord]
+    faults: list[FaultRecord]
+    samples: list[StatusSample]
+    footer: Footer
+
+    @cached_property
+    def scenario(self) -> Scenario:
+        return Scenario.model_validate(self.header.scenario)
+
+    @cached_property
+    def workload(self) -> Workload:
+        return Workload.model_validate(self.header.workload)
+
+
+def create_history(records: list[Record]) -> History:
+    if not (records and isinstance(records[0], Header) and isinstance(records[-1], Footer)):
+        raise ValueError("the header or footer record is missing")
+    requests = [record for record in records if isinstance(record, RequestRecord)]
+    return History(
+        header=records[0],
+        requests=[request for request in requests if not request.is_replay],
+        replays=[request for request in requests if request.is_replay],
+        faults=[record for record in records if isinstance(record, FaultRecord)],
+        samples=[record for record in records if isinstance(record, StatusSample)],
+        footer=records[-1],
+    )
+
+
+def encode_record(record: Record) -> bytes:
+    return msgspec.json.encode(record) + b"\n"
+
+
+def write_history(path: Path, history: History) -> None:
+    records: list[Record] = [history.header, *history.samples, *history.faults]
+    records += [*history.requests, *history.replays, history.footer]
+    with path.open("wb") as file:
+        file.writelines(map(encode_record, records))
+
+
+def read_history(path: Path) -> History:
+    fix = "give the history.jsonl of a finished run of bench or simulate"
+    try:
+        with path.open("rb") as file:
+            return create_history(list(_decode_records(file)))
+    except OSError as error:
+        raise UsageError(f"history {path}: {error.strerror}; {fix}") from error
+    except (ValueError, msgspec.DecodeError) as error:
+        raise UsageError(f"history {path}: {error}; {fix}") from error
+
+
+def _decode_records(lines: Iterable[bytes]) -> Iterator[Record]:
+    decoder: msgspec.json.Decoder[Record] = msgspec.json.Decoder(Record)
+    for line in lines:
+        record = decoder.decode(line)
+        if isinstance(record, Header) and record.version != HISTORY_VERSION:
+            raise ValueError(f"version = {record.version}, and this program reads {HISTORY_VERSION}")
+        yield record

@@ -1,0 +1,138 @@
+"""Runs a workload against a cluster of real processes, and writes the history as it goes."""
+
+import asyncio
+import logging
+import math
+import resource
+from collections.abc import Callable
+from pathlib import Path
+from random import Random
+from typing import Any
+
+import aiohttp
+import numpy as np
+
+from orbitmesh.bench.admin import AdminClient
+from orbitmesh.bench.fault_targets import resolve_fault, validate_fault_targets
+from orbitmesh.bench.gaps import compute_percentile
+from orbitmesh.bench.history import FaultRecord, Record, encode_record
+from orbitmesh.bench.http_transport import HttpTransport, create_http_session
+from orbitmesh.bench.progress import ProgressCallback
+from orbitmesh.bench.recorder import SAMPLE_INTERVAL_S, ClusterRecorder
+from orbitmesh.bench.sessions import REPLAY_TIMEOUT_S, SessionRunner
+from orbitmesh.bench.workload import Workload
+from orbitmesh.errors import UsageError
+from orbitmesh.model.checkpoint import Checkpoint, load_checkpoint
+from orbitmesh.scenario.nodes import NodeDirectory
+from orbitmesh.scenario.settings import Scenario
+
+logger = logging.getLogger(__name__)
+
+SAMPLES_PER_MEMORY_SAMPLE = 12
+"""Reading the proportional set size walks the page tables of every process."""
+TICK_INTERVAL_S = 0.25
+
+
+def run_http_workload(
+    admin_url: str,
+    workload: Workload,
+    history_path: Path,
+    report_progress: ProgressCallback,
+    api_key: str | None = None,
+    model: str | None = None,
+) -> None:
+    """Run workload. model replaces the directory that the cluster reports, which may be on another host."""
+    _, file_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (file_limit, file_limit))
+
+    async def run(add_record: Callable[[Record], Any]) -> None:
+        async with create_http_session(api_key) as session:
+            admin = AdminClient(session, admin_url)
+            scenario = Scenario.model_validate(await admin.request_json("/scenario"))
+            validate_fault_targets(workload, scenario)
+            checkpoint = load_checkpoint(model or (await admin.request_json("/status"))["model"])
+            status = await admin.request_json("/status")
+            http_run = HttpRun(session, admin, status, scenario, checkpoint, workload, add_record)
+            await http_run.run_workload(report_progress)
+
+    with history_path.open("wb") as file:
+        asyncio.run(run(lambda record: file.write(encode_record(record))))
+
+
+class HttpRun:
+    def __init__(
+        self,
+        session: aiohttp.ClientSession,
+        admin: AdminClient,
+        status: dict[str, Any],
+        scenario: Scenario,
+        checkpoint: Checkpoint,
+        workload: Workload,
+        add_record: Callable[[Record], None],
+    ) -> None:
+        self._admin = admin
+        self._workload = workload
+        self._add_record = add_record
+        self._orbit_time_s = status["time"]
+        self._time_scale = scenario.emulation.time_scale
+        nodes = NodeDirectory(scenario)
+        self._transport = HttpTransport(session, status["station_urls"], self._time_scale, nodes)
+        self._runner = SessionRunner(self._transport, workload, scenario, checkpoint.tokenizer, add_record)
+        self._recorder = ClusterRecorder(workload, add_record)
+        self._recorder.record_header("processes", status, scenario, checkpoint)
+
+    async def run_workload(self, report_progress: ProgressCallback) -> None:
+        transport, runner, workload = self._transport, self._runner, self._workload
+        runner.start_sessions()
+        tasks = [asyncio.create_task(self._sample_status()), asyncio.create_task(self._inject_faults())]
+        try:
+            client_lateness_ms = await self._wait_for_end(report_progress)
+        finally:
+            runner.stop_clients()
+            for task in tasks:
+                task.cancel()
+        ended_s = transport.get_time()
+        since = str(self._orbit_time_s + workload.warmup_s)
+        status = await self._admin.request_json("/status", lateness_since=since, memory="true")
+        self._recorder.record_sample(ended_s, status)
+        runner.start_replays()
+        deadline_s = transport.get_time() + REPLAY_TIMEOUT_S
+        while runner.clients and transport.get_time() < deadline_s:
+            await asyncio.sleep(TICK_INTERVAL_S)
+        runner.stop_clients()
+        plans = await self._admin.request_json("/plans")
+        self._recorder.record_footer(ended_s, plans, status["lateness_p99_ms"], client_lateness_ms)
+
+    async def _wait_for_end(self, report_progress: ProgressCallback) -> float | None:
+        """Return the p99 lateness of this process's own timers, which bounds the error of its timestamps."""
+        transport, duration_s = self._transport, self._workload.duration_s
+        lateness_ms = []
+        while (now := transport.get_time()) < duration_s:
+            report_progress(now, self._runner.describe_progress())
+            deadline_s = min(duration_s, now + TICK_INTERVAL_S)
+            await transport.sleep_until(deadline_s)
+            lateness_ms.append(1000 * (transport.get_time() - deadline_s))
+        return compute_percentile(np.array(lateness_ms), 99)
+
+    async def _sample_status(self) -> None:
+        for index in range(math.ceil(self._workload.duration_s / SAMPLE_INTERVAL_S)):
+            await self._transport.sleep_until(index * SAMPLE_INTERVAL_S)
+            include_memory = "false" if index % SAMPLES_PER_MEMORY_SAMPLE else "true"
+            try:
+                status = await self._admin.request_json("/status", memory=include_memory)
+                self._recorder.record_sample(status["time"] - self._orbit_time_s, status)
+            except UsageError as error:
+                logger.warning("status sample %d is missing: %s", index, error)
+
+    async def _inject_faults(self) -> None:
+        random = Random(self._workload.seed)
+        for scheduled in sorted(self._workload.faults, key=lambda fault: fault.at_s):
+            await self._transport.sleep_until(scheduled.at_s)
+            record = FaultRecord(time_s=scheduled.at_s, fault={"action": scheduled.action})
+            try:
+                fault = resolve_fault(scheduled, await self._admin.request_json("/status"), random)
+                record.time_s, record.fault = self._transport.get_time(), fault.model_dump(mode="json")
+                await self._admin.request_json("/faults", record.fault)
+            except UsageError as error:
+                record.error = str(error)
+            self._add_record(record)

@@ -1,0 +1,76 @@
+"""Turns the admin API's JSON into the header, samples and footer of a history."""
+
+from collections import Counter
+from collections.abc import Callable
+from typing import Any, Literal
+
+import msgspec
+
+from orbitmesh.bench.history import Footer, Header, Record, StatusSample
+from orbitmesh.bench.workload import Workload
+from orbitmesh.model.checkpoint import Checkpoint
+from orbitmesh.placement.plan import LanePlan
+from orbitmesh.scenario.settings import Scenario
+
+SAMPLE_INTERVAL_S = 5.0
+
+
+class ClusterRecorder:
+    def __init__(self, workload: Workload, add_record: Callable[[Record], None]) -> None:
+        self._workload = workload
+        self._add_record = add_record
+        self._utilization_sums: Counter[str] = Counter()
+        self._sample_count = 0
+
+    def record_header(
+        self,
+        driver: Literal["processes", "simulator"],
+        status: dict[str, Any],
+        scenario: Scenario,
+        checkpoint: Checkpoint,
+    ) -> None:
+        self._add_record(
+            Header(
+                driver=driver,
+                placement=status["placement"],
+                model_directory=str(checkpoint.directory.resolve()),
+                model_digest=checkpoint.digest,
+                orbit_time_s=status["time"],
+                scenario=scenario.model_dump(mode="json"),
+                workload=self._workload.model_dump(mode="json"),
+            )
+        )
+
+    def record_sample(self, time_s: float, status: dict[str, Any]) -> None:
+        self._add_record(
+            StatusSample(
+                time_s=time_s,
+                epoch=status["epoch"],
+                migrated_bytes=status["migrated_bytes"],
+                host_cpu_s=status.get("host_cpu_s"),
+                memory_pss_bytes=status.get("memory_pss_bytes"),
+            )
+        )
+        if time_s > self._workload.warmup_s:
+            self._sample_count += 1
+            self._utilization_sums.update(
+                {node["name"]: node["utilization"] for node in status["nodes"] if node["role"] == "satellite"}
+            )
+
+    def record_footer(
+        self,
+        ended_s: float,
+        plans: list[dict[str, Any]],
+        lateness_p99_ms: float | None = None,
+        client_lateness_p99_ms: float | None = None,
+    ) -> None:
+        sums = self._utilization_sums
+        self._add_record(
+            Footer(
+                ended_s=ended_s,
+                lateness_p99_ms=lateness_p99_ms,
+                client_lateness_p99_ms=client_lateness_p99_ms,
+                utilizations={name: round(total / self._sample_count, 4) for name, total in sums.items()},
+                plans=msgspec.convert(plans, list[LanePlan]),
+            )
+        )

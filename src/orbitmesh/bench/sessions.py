@@ -1,0 +1,137 @@
+"""Runs a workload's sessions over a transport, then reads some of their streams a second time."""
+
+import itertools
+import math
+from collections import deque
+from collections.abc import Callable
+from dataclasses import dataclass, replace
+from functools import partial
+from random import Random
+
+from orbitmesh.bench.conversation import Conversation, draw_zipf_rank
+from orbitmesh.bench.history import Record
+from orbitmesh.bench.stream_client import StreamClient
+from orbitmesh.bench.transport import ChatRequest, Transport
+from orbitmesh.bench.workload import Workload
+from orbitmesh.model.tokenizer import Tokenizer
+from orbitmesh.scenario.settings import Scenario
+
+MAX_REPLAY_COUNT = 128
+"""The limit for each of two groups of completed streams: those that were resumed, and the others."""
+REPLAY_TIMEOUT_S = 15.0
+MIN_RETRY_DELAY_S = 0.5
+
+
+@dataclass(frozen=True)
+class Session:
+    conversation: Conversation
+    station: int
+    end_s: float
+
+
+@dataclass(frozen=True)
+class CompletedStream:
+    request_id: int
+    stream_id: str
+    station: int
+    sent_s: float
+
+
+class SessionRunner:
+    def __init__(
+        self,
+        transport: Transport,
+        workload: Workload,
+        scenario: Scenario,
+        tokenizer: Tokenizer,
+        add_record: Callable[[Record], None],
+    ) -> None:
+        self.token_count = 0
+        self.refusal_count = 0
+        self.clients: dict[int, StreamClient] = {}
+        self._transport = transport
+        self._workload = workload
+        self._scenario = scenario
+        self._tokenizer = tokenizer
+        self._add_record = add_record
+        self._is_stopped = False
+        self._request_ids = itertools.count()
+        self._jitter_random = Random(workload.seed)
+        self._resumed_streams: deque[CompletedStream] = deque(maxlen=MAX_REPLAY_COUNT)
+        self._other_streams: deque[CompletedStream] = deque(maxlen=MAX_REPLAY_COUNT)
+
+    def start_sessions(self) -> None:
+        workload = self._workload
+        self._schedule_sessions(0, workload.sessions, 0.0, workload.ramp_s, math.inf)
+        for group, surge in enumerate(workload.surges, start=1):
+            session_count = round(workload.sessions * (surge.multiplier - 1))
+            self._schedule_sessions(group, session_count, surge.start_s, surge.ramp_s, surge.end_s)
+
+    def stop_clients(self) -> None:
+        self._is_stopped = True
+        for client in list(self.clients.values()):
+            client.stop()
+
+    def start_replays(self) -> None:
+        """Read the latest completed streams again, each at another station than the one that ended it."""
+        transport = self._transport
+        oldest_s = transport.get_time() + REPLAY_TIMEOUT_S - self._scenario.service.retention_s
+        for stream in (*self._resumed_streams, *self._other_streams):
+            if stream.sent_s > oldest_s:
+                self.clients[stream.request_id] = StreamClient(
+                    transport,
+                    ChatRequest(stream.request_id, messages=[], max_tokens=None),
+                    (stream.station + 1) % transport.station_count,
+                    self._record_request,
+                    lambda _text: None,
+                    replayed_stream_id=stream.stream_id,
+                )
+
+    def describe_progress(self) -> str:
+        return f"{len(self.clients)} streams, {self.token_count:,} tokens, {self.refusal_count} refusals"
+
+    def _schedule_sessions(self, group: int, count: int, start_s: float, ramp_s: float, end_s: float) -> None:
+        workload, context_limit = self._workload, self._scenario.service.context_limit
+        for index in range(count):
+            random = Random(f"{workload.seed}/{group}/{index}")
+            station = draw_zipf_rank(self._transport.station_count, workload.station_exponent, random)
+            session = Session(Conversation(workload, self._tokenizer, context_limit, random), station, end_s)
+            time_s = start_s + ramp_s * (index + random.random()) / count
+            self._transport.call_at(time_s, self._send_request, session, None)
+
+    def _send_request(self, session: Session, refused_request: ChatRequest | None) -> None:
+        now = self._transport.get_time()
+        if self._is_stopped or now >= session.end_s:
+            return
+        request_id = next(self._request_ids)
+        if refused_request is None:
+            request = session.conversation.create_request(request_id, now)
+        else:
+            request = replace(refused_request, request_id=request_id)
+        self.clients[request_id] = StreamClient(
+            self._transport, request, session.station, partial(self._finish_turn, session), self._count_token
+        )
+
+    def _count_token(self, _text: str) -> None:
+        self.token_count += 1
+
+    def _record_request(self, client: StreamClient) -> None:
+        del self.clients[client.request.request_id]
+        self._add_record(client.record)
+
+    def _finish_turn(self, session: Session, client: StreamClient) -> None:
+        self._record_request(client)
+        record = client.record
+        if record.outcome == "refused":
+            self.refusal_count += 1
+            delay_s = max(client.ending.retry_after_s, MIN_RETRY_DELAY_S)
+            delay_s *= self._jitter_random.uniform(1, 1.5)
+            self._transport.call_at(record.ended_s + delay_s, self._send_request, session, client.request)
+        elif record.outcome != "unfinished":
+            pause_s = session.conversation.finish_turn(client.text)
+            self._transport.call_at(record.ended_s + pause_s, self._send_request, session, None)
+        if record.outcome == "completed" and record.stream_id is not None:
+            streams = self._resumed_streams if len(record.connections) > 1 else self._other_streams
+            streams.append(
+                CompletedStream(record.request_id, record.stream_id, client.station, record.sent_s)
+            )

@@ -1,0 +1,78 @@
+"""Runs a workload against a simulation, in virtual time."""
+
+import math
+from random import Random
+from typing import cast
+
+from orbitmesh.bench.fault_targets import resolve_fault, validate_fault_targets
+from orbitmesh.bench.history import FaultRecord, History, Record, create_history
+from orbitmesh.bench.progress import ProgressCallback
+from orbitmesh.bench.recorder import SAMPLE_INTERVAL_S, ClusterRecorder
+from orbitmesh.bench.sessions import REPLAY_TIMEOUT_S, SessionRunner
+from orbitmesh.bench.simulated_transport import SimulatedTransport
+from orbitmesh.bench.workload import ScheduledFault, Workload
+from orbitmesh.errors import UsageError
+from orbitmesh.model.checkpoint import Checkpoint
+from orbitmesh.runtime.simulator import Simulation
+from orbitmesh.station.node import Station
+
+READY_TIMEOUT_S = 30.0
+POLL_INTERVAL_S = 0.1
+
+
+def simulate_workload(
+    simulation: Simulation,
+    checkpoint: Checkpoint,
+    workload: Workload,
+    report_progress: ProgressCallback = lambda _time_s, _summary: None,
+) -> History:
+    """Run workload once the stations can serve. Afterwards no client is connected, and time can go on."""
+    scenario = simulation.context.scenario
+    validate_fault_targets(workload, scenario)
+    _wait_until_ready(simulation)
+    records: list[Record] = []
+    transport = SimulatedTransport(simulation)
+    recorder = ClusterRecorder(workload, records.append)
+    recorder.record_header("simulator", simulation.get_status(), scenario, checkpoint)
+    runner = SessionRunner(transport, workload, scenario, checkpoint.tokenizer, records.append)
+    runner.start_sessions()
+    random = Random(workload.seed)
+
+    def inject_fault(scheduled: ScheduledFault) -> None:
+        record = FaultRecord(time_s=scheduled.at_s, fault={"action": scheduled.action})
+        try:
+            fault = resolve_fault(scheduled, simulation.get_status(), random)
+            record.fault = fault.model_dump(mode="json")
+            simulation.inject_fault(fault)
+        except UsageError as error:
+            record.error = str(error)
+        records.append(record)
+
+    for scheduled in workload.faults:
+        if scheduled.at_s < workload.duration_s:
+            transport.call_at(scheduled.at_s, inject_fault, scheduled)
+    for second in range(math.ceil(workload.duration_s) + 1):
+        time_s = min(float(second), workload.duration_s)
+        simulation.run_until(transport.start_time + time_s)
+        report_progress(time_s, runner.describe_progress())
+        if time_s % SAMPLE_INTERVAL_S == 0 or time_s == workload.duration_s:
+            recorder.record_sample(time_s, simulation.get_status())
+    runner.stop_clients()
+    runner.start_replays()
+    while runner.clients and transport.get_time() < workload.duration_s + REPLAY_TIMEOUT_S:
+        simulation.run_until(simulation.now + POLL_INTERVAL_S)
+    runner.stop_clients()
+    recorder.record_footer(workload.duration_s, simulation.get_plans())
+    return create_history(records)
+
+
+def _wait_until_ready(simulation: Simulation) -> None:
+    """Return after READY_TIMEOUT_S at the latest: a station without a satellite in view then refuses."""
+    deadline = simulation.now + READY_TIMEOUT_S
+    while simulation.now < deadline:
+        stations = [
+            cast(Station | None, simulation.get_node(node)) for node in simulation.context.nodes.stations
+        ]
+        if all(station is None or station.can_serve() for station in stations):
+            return
+        simulation.run_until(simulation.now + POLL_INTERVAL_S)

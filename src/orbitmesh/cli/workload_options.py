@@ -1,0 +1,57 @@
+"""Options of the commands that run a workload."""
+
+from pathlib import Path
+from typing import Annotated, get_args
+
+import typer
+
+from orbitmesh.cli.options import PlacementOption
+from orbitmesh.errors import UsageError
+
+WorkloadOption = Annotated[
+    str,
+    typer.Option(
+        "--workload", metavar="NAME_OR_FILE", help="A TOML file, or chat, single, smoke, surge or faults."
+    ),
+]
+SessionsOption = Annotated[int | None, typer.Option("--sessions", help="Override the number of sessions.")]
+DurationOption = Annotated[
+    float | None,
+    typer.Option(
+        "--duration", help="Override the emulated seconds. Ramp and warm-up shrink to at most half."
+    ),
+]
+SeedOption = Annotated[int | None, typer.Option("--seed", help="Override the workload's seed.")]
+TopicDriftOption = Annotated[
+    float | None,
+    typer.Option("--topic-drift", metavar="SECONDS", help="Change the most frequent topic at this interval."),
+]
+ReturnTraceOption = Annotated[
+    bool, typer.Option("--return-trace", help="Record every token's trace and check it against the plans.")
+]
+PlacementsOption = Annotated[
+    list[str] | None,
+    typer.Option(
+        "--placement",
+        metavar="mesh|pipeline|spacemoe|random",
+        help="The planner. Repeat it to compare placements. Default: mesh.",
+    ),
+]
+OutputDirectoryOption = Annotated[
+    Path | None,
+    typer.Option(
+        "--output-directory", help="For the history and the reports. Default: orbitmesh-results/TIMESTAMP."
+    ),
+]
+ApiKeyOption = Annotated[
+    str | None, typer.Option("--api-key", envvar="ORBITMESH_API_KEY", help="The key for the station API.")
+]
+
+
+def validate_placements(placements: list[str] | None) -> list[str]:
+    """Return the distinct placements in order. Typer cannot validate a repeated Literal."""
+    names = get_args(get_args(PlacementOption)[0])
+    for placement in placements or ():
+        if placement not in names:
+            raise UsageError(f"--placement {placement}: use one of {', '.join(names)}")
+    return list(dict.fromkeys(placements or ["mesh"]))
