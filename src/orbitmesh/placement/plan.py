@@ -21,6 +21,11 @@ ExpertHosts = tuple[tuple[tuple[int, ...], ...], ...]
 """Satellite ids, indexed [layer][expert][preference]."""
 
 
+def get_expert_layers(first_step: int, end_step: int) -> range:
+    """Return the layers whose experts step is in first_step <= step < end_step."""
+    return range(max((first_step - 1) // 2, 0), (end_step - 1) // 2)
+
+
 class Stage(msgspec.Struct, frozen=True):
     """The steps first_step <= step < end_step, and the one or two satellites that run them.
 
@@ -31,6 +36,13 @@ class Stage(msgspec.Struct, frozen=True):
     first_step: int
     end_step: int
     members: tuple[int, ...]
+
+
+class HomeLayout(msgspec.Struct, frozen=True):
+    """A lane's stages and expert hosts before repairs, to which recovered satellites return."""
+
+    stages: tuple[Stage, ...]
+    expert_hosts: ExpertHosts
 
 
 class LanePlan(msgspec.Struct, frozen=True, dict=True):
@@ -48,6 +60,8 @@ class LanePlan(msgspec.Struct, frozen=True, dict=True):
     prefill_chunk_size: int
     exchange_delay_s: float
     """The typical delay between the members of a stage."""
+    home: HomeLayout | None = None
+    """Set only while a failed satellite's roles are on other satellites."""
 
     @cached_property
     def digest(self) -> bytes:
@@ -57,6 +71,23 @@ class LanePlan(msgspec.Struct, frozen=True, dict=True):
     def stage_indexes(self) -> dict[int, int]:
         """The index of each member's stage, by satellite id."""
         return {member: index for index, stage in enumerate(self.stages) for member in stage.members}
+
+    @cached_property
+    def satellite_blocks(self) -> dict[int, set[str]]:
+        """The ids of the blocks that this plan keeps in memory, by satellite id. Do not modify it."""
+        blocks: dict[int, set[str]] = {}
+        for satellite, block_id in self.iterate_assignments():
+            blocks.setdefault(satellite, set()).add(block_id)
+        return blocks
+
+    @cached_property
+    def layer_stage_indexes(self) -> tuple[int, ...]:
+        """The index of the stage that runs each layer's router and experts."""
+        return tuple(
+            index
+            for index, stage in enumerate(self.stages)
+            for _ in get_expert_layers(stage.first_step, stage.end_step)
+        )
 
     def get_attention_layers(self, stage: Stage) -> range:
         """Return the layers whose KV rows the members of stage hold."""

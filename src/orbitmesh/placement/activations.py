@@ -1,0 +1,22 @@
+"""Routing probabilities from co-activation counts."""
+
+import numpy as np
+
+from orbitmesh.placement.paths import FloatArray, IntArray
+from orbitmesh.scenario.costs import ModelShape
+
+
+def get_probabilities(shape: ModelShape, activations: IntArray | None) -> FloatArray:
+    """Return [layer, expert, expert], the probability that one position activates both experts.
+
+    The diagonal is the probability of one expert. One uniformly routed position is added to the
+    counts, so that a layer without counts, or activations=None, gives uniform routing.
+    """
+    single = shape.top_k / shape.expert_count
+    prior = np.full((shape.expert_count,) * 2, single * (shape.top_k - 1) / max(shape.expert_count - 1, 1))
+    np.fill_diagonal(prior, single)
+    counts = np.broadcast_to(prior, (shape.layer_count, *prior.shape))
+    if activations is not None:
+        counts = counts + activations
+    probabilities: FloatArray = counts * shape.top_k / np.trace(counts, axis1=1, axis2=2)[:, None, None]
+    return probabilities

@@ -1,0 +1,65 @@
+"""Least-delay paths between many pairs of nearby satellites."""
+
+import heapq
+
+import numba
+import numpy as np
+from numpy.typing import NDArray
+
+from orbitmesh.orbit.contact_plan import ContactPlan
+
+BoolArray = NDArray[np.bool_]
+FloatArray = NDArray[np.float64]
+IntArray = NDArray[np.int64]
+
+
+@numba.njit(cache=True)
+def _search_paths(
+    offsets: IntArray, neighbors: IntArray, links: IntArray, link_delays: FloatArray, pairs: IntArray
+) -> FloatArray:
+    """Run Dijkstra's algorithm for each sample and pair, stopping at the target.
+
+    scipy.sparse.csgraph has no early stop, and most targets are one or two hops away.
+    """
+    results = np.full((len(link_delays), len(pairs)), np.inf)
+    settled_in_search = np.full(len(offsets), -1)
+    heap = [(0.0, 0)]
+    for sample in range(len(link_delays)):
+        for pair in range(len(pairs)):
+            search = sample * len(pairs) + pair
+            heap.clear()
+            heap.append((0.0, pairs[pair, 0]))
+            while heap:
+                delay, satellite = heapq.heappop(heap)
+                if satellite == pairs[pair, 1]:
+                    results[sample, pair] = delay
+                    break
+                if settled_in_search[satellite] == search:
+                    continue
+                settled_in_search[satellite] = search
+                for edge in range(offsets[satellite], offsets[satellite + 1]):
+                    link_delay = link_delays[sample, links[edge]]
+                    if link_delay < np.inf and settled_in_search[neighbors[edge]] != search:
+                        heapq.heappush(heap, (delay + link_delay, neighbors[edge]))
+    return results
+
+
+class PathFinder:
+    def __init__(self, contact_plan: ContactPlan) -> None:
+        ends = np.asarray(contact_plan.links, dtype=np.int64).reshape(-1, 2)
+        order = np.argsort(ends.ravel(), kind="stable")
+        satellite_count = int(ends.max(initial=0)) + 1
+        self._offsets = np.searchsorted(ends.ravel()[order], np.arange(satellite_count + 1))
+        self._neighbors = ends[:, ::-1].ravel()[order]
+        self._links = order // 2
+        self._link_indexes = {(min(a, b), max(a, b)): index for index, (a, b) in enumerate(ends.tolist())}
+
+    def check_links(self, link_delays: FloatArray, pairs: IntArray) -> BoolArray:
+        """Return [sample, pair], true where a usable link joins the pair directly."""
+        links = np.array([self._link_indexes.get((min(a, b), max(a, b)), -1) for a, b in pairs.tolist()])
+        is_linked: BoolArray = (links >= 0) & np.isfinite(link_delays[:, links])
+        return is_linked
+
+    def get_path_delays(self, link_delays: FloatArray, pairs: IntArray) -> FloatArray:
+        """Return delays [sample, pair] for link_delays [sample, link] and pairs [pair, 2]; inf if no path."""
+        return _search_paths(self._offsets, self._neighbors, self._links, link_delays, pairs)

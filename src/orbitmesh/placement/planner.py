@@ -1,0 +1,80 @@
+"""The planner's entry points. Both are pure functions of their arguments."""
+
+import msgspec
+
+from orbitmesh.errors import UsageError
+from orbitmesh.orbit.contact_plan import ContactPlan
+from orbitmesh.placement.backups import BackupFinder, has_stale_backups
+from orbitmesh.placement.forecast import LaneForecaster
+from orbitmesh.placement.grid import ShellGrid
+from orbitmesh.placement.memory import check_blocks_fit, fits_during_move
+from orbitmesh.placement.mesh import LanePlanner
+from orbitmesh.placement.paths import IntArray
+from orbitmesh.placement.plan import LanePlan, Plan
+from orbitmesh.placement.rebalance import has_uneven_hosts, is_move_worthwhile, rebalance_experts
+from orbitmesh.placement.repair import LaneRepair, needs_repair
+from orbitmesh.placement.single_lane import SingleLanePlanner
+from orbitmesh.scenario.costs import CostModel
+from orbitmesh.scenario.settings import Scenario
+
+__all__ = ["PLACEMENTS", "create_plan", "fits_during_move", "revise_lane"]
+
+PLACEMENTS = ("mesh", "pipeline", "spacemoe", "random")
+
+
+def create_plan(
+    placement: str, scenario: Scenario, contact_plan: ContactPlan, costs: CostModel, activations: IntArray
+) -> Plan:
+    """Plan all lanes in epoch 1. activations is co-activation counts [layer, expert, expert]."""
+    if placement not in PLACEMENTS:
+        raise UsageError(f"--placement {placement!r} is unknown; use one of {', '.join(PLACEMENTS)}")
+    check_blocks_fit(scenario, costs)
+    if placement == "spacemoe":
+        return SingleLanePlanner(scenario, contact_plan, costs).create_spacemoe_plan(activations)
+    if placement == "random":
+        return SingleLanePlanner(scenario, contact_plan, costs).create_random_plan()
+    planner = LanePlanner(scenario, contact_plan, costs, activations)
+    shapes = planner.evaluate_mesh_shapes() if placement == "mesh" else planner.evaluate_pipeline_shapes()
+    return planner.create_lanes(shapes)
+
+
+def revise_lane(
+    plan: Plan,
+    lane: int,
+    scenario: Scenario,
+    contact_plan: ContactPlan,
+    costs: CostModel,
+    activations: IntArray,
+    failed_satellites: frozenset[int],
+    time: float,
+) -> LanePlan | None:
+    """Return a better plan for lane, with its epoch unchanged, or None to keep the present one.
+
+    In order of priority: repair or restore roles, move experts, replace stale backup hosts. The stages'
+    step ranges never change. The single-lane baselines are repaired but keep their expert assignment.
+    """
+    current = revised = plan[lane]
+    is_repair = needs_repair(current, failed_satellites)
+    can_rebalance = (
+        scenario.service.frequency_placement
+        and current.decode_mode != "primary"
+        and current.home is None
+        and has_uneven_hosts(current)
+    )
+    is_stale = has_stale_backups(plan, lane, failed_satellites)
+    if not (is_repair or can_rebalance or is_stale):
+        return None
+    grid = ShellGrid(scenario, contact_plan)
+    if is_repair:
+        revised = LaneRepair(plan, lane, grid, costs, failed_satellites).create_lane() or current
+    elif can_rebalance:
+        candidate, gain_s = rebalance_experts(current, grid, costs, activations)
+        if gain_s > 0:
+            forecaster = LaneForecaster(contact_plan, costs, activations, scenario.service.overlap)
+            token_time_s = forecaster.estimate_lane(current, time).token_time_s
+            if is_move_worthwhile(plan, candidate, costs, gain_s / token_time_s):
+                revised = candidate
+    if revised != current or is_stale:
+        backup_hosts = BackupFinder(plan, grid).find_backups(revised, failed_satellites)
+        revised = msgspec.structs.replace(revised, backup_hosts=backup_hosts)
+    return None if revised == current else revised
