@@ -21,7 +21,8 @@ class _Connection:
 
     async def send_request(self, transactions: list[Transaction]) -> Reply:
         request_id = next(self._request_ids)
-        self._replies[request_id] = reply = asyncio.get_running_loop().create_future()
+        reply: asyncio.Future[Reply] = asyncio.get_running_loop().create_future()
+        self._replies[request_id] = reply
         try:
             write_frame(self._writer, Request(request_id, transactions))
             return await reply

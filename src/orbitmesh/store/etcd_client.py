@@ -1,35 +1,62 @@
 """The replicated back end: runs each transaction as a nested etcd transaction."""
 
+import asyncio
 from base64 import b64decode
 from collections.abc import Iterator, Sequence
+from contextlib import aclosing, suppress
 from typing import Any
 
 from orbitmesh.protocol.transactions import Transaction, TransactionResult
 from orbitmesh.store.etcd_gateway import EtcdGateway
-from orbitmesh.store.interface import get_key_range
+from orbitmesh.store.interface import StoreUnavailableError, get_key_range
 
 KEY_NAMESPACE = "orbitmesh/v1/"
 MAX_OPERATIONS = 128
 """etcd's default --max-txn-ops. It limits the nested transactions plus the operations of each one."""
 MAX_BATCH_BYTES = 1_000_000
 """Below etcd's default --max-request-bytes of 1.5 MiB."""
+COMPACTION_INTERVAL_S = 300.0
 _OPERATION_OVERHEAD_BYTES = 64
+_QUOTA_CHECK: dict[str, Any] = {"request_put": {"key": b"orbitmesh/quota-check"}}
+"""etcd applies its space quota only to requests that have a put outside their nested transactions."""
 
 
 class EtcdStoreClient:
     def __init__(self, addresses: Sequence[str]) -> None:
+        self._addresses = addresses
         self._gateway = EtcdGateway(addresses)
+        self._revision = 0
+        self._compaction_task: asyncio.Task[None] | None = None
 
     async def execute(self, transactions: list[Transaction]) -> list[TransactionResult]:
+        if self._compaction_task is None:
+            self._compaction_task = asyncio.create_task(self._compact_periodically())
         results: list[TransactionResult] = []
         for batch in split_transactions(transactions):
             operations = [{"request_txn": _encode_transaction(transaction)} for transaction in batch]
+            if any(transaction.writes for transaction in batch):
+                operations.append(_QUOTA_CHECK)
             reply = await self._gateway.call_method("kv/txn", {"success": operations})
-            results += [_decode_result(response["response_txn"]) for response in reply["responses"]]
+            self._revision = int(reply["header"]["revision"])
+            results += [
+                _decode_result(response["response_txn"]) for response in reply["responses"][: len(batch)]
+            ]
         return results
 
     async def close(self) -> None:
-        await self._gateway.close()
+        if self._compaction_task is not None:
+            self._compaction_task.cancel()
+            await asyncio.wait([self._compaction_task])
+        await self._gateway.aclose()
+
+    async def _compact_periodically(self) -> None:
+        """Discard the revisions that are older than one interval. Fails if another client was first."""
+        async with aclosing(EtcdGateway(self._addresses)) as gateway:
+            while True:
+                revision = self._revision
+                await asyncio.sleep(COMPACTION_INTERVAL_S)
+                with suppress(StoreUnavailableError):
+                    await gateway.call_method("kv/compaction", {"revision": revision})
 
 
 class _Batch:
@@ -55,7 +82,7 @@ class _Batch:
         operation_count = max(self._max_operation_count, len(entries) + len(prefixes))
         if self.transactions and (
             byte_count > MAX_BATCH_BYTES
-            or len(self.transactions) + 1 + operation_count > MAX_OPERATIONS
+            or len(self.transactions) + 2 + operation_count > MAX_OPERATIONS
             or any(key in self._written_keys or key.startswith(self._deleted_prefixes) for key, _ in entries)
             or any(
                 key.startswith(prefix) for prefix in transaction.delete_prefixes for key in self._written_keys

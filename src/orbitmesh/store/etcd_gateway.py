@@ -50,6 +50,6 @@ class EtcdGateway:
                 break
         raise StoreUnavailableError(f"etcd call {url} failed: {str(failure) or repr(failure)}")
 
-    async def close(self) -> None:
+    async def aclose(self) -> None:
         if self._session is not None:
             await self._session.close()

@@ -1,0 +1,126 @@
+"""The behavior that both back ends must have, checked against real server processes."""
+
+import asyncio
+from contextlib import closing
+from random import Random
+
+import pytest
+
+from orbitmesh.protocol.transactions import Transaction, TransactionResult
+from orbitmesh.store.client import create_store_client
+from tests.support.store_processes import EmbeddedStoreProcess, EtcdCluster, execute_with_retries
+
+
+@pytest.fixture(scope="module", params=["embedded", "etcd"])
+def store_url(request, tmp_path_factory):
+    directory = tmp_path_factory.mktemp(request.param)
+    with closing(
+        EtcdCluster(directory) if request.param == "etcd" else EmbeddedStoreProcess(directory)
+    ) as store:
+        if request.param == "etcd":
+            asyncio.run(store.start_all_members())
+        yield store.url
+
+
+@pytest.fixture
+def runner():
+    with asyncio.Runner() as runner:
+        yield runner
+
+
+@pytest.fixture
+def client(store_url, runner):
+    client = create_store_client(store_url, None)
+    runner.run(execute_with_retries(client, Transaction(delete_prefixes=("",))))
+    yield client
+    runner.run(client.close())
+
+
+@pytest.fixture
+def execute(client, runner):
+    return lambda *transactions: runner.run(client.execute(list(transactions)))
+
+
+def read_prefix(execute, prefix="", limit=0):
+    return execute(Transaction(read_prefixes=(prefix,), read_limit=limit))[0].values
+
+
+def test_empty_request_and_empty_transaction_succeed(execute):
+    assert execute() == []
+    assert execute(Transaction()) == [TransactionResult(True, {})]
+
+
+def test_conditions_distinguish_absent_empty_and_other_values(execute):
+    execute(Transaction(writes={"empty": b"", "full": b"\x00\xff"}))
+    for key, actual in {"absent": None, "empty": b"", "full": b"\x00\xff"}.items():
+        for expected in (None, b"", b"\x00\xff", b"other"):
+            assert execute(Transaction(conditions={key: expected}))[0].succeeded == (expected == actual)
+
+
+def test_failed_transaction_reads_but_changes_nothing(execute):
+    execute(Transaction(writes={"a": b"1"}))
+    transaction = Transaction(
+        conditions={"a": b"1", "b": b"1"}, writes={"c": b"1"}, delete_prefixes=("a",), read_prefixes=("",)
+    )
+    assert execute(transaction) == [TransactionResult(False, {"a": b"1"})]
+    assert read_prefix(execute) == {"a": b"1"}
+
+
+def test_reads_precede_deletions_which_precede_writes(execute):
+    execute(Transaction(writes={"a/1": b"1", "a/2": b"2", "a/3": b"3"}))
+    result = execute(Transaction(read_prefixes=("a/",), delete_prefixes=("a/",), writes={"a/2": b"new"}))
+    assert result[0].values == {"a/1": b"1", "a/2": b"2", "a/3": b"3"}
+    assert read_prefix(execute) == {"a/2": b"new"}
+
+
+def test_prefix_reads_are_exact_ordered_and_limited(execute):
+    execute(Transaction(writes=dict.fromkeys(["a0", "a/\U0001f6f0", "a/é", "a/%", "a/", "a", "A/x"], b"")))
+    assert list(read_prefix(execute, "a/")) == ["a/", "a/%", "a/é", "a/\U0001f6f0"]
+    assert list(read_prefix(execute, "a/", limit=2)) == ["a/", "a/%"]
+
+
+def test_requests_may_exceed_etcd_limits(execute):
+    values = {f"small/{i}": b"x" for i in range(500)} | {f"large/{i}": bytes(400_000) for i in range(8)}
+    results = execute(
+        *(Transaction(conditions={key: None}, writes={key: value}) for key, value in values.items())
+    )
+    assert [result.succeeded for result in results] == [True] * len(values)
+    assert read_prefix(execute) == values
+
+
+def test_exactly_one_concurrent_writer_succeeds(client, runner, execute):
+    async def write_concurrently():
+        transactions = [Transaction(conditions={"key": None}, writes={"key": b"%d" % i}) for i in range(30)]
+        return await asyncio.gather(*(client.execute([transaction]) for transaction in transactions))
+
+    winners = [i for i, results in enumerate(runner.run(write_concurrently())) if results[0].succeeded]
+    assert [b"%d" % i for i in winners] == [read_prefix(execute)["key"]]
+
+
+def test_dependent_transactions_match_a_sequential_model(execute):
+    random = Random(0)
+    keys = ["a", "a/1", "a/2", "ab", "b", "b/1", "c", "d", "e"]
+    transactions = [
+        Transaction(
+            conditions={
+                key: random.choice([None, b"0", b"1"]) for key in random.sample(keys, random.randrange(2))
+            },
+            writes={key: random.choice([b"0", b"1"]) for key in random.sample(keys, random.randrange(3))},
+            delete_prefixes=tuple(random.sample(keys, random.choice([0, 0, 0, 1, 2]))),
+            read_prefixes=tuple(random.sample(keys, random.randrange(3))),
+        )
+        for _ in range(300)
+    ]
+    model = {}
+    for transaction, result in zip(transactions, execute(*transactions), strict=True):
+        expected = sorted(item for item in model.items() if item[0].startswith(transaction.read_prefixes))
+        assert list(result.values.items()) == expected
+        assert result.succeeded == all(
+            model.get(key) == value for key, value in transaction.conditions.items()
+        )
+        if result.succeeded:
+            model = {
+                key: value for key, value in model.items() if not key.startswith(transaction.delete_prefixes)
+            }
+            model |= transaction.writes
+    assert read_prefix(execute) == model

@@ -1,0 +1,111 @@
+import asyncio
+import resource
+import signal
+import sqlite3
+import stat
+from contextlib import closing
+
+import pytest
+
+from orbitmesh.errors import UsageError
+from orbitmesh.protocol.transactions import Transaction
+from orbitmesh.store import embedded_client
+from orbitmesh.store.client import create_store_client
+from orbitmesh.store.interface import StoreUnavailableError
+from orbitmesh.store.sqlite import SqliteStore
+from tests.support.store_processes import EmbeddedStoreProcess, execute_with_retries, stop_process
+
+READ_ALL = Transaction(read_prefixes=("",))
+
+
+@pytest.fixture
+def store(tmp_path):
+    with closing(EmbeddedStoreProcess(tmp_path, key="secret")) as store:
+        yield store
+
+
+@pytest.fixture
+def run():
+    with asyncio.Runner() as runner:
+        yield runner.run
+
+
+@pytest.fixture
+def client(store, run):
+    client = create_store_client(store.url, b"secret")
+    run(execute_with_retries(client, Transaction(writes={"saved": b"1"})))
+    yield client
+    run(client.close())
+
+
+def test_confirmed_write_survives_sigkill(store, client, run):
+    stop_process(store.process)
+    store.start_process()
+    assert run(execute_with_retries(client, READ_ALL)).values == {"saved": b"1"}
+
+
+def test_request_to_a_paused_store_times_out(store, client, run, monkeypatch):
+    monkeypatch.setattr(embedded_client, "STORE_TIMEOUT_S", 0.3)
+    store.process.send_signal(signal.SIGSTOP)
+    with pytest.raises(StoreUnavailableError, match="TimeoutError"):
+        run(client.execute([READ_ALL]))
+    store.process.send_signal(signal.SIGCONT)
+    assert run(execute_with_retries(client, READ_ALL)).values == {"saved": b"1"}
+
+
+def test_full_disk_fails_writes_and_recovers(store, client, run):
+    original_limits = resource.prlimit(store.process.pid, resource.RLIMIT_FSIZE)
+    resource.prlimit(store.process.pid, resource.RLIMIT_FSIZE, (200_000, original_limits[1]))
+    write = Transaction(writes={"large": bytes(500_000)})
+    with pytest.raises(StoreUnavailableError, match="SQLite failed"):
+        run(client.execute([write]))
+    assert run(client.execute([READ_ALL]))[0].values == {"saved": b"1"}
+    resource.prlimit(store.process.pid, resource.RLIMIT_FSIZE, original_limits)
+    assert run(client.execute([write]))[0].succeeded
+
+
+@pytest.mark.parametrize("key", [None, b"other"])
+def test_client_with_another_key_is_refused(store, client, run, key):
+    with pytest.raises(StoreUnavailableError, match="another cluster key"):
+        run(create_store_client(store.url, key).execute([Transaction(delete_prefixes=("",))]))
+    assert run(client.execute([READ_ALL]))[0].values == {"saved": b"1"}
+
+
+def test_server_closes_a_connection_that_sends_no_valid_proof(store, client, run):
+    async def send_invalid_handshake():
+        reader, writer = await asyncio.open_connection("127.0.0.1", store.port)
+        with closing(writer):
+            writer.write(bytes(48))
+            return await reader.read()
+
+    assert len(run(send_invalid_handshake())) == 48
+    assert run(client.execute([READ_ALL]))[0].succeeded
+
+
+def test_files_are_private(store, client):
+    paths = [store.path.parent, *store.path.parent.iterdir()]
+    assert len(paths) >= 3
+    assert [stat.S_IMODE(path.stat().st_mode) & 0o077 for path in paths] == [0] * len(paths)
+
+
+def test_second_process_cannot_open_the_database(store, client):
+    with pytest.raises(UsageError, match="locked"):
+        SqliteStore(store.path)
+
+
+def test_other_schema_version_and_damaged_file_are_refused(tmp_path):
+    with closing(sqlite3.connect(tmp_path / "newer")) as connection:
+        connection.execute("PRAGMA user_version = 2")
+    with pytest.raises(UsageError, match="schema version is 2, expected 1"):
+        SqliteStore(tmp_path / "newer")
+    (tmp_path / "damaged").write_bytes(b"x" * 4096)
+    with pytest.raises(UsageError, match="not a database"):
+        SqliteStore(tmp_path / "damaged")
+
+
+@pytest.mark.parametrize(
+    "url", ["", "redis://a:1", "etcd://", "etcd://a", "etcd://a:99999", "embedded://a:1,b:2"]
+)
+def test_invalid_url_is_a_usage_error(url):
+    with pytest.raises(UsageError, match="--store is"):
+        create_store_client(url, None)
