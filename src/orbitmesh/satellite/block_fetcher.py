@@ -97,7 +97,7 @@ class BlockFetcher:
         }
 
     def _create_transfer(self) -> Transfer | None:
-        """Stage the first missing block if it fits. Nothing else adds to the store until the transfer ends."""
+        """Stage the first missing block if it fits. The store does not grow until the transfer ends."""
         if not self._missing_block_ids or not self._store.has_capacity(self._missing_block_ids[0]):
             return None
         block_id = self._missing_block_ids[0]

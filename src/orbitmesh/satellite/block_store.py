@@ -33,7 +33,7 @@ class BlockStore:
         return self.used_bytes + self._costs.get_block_bytes(block_id) <= self._costs.weight_capacity_bytes
 
     def add_block(self, block_id: str, data: bytes) -> bool:
-        """Keep the block, unless it does not fit or the digest of data is wrong. Return whether it is kept."""
+        """Keep the block if it fits and the digest of data is right. Return whether it is kept."""
         is_admitted = self._admit_block(block_id, data)
         if is_admitted:
             self._disk.write_file(BLOCK_FILE_PREFIX + block_id, data)

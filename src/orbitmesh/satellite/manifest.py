@@ -23,7 +23,7 @@ def write_manifest(disk: Disk, model_digest: str, plans: Iterable[LanePlan]) -> 
 
 
 def read_manifest(disk: Disk, model_digest: str) -> tuple[LanePlan, ...] | None:
-    """Return the saved plans, or None if the file is absent, fails zlib's checksum or is for another model."""
+    """Return the saved plans, or None if the file is absent, corrupt or for another model."""
     try:
         manifest = msgspec.msgpack.decode(
             zlib.decompress(disk.read_file(MANIFEST_FILE) or b""), type=Manifest
