@@ -1,10 +1,246 @@
-"""Messages of the data plane."""
+"""Messages of the data plane.
+
+A run is one attempt of one station to drive one stream on one lane. A pass takes one position, or one
+prefill chunk, through all stages of the lane.
+"""
+
+import msgspec
 
 from orbitmesh.protocol.message import Message
+from orbitmesh.protocol.streams import Token, TraceEntry
+from orbitmesh.scenario.costs import CostModel
+
+
+class RowSource(msgspec.Struct, array_like=True):
+    """The satellites that should hold a stream's first row_count KV rows, by layer."""
+
+    stream_id: str
+    row_count: int
+    holders: dict[int, tuple[int, ...]]
+
+
+class Credit(Message):
+    """The station's permission to start passes below end_position."""
+
+    run_id: int
+    end_position: int
+    epoch: int
+    plan_digest: bytes
+    epoch_position: int
+    """The first position that uses this epoch. Naming it keeps the head stage's members in agreement."""
+    use_overlap: bool
+
+
+class OpenRun(Message):
+    """Asks a member to reserve KV memory and to copy rows from the source. May be repeated."""
+
+    credit: Credit
+    lane: int
+    request_number: int
+    stream_id: str
+    scope: str
+    token_ids: tuple[int, ...]
+    row_capacity: int
+    ignore_eos: bool
+    return_trace: bool
+    source: RowSource | None
+    start_position: int | None
+    """If set, the first stage starts passes from this position, and no member replies."""
+
+
+class RunOpened(Message):
+    run_id: int
+    request_number: int
+    row_count: int
+    """The number of leading positions whose rows the member holds in all its layers."""
+    is_copying: bool
+
+
+class RunRejected(Message):
+    """A member lacks the plan, the blocks or the KV memory, or no replica of an expert responds."""
+
+    run_id: int
+    epoch: int
 
 
 class CloseRun(Message):
     run_id: int
 
 
-DataMessage = CloseRun
+class PrefillProgress(Message):
+    run_id: int
+    row_count: int
+    """The number of positions that have finished every layer, or 0 if the sender cannot know."""
+
+
+class TokenReport(Message):
+    run_id: int
+    token: Token
+    """Its sequence_number is the position in the context."""
+    is_degraded: bool
+
+
+class PassHeader(msgspec.Struct, array_like=True, gc=False):
+    run_id: int
+    epoch: int
+    plan_digest: bytes
+    position: int
+    token_ids: tuple[int, ...]
+    turn: int
+    """Its parity selects the member that computes when a stage is not sharded."""
+    is_prefill: bool
+    produces_token: bool
+    use_overlap: bool
+    is_degraded: bool = False
+    """Whether a stage had to do without one of its members."""
+
+
+class Handoff(Message):
+    """The hidden states of a pass, sent to a member of the next stage."""
+
+    header: PassHeader
+    state: bytes
+    trace: list[TraceEntry] | None
+
+    def get_extra_bytes(self, costs: CostModel) -> int:
+        return len(self.header.token_ids) * costs.state_bytes - len(self.state) if self.state else 0
+
+
+class HeadResult(msgspec.Struct, array_like=True, gc=False):
+    """The best token of some vocabulary shards, and the sender's settings for the next pass."""
+
+    logit: float
+    token_id: int
+    next_turn: int
+    use_overlap: bool
+
+
+class Partial(Message):
+    """One member's share of a sharded step, with the KV rows of its head groups."""
+
+    run_id: int
+    position: int
+    epoch: int
+    step: int
+    value: bytes | HeadResult
+    rows: bytes
+    group_count: int
+    trace: list[TraceEntry] | None
+
+    def get_extra_bytes(self, costs: CostModel) -> int:
+        if isinstance(self.value, HeadResult):
+            return 0
+        row_bytes = costs.kv_row_bytes * self.group_count // costs.shape.head_group_count
+        return costs.state_bytes + row_bytes - len(self.value) - len(self.rows)
+
+
+class Mirror(Message):
+    """KV rows that a member computed alone, by layer."""
+
+    run_id: int
+    position: int
+    token_ids: tuple[int, ...]
+    rows: dict[int, bytes]
+    is_stage_finished: bool
+    next_turn: int
+
+    def get_extra_bytes(self, costs: CostModel) -> int:
+        full_size = len(self.token_ids) * costs.kv_row_bytes
+        return sum(full_size - len(data) for data in self.rows.values())
+
+
+class Probe(Message):
+    """Asks the other member of a stage whether it is working on a pass."""
+
+    run_id: int
+    position: int
+
+
+class Presence(Message):
+    """Answers a Probe. Also sent unasked by a member that cannot serve a run."""
+
+    run_id: int
+    is_present: bool
+
+
+class ExpertRequest(Message):
+    request_id: int
+    lane: int
+    epoch: int
+    plan_digest: bytes
+    layer: int
+    expert: int
+    is_prefill: bool
+    normalized: bytes
+    gates: list[float]
+    """The expert's gate for each row of normalized."""
+
+    def get_extra_bytes(self, costs: CostModel) -> int:
+        return len(self.gates) * costs.state_bytes - len(self.normalized)
+
+
+class ExpertReply(Message):
+    request_id: int
+    row_count: int
+    """0 if the host rejects the step."""
+    partial: bytes
+    trace_entry: TraceEntry | None
+
+    def get_extra_bytes(self, costs: CostModel) -> int:
+        return self.row_count * costs.state_bytes - len(self.partial)
+
+
+class RowsRequest(Message):
+    request_id: int
+    stream_id: str
+    layer: int
+    first_row: int
+    end_row: int
+    chain_digest: bytes
+    """Identifies the model, the scope and the first end_row token ids."""
+
+
+class RowsReply(Message):
+    """As many of the requested rows as the holder has, which may be none."""
+
+    request_id: int
+    row_count: int
+    rows: bytes
+
+    def get_extra_bytes(self, costs: CostModel) -> int:
+        return self.row_count * costs.kv_row_bytes - len(self.rows)
+
+
+class LaneLoads(Message):
+    """What one station has put on each lane: (lane, streams, prefill positions, reserved rows)."""
+
+    loads: list[tuple[int, int, int, int]]
+
+
+class StreamLocation(Message):
+    """Tells other stations where a stream's KV rows are, in case its client resumes there."""
+
+    stream_id: str
+    lane: int
+
+
+DataMessage = (
+    Credit
+    | OpenRun
+    | RunOpened
+    | RunRejected
+    | CloseRun
+    | PrefillProgress
+    | TokenReport
+    | Handoff
+    | Partial
+    | Mirror
+    | Probe
+    | Presence
+    | ExpertRequest
+    | ExpertReply
+    | RowsRequest
+    | RowsReply
+    | LaneLoads
+    | StreamLocation
+)

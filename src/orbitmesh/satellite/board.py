@@ -1,0 +1,90 @@
+"""Scheduling policy for the board: decode first, prefill in idle time, with a minimum share."""
+
+from collections.abc import Callable
+from typing import Any
+
+from orbitmesh.protocol.context import NodeContext
+from orbitmesh.protocol.environment import Cancellable, Environment
+
+PREFILL_PRIORITY = 1e9
+"""Added to a prefill chunk's fair-queueing tag. A decode pass's priority is its arrival time."""
+STARVATION_TIMEOUT_S = 1.0
+
+
+class PrefillOperation:
+    __slots__ = ("arguments", "callback", "duration", "handle", "pending", "priority")
+    handle: Cancellable
+
+    def __init__(
+        self,
+        pending: dict["PrefillOperation", None],
+        duration: float,
+        priority: float,
+        callback: Callable[..., None],
+        arguments: tuple[Any, ...],
+    ) -> None:
+        self.pending = pending
+        self.duration = duration
+        self.priority = priority
+        self.callback = callback
+        self.arguments = arguments
+
+    def cancel(self) -> None:
+        self.handle.cancel()
+        self.pending.pop(self, None)
+
+
+class BoardScheduler:
+    """Prompts share the idle time by start-time fair queueing, so a long one delays no short one."""
+
+    def __init__(self, environment: Environment, context: NodeContext) -> None:
+        self._environment = environment
+        self._flops_per_s = context.scenario.board.gflops * 1e9
+        self._virtual_time = 0.0
+        self._pending: dict[PrefillOperation, None] = {}
+        self._progress_time = 0.0
+        self._is_check_armed = False
+
+    def get_next_tag(self, previous_tag: float, position_count: int) -> float:
+        return max(previous_tag, self._virtual_time) + position_count
+
+    def submit(
+        self, duration: float, priority: float, callback: Callable[..., None], *arguments: Any
+    ) -> Cancellable:
+        """Occupy the board for duration, the summed cost of consecutive operations, then call back."""
+        if priority < PREFILL_PRIORITY:
+            work = (duration * self._flops_per_s, 0.0)
+            return self._environment.run_operation(work, priority, callback, *arguments)
+        operation = PrefillOperation(self._pending, duration, priority, callback, arguments)
+        self._start_prefill(operation, priority)
+        if not self._is_check_armed:
+            self._progress_time = self._environment.now
+            self._arm_check()
+        return operation
+
+    def _start_prefill(self, operation: PrefillOperation, priority: float) -> None:
+        work = (operation.duration * self._flops_per_s, 0.0)
+        operation.handle = self._environment.run_operation(work, priority, self._finish_prefill, operation)
+        self._pending[operation] = None
+
+    def _finish_prefill(self, operation: PrefillOperation) -> None:
+        del self._pending[operation]
+        self._virtual_time = max(self._virtual_time, operation.priority - PREFILL_PRIORITY)
+        self._progress_time = self._environment.now
+        operation.callback(*operation.arguments)
+
+    def _arm_check(self) -> None:
+        self._is_check_armed = True
+        self._environment.call_at(self._environment.now + STARVATION_TIMEOUT_S, self._check_starvation)
+
+    def _check_starvation(self) -> None:
+        self._is_check_armed = False
+        if not self._pending:
+            return
+        now = self._environment.now
+        operation = min(self._pending, key=lambda operation: operation.priority)
+        if now - self._progress_time >= STARVATION_TIMEOUT_S + 4 * operation.duration:
+            operation.handle.cancel()
+            self._start_prefill(operation, now)
+            self._progress_time = now
+        self._arm_check()

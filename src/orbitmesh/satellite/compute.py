@@ -1,0 +1,84 @@
+"""The arithmetic of each step on this satellite's verified blocks, with its cost in board seconds.
+
+Results are computed at once and must stay private until the board has spent that time.
+"""
+
+from collections.abc import Iterable
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from orbitmesh.model import steps
+from orbitmesh.model.kernels import EXPERT_SLICE_COUNT, HEAD_SHARD_COUNT
+from orbitmesh.protocol.context import NodeContext
+from orbitmesh.satellite.inventory import Inventory
+from orbitmesh.satellite.state import Visit
+
+Array = NDArray[Any]
+ExpertJob = tuple[int, int, int]
+"""(expert, first slice, end slice)."""
+
+
+class MissingBlockError(Exception):
+    """The block was retired, or has not been fetched and verified."""
+
+
+class StepComputer:
+    def __init__(self, context: NodeContext, inventory: Inventory) -> None:
+        self._kernels = context.kernels
+        self._costs = context.costs
+        self._inventory = inventory
+        self._shape = shape = context.model.shape
+        step_range = range(steps.get_step_count(shape.layer_count))
+        self.step_kinds = [steps.get_step_kind(step, shape.layer_count) for step in step_range]
+        self._block_ids = [steps.get_step_block_id(step, shape.layer_count) for step in step_range]
+
+    def run_embedding(self, visit: Visit) -> float:
+        token_ids = visit.header.token_ids
+        visit.state = self._kernels.embed_tokens(self._get_block(self._block_ids[0]), token_ids)
+        return self._costs.get_duration(self._costs.get_embedding_work(len(token_ids)))
+
+    def run_attention(self, visit: Visit, groups: range) -> tuple[Array, float]:
+        block = self._get_block(self._block_ids[visit.step])
+        rows = visit.run.stream.layers[steps.get_step_layer(visit.step)].rows
+        position = visit.header.position
+        partial = self._kernels.run_attention(block, visit.state, position, rows, groups.start, groups.stop)
+        work = self._costs.get_attention_work(
+            position, len(partial), len(groups) / self._shape.head_group_count
+        )
+        return partial, self._costs.get_duration(work)
+
+    def run_router(self, visit: Visit) -> tuple[Array, Array, list[int], float]:
+        """Return the normalized states, the gates, the experts that any position chose, and the cost."""
+        normalized, gates = self._kernels.run_router(
+            self._get_block(self._block_ids[visit.step]), visit.state
+        )
+        experts = (gates[0] if len(gates) == 1 else gates.any(axis=0)).nonzero()[0].tolist()
+        return normalized, gates, experts, self._costs.get_duration(self._costs.get_router_work(len(gates)))
+
+    def run_experts(
+        self, layer: int, normalized: Array, gates: Array, jobs: Iterable[ExpertJob]
+    ) -> tuple[Array, float]:
+        partial = np.zeros(normalized.shape, np.int64)
+        duration = 0.0
+        for expert, first_slice, end_slice in jobs:
+            block = self._get_block(steps.get_expert_block_id(layer, expert))
+            self._kernels.run_expert(block, normalized, gates, expert, first_slice, end_slice, partial)
+            row_count = 1 if len(gates) == 1 else int(np.count_nonzero(gates[:, expert]))
+            work = self._costs.get_expert_work(row_count, (end_slice - first_slice) / EXPERT_SLICE_COUNT)
+            duration += self._costs.get_duration(work)
+        return partial, duration
+
+    def run_head(self, visit: Visit, shards: range) -> tuple[float, int, float]:
+        """Return the best logit and token id in shards, and the cost."""
+        block = self._get_block(self._block_ids[-1])
+        logit, token_id = self._kernels.run_head(block, visit.state, shards.start, shards.stop)
+        work = self._costs.get_head_work(len(shards) / HEAD_SHARD_COUNT)
+        return float(logit), int(token_id), self._costs.get_duration(work)
+
+    def _get_block(self, block_id: str) -> Array:
+        block = self._inventory.get_block(block_id)
+        if block is None:
+            raise MissingBlockError(block_id)
+        return block

@@ -1,0 +1,245 @@
+"""The life cycle of each pass in this satellite's stage.
+
+Each member can compute the whole stage, and every way of computing it gives the same bits. The members
+therefore need no agreement on who works: a wrong guess costs duplicate work or a timeout.
+"""
+
+import numpy as np
+
+from orbitmesh.placement.plan import LanePlan
+from orbitmesh.protocol.data_messages import Handoff, Mirror, Partial, PassHeader, Presence, RunRejected
+from orbitmesh.satellite.board import PREFILL_PRIORITY
+from orbitmesh.satellite.forwarding import Forwarder
+from orbitmesh.satellite.partners import PartnerMonitor
+from orbitmesh.satellite.runner import Services
+from orbitmesh.satellite.sharded_runner import ShardedRunner
+from orbitmesh.satellite.solo_runner import SoloRunner
+from orbitmesh.satellite.state import Role, Run, Visit
+
+FEED_WINDOW_SIZE = 6
+"""The number of a prompt's chunks that the first stage holds at once."""
+DECODE_CHECK_INTERVAL_S = 0.2
+PREFILL_CHECK_INTERVAL_S = 1.0
+COPY_CHECK_COUNT = 3
+"""The number of checks for which a blocked visit waits for a row copy in progress."""
+
+
+class Executor:
+    def __init__(self, services: Services, runs: dict[int, Run]) -> None:
+        self._environment = services.environment
+        self._network = services.network
+        self._inventory = services.inventory
+        self._board = services.board
+        self._can_shard = services.context.model.shape.head_group_count > 1
+        self._runs = runs
+        self._turn = 0
+        self._is_feeding = False
+        self.forwarder = Forwarder(services)
+        self._solo = SoloRunner(services, self._finish_visit, self._reject_visit)
+        self._sharded = ShardedRunner(services, self._finish_visit, self._reject_visit)
+        self._partners = PartnerMonitor(services, runs, self._review_roles)
+        self.pass_counts = {"sharded": 0, "solo": 0, "prefill": 0}
+        self._network.subscribe(Handoff, self._handle_handoff)
+        self._network.subscribe(Partial, self._handle_partial)
+        self._network.subscribe(Mirror, self._handle_mirror)
+
+    def feed_prompt(self, run: Run) -> None:
+        """Admit the next chunks of the run's known tokens to the first stage."""
+        if self._is_feeding or run.feed_position is None:
+            return
+        request, credit = run.request, run.request.credit
+        plan = self._inventory.get_plan(request.lane, credit.epoch, credit.plan_digest)
+        end_position = min(len(request.token_ids), credit.end_position)
+        self._is_feeding = True
+        while plan and run.feed_position < end_position and len(run.visits) < FEED_WINDOW_SIZE:
+            position = run.feed_position
+            run.feed_position = min(position + plan.prefill_chunk_size, end_position)
+            produces_token = run.feed_position == len(request.token_ids)
+            header = PassHeader(
+                run.run_id,
+                credit.epoch,
+                credit.plan_digest,
+                position,
+                request.token_ids[position : run.feed_position],
+                turn=position // plan.prefill_chunk_size,
+                is_prefill=request.start_position != len(request.token_ids) - 1,
+                produces_token=produces_token,
+                use_overlap=credit.use_overlap,
+            )
+            self._admit_pass(
+                run, Handoff(header, b"", [] if request.return_trace and produces_token else None)
+            )
+        self._is_feeding = False
+
+    def drop_visits(self, run: Run) -> None:
+        for visit in list(run.visits.values()):
+            self._end_visit(visit)
+
+    def _handle_handoff(self, _sender: int, handoff: Handoff) -> None:
+        if run := self._runs.get(handoff.header.run_id):
+            self._admit_pass(run, handoff)
+
+    def _admit_pass(self, run: Run, handoff: Handoff) -> None:
+        header, now = handoff.header, self._environment.now
+        if run.is_finished[header.position] or header.position in run.visits:
+            return
+        run.activity_time = now
+        run.stream.record_tokens(header.position, header.token_ids)
+        plan = self._inventory.get_plan(run.request.lane, header.epoch, header.plan_digest)
+        if plan is None or run.stage not in plan.stages or not self._inventory.is_ready(plan):
+            self._reject_pass(run, header)
+            return
+        priority = now
+        if header.is_prefill:
+            run.fair_queue_tag = self._board.get_next_tag(run.fair_queue_tag, len(header.token_ids))
+            priority = PREFILL_PRIORITY + run.fair_queue_tag
+        self._turn += header.produces_token
+        stage = run.stage
+        visit = Visit(
+            run,
+            header,
+            plan,
+            Role.STANDBY,
+            priority,
+            stage.first_step,
+            stage.end_step if header.produces_token else min(stage.end_step, self.forwarder.head_step),
+            np.frombuffer(handoff.state, np.int64).reshape(len(header.token_ids), -1),
+            handoff.trace,
+            self._turn,
+        )
+        run.visits[header.position] = visit
+        self._arm_check(visit)
+        self._assign_role(visit)
+        if visit.is_blocked and run.is_missing_rows:
+            self._withdraw(run)
+
+    def _is_sharded_stage(self, run: Run, plan: LanePlan) -> bool:
+        if run.stage.first_step == self.forwarder.head_step:
+            return plan.decode_mode != "alternate"
+        return plan.decode_mode == "sharded" and self._can_shard
+
+    def _choose_role(self, visit: Visit) -> Role:
+        run, header = visit.run, visit.header
+        if run.partner is None:
+            return Role.SOLO
+        if self._partners.is_absent(run):
+            header.is_degraded = True
+            return Role.SOLO
+        primary_index = header.turn % 2
+        if not header.is_prefill:
+            if self._is_sharded_stage(run, visit.plan) and self._network.is_link_usable(run.partner):
+                return Role.SHARDED
+            if visit.plan.decode_mode == "primary":
+                primary_index = 0
+        return Role.SOLO if run.member_index == primary_index else Role.STANDBY
+
+    def _assign_role(self, visit: Visit) -> None:
+        role = self._choose_role(visit)
+        if role is Role.STANDBY and visit.header.position in visit.run.partials:
+            role = Role.SHARDED
+        self._start_role(visit, role)
+
+    def _start_role(self, visit: Visit, role: Role) -> None:
+        visit.stop_activity()
+        visit.role = role
+        if role is not Role.STANDBY:
+            (self._solo if role is Role.SOLO else self._sharded).advance_visit(visit)
+
+    def _review_roles(self, run: Run) -> None:
+        """Take over the visits that would now be solo. A sharded one repeats only its current step."""
+        for visit in list(run.visits.values()):
+            if visit.role in (Role.SHARDED, Role.STANDBY) and self._choose_role(visit) is Role.SOLO:
+                self._start_role(visit, Role.SOLO)
+
+    def _handle_partial(self, partner: int, partial: Partial) -> None:
+        run = self._partners.record_work(partner, partial.run_id)
+        if run is None or run.is_finished[partial.position]:
+            return
+        run.partials.setdefault(partial.position, {})[partial.step] = partial
+        visit = run.visits.get(partial.position)
+        if visit and visit.role is Role.STANDBY:
+            self._start_role(visit, Role.SHARDED)
+        elif visit:
+            self._sharded.join_step(visit)
+
+    def _handle_mirror(self, partner: int, mirror: Mirror) -> None:
+        run = self._partners.record_work(partner, mirror.run_id)
+        if run is None:
+            return
+        run.stream.record_tokens(mirror.position, mirror.token_ids)
+        if mirror.is_stage_finished:
+            run.is_finished[mirror.position] = True
+            run.partials.pop(mirror.position, None)
+            if visit := run.visits.get(mirror.position):
+                self._adopt_turn(visit, mirror.next_turn)
+                self._end_visit(visit)
+        for layer, data in mirror.rows.items():
+            run.stream.layers[layer].write_rows(mirror.position, data)
+
+    def _adopt_turn(self, visit: Visit, next_turn: int) -> None:
+        """Align the second member's pass counter with the first's, so that turns keep alternating."""
+        if visit.run.member_index and visit.header.produces_token and (next_turn - visit.next_turn) % 2:
+            self._turn += 1
+            for run in self._runs.values():
+                for other_visit in run.visits.values():
+                    other_visit.next_turn += 1
+
+    def _arm_check(self, visit: Visit) -> None:
+        interval = PREFILL_CHECK_INTERVAL_S if visit.header.is_prefill else DECODE_CHECK_INTERVAL_S
+        visit.check_timer = self._environment.call_at(
+            self._environment.now + interval, self._check_visit, visit
+        )
+
+    def _check_visit(self, visit: Visit) -> None:
+        """Find out why the run's oldest visit is still here: missing rows, or an absent partner."""
+        run = visit.run
+        self._arm_check(visit)
+        if not visit.is_oldest():
+            return
+        visit.check_count += 1
+        if visit.is_blocked:
+            if visit.check_count > (COPY_CHECK_COUNT if run.row_copy else visit.header.is_prefill):
+                run.is_missing_rows = True
+                self._withdraw(run)
+        elif visit.role is not Role.SOLO:
+            self._partners.probe_partner(visit)
+
+    def _finish_visit(self, visit: Visit) -> None:
+        run, header = visit.run, visit.header
+        is_sharded = visit.role is Role.SHARDED
+        self.pass_counts["prefill" if header.is_prefill else "sharded" if is_sharded else "solo"] += 1
+        self.forwarder.forward_pass(visit, is_sharded)
+        if not is_sharded:
+            self._solo.mirror_rows(visit, () if header.is_prefill else run.layers, is_stage_finished=True)
+        elif visit.head_result:
+            self._adopt_turn(visit, visit.head_result.next_turn)
+        run.is_finished[header.position] = True
+        run.is_missing_rows = False
+        self._end_visit(visit)
+
+    def _reject_visit(self, visit: Visit) -> None:
+        self._end_visit(visit)
+        self._reject_pass(visit.run, visit.header)
+
+    def _reject_pass(self, run: Run, header: PassHeader) -> None:
+        self._network.send(run.station, RunRejected(run.run_id, header.epoch))
+        self._withdraw(run)
+
+    def _withdraw(self, run: Run) -> None:
+        """Leave the run's passes to the partner."""
+        self.drop_visits(run)
+        if run.partner is not None:
+            self._network.send(run.partner, Presence(run.run_id, is_present=False))
+
+    def _end_visit(self, visit: Visit) -> None:
+        if visit.role is Role.ENDED:
+            return
+        run = visit.run
+        visit.stop_activity()
+        visit.role = Role.ENDED
+        if visit.check_timer:
+            visit.check_timer.cancel()
+            visit.check_timer = None
+        del run.visits[visit.header.position]
+        run.partials.pop(visit.header.position, None)
+        self.feed_prompt(run)

@@ -1,0 +1,93 @@
+"""One member's part of an experts step in which some experts are on other satellites."""
+
+from collections.abc import Callable
+from functools import partial as bind
+
+import numpy as np
+
+from orbitmesh.model import steps
+from orbitmesh.protocol.data_messages import ExpertReply
+from orbitmesh.protocol.environment import Cancellable
+from orbitmesh.protocol.streams import TraceEntry
+from orbitmesh.satellite.board import BoardScheduler
+from orbitmesh.satellite.compute import Array
+from orbitmesh.satellite.remote_experts import ExpertDispatcher
+from orbitmesh.satellite.state import Visit
+
+
+class ExpertStep:
+    """Runs the router's time, then the local and remote experts at once, and sums their outputs."""
+
+    def __init__(
+        self,
+        board: BoardScheduler,
+        dispatcher: ExpertDispatcher,
+        visit: Visit,
+        normalized: Array,
+        gates: Array,
+        total: Array,
+        trace: list[TraceEntry] | None,
+    ) -> None:
+        self._board = board
+        self._dispatcher = dispatcher
+        self._visit = visit
+        self._normalized = normalized
+        self._gates = gates
+        self._total = total
+        self._trace = trace
+        self._handles: list[Cancellable] = []
+        self._pending_count = 0
+
+    def start(
+        self,
+        router_duration: float,
+        local_duration: float,
+        remote_experts: list[int],
+        handle_done: Callable[[], None],
+        handle_failure: Callable[[Visit], None],
+    ) -> "ExpertStep":
+        """Add the outputs of remote_experts to the total, and their entries to the trace."""
+        self._handle_done = handle_done
+        self._handle_failure = handle_failure
+        self._submit(router_duration, self._dispatch_experts, local_duration, remote_experts)
+        return self
+
+    def cancel(self) -> None:
+        for handle in self._handles:
+            handle.cancel()
+
+    def _submit(self, duration: float, callback: Callable[..., None], *arguments: object) -> None:
+        self._handles.append(self._board.submit(duration, self._visit.priority, callback, *arguments))
+
+    def _dispatch_experts(self, local_duration: float, remote_experts: list[int]) -> None:
+        visit = self._visit
+        self._pending_count = len(remote_experts)
+        if local_duration:
+            self._pending_count += 1
+            self._submit(local_duration, self._finish_part)
+        for expert in remote_experts:
+            rows = self._gates[:, expert].nonzero()[0]
+            handle = self._dispatcher.dispatch_expert(
+                visit.plan,
+                steps.get_step_layer(visit.step),
+                expert,
+                visit.header.is_prefill,
+                self._normalized[rows],
+                self._gates[rows, expert],
+                bind(self._add_reply, rows),
+            )
+            self._handles.append(handle)
+
+    def _add_reply(self, rows: Array, reply: ExpertReply | None) -> None:
+        if reply is None:
+            self._handle_failure(self._visit)
+            return
+        self._total[rows] += np.frombuffer(reply.partial, np.int64).reshape(len(rows), -1)
+        if self._trace is not None and reply.trace_entry and rows[-1] == len(self._total) - 1:
+            self._trace.append(reply.trace_entry)
+        self._finish_part()
+
+    def _finish_part(self) -> None:
+        self._pending_count -= 1
+        if not self._pending_count:
+            self._handle_done()

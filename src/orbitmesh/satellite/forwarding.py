@@ -1,0 +1,85 @@
+"""Where a pass goes when it leaves a stage: to the next stage, to the station, and around again."""
+
+import msgspec
+
+from orbitmesh.model import steps
+from orbitmesh.placement.plan import Stage
+from orbitmesh.protocol.data_messages import Handoff, PassHeader, PrefillProgress, TokenReport
+from orbitmesh.protocol.streams import Token
+from orbitmesh.satellite.runner import Services
+from orbitmesh.satellite.state import Run, Visit
+
+PROGRESS_INTERVAL_S = 2.0
+
+
+class Forwarder:
+    def __init__(self, services: Services) -> None:
+        self._environment = services.environment
+        self._context = services.context
+        self._network = services.network
+        self._inventory = services.inventory
+        self.head_step = steps.get_step_count(services.context.model.shape.layer_count) - 1
+
+    def forward_pass(self, visit: Visit, is_sharded: bool) -> None:
+        run, header = visit.run, visit.header
+        if visit.head_result:
+            self._emit_token(visit, is_sharded)
+        elif visit.step < self.head_step or header.produces_token:
+            next_stage = visit.plan.stages[visit.plan.stage_indexes[self._environment.node_id] + 1]
+            self._send_handoff(
+                run, next_stage, Handoff(header, visit.state.tobytes(), visit.trace), is_sharded
+            )
+            if header.is_prefill:
+                self._report_progress(run, 0)
+        else:
+            self._report_progress(run, header.position + len(header.token_ids))
+
+    def start_next_pass(self, run: Run, is_sharded: bool) -> None:
+        """Start the head stage's pending pass if the station's credit covers it."""
+        header, credit = run.next_header, run.credit
+        if header is None or header.position >= credit.end_position:
+            return
+        run.next_header = None
+        if header.position >= credit.epoch_position:
+            header.epoch, header.plan_digest = credit.epoch, credit.plan_digest
+        if plan := self._inventory.get_plan(run.request.lane, header.epoch, header.plan_digest):
+            handoff = Handoff(header, b"", [] if run.request.return_trace else None)
+            self._send_handoff(run, plan.stages[0], handoff, is_sharded)
+
+    def _send_handoff(self, run: Run, stage: Stage, handoff: Handoff, is_sharded: bool) -> None:
+        """After a sharded stage both members have the state, so each serves only its counterpart."""
+        members = stage.members
+        for member in (members[run.member_index % len(members)],) if is_sharded else members:
+            self._network.send(member, handoff)
+
+    def _emit_token(self, visit: Visit, is_sharded: bool) -> None:
+        run, header, result = visit.run, visit.header, visit.head_result
+        assert result is not None
+        position = header.position + len(header.token_ids)
+        if run.request.ignore_eos or result.token_id not in self._context.model.eos_token_ids:
+            run.next_header = self._create_decode_header(header, position, visit)
+            self.start_next_pass(run, is_sharded)
+        if not (is_sharded and run.member_index):
+            digest = self._context.kernels.get_state_digest(visit.state)
+            trace = None if visit.trace is None else tuple(visit.trace)
+            token = Token(position, result.token_id, header.epoch, digest, trace)
+            self._network.send(run.station, TokenReport(run.run_id, token, header.is_degraded))
+
+    @staticmethod
+    def _create_decode_header(previous_header: PassHeader, position: int, visit: Visit) -> PassHeader:
+        assert visit.head_result is not None
+        return msgspec.structs.replace(
+            previous_header,
+            position=position,
+            token_ids=(visit.head_result.token_id,),
+            turn=visit.head_result.next_turn,
+            is_prefill=False,
+            use_overlap=visit.head_result.use_overlap,
+            is_degraded=False,
+        )
+
+    def _report_progress(self, run: Run, row_count: int) -> None:
+        now = self._environment.now
+        if now - run.report_time >= PROGRESS_INTERVAL_S or row_count >= run.credit.end_position:
+            run.report_time = now
+            self._network.send(run.station, PrefillProgress(run.run_id, row_count))

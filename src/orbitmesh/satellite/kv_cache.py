@@ -1,0 +1,130 @@
+"""KV rows by stream, within the board's KV memory."""
+
+import hashlib
+from collections.abc import Callable, Iterable, Sequence
+
+import numpy as np
+from numpy.typing import NDArray
+
+from orbitmesh.protocol.context import NodeContext
+
+Rows = NDArray[np.float32]
+
+
+class LayerRows:
+    """One stream's rows in one layer. They may arrive in any order; row_count is the gapless prefix."""
+
+    __slots__ = ("_is_present", "_waiters", "row_count", "rows")
+
+    def __init__(self, rows: Rows) -> None:
+        self.rows = rows
+        self.row_count = 0
+        self._is_present = bytearray(len(rows) + 1)
+        self._waiters: dict[int, list[Callable[[], None]]] = {}
+
+    def write_rows(self, position: int, data: bytes) -> None:
+        rows = np.frombuffer(data, np.float32).reshape(-1, *self.rows.shape[1:])
+        self.rows[position : position + len(rows)] = rows
+        self.mark_present(position, len(rows))
+
+    def mark_present(self, position: int, count: int) -> None:
+        self._is_present[position : position + count] = b"\x01" * count
+        previous_count = self.row_count
+        self.row_count = self._is_present.index(0, previous_count)
+        if self._waiters:
+            for row_count in range(previous_count + 1, self.row_count + 1):
+                for callback in self._waiters.pop(row_count, ()):
+                    callback()
+
+    def wait_for_rows(self, row_count: int, callback: Callable[[], None]) -> None:
+        self._waiters.setdefault(row_count, []).append(callback)
+
+
+class StreamRows:
+    """One stream's token ids, and its rows in the layers that this satellite serves."""
+
+    def __init__(self, chain_root: bytes, capacity: int) -> None:
+        self.chain_root = chain_root
+        self.token_ids = np.full(capacity, -1, np.int32)
+        self.layers: dict[int, LayerRows] = {}
+        self.run_count = 0
+        self.release_time = 0.0
+
+    def record_tokens(self, position: int, token_ids: Sequence[int]) -> None:
+        self.token_ids[position : position + len(token_ids)] = token_ids
+
+    def get_chain_digest(self, row_count: int) -> bytes:
+        """Return the identity of the first row_count rows: the model, the scope and the token ids."""
+        return hashlib.blake2b(self.token_ids[:row_count].data, key=self.chain_root, digest_size=16).digest()
+
+
+class KvCache:
+    """Rows of streams with an open run are pinned. The rest are evicted, oldest first, or expire."""
+
+    def __init__(self, context: NodeContext) -> None:
+        self._context = context
+        self._streams: dict[str, StreamRows] = {}
+
+    def get_stream(self, stream_id: str) -> StreamRows | None:
+        return self._streams.get(stream_id)
+
+    def acquire_stream(
+        self, stream_id: str, scope: str, capacity: int, layers: range, source_id: str | None
+    ) -> StreamRows | None:
+        """Pin capacity rows in each of layers, or return None if they do not fit.
+
+        The rows of source_id are evicted last, because the caller is about to copy them.
+        """
+        stream = self._streams.get(stream_id)
+        if stream is None:
+            root = hashlib.sha256(f"{self._context.model_digest}/{scope}".encode()).digest()
+            stream = StreamRows(root, capacity)
+        new_layers = [layer for layer in layers if layer not in stream.layers]
+        required_bytes = len(new_layers) * capacity * self._context.costs.kv_row_bytes
+        if not self._make_room(required_bytes, stream_id, source_id):
+            return None
+        for layer in new_layers:
+            stream.layers[layer] = LayerRows(self._context.kernels.allocate_rows(capacity))
+        stream.run_count += 1
+        self._streams[stream_id] = stream
+        return stream
+
+    def release_stream(self, stream: StreamRows, now: float) -> None:
+        stream.run_count -= 1
+        stream.release_time = now
+
+    def discard_unpinned(self, stream_id: str) -> None:
+        if not self._streams[stream_id].run_count:
+            del self._streams[stream_id]
+
+    def expire_streams(self, now: float) -> None:
+        expiry_time = now - self._context.scenario.service.prefix_cache_s
+        for stream_id, stream in list(self._streams.items()):
+            if stream.release_time < expiry_time:
+                self.discard_unpinned(stream_id)
+
+    def get_status(self) -> dict[str, int]:
+        streams = self._streams.values()
+        return {
+            "kv_bytes": self._count_bytes(stream for stream in streams if stream.run_count),
+            "kv_cache_bytes": self._count_bytes(stream for stream in streams if not stream.run_count),
+        }
+
+    def _count_bytes(self, streams: Iterable[StreamRows]) -> int:
+        row_count = sum(len(stream.layers) * len(stream.token_ids) for stream in streams)
+        return row_count * self._context.costs.kv_row_bytes
+
+    def _make_room(self, required_bytes: int, stream_id: str, source_id: str | None) -> bool:
+        excess_bytes = (
+            self._count_bytes(self._streams.values()) + required_bytes - self._context.costs.kv_capacity_bytes
+        )
+        evictable = {
+            key: rows for key, rows in self._streams.items() if not rows.run_count and key != stream_id
+        }
+        if excess_bytes > self._count_bytes(evictable.values()):
+            return False
+        for key in sorted(evictable, key=lambda key: (key == source_id, evictable[key].release_time)):
+            if excess_bytes <= 0:
+                break
+            excess_bytes -= self._count_bytes([self._streams.pop(key)])
+        return True

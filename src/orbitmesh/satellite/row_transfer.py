@@ -1,0 +1,158 @@
+"""Copying of KV rows between streams and between satellites."""
+
+from collections import deque
+from collections.abc import Callable
+from dataclasses import dataclass
+
+from orbitmesh.protocol.context import NodeContext
+from orbitmesh.protocol.data_messages import RowSource, RowsReply, RowsRequest
+from orbitmesh.protocol.environment import Cancellable, Environment
+from orbitmesh.routing.network import Network
+from orbitmesh.satellite.kv_cache import KvCache, StreamRows
+
+CHUNK_BYTES = 256 * 1024
+"""The full size of one reply. It delays a token's frame on the same link by at most 2 ms at 1 Gbit/s."""
+WINDOW_SIZE = 32
+IDLE_TIMEOUT_S = 0.7
+MAX_TIMEOUT_COUNT = 3
+
+
+@dataclass
+class Chunk:
+    layer: int
+    first_row: int
+    end_row: int
+    holders: tuple[int, ...]
+    """The holders that may still have these rows, in the order in which they are asked."""
+
+
+class RowTransfers:
+    """Serves this satellite's rows, and routes replies to the copies in progress."""
+
+    def __init__(
+        self, environment: Environment, context: NodeContext, network: Network, cache: KvCache
+    ) -> None:
+        self.environment = environment
+        self.network = network
+        self.chunk_row_count = max(1, CHUNK_BYTES // context.costs.kv_row_bytes)
+        self.copies: dict[int, RowCopy] = {}
+        self.copied_row_count = 0
+        self._cache = cache
+        network.subscribe(RowsRequest, self._serve_rows)
+        network.subscribe(RowsReply, self._handle_reply)
+
+    def start_copy(
+        self, stream: StreamRows, source: RowSource, handle_progress: Callable[[bool], None]
+    ) -> "RowCopy | None":
+        """Copy the rows that stream lacks. Return None if no remote rows are needed.
+
+        handle_progress(is_finished) runs after each reply that brings rows, and at the end.
+        """
+        self._copy_local_rows(stream, source)
+        chunks = deque(
+            Chunk(layer, first_row, min(first_row + self.chunk_row_count, source.row_count), remote_holders)
+            for layer, holders in source.holders.items()
+            if (remote_holders := tuple(holder for holder in holders if holder != self.environment.node_id))
+            for first_row in range(stream.layers[layer].row_count, source.row_count, self.chunk_row_count)
+        )
+        return RowCopy(self, stream, source.stream_id, chunks, handle_progress) if chunks else None
+
+    def _copy_local_rows(self, stream: StreamRows, source: RowSource) -> None:
+        origin = self._cache.get_stream(source.stream_id)
+        row_count = source.row_count
+        if origin is None or origin is stream:
+            return
+        if origin.get_chain_digest(row_count) != stream.get_chain_digest(row_count):
+            return
+        for layer in origin.layers.keys() & stream.layers.keys():
+            rows = origin.layers[layer]
+            stream.layers[layer].write_rows(0, rows.rows[: min(row_count, rows.row_count)].tobytes())
+        if all(
+            layer in stream.layers and rows.row_count <= row_count for layer, rows in origin.layers.items()
+        ):
+            self._cache.discard_unpinned(source.stream_id)
+
+    def _serve_rows(self, requester: int, request: RowsRequest) -> None:
+        reply = RowsReply(request.request_id, 0, b"")
+        stream = self._cache.get_stream(request.stream_id)
+        if stream and request.layer in stream.layers:
+            layer = stream.layers[request.layer]
+            if stream.get_chain_digest(request.end_row) == request.chain_digest:
+                rows = layer.rows[request.first_row : min(request.end_row, layer.row_count)]
+                reply = RowsReply(request.request_id, len(rows), rows.tobytes())
+        self.network.send(requester, reply, is_bulk=reply.row_count > 1)
+
+    def _handle_reply(self, _holder: int, reply: RowsReply) -> None:
+        if copy := self.copies.pop(reply.request_id, None):
+            self.copied_row_count += reply.row_count
+            copy.handle_reply(reply)
+
+
+class RowCopy:
+    """A windowed pull of one stream's rows. It skips the rows that no holder has."""
+
+    def __init__(
+        self,
+        transfers: RowTransfers,
+        stream: StreamRows,
+        source_id: str,
+        chunks: deque[Chunk],
+        handle_progress: Callable[[bool], None],
+    ) -> None:
+        self._transfers = transfers
+        self._stream = stream
+        self._source_id = source_id
+        self._chunks = chunks
+        self._handle_progress = handle_progress
+        self._requests: dict[int, Chunk] = {}
+        self._unresponsive_holders: set[int] = set()
+        self._timeout_count = 0
+        self._timer: Cancellable | None = None
+        self._send_requests()
+
+    def cancel(self) -> None:
+        if self._timer:
+            self._timer.cancel()
+        for request_id in self._requests:
+            del self._transfers.copies[request_id]
+        self._requests.clear()
+
+    def handle_reply(self, reply: RowsReply) -> None:
+        chunk = self._requests.pop(reply.request_id)
+        self._timeout_count = 0
+        if reply.row_count:
+            self._stream.layers[chunk.layer].write_rows(chunk.first_row, reply.rows)
+            self._handle_progress(False)
+        first_missing_row = chunk.first_row + reply.row_count
+        if first_missing_row < chunk.end_row and len(chunk.holders) > 1:
+            self._chunks.appendleft(Chunk(chunk.layer, first_missing_row, chunk.end_row, chunk.holders[1:]))
+        self._send_requests()
+
+    def _handle_timeout(self) -> None:
+        self._timeout_count += 1
+        self._unresponsive_holders = {chunk.holders[0] for chunk in self._requests.values()}
+        self._chunks.extendleft(self._requests.values())
+        self.cancel()
+        if self._timeout_count == MAX_TIMEOUT_COUNT:
+            self._chunks.clear()
+        self._send_requests()
+
+    def _send_requests(self) -> None:
+        environment = self._transfers.environment
+        while self._chunks and len(self._requests) < WINDOW_SIZE:
+            chunk = self._chunks.popleft()
+            chunk.holders = tuple(sorted(chunk.holders, key=self._unresponsive_holders.__contains__))
+            request_id = environment.random.getrandbits(62)
+            self._requests[request_id] = chunk
+            self._transfers.copies[request_id] = self
+            digest = self._stream.get_chain_digest(chunk.end_row)
+            request = RowsRequest(
+                request_id, self._source_id, chunk.layer, chunk.first_row, chunk.end_row, digest
+            )
+            self._transfers.network.send(chunk.holders[0], request)
+        if self._timer:
+            self._timer.cancel()
+        if self._requests:
+            self._timer = environment.call_at(environment.now + IDLE_TIMEOUT_S, self._handle_timeout)
+        else:
+            self._handle_progress(True)

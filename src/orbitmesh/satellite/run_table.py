@@ -1,0 +1,142 @@
+"""The runs that stations have opened on this satellite."""
+
+from functools import partial
+
+from orbitmesh.protocol.data_messages import CloseRun, Credit, OpenRun, RunOpened, RunRejected
+from orbitmesh.satellite.executor import Executor
+from orbitmesh.satellite.kv_cache import KvCache
+from orbitmesh.satellite.row_transfer import RowTransfers
+from orbitmesh.satellite.runner import Services
+from orbitmesh.satellite.state import Run
+
+RUN_LEASE_S = 30.0
+"""A run without traffic for this time is closed, so a lost station pins no memory."""
+SWEEP_INTERVAL_S = 5.0
+COPY_REPORT_INTERVAL_S = 0.5
+
+
+class RunTable:
+    def __init__(self, services: Services) -> None:
+        self._environment = environment = services.environment
+        self._network = network = services.network
+        self._inventory = services.inventory
+        self._runs: dict[int, Run] = {}
+        self._cache = KvCache(services.context)
+        self._transfers = RowTransfers(environment, services.context, network, self._cache)
+        self._executor = Executor(services, self._runs)
+        network.subscribe(OpenRun, self._handle_open)
+        network.subscribe(Credit, self._handle_credit)
+        network.subscribe(CloseRun, self._handle_close)
+        environment.call_at(
+            environment.now + environment.random.random() * SWEEP_INTERVAL_S, self._sweep_runs
+        )
+
+    def get_status(self) -> dict[str, int]:
+        return {
+            "run_count": len(self._runs),
+            "pass_count": sum(len(run.visits) for run in self._runs.values()),
+            "copied_row_count": self._transfers.copied_row_count,
+            **{f"{kind}_pass_total": count for kind, count in self._executor.pass_counts.items()},
+            **self._cache.get_status(),
+        }
+
+    def _handle_open(self, station: int, request: OpenRun) -> None:
+        run = self._runs.get(request.credit.run_id) or self._create_run(station, request)
+        if run is None:
+            self._network.send(station, RunRejected(request.credit.run_id, request.credit.epoch))
+            return
+        if request.request_number < run.request.request_number:
+            return
+        is_repeated = request is not run.request and request.request_number == run.request.request_number
+        run.request = request
+        run.stream.record_tokens(0, request.token_ids)
+        self._handle_credit(station, request.credit)
+        if not is_repeated:
+            self._copy_rows(run)
+        if request.start_position is None:
+            self._report_rows(run)
+        elif run.stage.first_step == 0 and run.feed_position is None:
+            run.feed_position = request.start_position
+            self._executor.feed_prompt(run)
+
+    def _create_run(self, station: int, request: OpenRun) -> Run | None:
+        credit, node_id, now = request.credit, self._environment.node_id, self._environment.now
+        plan = self._inventory.get_plan(request.lane, credit.epoch, credit.plan_digest)
+        if plan is None or node_id not in plan.stage_indexes or not self._inventory.is_ready(plan):
+            return None
+        stage = plan.stages[plan.stage_indexes[node_id]]
+        layers = plan.get_attention_layers(stage)
+        source_id = request.source.stream_id if request.source else None
+        stream = self._cache.acquire_stream(
+            request.stream_id, request.scope, request.row_capacity, layers, source_id
+        )
+        if stream is None:
+            return None
+        run = self._runs[credit.run_id] = Run(
+            credit.run_id,
+            station,
+            request,
+            credit,
+            stream,
+            stage,
+            member_index=stage.members.index(node_id),
+            partner=next((member for member in stage.members if member != node_id), None),
+            layers=layers,
+            activity_time=now,
+            report_time=now,
+            is_finished=bytearray(request.row_capacity),
+        )
+        return run
+
+    def _copy_rows(self, run: Run) -> None:
+        if run.row_copy:
+            run.row_copy.cancel()
+        source = run.request.source
+        run.row_copy = source and self._transfers.start_copy(
+            run.stream, source, partial(self._handle_copy, run)
+        )
+
+    def _handle_copy(self, run: Run, is_finished: bool) -> None:
+        run.activity_time = now = self._environment.now
+        if is_finished:
+            run.row_copy = None
+        if run.request.start_position is None and (
+            is_finished or now - run.report_time > COPY_REPORT_INTERVAL_S
+        ):
+            self._report_rows(run)
+
+    def _report_rows(self, run: Run) -> None:
+        run.report_time = self._environment.now
+        layers = run.stream.layers
+        row_count = min((layers[layer].row_count for layer in run.layers), default=run.request.row_capacity)
+        reply = RunOpened(
+            run.run_id, run.request.request_number, row_count, is_copying=run.row_copy is not None
+        )
+        self._network.send(run.station, reply)
+
+    def _handle_credit(self, _station: int, credit: Credit) -> None:
+        run = self._runs.get(credit.run_id)
+        if run and credit.end_position >= run.credit.end_position:
+            run.credit = credit
+            run.activity_time = self._environment.now
+            self._executor.forwarder.start_next_pass(run, is_sharded=False)
+
+    def _handle_close(self, _station: int, request: CloseRun) -> None:
+        if run := self._runs.get(request.run_id):
+            self._close_run(run)
+
+    def _close_run(self, run: Run) -> None:
+        del self._runs[run.run_id]
+        if run.row_copy:
+            run.row_copy.cancel()
+        run.row_copy = run.feed_position = None
+        self._executor.drop_visits(run)
+        self._cache.release_stream(run.stream, self._environment.now)
+
+    def _sweep_runs(self) -> None:
+        now = self._environment.now
+        for run in list(self._runs.values()):
+            if now - run.activity_time > RUN_LEASE_S:
+                self._close_run(run)
+        self._cache.expire_streams(now)
+        self._environment.call_at(now + SWEEP_INTERVAL_S, self._sweep_runs)

@@ -1,0 +1,102 @@
+"""Computes whole steps on one member, and mirrors the KV rows to the other."""
+
+from collections.abc import Iterable
+from functools import partial as bind
+
+from orbitmesh.model import steps
+from orbitmesh.model.kernels import HEAD_SHARD_COUNT
+from orbitmesh.protocol.data_messages import HeadResult, Mirror
+from orbitmesh.satellite.compute import Array
+from orbitmesh.satellite.expert_step import ExpertStep
+from orbitmesh.satellite.runner import Runner
+from orbitmesh.satellite.state import Visit
+
+
+class SoloRunner(Runner):
+    """Consecutive steps form one board operation, which saves the host a wake-up for each."""
+
+    def mirror_rows(self, visit: Visit, layers: Iterable[int], is_stage_finished: bool) -> None:
+        run, header = visit.run, visit.header
+        if run.partner is not None:
+            positions = slice(header.position, header.position + len(header.token_ids))
+            rows = {layer: run.stream.layers[layer].rows[positions].tobytes() for layer in layers}
+            mirror = Mirror(
+                run.run_id, header.position, header.token_ids, rows, is_stage_finished, visit.next_turn
+            )
+            self._network.send(run.partner, mirror)
+
+    def _start_step(self, visit: Visit) -> None:
+        duration = 0.0
+        layers: list[int] = []
+        # The partner's next chunk needs this chunk's rows, so a prefill operation ends after attention.
+        while visit.step < visit.end_step and not (layers and visit.header.is_prefill):
+            kind = self._computer.step_kinds[visit.step]
+            if kind == "embedding":
+                duration += self._computer.run_embedding(visit)
+            elif kind == "attention":
+                if not self._has_earlier_rows(visit):
+                    break
+                duration += self._run_attention(visit)
+                layers.append(steps.get_step_layer(visit.step))
+            elif kind == "experts":
+                experts_duration = self._run_experts(visit, duration, layers)
+                if experts_duration is None:
+                    return
+                duration += experts_duration
+            else:
+                duration += self._run_head(visit)
+            visit.step += 1
+        if duration:
+            visit.activity = self._board.submit(duration, visit.priority, self._publish_rows, visit, layers)
+        else:
+            self._block_visit(visit)
+
+    def _run_attention(self, visit: Visit) -> float:
+        partial, duration = self._computer.run_attention(
+            visit, range(self._context.model.shape.head_group_count)
+        )
+        visit.state = visit.state + partial
+        if visit.trace is not None:
+            visit.trace += self._create_entries(visit, ["attention"])
+        return duration
+
+    def _run_experts(self, visit: Visit, earlier_duration: float, layers: list[int]) -> float | None:
+        """Return the step's cost, or None if it needs remote experts and continues asynchronously."""
+        layer = steps.get_step_layer(visit.step)
+        normalized, gates, experts, router_duration = self._computer.run_router(visit)
+        self._inventory.count_activations(layer, gates)
+        jobs, remote_experts = self._partition_experts(visit, experts)
+        partial, duration = self._computer.run_experts(layer, normalized, gates, jobs)
+        if visit.trace is not None:
+            visit.trace += self._create_entries(
+                visit, (f"expert-{job[0]}" for job in jobs if gates[-1, job[0]])
+            )
+        if not remote_experts:
+            visit.state = visit.state + partial
+            return router_duration + duration
+        step = ExpertStep(self._board, self._dispatcher, visit, normalized, gates, partial, visit.trace)
+        handle_done = bind(self._finish_experts, visit, partial, layers)
+        visit.activity = step.start(
+            earlier_duration + router_duration, duration, remote_experts, handle_done, self._reject_visit
+        )
+        return None
+
+    def _finish_experts(self, visit: Visit, partial: Array, layers: list[int]) -> None:
+        visit.state = visit.state + partial
+        visit.step += 1
+        self._publish_rows(visit, layers)
+
+    def _run_head(self, visit: Visit) -> float:
+        logit, token_id, duration = self._computer.run_head(visit, range(HEAD_SHARD_COUNT))
+        visit.head_result = HeadResult(logit, token_id, visit.next_turn, visit.run.credit.use_overlap)
+        if visit.trace is not None:
+            visit.trace += self._create_entries(visit, ["head"])
+        return duration
+
+    def _publish_rows(self, visit: Visit, layers: list[int]) -> None:
+        header = visit.header
+        if layers and header.is_prefill:
+            self.mirror_rows(visit, layers, is_stage_finished=False)
+        for layer in layers:
+            visit.run.stream.layers[layer].mark_present(header.position, len(header.token_ids))
+        self.advance_visit(visit)

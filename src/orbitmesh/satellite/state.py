@@ -1,0 +1,80 @@
+"""What a member knows about a run, and about one pass while it is in the member's stage."""
+
+from dataclasses import dataclass, field
+from enum import Enum
+from typing import Any
+
+from numpy.typing import NDArray
+
+from orbitmesh.placement.plan import LanePlan, Stage
+from orbitmesh.protocol.data_messages import Credit, HeadResult, OpenRun, Partial, PassHeader
+from orbitmesh.protocol.environment import Cancellable
+from orbitmesh.protocol.streams import TraceEntry
+from orbitmesh.satellite.kv_cache import StreamRows
+from orbitmesh.satellite.row_transfer import RowCopy
+
+
+class Role(Enum):
+    SHARDED = "computes its share of each step"
+    SOLO = "computes whole steps and mirrors the rows"
+    STANDBY = "keeps the input until the partner has finished"
+    ENDED = "has finished or dropped the pass"
+
+
+@dataclass(slots=True, eq=False)
+class Run:
+    run_id: int
+    station: int
+    request: OpenRun
+    credit: Credit
+    stream: StreamRows
+    stage: Stage
+    member_index: int
+    partner: int | None
+    layers: range
+    activity_time: float
+    report_time: float
+    is_finished: bytearray
+    """Whether the pass that starts at each position has left this stage."""
+    visits: dict[int, "Visit"] = field(default_factory=dict)
+    partials: dict[int, dict[int, Partial]] = field(default_factory=dict)
+    """The partner's shares that are not yet joined, by position and step."""
+    row_copy: RowCopy | None = None
+    feed_position: int | None = None
+    """The next prompt position that the first stage admits."""
+    next_header: PassHeader | None = None
+    """The pass that the head stage starts as soon as the credit allows."""
+    fair_queue_tag: float = 0.0
+    is_partner_absent: bool = False
+    is_missing_rows: bool = False
+
+
+@dataclass(slots=True, eq=False)
+class Visit:
+    run: Run
+    header: PassHeader
+    plan: LanePlan
+    role: Role
+    priority: float
+    step: int
+    end_step: int
+    state: NDArray[Any]
+    trace: list[TraceEntry] | None
+    next_turn: int
+    is_blocked: bool = False
+    """Whether the next step waits for the KV rows of earlier positions."""
+    head_result: HeadResult | None = None
+    activity: Cancellable | None = None
+    """The step in progress."""
+    check_timer: Cancellable | None = None
+    check_count: int = 0
+    probe_time: float | None = None
+
+    def is_oldest(self) -> bool:
+        return not any(position < self.header.position for position in self.run.visits)
+
+    def stop_activity(self) -> None:
+        if self.activity:
+            self.activity.cancel()
+        self.activity = None
+        self.is_blocked = False

@@ -1,0 +1,130 @@
+"""Admission of generations, and the periodic work that they share."""
+
+from collections import Counter, deque
+from collections.abc import Sequence
+from typing import Any
+
+from orbitmesh.model.checkpoint import Checkpoint
+from orbitmesh.protocol.context import NodeContext
+from orbitmesh.protocol.environment import Environment
+from orbitmesh.protocol.streams import GenerationListener, StreamRequest
+from orbitmesh.routing.network import Network
+from orbitmesh.station.generation import Fleet, Generation
+from orbitmesh.station.lane_chooser import LaneChooser
+from orbitmesh.station.lane_loads import RESERVED_ROWS, LoadTable
+from orbitmesh.station.lane_outlook import LaneOutlook
+from orbitmesh.station.lane_run import RunRegistry
+from orbitmesh.station.plan_directory import PlanDirectory
+from orbitmesh.station.prefix_index import PrefixIndex
+
+TICK_INTERVAL_S = 0.1
+MAX_QUEUE_LENGTH = 64
+MAX_QUEUE_TIME_S = 3.0
+MIGRATION_CHECKS_PER_TICK = 6
+
+
+class Generator:
+    def __init__(
+        self, environment: Environment, context: NodeContext, network: Network, checkpoint: Checkpoint
+    ) -> None:
+        self._environment = environment
+        self._context = context
+        self._network = network
+        self._registry = RunRegistry(environment, network)
+        self._prefixes = PrefixIndex(environment, context, network)
+        self._directory = PlanDirectory(environment, context, network, checkpoint, self)
+        self._fleet: Fleet | None = None
+        self._queue: deque[tuple[float, Generation]] = deque()
+        self._running: deque[Generation] = deque()
+        self._counters = Counter(prefix_query_tokens=0, prefix_hit_tokens=0)
+        environment.call_at(environment.now + environment.random.random() * TICK_INTERVAL_S, self._run_tick)
+
+    @property
+    def is_ready(self) -> bool:
+        return self._fleet is not None and self._network.has_usable_link
+
+    def start_generation(
+        self,
+        stream_id: str,
+        request: StreamRequest,
+        generated_token_ids: Sequence[int],
+        listener: GenerationListener,
+    ) -> Generation:
+        generation = Generation(stream_id, request, generated_token_ids, listener)
+        self._environment.call_at(self._environment.now, self._enqueue_generation, generation)
+        return generation
+
+    def get_epochs_in_use(self) -> set[tuple[int, int]]:
+        return {(run.plan.lane, epoch) for run in self._registry.runs.values() for epoch in run.epochs}
+
+    def get_status(self) -> dict[str, Any]:
+        kv_usage = 0.0
+        if self._fleet:
+            chooser = self._fleet.chooser
+            kv_usage = float(chooser.loads.total[:, RESERVED_ROWS].sum() / chooser.outlook.row_capacity.sum())
+        return {
+            "running_count": sum(not generation.is_stopped for generation in self._running),
+            "waiting_count": len(self._queue),
+            "kv_usage": kv_usage,
+            **self._counters,
+            **self._directory.get_status(),
+        }
+
+    def _count_event(self, name: str, count: int) -> None:
+        self._counters[name] += count
+
+    def _enqueue_generation(self, generation: Generation) -> None:
+        if generation.is_stopped or (not self._queue and self._try_admission(generation)):
+            return
+        if len(self._queue) < MAX_QUEUE_LENGTH:
+            self._queue.append((self._environment.now, generation))
+        else:
+            self._refuse_generation(generation)
+
+    def _try_admission(self, generation: Generation) -> bool:
+        fleet = self._fleet
+        if fleet is None or not self.is_ready or not fleet.chooser.can_admit(generation.locate_rows(fleet)):
+            return False
+        self._running.append(generation)
+        generation.begin(fleet)
+        return True
+
+    def _refuse_generation(self, generation: Generation) -> None:
+        if self.is_ready:
+            generation.fail("overloaded", "Every lane is at capacity. Retry later.")
+        else:
+            generation.fail("no_lane_available", "This station has no plan or no link to a satellite.")
+
+    def _run_tick(self) -> None:
+        self._environment.call_at(self._environment.now + TICK_INTERVAL_S, self._run_tick)
+        if self._fleet:
+            self._fleet.chooser.outlook.refresh_lanes()
+        elif self._directory.lanes:
+            self._fleet = self._create_fleet()
+        for generation in list(self._running):
+            if not generation.is_stopped:
+                generation.check_deadlines()
+        self._running = deque(generation for generation in self._running if not generation.is_stopped)
+        self._serve_queue()
+        for _ in range(min(MIGRATION_CHECKS_PER_TICK, len(self._running))):
+            self._running.rotate()
+            if self._running[0].consider_migration():
+                break
+
+    def _serve_queue(self) -> None:
+        while self._queue:
+            arrival_time, generation = self._queue[0]
+            if not (generation.is_stopped or self._try_admission(generation)):
+                if self._environment.now - arrival_time < MAX_QUEUE_TIME_S:
+                    return
+                self._refuse_generation(generation)
+            self._queue.popleft()
+
+    def _create_fleet(self) -> Fleet:
+        environment, context, directory = self._environment, self._context, self._directory
+        outlook = LaneOutlook(environment, context, self._network, directory.lanes)
+        loads = LoadTable(environment, context, self._network, len(directory.lanes))
+        chooser = LaneChooser(environment, context, outlook, loads, directory.draining_lanes)
+        return Fleet(
+            environment, context, directory, chooser, self._prefixes, self._registry, self._count_event
+        )

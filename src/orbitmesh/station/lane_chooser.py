@@ -1,0 +1,175 @@
+"""The choice of a lane for prefill and for decoding, from the outlook, the loads and recent failures."""
+
+from dataclasses import dataclass
+
+import numpy as np
+from numpy.typing import NDArray
+
+from orbitmesh.protocol.context import NodeContext
+from orbitmesh.protocol.environment import Environment
+from orbitmesh.station.lane_loads import PREFILL_POSITIONS, RESERVED_ROWS, STREAMS, LoadTable
+from orbitmesh.station.lane_outlook import NEAR_SAMPLE_COUNT, SAMPLE_COUNT, LaneOutlook
+from orbitmesh.station.lane_run import RowLocation
+
+Costs = NDArray[np.float64]
+
+OVERSUBSCRIPTION = 1.15
+"""A lane admits streams until its bottleneck stage stretches the token time by this factor."""
+STATION_RESERVE = 0.05
+"""The share of all stream slots that only stations below an equal share may take."""
+CONTENTION_WEIGHT = 0.15
+"""The delay that each other stream adds to a token, as a share of the bottleneck."""
+DISTANCE_WEIGHT = 0.05
+COPY_PENALTY = 0.02
+"""The share of token time that a lane must gain to be worth copying a cached prefix."""
+MIGRATION_GAIN = 0.06
+MIGRATION_MIN_SAVED_TOKEN_TIMES = 2.0
+DEGRADED_PENALTY = 0.25
+DEGRADED_TIMEOUT_S = 45.0
+FAILED_TIMEOUT_S = 15.0
+PREFILL_TARGET = 0.5
+"""A prompt is computed on its decode lane if that takes at most this share of its allowance."""
+PREFILL_LIMIT = 2.0
+MIN_SPARE_BOARD_SHARE = 0.08
+
+
+@dataclass(frozen=True)
+class Demand:
+    token_count: int
+    """The length of the context."""
+    row_capacity: int
+    location: RowLocation | None
+
+    @property
+    def prefill_count(self) -> int:
+        return self.token_count - (self.location.row_count if self.location else 0)
+
+
+@dataclass(frozen=True)
+class LaneChoice:
+    lane: int
+    is_prefill_only: bool
+
+
+class LaneChooser:
+    def __init__(
+        self,
+        environment: Environment,
+        context: NodeContext,
+        outlook: LaneOutlook,
+        loads: LoadTable,
+        draining_lanes: set[int],
+    ) -> None:
+        self._environment = environment
+        self._service = context.scenario.service
+        self._station_count = len(context.nodes.stations)
+        self._draining_lanes = draining_lanes
+        self.outlook = outlook
+        self.loads = loads
+        self._degraded_until = np.full(len(loads.own), -np.inf)
+        self._failed_until = self._degraded_until.copy()
+
+    def mark_degraded(self, lane: int) -> None:
+        self._degraded_until[lane] = self._environment.now + DEGRADED_TIMEOUT_S
+
+    def mark_failed(self, lane: int) -> None:
+        self._failed_until[lane] = self._environment.now + FAILED_TIMEOUT_S
+
+    def get_token_time(self, lane: int) -> float:
+        queued_time = self.loads.total[lane, STREAMS] * self.outlook.bottleneck[lane, 0]
+        return float(max(self.outlook.token_time[lane, 0], queued_time))
+
+    def get_prefill_times(self, position_count: int) -> Costs:
+        """Return the time for position_count positions in each lane's idle board time, shared fairly."""
+        outlook, loads = self.outlook, self.loads.total
+        decoding_boards = loads[:, STREAMS] * outlook.board_time / outlook.token_time[:, 0]
+        spare_boards = np.maximum(
+            outlook.board_count - decoding_boards, MIN_SPARE_BOARD_SHARE * outlook.board_count
+        )
+        competing_count = np.minimum(loads[:, PREFILL_POSITIONS], 3 * position_count)
+        times: Costs = (
+            outlook.board_time * (position_count + competing_count + outlook.board_count) / spare_boards
+        )
+        return times
+
+    def can_admit(self, demand: Demand) -> bool:
+        """Return whether a new stream would be served well, without harming the running ones."""
+        is_usable = self._get_usable_lanes(demand)
+        stream_limits = self._get_stream_limits()
+        free_count = np.maximum(stream_limits - self.loads.total[:, STREAMS], 0)[is_usable].sum()
+        promised_count = np.count_nonzero(self.loads.total[:, PREFILL_POSITIONS])
+        slot_count = stream_limits.sum()
+        is_below_share = self.loads.own[:, STREAMS].sum() < slot_count / self._station_count
+        if free_count - promised_count <= (0 if is_below_share else STATION_RESERVE * slot_count):
+            return False
+        prefill_times = self.get_prefill_times(demand.prefill_count)[is_usable]
+        is_idle = (self.loads.total[is_usable, PREFILL_POSITIONS] == 0).any()
+        return bool(is_idle or prefill_times.min() <= PREFILL_LIMIT * self._get_allowance(demand))
+
+    def choose_lane(self, demand: Demand) -> LaneChoice | None:
+        """Return the best decode lane, or first another lane for a prompt that would wait too long there."""
+        is_usable = self._get_usable_lanes(demand)
+        if not is_usable.any():
+            return None
+        is_remote = np.arange(len(is_usable)) != (demand.location.plan.lane if demand.location else -1)
+        decode_costs = self._get_decode_costs(1, SAMPLE_COUNT) * (1 + COPY_PENALTY * is_remote)
+        decode_lane = int(np.where(is_usable, decode_costs, np.inf).argmin())
+        copy_time = self.outlook.row_copy_time / 4
+        cached_count = demand.token_count - demand.prefill_count
+        prefill_times = self.get_prefill_times(demand.prefill_count) + is_remote * cached_count * copy_time
+        handover_times = (
+            demand.token_count * copy_time + 4 * self.outlook.route_delay + self.outlook.token_time[:, 0]
+        )
+        separate_times = np.where(is_usable, prefill_times + handover_times, np.inf)
+        prefill_lane = int(separate_times.argmin())
+        acceptable_time = max(PREFILL_TARGET * self._get_allowance(demand), separate_times[prefill_lane])
+        if demand.prefill_count > 1 and prefill_times[decode_lane] > acceptable_time:
+            return LaneChoice(prefill_lane, is_prefill_only=True)
+        return LaneChoice(decode_lane, is_prefill_only=False)
+
+    def find_better_lane(self, lane: int, demand: Demand) -> int | None:
+        """Return a lane that is worth moving to from lane, which already counts the stream."""
+        costs = np.where(self._get_usable_lanes(demand), self._get_decode_costs(1, SAMPLE_COUNT), np.inf)
+        costs[lane] = np.inf
+        best_lane = int(costs.argmin())
+        if lane in self._draining_lanes:
+            return best_lane if np.isfinite(costs[best_lane]) else None
+        gain = 1 - costs[best_lane] / self._get_decode_costs(0, NEAR_SAMPLE_COUNT)[lane]
+        remaining_count = demand.row_capacity - demand.token_count
+        return (
+            best_lane
+            if gain > MIGRATION_GAIN and gain * remaining_count > MIGRATION_MIN_SAVED_TOKEN_TIMES
+            else None
+        )
+
+    def _get_allowance(self, demand: Demand) -> float:
+        return self._service.on_time_base_s + self._service.on_time_per_prompt_token_s * demand.token_count
+
+    def _get_stream_limits(self) -> Costs:
+        limits: Costs = np.floor(
+            OVERSUBSCRIPTION * self.outlook.token_time[:, 0] / self.outlook.bottleneck[:, 0]
+        )
+        return limits
+
+    def _get_usable_lanes(self, demand: Demand) -> NDArray[np.bool_]:
+        is_usable: NDArray[np.bool_] = (
+            self.loads.total[:, RESERVED_ROWS] + demand.row_capacity <= self.outlook.row_capacity
+        )
+        is_usable[list(self._draining_lanes)] = False
+        is_healthy = is_usable & (self._failed_until <= self._environment.now)
+        return is_healthy if is_healthy.any() else is_usable
+
+    def _get_decode_costs(self, added_count: int, sample_count: int) -> Costs:
+        """Return each lane's worst token time over the samples with added_count more streams."""
+        stream_counts = (self.loads.total[:, STREAMS] + added_count)[:, None]
+        token_time, bottleneck = (
+            self.outlook.token_time[:, :sample_count],
+            self.outlook.bottleneck[:, :sample_count],
+        )
+        times = (
+            np.maximum(token_time, stream_counts * bottleneck)
+            + CONTENTION_WEIGHT * stream_counts * bottleneck
+        )
+        penalty = 1 + DEGRADED_PENALTY * (self._degraded_until > self._environment.now)
+        costs: Costs = times.max(axis=1) * penalty + DISTANCE_WEIGHT * self.outlook.route_delay
+        return costs

@@ -1,0 +1,68 @@
+"""The load that all stations have put on each lane."""
+
+import numpy as np
+from numpy.typing import NDArray
+
+from orbitmesh.protocol.context import NodeContext
+from orbitmesh.protocol.data_messages import LaneLoads
+from orbitmesh.protocol.environment import Environment
+from orbitmesh.routing.network import Network
+
+STREAMS, PREFILL_POSITIONS, RESERVED_ROWS = range(3)
+Load = tuple[int, int, int, int]
+"""(lane, streams, prefill positions, reserved rows)."""
+
+BROADCAST_DELAY_S = 0.02
+HEARTBEAT_INTERVAL_S = 1.0
+PEER_TIMEOUT_S = 5.0
+
+
+class LoadTable:
+    """Each station broadcasts its own loads on change, so there is no central allocator."""
+
+    def __init__(
+        self, environment: Environment, context: NodeContext, network: Network, lane_count: int
+    ) -> None:
+        self._environment = environment
+        self._network = network
+        self._peers = [station for station in context.nodes.stations if station != environment.node_id]
+        self.own: NDArray[np.int64] = np.zeros((lane_count, 3), np.int64)
+        self.total = self.own.copy()
+        self._peer_loads: dict[int, tuple[float, NDArray[np.int64]]] = {}
+        self._is_broadcast_pending = False
+        network.subscribe(LaneLoads, self._handle_loads)
+        self._send_heartbeat()
+
+    def change_load(self, load: Load, sign: int) -> None:
+        change = sign * np.array(load[1:])
+        self.own[load[0]] += change
+        self.total[load[0]] += change
+        if not self._is_broadcast_pending:
+            self._is_broadcast_pending = True
+            self._environment.call_at(self._environment.now + BROADCAST_DELAY_S, self._broadcast_loads)
+
+    def _broadcast_loads(self) -> None:
+        self._is_broadcast_pending = False
+        lanes = self.own.any(axis=1).nonzero()[0]
+        message = LaneLoads(np.column_stack((lanes, self.own[lanes])).tolist())
+        for peer in self._peers:
+            self._network.send(peer, message)
+
+    def _handle_loads(self, station: int, message: LaneLoads) -> None:
+        self._remove_peer(station)
+        loads = np.array(message.loads, np.int64).reshape(-1, 4)
+        self.total[loads[:, 0]] += loads[:, 1:]
+        self._peer_loads[station] = (self._environment.now, loads)
+
+    def _remove_peer(self, station: int) -> None:
+        if station in self._peer_loads:
+            _, loads = self._peer_loads.pop(station)
+            self.total[loads[:, 0]] -= loads[:, 1:]
+
+    def _send_heartbeat(self) -> None:
+        now = self._environment.now
+        for station, (time, _) in list(self._peer_loads.items()):
+            if now - time > PEER_TIMEOUT_S:
+                self._remove_peer(station)
+        self._broadcast_loads()
+        self._environment.call_at(now + HEARTBEAT_INTERVAL_S, self._send_heartbeat)

@@ -1,0 +1,28 @@
+"""The station: the composition of its parts."""
+
+from typing import Any
+
+from orbitmesh.model.checkpoint import Checkpoint
+from orbitmesh.protocol.context import NodeContext
+from orbitmesh.protocol.environment import Environment
+from orbitmesh.routing.network import Network
+from orbitmesh.station.generator import Generator
+from orbitmesh.station.streams import StreamManager
+
+
+class Station:
+    def __init__(self, environment: Environment, context: NodeContext, checkpoint: Checkpoint) -> None:
+        self.context = context
+        self.tokenizer = checkpoint.tokenizer
+        self.network = network = Network(environment, context)
+        self.handle_frame = network.handle_frame
+        self.handle_terrestrial = network.handle_terrestrial
+        self.handle_link_change = network.handle_link_change
+        self._generator = Generator(environment, context, network, checkpoint)
+        self.streams = StreamManager(environment, context, self.tokenizer, self._generator)
+
+    def can_serve(self) -> bool:
+        return self._generator.is_ready and self.streams.is_store_reachable
+
+    def get_status(self) -> dict[str, Any]:
+        return {**self.network.get_status(), **self._generator.get_status(), **self.streams.get_status()}
