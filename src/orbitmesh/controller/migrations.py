@@ -1,6 +1,7 @@
 """The phases through which a lane moves from one epoch to the next."""
 
 import logging
+import math
 from collections import deque
 from collections.abc import Mapping
 from dataclasses import dataclass, field
@@ -8,7 +9,6 @@ from typing import Any
 
 from orbitmesh.controller.fleet import Fleet
 from orbitmesh.placement.plan import LanePlan
-from orbitmesh.protocol.assignments import get_assigned_blocks, get_named_satellites
 from orbitmesh.protocol.lane_records import LaneRecord, Phase
 from orbitmesh.scenario.nodes import NodeDirectory
 
@@ -54,7 +54,7 @@ class MigrationTracker:
             if migration and migration.record.revision == record.revision:
                 continue
             for plan in set(previous.live_plans) ^ set(record.live_plans):
-                self._fleet.request_polls(get_named_satellites(plan))
+                self._fleet.request_polls(plan.named_satellites)
             if migration:
                 self._end_phase(self._migrations.pop(lane), record)
             if record.phase != "serving":
@@ -90,18 +90,20 @@ class MigrationTracker:
                     return LaneRecord(other_plan)
                 case _:
                     return LaneRecord(plan)
-        if self._fleet.time - migration.start_time >= PHASE_TIMEOUTS_S.get(record.phase, float("inf")):
+        is_expired = self._fleet.time - migration.start_time >= PHASE_TIMEOUTS_S.get(record.phase, math.inf)
+        awaits_failed = not self._fleet.failed_satellites.isdisjoint(migration.awaited_nodes)
+        if is_expired or (record.phase == "preparing" and awaits_failed):
             return LaneRecord(plan, "restoring" if record.phase == "replacing" else "serving")
         return None
 
     def _poll_unready_satellites(self, migration: Migration, plan: LanePlan) -> None:
         """Wait for every satellite of plan, except a failed one to which plan assigns nothing new."""
-        committed_blocks = get_assigned_blocks(migration.record.plan)
+        committed_blocks = migration.record.plan.satellite_blocks
         missing_bytes = {
             satellite: self._fleet.get_missing_bytes(satellite, plan)
-            for satellite, block_ids in get_assigned_blocks(plan).items()
+            for satellite, block_ids in plan.satellite_blocks.items()
             if satellite not in self._fleet.failed_satellites
-            or not block_ids <= committed_blocks.get(satellite, frozenset())
+            or not block_ids <= committed_blocks.get(satellite, set())
         }
         migration.awaited_nodes = [satellite for satellite, count in missing_bytes.items() if count != 0]
         migration.missing_bytes = sum(count or 0 for count in missing_bytes.values())

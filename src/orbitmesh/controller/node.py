@@ -31,7 +31,7 @@ class Controller:
         self._fleet = Fleet(context, self._network)
         self._activations = ActivationHistory(context.costs.shape)
         self._tracker = MigrationTracker(context.nodes, self._fleet)
-        self._scheduler = MigrationScheduler(context, self._fleet, self._activations, placement == "mesh")
+        self._scheduler = MigrationScheduler(context, self._fleet, self._activations)
         keys = get_deployment_keys(initial_plan, context, placement)
         self._store = RecordStore(environment, keys, initial_plan, self._tracker.observe_records)
         self._network.subscribe(SatelliteReport, self._handle_satellite_report)

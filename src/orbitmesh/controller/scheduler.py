@@ -7,7 +7,6 @@ from orbitmesh.controller.activations import ActivationHistory
 from orbitmesh.controller.fleet import Fleet
 from orbitmesh.placement.plan import LanePlan, Plan
 from orbitmesh.placement.planner import fits_during_move, revise_lane
-from orbitmesh.protocol.assignments import get_assigned_blocks
 from orbitmesh.protocol.context import NodeContext
 from orbitmesh.protocol.lane_records import CLOSED_PHASES, LaneRecord, Phase
 
@@ -25,13 +24,10 @@ MAX_FAILED_SHARE = 0.5
 
 
 class MigrationScheduler:
-    def __init__(
-        self, context: NodeContext, fleet: Fleet, activations: ActivationHistory, is_revision_enabled: bool
-    ) -> None:
+    def __init__(self, context: NodeContext, fleet: Fleet, activations: ActivationHistory) -> None:
         self._context = context
         self._fleet = fleet
         self._activations = activations
-        self._is_revision_enabled = is_revision_enabled
         self._proposals: dict[int, LanePlan] = {}
         self._revision_times: dict[int, float] = {}
 
@@ -67,7 +63,7 @@ class MigrationScheduler:
         yield from list(self._proposals.values())
         context, fleet = self._context, self._fleet
         failed_share = len(fleet.failed_satellites) / len(context.nodes.satellites)
-        if not self._is_revision_enabled or failed_share > MAX_FAILED_SHARE:
+        if failed_share > MAX_FAILED_SHARE:
             return
         due_lanes = sorted(
             (interval_s, self._revision_times.get(lane, 0.0), lane)
@@ -94,7 +90,7 @@ class MigrationScheduler:
 
     def _get_interval(self, record: LaneRecord) -> float:
         failed_satellites = self._fleet.failed_satellites
-        if failed_satellites and not failed_satellites.isdisjoint(get_assigned_blocks(record.plan)):
+        if failed_satellites and not failed_satellites.isdisjoint(record.plan.satellite_blocks):
             return REPAIR_INTERVAL_S
         return REVISION_INTERVAL_S
 
@@ -102,12 +98,12 @@ class MigrationScheduler:
     def _can_start(records: Mapping[int, LaneRecord], proposal: LanePlan) -> bool:
         """Check that the lane is idle, and that no other migration counts on the memory of its satellites."""
         migrating = [record for record in records.values() if record.phase != "serving"]
-        satellites = get_assigned_blocks(proposal).keys()
+        satellites = proposal.satellite_blocks.keys()
         return (
             records[proposal.lane].phase == "serving"
             and len(migrating) < MAX_MIGRATION_COUNT
             and all(
-                satellites.isdisjoint(get_assigned_blocks(plan))
+                satellites.isdisjoint(plan.satellite_blocks)
                 for record in migrating
                 for plan in (record.plan, record.other_plan)
                 if plan

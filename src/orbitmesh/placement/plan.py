@@ -81,6 +81,12 @@ class LanePlan(msgspec.Struct, frozen=True, dict=True):
         return blocks
 
     @cached_property
+    def named_satellites(self) -> frozenset[int]:
+        """The members, expert hosts and backup hosts, which are the satellites that receive this plan."""
+        layers = self.expert_hosts + self.backup_hosts
+        return frozenset(self.stage_indexes).union(*(hosts for experts in layers for hosts in experts))
+
+    @cached_property
     def layer_stage_indexes(self) -> tuple[int, ...]:
         """The index of the stage that runs each layer's router and experts."""
         return tuple(

@@ -5,7 +5,6 @@ from typing import Any
 
 from orbitmesh.model.checkpoint import Checkpoint
 from orbitmesh.placement.plan import LanePlan, Plan
-from orbitmesh.protocol.assignments import get_assigned_blocks, get_named_satellites
 from orbitmesh.protocol.context import NodeContext
 from orbitmesh.protocol.control_messages import (
     AssignmentUpdate,
@@ -103,8 +102,7 @@ class Inventory:
         """Rebuild the indexes by plan digest, and return the ids of all assigned blocks."""
         self._plans = {plan.digest: plan for lane in self._assignments.values() for plan in lane.plans}
         self._assigned_blocks = {
-            digest: sorted(get_assigned_blocks(plan).get(self._environment.node_id, ()))
-            for digest, plan in self._plans.items()
+            digest: _list_blocks(plan, self._environment.node_id) for digest, plan in self._plans.items()
         }
         return {block_id for block_ids in self._assigned_blocks.values() for block_id in block_ids}
 
@@ -137,14 +135,19 @@ class Inventory:
         )
 
 
+def _list_blocks(plan: LanePlan, satellite: int) -> list[str]:
+    """Return the satellite's block ids, without caching those of the whole lane in every process."""
+    return [block_id for host, block_id in plan.iterate_assignments() if host == satellite]
+
+
 def preload_disk(disk: Disk, satellite: int, plan: Plan, checkpoint: Checkpoint) -> None:
     """Write the satellite's part of the first placement, unless the disk already descends from it."""
     digest = hashlib.sha256(checkpoint.digest.encode() + b"".join(lane.digest for lane in plan)).digest()
     if disk.read_file(PRELOAD_FILE) == digest:
         return
-    lane_plans = [lane_plan for lane_plan in plan if satellite in get_named_satellites(lane_plan)]
+    lane_plans = [lane_plan for lane_plan in plan if satellite in lane_plan.named_satellites]
     for lane_plan in lane_plans:
-        for block_id in sorted(get_assigned_blocks(lane_plan).get(satellite, ())):
+        for block_id in _list_blocks(lane_plan, satellite):
             disk.write_file(BLOCK_FILE_PREFIX + block_id, checkpoint.get_block_data(block_id))
     write_manifest(disk, checkpoint.digest, lane_plans)
     disk.write_file(PRELOAD_FILE, digest)

@@ -5,7 +5,6 @@ from collections.abc import Iterator, Sequence
 import numpy as np
 from scipy.sparse.csgraph import dijkstra
 
-from orbitmesh.protocol.assignments import get_assigned_blocks, get_named_satellites
 from orbitmesh.protocol.context import NodeContext
 from orbitmesh.protocol.control_messages import (
     AssignmentUpdate,
@@ -32,8 +31,6 @@ class SatelliteGateway:
         self._context = context
         self._network = network
         self._records: dict[int, LaneRecord] = {}
-        self._named_satellites: dict[int, list[set[int]]] = {}
-        """By lane, the satellites that each of its live plans names."""
         self._satellite_lanes: dict[int, set[int]] = {
             satellite: set() for satellite in context.nodes.satellites
         }
@@ -44,9 +41,9 @@ class SatelliteGateway:
     def set_record(self, record: LaneRecord) -> None:
         lane = record.plan.lane
         self._records[lane] = record
-        self._named_satellites[lane] = [get_named_satellites(plan) for plan in record.live_plans]
-        for satellite in set().union(*self._named_satellites[lane]):
-            self._satellite_lanes[satellite].add(lane)
+        for plan in record.live_plans:
+            for satellite in plan.named_satellites:
+                self._satellite_lanes[satellite].add(lane)
 
     def _handle_poll(self, controller: int, poll: PollSatellites) -> None:
         for satellite in poll.satellites:
@@ -70,8 +67,7 @@ class SatelliteGateway:
             if record is None:
                 yield LaneAssignment(lane, held.revision, ())
             elif record.revision >= held.revision:
-                named = zip(record.live_plans, self._named_satellites[lane], strict=True)
-                plans = tuple(plan for plan, satellites in named if report.satellite in satellites)
+                plans = tuple(plan for plan in record.live_plans if report.satellite in plan.named_satellites)
                 if {plan.digest for plan in plans} != {plan.digest for plan in held.plans}:
                     yield LaneAssignment(lane, record.revision, plans)
 
@@ -81,7 +77,7 @@ class SatelliteGateway:
         if not holders:
             return holders
         graph = self._context.contact_plan.get_graph(self._environment.now, TRANSFER_DURATION_S)
-        delays = dijkstra(graph, directed=False, indices=satellite)
+        delays = dijkstra(graph, directed=False, indices=[satellite])[0]
         remaining = set(block_ids)
         for candidate in np.argsort(delays, kind="stable")[1:].tolist():
             for block_id in remaining & self._get_committed_blocks(candidate):
@@ -95,5 +91,5 @@ class SatelliteGateway:
     def _get_committed_blocks(self, satellite: int) -> set[str]:
         block_ids: set[str] = set()
         for lane in self._satellite_lanes[satellite]:
-            block_ids.update(get_assigned_blocks(self._records[lane].plan).get(satellite, ()))
+            block_ids.update(self._records[lane].plan.satellite_blocks.get(satellite, ()))
         return block_ids
