@@ -1,0 +1,198 @@
+"""Stream managers in virtual time, with one SQLite store and generators that the test controls."""
+
+import codecs
+import heapq
+from itertools import count
+from random import Random
+from types import SimpleNamespace
+
+from orbitmesh.protocol.streams import StreamError, StreamRequest, Token, TraceEntry
+from orbitmesh.protocol.transactions import STORE_TIMEOUT_S, Transaction
+from orbitmesh.station.streams import StreamManager
+from orbitmesh.store.sqlite import SqliteStore
+
+EOS_TOKEN_ID = 256
+REPLY = "The quick brown fox jumps over the lazy dog. " * 10
+
+
+class ByteTokenizer:
+    def __init__(self, digest="tokenizer"):
+        self.digest = digest
+
+    def create_decoder(self):
+        decoder = codecs.getincrementaldecoder("utf-8")("replace")
+        return SimpleNamespace(
+            add_token=lambda token_id: decoder.decode(bytes([token_id])) if token_id < 256 else "",
+            flush=lambda: decoder.decode(b"", final=True),
+        )
+
+
+def create_request(max_tokens=10, **fields):
+    return StreamRequest(prompt_token_ids=(1, 2, 3), max_tokens=max_tokens, **fields)
+
+
+class StreamCluster:
+    def __init__(self, seed=0, retention_s=3600):
+        self.now = 0.0
+        self.random = Random(seed)
+        self.retention_s = retention_s
+        self.store = SqliteStore(":memory:")
+        self.reply_token_ids = list(REPLY.encode())
+        self.requests = []
+        self.draw_store_behavior = lambda: (0.025, 0.05)
+        """Returns the delays until a request applies and until its reply. None means never."""
+        self._events = []
+        self._event_numbers = count()
+
+    def call_later(self, delay_s, callback, *arguments):
+        heapq.heappush(self._events, (self.now + delay_s, next(self._event_numbers), callback, arguments))
+
+    def run_for(self, duration_s):
+        end = self.now + duration_s
+        while self._events and self._events[0][0] <= end:
+            self.now, _, callback, arguments = heapq.heappop(self._events)
+            callback(*arguments)
+        self.now = end
+
+    def read_keys(self, prefix):
+        return list(self.store.execute([Transaction(read_prefixes=(prefix,))])[0].values)
+
+    def read_stream_keys(self):
+        return [key for key in self.read_keys("") if not key.startswith("probes/")]
+
+
+class FakeStation:
+    """The Environment and the generator of one StreamManager. Its tokens have the epoch node_id."""
+
+    def __init__(self, cluster, node_id=1, model_digest="model", tokenizer_digest="tokenizer"):
+        self.cluster = cluster
+        self.node_id = node_id
+        self.random = Random(cluster.random.random())
+        self.is_running = True
+        self.refusal = None
+        self.admission_delay_s = 0.0
+        self.prefill_s = 0.2
+        self.token_time_s = 0.2
+        self.digest_suffix = ""
+        self.generations = []
+        self._started_at = cluster.now
+        context = SimpleNamespace(
+            model_digest=model_digest,
+            model=SimpleNamespace(eos_token_ids=(EOS_TOKEN_ID,)),
+            scenario=SimpleNamespace(service=SimpleNamespace(retention_s=cluster.retention_s)),
+        )
+        self.streams = StreamManager(self, context, ByteTokenizer(tokenizer_digest), self)
+
+    @property
+    def now(self):
+        return self.cluster.now - self._started_at
+
+    @property
+    def wall_time(self):
+        return 1.8e9 + self.cluster.now
+
+    def call_at(self, time, callback, *arguments):
+        self.cluster.call_later(max(0, time - self.now), lambda: self.is_running and callback(*arguments))
+
+    def request_store(self, transactions, callback):
+        cluster = self.cluster
+        cluster.requests.append(transactions)
+        apply_delay_s, reply_delay_s = cluster.draw_store_behavior()
+        results = []
+        if apply_delay_s is not None:
+            cluster.call_later(apply_delay_s, lambda: results.extend(cluster.store.execute(transactions)))
+        if reply_delay_s is None:
+            self.call_at(self.now + STORE_TIMEOUT_S, callback, None)
+        else:
+            self.call_at(self.now + reply_delay_s, callback, results)
+
+    def start_generation(self, stream_id, request, generated_token_ids, listener):
+        assert list(generated_token_ids) == self.cluster.reply_token_ids[: len(generated_token_ids)]
+        self.generations.append(FakeGeneration(self, request, len(generated_token_ids), listener))
+        return self.generations[-1]
+
+    def create_stream(self, request):
+        client = RecordingClient(self.cluster)
+        client.connection = self.streams.create_stream(request, client)
+        return client
+
+    def resume_stream(self, stream_id, starting_after=-1, scope=""):
+        client = RecordingClient(self.cluster)
+        client.connection = self.streams.resume_stream(stream_id, scope, starting_after, client)
+        return client
+
+
+class FakeGeneration:
+    def __init__(self, station, request, token_count, listener):
+        self.is_stopped = False
+        self.token_count = self.confirmed_count = token_count
+        self._station = station
+        self._request = request
+        self._listener = listener
+        station.call_at(station.now + station.admission_delay_s, self._admit_or_refuse)
+
+    def confirm_saved(self, token_count):
+        assert self.confirmed_count <= token_count <= self.token_count
+        self.confirmed_count = token_count
+
+    def stop(self):
+        self.is_stopped = True
+
+    def _admit_or_refuse(self):
+        if self.is_stopped:
+            return
+        if self._station.refusal:
+            self.stop()
+            self._listener.handle_failed(StreamError(self._station.refusal, "refused"))
+        else:
+            self._station.call_at(self._station.now + self._station.prefill_s, self._generate_token)
+            self._listener.handle_admitted()
+
+    def _generate_token(self):
+        station, number = self._station, self.token_count
+        if self.is_stopped or number == self._request.max_tokens:
+            return
+        station.call_at(station.now + station.token_time_s, self._generate_token)
+        self.token_count += 1
+        trace = (TraceEntry(0, "head", 7, station.node_id),)
+        digest = f"digest-{number}{station.digest_suffix}"
+        token_id = station.cluster.reply_token_ids[number]
+        self._listener.handle_generated(Token(number, token_id, station.node_id, digest, trace))
+
+
+class RecordingClient:
+    """Checks the listener's call order, and that whatever it receives is already saved."""
+
+    def __init__(self, cluster):
+        self._cluster = cluster
+        self.connection = self.stream_id = self.request = self.ending = self.ended_at = None
+        self.tokens, self.texts, self.finish_reasons, self.token_times = [], [], [], []
+
+    def handle_start(self, stream_id, request):
+        assert self.connection is not None and self.stream_id is None and self.ending is None
+        assert self._cluster.read_keys(f"streams/{stream_id}/request")
+        self.stream_id, self.request = stream_id, request
+
+    def handle_token(self, token, text, finish_reason):
+        assert self.stream_id is not None and self.ending is None
+        assert self._cluster.read_keys(f"streams/{self.stream_id}/tokens/{token.sequence_number:08d}")
+        assert not self.tokens or token.sequence_number == self.tokens[-1].sequence_number + 1
+        self.tokens.append(token)
+        self.texts.append(text)
+        self.finish_reasons.append(finish_reason)
+        self.token_times.append(self._cluster.now)
+
+    def handle_finish(self, finish_reason, token_count):
+        assert self.stream_id is not None
+        self._record_ending((finish_reason, token_count))
+
+    def handle_error(self, error):
+        self._record_ending(error.code)
+
+    def disconnect(self):
+        self._record_ending("disconnected")
+        self.connection.cancel()
+
+    def _record_ending(self, ending):
+        assert self.connection is not None and self.ending is None
+        self.ending, self.ended_at = ending, self._cluster.now
