@@ -79,7 +79,7 @@ class CompletionFormatter:
     ) -> bytes:
         tokens = [token for token, _, _ in deliveries]
         choice = self._create_choice("message", "".join(text for _, text, _ in deliveries), finish_reason)
-        completion = {
+        completion: dict[str, Any] = {
             **self._header,
             "object": "chat.completion" if self._options.is_chat else "text_completion",
             "choices": [choice],

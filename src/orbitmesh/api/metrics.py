@@ -8,6 +8,9 @@ from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metri
 from prometheus_client.registry import Collector
 
 INTER_TOKEN_LATENCY_NAME = "vllm:inter_token_latency_seconds"
+OUTPUT_TOKENS_NAME = "vllm:generation_tokens"
+RUNNING_NAME = "vllm:num_requests_running"
+WAITING_NAME = "vllm:num_requests_waiting"
 
 # A ratio of 1.1, from 10 ms to 11.5 s, keeps an interpolated percentile within 10% of the true value.
 _GAP_BUCKETS = [round(0.01 * 1.1**index, 4) for index in range(75)]
@@ -15,8 +18,8 @@ _DURATION_BUCKETS = [round(0.05 * 1.5**index, 3) for index in range(27)]
 _LENGTH_BUCKETS = [1, 2, 5, 10, 20, 50, 100, 200, 500, 1000, 2000, 5000]
 
 _STATUS_METRICS = (
-    (GaugeMetricFamily, "vllm:num_requests_running", "running_count", "Streams that are being generated."),
-    (GaugeMetricFamily, "vllm:num_requests_waiting", "waiting_count", "Streams in the admission queue."),
+    (GaugeMetricFamily, RUNNING_NAME, "running_count", "Streams that are being generated."),
+    (GaugeMetricFamily, WAITING_NAME, "waiting_count", "Streams in the admission queue."),
     (GaugeMetricFamily, "vllm:kv_cache_usage_perc", "kv_usage", "Used share of the KV memory, 0 to 1."),
     (CounterMetricFamily, "vllm:prefix_cache_queries", "prefix_query_tokens", "Prompt tokens looked up."),
     (CounterMetricFamily, "vllm:prefix_cache_hits", "prefix_hit_tokens", "Prompt tokens found in the cache."),
@@ -62,7 +65,7 @@ class StationMetrics:
         self.prompt_tokens = self._create_counter("vllm:prompt_tokens", "Prefilled tokens.").labels(
             model_name
         )
-        self.output_tokens = self._create_counter("vllm:generation_tokens", "New tokens.").labels(model_name)
+        self.output_tokens = self._create_counter(OUTPUT_TOKENS_NAME, "New tokens.").labels(model_name)
         self._successes = self._create_counter(
             "vllm:request_success", "Finished requests.", "finished_reason"
         )

@@ -1,0 +1,25 @@
+// What the page knows about the cluster. Node ids are satellites first, then stations.
+
+export class Cluster {
+  state = null;
+  lanes = [];
+
+  constructor(layout) {
+    this.layout = layout;
+    this.names = layout.names;
+    this.ids = new Map(layout.names.map((name, node) => [name, node]));
+    this.satelliteCount = layout.plane_count * layout.slot_count;
+  }
+
+  isSatellite(node) {
+    return node < this.satelliteCount;
+  }
+
+  getStation(node) {
+    return this.layout.stations[node - this.satelliteCount];
+  }
+
+  getNeighbors(node) {
+    return this.state.links.filter(([a, b]) => a === node || b === node).map(([a, b]) => (a === node ? b : a));
+  }
+}

@@ -1,0 +1,89 @@
+// Draws the constellation. It is redrawn only when the data or the viewport changes.
+
+import { COLORS, drawLabel, fillCircle, getLoadColor, prepareCanvas, strokeSegments } from "./canvas.js";
+
+export function drawMap(cluster, viewport, landPolygons, selectedNodes) {
+  const { context } = prepareCanvas(viewport.canvas);
+  if (viewport.isEarth) drawLand(context, viewport, landPolygons);
+  drawLanes(context, cluster, viewport);
+  drawLinks(context, cluster, viewport);
+  drawNodes(context, cluster, viewport);
+  if (selectedNodes.length === 2) {
+    strokeSegments(context, viewport.getSegments(...selectedNodes), { strokeStyle: COLORS.text, lineWidth: 2 });
+  }
+  if (selectedNodes.length) {
+    const [x, y] = viewport.points[selectedNodes[0]];
+    Object.assign(context, { strokeStyle: COLORS.text, lineWidth: 1.5 }).strokeRect(x - 8, y - 8, 16, 16);
+  }
+}
+
+function drawLand(context, viewport, polygons) {
+  context.fillStyle = COLORS.land;
+  context.beginPath();
+  for (const shift of [-360, 0, 360]) {
+    for (const polygon of polygons) {
+      context.moveTo(...viewport.projectCoordinates(polygon[0] + shift, polygon[1]));
+      for (let index = 2; index < polygon.length; index += 2) {
+        context.lineTo(...viewport.projectCoordinates(polygon[index] + shift, polygon[index + 1]));
+      }
+    }
+  }
+  context.fill("evenodd");
+}
+
+/** Tints each ring, which is two consecutive stages, in the color of its lane. */
+function drawLanes(context, cluster, viewport) {
+  for (const { lane, stages } of cluster.lanes) {
+    const hue = 150 + ((lane * 61) % 160);
+    context.fillStyle = `hsl(${hue} 70% 58% / 0.2)`;
+    const segments = stages.flatMap((members, index) => {
+      const nextMembers = stages[(index + 1) % stages.length];
+      fillRing(context, viewport, [...members, ...nextMembers]);
+      return viewport.getSegments(members[0], nextMembers[0]);
+    });
+    strokeSegments(context, segments, { strokeStyle: `hsl(${hue} 70% 62% / 0.55)`, lineWidth: 1 });
+  }
+}
+
+function fillRing(context, viewport, nodes) {
+  const points = nodes.map((node) => viewport.getSegments(nodes[0], node)[0].slice(2));
+  const [centerX, centerY] = [0, 1].map((axis) => points.reduce((sum, point) => sum + point[axis], 0) / points.length);
+  const getAngle = ([x, y]) => Math.atan2(y - centerY, x - centerX);
+  context.beginPath();
+  for (const point of points.sort((a, b) => getAngle(a) - getAngle(b))) context.lineTo(...point);
+  context.fill();
+}
+
+function drawLinks(context, cluster, viewport) {
+  const [satelliteLinks, groundLinks, failedLinks] = [[], [], []];
+  for (const [a, b, isUp] of cluster.state.links) {
+    const isGround = !cluster.isSatellite(Math.max(a, b));
+    if (isGround && !viewport.isEarth) continue;
+    (isUp ? (isGround ? groundLinks : satelliteLinks) : failedLinks).push(...viewport.getSegments(a, b));
+  }
+  strokeSegments(context, satelliteLinks, { strokeStyle: COLORS.link, globalAlpha: 0.28 });
+  strokeSegments(context, groundLinks, { strokeStyle: COLORS.station, globalAlpha: 0.7 });
+  strokeSegments(context, failedLinks, { strokeStyle: COLORS.failed, globalAlpha: 0.85, lineWidth: 1.4 });
+}
+
+function drawNodes(context, cluster, viewport) {
+  const { states, utilizations } = cluster.state;
+  const radius = Math.min(5, Math.max(1.5, viewport.width / Math.sqrt(cluster.satelliteCount) / 16));
+  viewport.points.forEach((point, node) => {
+    const [x, y] = point;
+    if (cluster.isSatellite(node)) {
+      fillCircle(context, point, radius, getLoadColor(utilizations[node]));
+    } else {
+      fillCircle(context, point, 7, COLORS.ocean);
+      fillCircle(context, point, 5, COLORS.station);
+      const { name } = cluster.getStation(node);
+      Object.assign(context, { textAlign: "center", strokeStyle: COLORS.ocean, lineWidth: 4 });
+      context.strokeText(name, x, y + 15);
+      drawLabel(context, name, x, y + 15, "center", COLORS.station);
+    }
+    if (states[node] !== "running") {
+      const cross = [[x - 6, y - 6, x + 6, y + 6], [x - 6, y + 6, x + 6, y - 6]];
+      strokeSegments(context, cross, { strokeStyle: COLORS.failed, lineWidth: 3 });
+    }
+  });
+}

@@ -1,0 +1,75 @@
+// Draws one token's trace: as an animated path on the map, and as a chart of satellites by layer.
+
+import { COLORS, drawLabel, fillCircle, prepareCanvas, strokeSegments } from "./canvas.js";
+import { getElement } from "./dom.js";
+
+const ANIMATION_MS = 600;
+const MIN_LABEL_HEIGHT = 9;
+
+export class RouteView {
+  #trace = [];
+  #satellites = [];
+  #hops = [];
+  #startTime = 0;
+  #frame = 0;
+
+  constructor(cluster, viewport) {
+    this.cluster = cluster;
+    this.viewport = viewport;
+  }
+
+  showToken({ trace, sequence_number: sequenceNumber, epoch }) {
+    this.#trace = trace.toSorted((a, b) => a.layer - b.layer);
+    const path = this.#trace.map((entry) => this.cluster.ids.get(entry.satellite));
+    this.#satellites = [...new Set(path)];
+    const hops = path.slice(1).map((node, index) => [path[index], node]).filter(([a, b]) => a !== b);
+    this.#hops = [...new Map(hops.map((hop) => [hop.toSorted().join(), hop])).values()];
+    this.#startTime = performance.now();
+    getElement("route-summary").textContent =
+      `token ${sequenceNumber} · epoch ${epoch} · ${this.#satellites.length} satellites`;
+    this.drawViews();
+  }
+
+  drawViews() {
+    if (!this.#trace.length || !this.viewport.points.length) return;
+    this.#drawChart();
+    this.#drawOverlay();
+  }
+
+  #drawOverlay() {
+    const { context } = prepareCanvas(getElement("route-overlay"));
+    const progress = (performance.now() - this.#startTime) / ANIMATION_MS;
+    const segments = this.#hops.flatMap((hop) => this.viewport.getSegments(...hop));
+    strokeSegments(context, segments, { strokeStyle: COLORS.ocean, lineWidth: 5, globalAlpha: 0.7 });
+    strokeSegments(context, segments, { strokeStyle: COLORS.route, lineWidth: 2 });
+    for (const node of this.#satellites) fillCircle(context, this.viewport.points[node], 3.5, COLORS.route);
+    cancelAnimationFrame(this.#frame);
+    if (progress < 1) {
+      const { satellite } = this.#trace[Math.floor(progress * this.#trace.length)];
+      fillCircle(context, this.viewport.points[this.cluster.ids.get(satellite)], 7, COLORS.text);
+      this.#frame = requestAnimationFrame(() => this.#drawOverlay());
+    }
+  }
+
+  #drawChart() {
+    const { context, width, height } = prepareCanvas(getElement("route-chart"));
+    const [left, bottom] = [62, height - 16];
+    const lastLayer = this.#trace.at(-1).layer;
+    const [columnWidth, rowHeight] = [(width - left) / (lastLayer + 1), bottom / this.#satellites.length];
+    const labelInterval = Math.ceil(MIN_LABEL_HEIGHT / rowHeight);
+    this.#satellites.forEach((node, row) => {
+      const y = (row + 0.5) * rowHeight;
+      strokeSegments(context, [[left, y, width, y]], { strokeStyle: COLORS.border });
+      if (row % labelInterval === 0) drawLabel(context, this.cluster.names[node], 0, y, "left");
+    });
+    for (const { layer, block, satellite } of this.#trace) {
+      const row = this.#satellites.indexOf(this.cluster.ids.get(satellite));
+      const isExpert = block.startsWith("expert");
+      context.fillStyle = isExpert ? COLORS.expert : block === "head" ? COLORS.route : COLORS.attention;
+      const x = left + (layer + (isExpert ? 0.5 : 0)) * columnWidth;
+      context.fillRect(x, (row + 0.1) * rowHeight, Math.max(1, columnWidth / 2 - 0.7), rowHeight * 0.8);
+    }
+    drawLabel(context, "layer 0", left, height - 6, "left");
+    drawLabel(context, "head", width, height - 6, "right");
+  }
+}

@@ -1,0 +1,139 @@
+import contextlib
+import http.client
+import json
+import socket
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import httpx
+import pytest
+
+from orbitmesh.api import limits
+from tests.support.api_requests import CHAT_PATH, assert_error, create_body, parse_events
+from tests.support.fake_station import wait_until
+
+
+def open_socket(station):
+    return socket.create_connection(("127.0.0.1", httpx.URL(station.url).port), timeout=30)
+
+
+@contextlib.contextmanager
+def send_request(station, **fields):
+    """Send a chat request without reading the response."""
+    with contextlib.closing(
+        http.client.HTTPConnection("127.0.0.1", httpx.URL(station.url).port)
+    ) as connection:
+        connection.request("POST", CHAT_PATH, json.dumps(create_body(**fields)))
+        yield connection
+
+
+def assert_closed_by_server(client_socket):
+    with contextlib.suppress(ConnectionResetError):
+        assert client_socket.recv(1) == b""
+
+
+@pytest.mark.parametrize("is_streaming", [True, False])
+@pytest.mark.parametrize("is_admitting", [True, False])
+def test_disconnect_cancels_the_subscription(station, is_streaming, is_admitting):
+    station.token_limit, station.is_admitting = 1, is_admitting
+    with send_request(station, stream=is_streaming):
+        wait_until(lambda: station.tasks)
+    wait_until(lambda: not station.tasks)
+
+
+def test_idle_stream_gets_repeated_keep_alive_comments(station, client, monkeypatch):
+    monkeypatch.setattr(limits, "KEEP_ALIVE_INTERVAL_S", 0.02)
+    station.token_limit = 1
+    text = ""
+    with client.stream("POST", CHAT_PATH, json=create_body(stream=True)) as response:
+        for part in response.iter_text():
+            text += part
+            if text.count(": keep-alive\n\n") >= 3:
+                station.token_limit = None
+    assert len(parse_events(text)) == 4
+
+
+def test_slow_reader_is_suspended_while_others_are_served(station, client, monkeypatch):
+    monkeypatch.setattr(limits, "KEEP_ALIVE_INTERVAL_S", 0.05)
+    monkeypatch.setattr(limits, "SLOW_READER_TIMEOUT_S", 0.5)
+    station.trace_length, station.token_limit = 500, 1500
+    with send_request(station, stream=True, return_trace=True, max_tokens=2000) as connection:
+        wait_until(lambda: station.tasks)
+        assert client.post(CHAT_PATH, json=create_body()).status_code == 200
+        wait_until(lambda: not station.tasks)
+        *chunks, error = parse_events(connection.getresponse().read().decode())
+    assert [chunk["sequence_number"] for chunk in chunks] == list(range(len(chunks)))
+    assert len(chunks) < station.token_limit
+    assert error["error"]["code"] == "slow_reader"
+
+
+def test_client_that_never_reads_loses_its_socket(station, monkeypatch):
+    monkeypatch.setattr(limits, "WRITE_TIMEOUT_S", 0.1)
+    station.trace_length, station.token_limit = 500, 1500
+    with send_request(station, stream=True, return_trace=True, max_tokens=2000) as connection:
+        wait_until(lambda: station.saved_streams)
+        wait_until(lambda: not station.tasks)
+        with pytest.raises((http.client.IncompleteRead, ConnectionResetError)):
+            connection.getresponse().read()
+
+
+def test_tokenizing_does_not_block_a_stream(station, client, monkeypatch):
+    started, released = threading.Event(), threading.Event()
+
+    def encode_slowly(text):
+        started.set()
+        assert released.wait(30)
+        return [5]
+
+    monkeypatch.setattr(station.tokenizer, "encode_text", encode_slowly)
+    station.token_limit = 0
+    with (
+        ThreadPoolExecutor() as pool,
+        client.stream("POST", CHAT_PATH, json=create_body(stream=True)) as response,
+    ):
+        tokenizing = pool.submit(client.post, "/tokenize", json={"prompt": "text"})
+        assert started.wait(30)
+        station.token_limit = None
+        assert parse_events(response.read().decode())[-1] == "[DONE]"
+        released.set()
+    assert tokenizing.result().json()["tokens"] == [5]
+
+
+def test_request_limit_refuses_and_recovers(station, client, monkeypatch):
+    monkeypatch.setattr(limits, "MAX_REQUEST_COUNT", 1)
+    station.token_limit = 1
+    with client.stream("POST", CHAT_PATH, json=create_body(stream=True)):
+        assert_error(client.get("/v1/models"), 429, "too_many_connections")
+        assert client.get("/health").status_code == 200
+    wait_until(lambda: client.get("/v1/models").status_code == 200)
+
+
+def test_socket_limit_closes_the_excess(station, client, monkeypatch):
+    monkeypatch.setattr(limits, "MAX_SOCKET_COUNT", 1)
+    monkeypatch.setattr(limits, "REQUEST_TIMEOUT_S", 600)
+    assert client.get("/health").status_code == 200
+    with open_socket(station) as excess_socket:
+        assert_closed_by_server(excess_socket)
+    assert client.get("/health").status_code == 200
+
+
+@pytest.mark.parametrize("data", [b"", b"POST /tokenize HTTP/1.1\r\nHost: a\r\nContent-Length: 9\r\n\r\n{"])
+def test_incomplete_request_times_out(station, monkeypatch, data):
+    monkeypatch.setattr(limits, "REQUEST_TIMEOUT_S", 0.05)
+    with open_socket(station) as client_socket:
+        client_socket.sendall(data)
+        assert_closed_by_server(client_socket)
+
+
+def test_request_timeout_does_not_end_a_stream(station, client, monkeypatch):
+    monkeypatch.setattr(limits, "REQUEST_TIMEOUT_S", 1.0)
+    monkeypatch.setattr(limits, "KEEP_ALIVE_INTERVAL_S", 1.2)
+    station.token_limit = 0
+    with client.stream("POST", CHAT_PATH, json=create_body(stream=True)) as response:
+        assert next(response.iter_lines()) == ": keep-alive"
+
+
+def test_oversized_headers_are_refused(station):
+    with open_socket(station) as client_socket:
+        client_socket.sendall(b"GET /health HTTP/1.1\r\nX: ".ljust(limits.MAX_HEADER_BYTES + 1, b"a"))
+        assert client_socket.recv(100).startswith(b"HTTP/1.1 400")

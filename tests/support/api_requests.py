@@ -1,0 +1,27 @@
+"""Request bodies and response parsing for tests of the HTTP API."""
+
+import json
+
+CHAT_PATH = "/v1/chat/completions"
+MESSAGES = [{"role": "user", "content": "Hello"}]
+BODY_BY_PATH = {CHAT_PATH: {"messages": MESSAGES}, "/v1/completions": {"prompt": "Hello"}}
+
+
+def create_body(path=CHAT_PATH, **fields):
+    return {"model": "any", "max_tokens": 3, **BODY_BY_PATH[path], **fields}
+
+
+def parse_events(text):
+    """Return the data of each event, and assert that the text holds only data lines and comments."""
+    *events, remainder = text.split("\n\n")
+    assert remainder == ""
+    assert all(event.startswith(("data: ", ":")) and "\n" not in event for event in events)
+    payloads = [event.removeprefix("data: ") for event in events if event.startswith("data: ")]
+    return [payload if payload == "[DONE]" else json.loads(payload) for payload in payloads]
+
+
+def assert_error(response, status, code, parameter=None):
+    error = response.json()["error"]
+    assert (response.status_code, error["code"], error["param"]) == (status, code, parameter)
+    assert error["message"] and error["type"]
+    assert ("retry-after" in response.headers) == (status in (429, 503))

@@ -1,0 +1,165 @@
+"""A scripted station behind the real HTTP server, which runs in a background thread."""
+
+import asyncio
+import contextlib
+import socket
+import threading
+import time
+from dataclasses import dataclass, field
+from types import SimpleNamespace
+
+from orbitmesh.api.server import serve_api
+from orbitmesh.protocol.streams import StreamError, StreamRequest, Token, TraceEntry
+from orbitmesh.scenario.loading import load_scenario
+from orbitmesh.scenario.nodes import NodeDirectory
+
+NOT_FOUND = StreamError("stream_not_found", "No such stream.")
+
+
+def get_token_text(sequence_number):
+    return f"<b>é{sequence_number} "
+
+
+def wait_until(condition, timeout_s=30.0):
+    deadline = time.monotonic() + timeout_s
+    while not condition():
+        assert time.monotonic() < deadline, "the condition did not become true before the timeout"
+        time.sleep(0.01)
+
+
+@contextlib.contextmanager
+def serve_in_thread(serve):
+    """Run the coroutine function serve(listening_socket) on a free port, and yield its URL."""
+    listening_socket = socket.create_server(("127.0.0.1", 0))
+    url = f"http://127.0.0.1:{listening_socket.getsockname()[1]}"
+    runner = asyncio.Runner(loop_factory=asyncio.new_event_loop)
+    loop, stopped = runner.get_loop(), asyncio.Event()
+
+    async def serve_until_stopped():
+        task = asyncio.create_task(serve(listening_socket))
+        await stopped.wait()
+        task.cancel()
+
+    def run_loop():
+        with runner, listening_socket:
+            runner.run(serve_until_stopped())
+
+    thread = threading.Thread(target=run_loop, daemon=True)
+    thread.start()
+    try:
+        yield url
+    finally:
+        loop.call_soon_threadsafe(stopped.set)
+        thread.join()
+
+
+@dataclass
+class FakeStream:
+    request: StreamRequest
+    saved_count: int = 0
+    is_deleted: bool = False
+
+
+@dataclass
+class FakeStation:
+    """Set the public fields to script the next connection."""
+
+    checkpoint: object
+    url: str = ""
+    refusal: StreamError | None = None
+    failure: StreamError | None = None
+    """Ends the connection when token_limit is reached."""
+    token_limit: int | None = None
+    is_admitting: bool = True
+    is_healthy: bool = True
+    trace_length: int = 4
+    saved_streams: dict[str, FakeStream] = field(default_factory=dict)
+    tasks: set[asyncio.Task] = field(default_factory=set)
+    """One per connection that has neither ended nor been canceled."""
+
+    def __post_init__(self):
+        scenario = load_scenario("small")
+        self.context = SimpleNamespace(
+            scenario=scenario, nodes=NodeDirectory(scenario), model=self.checkpoint.config
+        )
+        self.tokenizer = self.checkpoint.tokenizer
+        self.streams = self
+
+    def can_serve(self):
+        return self.is_healthy
+
+    def get_status(self):
+        return {
+            "running_count": len(self.tasks),
+            "waiting_count": 2,
+            "kv_usage": 0.25,
+            "prefix_query_tokens": 30,
+            "prefix_hit_tokens": 20,
+        }
+
+    def get_last_request(self):
+        return list(self.saved_streams.values())[-1].request
+
+    def create_stream(self, request, listener):
+        stream_id = f"s{len(self.saved_streams)}"
+        self.saved_streams[stream_id] = FakeStream(request)
+        return self.resume_stream(stream_id, request.scope, -1, listener)
+
+    def resume_stream(self, stream_id, scope, starting_after, listener):
+        task = asyncio.create_task(self._run_connection(stream_id, scope, starting_after, listener))
+        self.tasks.add(task)
+        task.add_done_callback(self.tasks.discard)
+        return task
+
+    def delete_stream(self, stream_id, scope, callback):
+        if stream := self._find_stream(stream_id, scope):
+            stream.is_deleted = True
+        asyncio.get_running_loop().call_soon(callback, None if stream else NOT_FOUND)
+
+    def _find_stream(self, stream_id, scope):
+        stream = self.saved_streams.get(stream_id)
+        return stream if stream and stream.request.scope == scope else None
+
+    async def _run_connection(self, stream_id, scope, starting_after, listener):
+        stream = self._find_stream(stream_id, scope)
+        if self.refusal or not stream:
+            listener.handle_error(self.refusal or NOT_FOUND)
+            return
+        while not self.is_admitting:
+            await asyncio.sleep(0.01)
+        listener.handle_start(stream_id, stream.request)
+        token_count = stream.request.max_tokens
+        trace = tuple(
+            TraceEntry(index // 2, "expert-3" if index % 2 else "attention", index % 16, 7)
+            for index in range(self.trace_length)
+        )
+        for index in range(starting_after + 1, token_count):
+            if index >= stream.saved_count:
+                while index == self.token_limit and not self.failure and not stream.is_deleted:
+                    await asyncio.sleep(0.01)
+                if stream.is_deleted:
+                    listener.handle_finish("cancelled", stream.saved_count)
+                    return
+                if index == self.token_limit:
+                    listener.handle_error(self.failure)
+                    return
+                await asyncio.sleep(0)
+                stream.saved_count += 1
+            token = Token(index, 100 + index, 7, f"{index:04x}", trace)
+            listener.handle_token(
+                token, get_token_text(index), "length" if index == token_count - 1 else None
+            )
+        listener.handle_finish("length", token_count)
+
+
+@contextlib.contextmanager
+def serve_fake_station(checkpoint, api_keys=()):
+    station = FakeStation(checkpoint)
+
+    def enter_node(function, *arguments):
+        return function(*arguments)
+
+    with serve_in_thread(
+        lambda listener: serve_api(station, listener, api_keys, enter_node, 1.0)
+    ) as station.url:
+        yield station
