@@ -1,0 +1,76 @@
+"""What both drivers prepare before any node starts, and the construction of nodes from it."""
+
+import hashlib
+from dataclasses import dataclass
+
+from orbitmesh.controller.bootstrap import create_bootstrap_transactions
+from orbitmesh.controller.node import Controller
+from orbitmesh.emulation.failure_draw import FailureDraw
+from orbitmesh.model.checkpoint import Checkpoint
+from orbitmesh.model.kernels import Kernels
+from orbitmesh.model.profile import measure_activations
+from orbitmesh.orbit.contact_plan import ContactPlan
+from orbitmesh.placement.plan import Plan
+from orbitmesh.placement.planner import create_plan
+from orbitmesh.protocol.context import NodeContext
+from orbitmesh.protocol.environment import Disk, Environment, Node
+from orbitmesh.protocol.transactions import Transaction
+from orbitmesh.satellite.inventory import preload_disk
+from orbitmesh.satellite.node import Satellite
+from orbitmesh.scenario.costs import CostModel
+from orbitmesh.scenario.nodes import NodeDirectory
+from orbitmesh.scenario.settings import Scenario
+from orbitmesh.station.node import Station
+
+
+@dataclass(frozen=True)
+class Deployment:
+    scenario: Scenario
+    checkpoint: Checkpoint
+    placement: str
+    context: NodeContext
+    initial_plan: Plan
+    failure_draw: FailureDraw
+
+    def create_node(self, environment: Environment) -> Node:
+        role = self.context.nodes.get_role(environment.node_id)
+        if role == "satellite":
+            return Satellite(environment, self.context)
+        if role == "station":
+            return Station(environment, self.context, self.checkpoint)
+        return Controller(environment, self.context, self.placement, self.initial_plan)
+
+    def preload_satellite(self, satellite: int, disk: Disk) -> None:
+        preload_disk(disk, satellite, self.initial_plan, self.checkpoint)
+
+    def create_bootstrap_transactions(self) -> list[Transaction]:
+        return create_bootstrap_transactions(self.initial_plan, self.context, self.placement)
+
+    def get_digest(self) -> str:
+        """Return a digest of the model and the first placement."""
+        plan_digests = b"".join(lane.digest for lane in self.initial_plan)
+        return hashlib.sha256(self.checkpoint.digest.encode() + plan_digests).hexdigest()
+
+
+def create_deployment(
+    scenario: Scenario, checkpoint: Checkpoint, placement: str, seed: int = 0
+) -> Deployment:
+    """Compile the kernels and plan the first placement. seed is added to emulation.seed."""
+    failure_draw = FailureDraw(scenario, scenario.emulation.seed + seed)
+    # Node code must not read the seed of the failure draw.
+    node_scenario = scenario.model_copy(
+        update={"emulation": scenario.emulation.model_copy(update={"seed": 0})}
+    )
+    context = NodeContext(
+        scenario=node_scenario,
+        nodes=NodeDirectory(node_scenario),
+        contact_plan=ContactPlan(node_scenario),
+        costs=CostModel(node_scenario, checkpoint.config.shape),
+        model=checkpoint.config,
+        model_digest=checkpoint.digest,
+        catalog=checkpoint.catalog,
+        kernels=Kernels(checkpoint.config),
+    )
+    activations = measure_activations(checkpoint)
+    initial_plan = create_plan(placement, node_scenario, context.contact_plan, context.costs, activations)
+    return Deployment(scenario, checkpoint, placement, context, initial_plan, failure_draw)

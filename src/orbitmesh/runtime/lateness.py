@@ -1,0 +1,48 @@
+"""How long after its emulated time each event ran, as a logarithmic histogram."""
+
+from collections import deque
+
+import numpy as np
+from numpy.typing import NDArray
+
+LATENESS_UNIT_S = 50e-6
+BINS_PER_OCTAVE = 16
+BIN_COUNT = 256
+"""Lateness x goes to bin floor(BINS_PER_OCTAVE * log2(1 + x / LATENESS_UNIT_S)), or to the last bin."""
+MAX_SAMPLE_COUNT = 4 * 3600
+
+Histogram = NDArray[np.int64]
+
+
+def get_percentile_ms(histogram: Histogram, share: float) -> float:
+    """Return the upper edge of the bin that holds the given quantile, or 0 without events."""
+    cumulative_counts = np.cumsum(histogram)
+    if cumulative_counts[-1] == 0:
+        return 0.0
+    index = int(np.searchsorted(cumulative_counts, share * cumulative_counts[-1]))
+    return float(1000 * LATENESS_UNIT_S * (2 ** ((index + 1) / BINS_PER_OCTAVE) - 1))
+
+
+class LatenessHistory:
+    """Samples of the cluster's cumulative histogram, from which any recent interval can be read."""
+
+    def __init__(self) -> None:
+        self._total = np.zeros(BIN_COUNT, np.int64)
+        self._host_histograms: dict[str, Histogram] = {}
+        self._samples: deque[tuple[float, Histogram]] = deque(maxlen=MAX_SAMPLE_COUNT)
+
+    def update_host(self, launch_id: str, histogram: Histogram) -> None:
+        """Add the growth of one launcher's cumulative histogram since its previous update."""
+        self._total = self._total + histogram - self._host_histograms.get(launch_id, histogram)
+        self._host_histograms[launch_id] = histogram
+
+    def add_sample(self, time: float) -> None:
+        self._samples.append((time, self._total))
+
+    def get_histogram(self, start_time: float | None) -> Histogram:
+        """Return the events since the last sample at or before start_time, or else all events."""
+        if start_time is not None:
+            for time, sample in reversed(self._samples):
+                if time <= start_time:
+                    return self._total - sample
+        return self._total

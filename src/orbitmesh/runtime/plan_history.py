@@ -1,0 +1,59 @@
+"""The committed plans that a driver has seen in the store, against which traces are checked."""
+
+from typing import Any
+
+import msgspec
+
+from orbitmesh.controller.bootstrap import get_deployment_keys
+from orbitmesh.placement.plan import LanePlan
+from orbitmesh.protocol.transactions import Transaction, TransactionResult
+from orbitmesh.runtime.deployment import Deployment
+
+MAX_SUPERSEDED_PLAN_COUNT = 8192
+
+
+class PlanHistory:
+    def __init__(self, deployment: Deployment) -> None:
+        self._keys = get_deployment_keys(deployment.initial_plan, deployment.context, deployment.placement)
+        self._values: dict[str, bytes] = {}
+        self._current_plans: dict[int, LanePlan] = {}
+        self._superseded_plans: dict[tuple[int, int], LanePlan] = {}
+
+    def create_read_transaction(self) -> Transaction:
+        return Transaction(read_prefixes=(self._keys.prefix,))
+
+    def add_plans(self, result: TransactionResult) -> list[LanePlan]:
+        """Take the result of the read transaction, and return the plans that have become current."""
+        previous_values, self._values = self._values, result.values
+        new_plans = []
+        for key, value in result.values.items():
+            if value == previous_values.get(key):
+                continue
+            for record in self._keys.decode_records({key: value}).values():
+                if record.phase == "retiring" and record.other_plan:
+                    self._add_plan(record.other_plan)
+                if self._add_plan(record.plan):
+                    new_plans.append(record.plan)
+        return new_plans
+
+    def get_latest_epoch(self) -> int:
+        return max((plan.epoch for plan in self._current_plans.values()), default=0)
+
+    def describe_plans(self) -> list[dict[str, Any]]:
+        """Return the body of GET /plans."""
+        return [
+            {**msgspec.json.decode(msgspec.json.encode(plan)), "current": plans is self._current_plans}
+            for plans in (self._superseded_plans, self._current_plans)
+            for plan in plans.values()
+        ]
+
+    def _add_plan(self, plan: LanePlan) -> bool:
+        current = self._current_plans.setdefault(plan.lane, plan)
+        if current.epoch == plan.epoch:
+            return current is plan
+        older, newer = (current, plan) if current.epoch < plan.epoch else (plan, current)
+        self._current_plans[plan.lane] = newer
+        self._superseded_plans[older.lane, older.epoch] = older
+        if len(self._superseded_plans) > MAX_SUPERSEDED_PLAN_COUNT:
+            del self._superseded_plans[next(iter(self._superseded_plans))]
+        return newer is plan

@@ -1,0 +1,150 @@
+"""The driver of one node in its own process: real time, a UDP socket and a state directory."""
+
+import math
+import os
+import time
+from heapq import heappop, heappush
+from math import log2
+from random import Random
+from select import select
+
+from orbitmesh.emulation.clock import CALLBACK_INDEX, NodeClock, Timer, get_sequence_number
+from orbitmesh.emulation.environment import EmulatedEnvironment
+from orbitmesh.emulation.faults import LinkFaults
+from orbitmesh.protocol.environment import Disk
+from orbitmesh.protocol.transactions import StoreCallback, Transaction
+from orbitmesh.runtime.datagrams import FAULT_NOTICE_KIND, FRAME_KIND, TERRESTRIAL_KIND, DatagramEndpoint
+from orbitmesh.runtime.deployment import Deployment
+from orbitmesh.runtime.lateness import BIN_COUNT, BINS_PER_OCTAVE, LATENESS_UNIT_S
+from orbitmesh.runtime.shared_memory import SharedMemory
+from orbitmesh.runtime.status import NodeStatus
+
+PAUSE_THRESHOLD_S = 0.5
+"""After an event that is this late in real time, the node's clock jumps to the present."""
+MAX_RECEIVE_BATCH = 4096
+
+
+class ProcessDriver:
+    """Runs each event at its scheduled emulated time, once real time has reached it."""
+
+    status_interval_s = 2.0
+
+    def __init__(
+        self,
+        node_id: int,
+        deployment: Deployment,
+        shared: SharedMemory,
+        endpoint: DatagramEndpoint,
+        disk: Disk,
+    ) -> None:
+        self.timers: list[Timer] = []
+        self._node_id = node_id
+        self._shared = shared
+        self._endpoint = endpoint
+        self._get_time = shared.clock.get_time
+        self._time_scale = shared.clock.time_scale
+        self._lateness_counts = shared.get_lateness_counts(node_id)
+        self._resume_time = -math.inf
+        self._incarnation = time.time_ns()
+        self.environment = EmulatedEnvironment(
+            node_id, deployment.context, self, deployment.failure_draw, disk, Random(), self._get_time()
+        )
+        self._read_link_faults()
+        self.environment.attach_node(deployment.create_node(self.environment))
+        self._publish_status(self.environment.random.random())
+
+    def deliver_frame(self, source: int, destination: int, time: float, payload: bytes) -> None:
+        self._endpoint.send_payload(FRAME_KIND, destination, time, payload)
+
+    def deliver_terrestrial(self, source: int, destination: int, time: float, payload: bytes) -> None:
+        self._endpoint.send_payload(TERRESTRIAL_KIND, destination, time, payload)
+
+    def execute_transactions(
+        self, source: int, transactions: list[Transaction], callback: StoreCallback
+    ) -> None:
+        raise ValueError(f"node {source} has no connection to the store")
+
+    def get_wall_time(self, clock: NodeClock) -> float:
+        return time.time()
+
+    def is_node_ready(self) -> bool:
+        return True
+
+    def run_event_loop(self, min_link_delay_s: float) -> None:
+        """Run forever, on select, whose timeout has microsecond resolution and is never early.
+
+        A frame sent from now on arrives at least min_link_delay_s later, so it need not interrupt a
+        shorter wait.
+        """
+        descriptors = [self._endpoint.socket.fileno()]
+        max_sleep_s = min_link_delay_s * self._time_scale
+        while True:
+            wait_s = self.get_wait_time()
+            if wait_s <= max_sleep_s:
+                if wait_s > 0:
+                    time.sleep(wait_s)
+                self.receive_datagrams()
+            elif select(descriptors, (), (), wait_s)[0]:
+                self.receive_datagrams(max_count=1)
+                continue
+            self.run_due_timers()
+
+    def get_wait_time(self) -> float:
+        """Return the real seconds until the next live timer. The status timer is always pending."""
+        timers = self.timers
+        while timers[0][CALLBACK_INDEX] is None:
+            heappop(timers)
+        wait_s: float = (timers[0][0] - self._get_time()) * self._time_scale
+        return wait_s
+
+    def receive_datagrams(self, max_count: int = MAX_RECEIVE_BATCH) -> None:
+        """Turn waiting datagrams into timers."""
+        environment = self.environment
+        for _ in range(max_count):
+            try:
+                arrival = self._endpoint.receive_datagram()
+            except BlockingIOError:
+                return
+            if arrival is None:
+                continue
+            kind, source, arrival_time, payload = arrival
+            if kind == FAULT_NOTICE_KIND:
+                environment.add_timer(arrival_time, self._read_link_faults)
+            else:
+                handler = environment.receive_frame if kind == FRAME_KIND else environment.receive_terrestrial
+                event = (arrival_time, get_sequence_number(), environment, handler, (source, payload))
+                heappush(self.timers, Timer(event))
+
+    def run_due_timers(self) -> float:
+        """Run the timers that are due on entry, and return the time of entry."""
+        timers, environment = self.timers, self.environment
+        end_time = self._get_time()
+        while timers[0][0] <= end_time:
+            event_time, _, _, callback, arguments = heappop(timers)
+            if callback is None:
+                continue
+            if event_time < self._resume_time:
+                event_time = self._resume_time
+            present = self._get_time()
+            lateness_s = present - event_time
+            index = int(BINS_PER_OCTAVE * log2(1.0 + lateness_s / LATENESS_UNIT_S))
+            self._lateness_counts[index if index < BIN_COUNT else -1] += 1
+            if lateness_s * self._time_scale > PAUSE_THRESHOLD_S:
+                event_time = self._resume_time = present
+            if event_time > environment.time:
+                environment.time = environment.now = event_time
+            callback(*arguments)
+        return end_time
+
+    def _read_link_faults(self) -> None:
+        self.environment.set_link_faults(self._shared.link_faults.read_value(self._node_id) or LinkFaults())
+
+    def _publish_status(self, interval_share: float = 1.0) -> None:
+        environment = self.environment
+        delay_s = interval_share * self.status_interval_s / self._time_scale
+        environment.add_timer(environment.time + delay_s, self._publish_status)
+        self._read_link_faults()  # The notice is lost if the socket buffer is full.
+        status = NodeStatus(
+            "running", os.getpid(), self._incarnation, environment.get_report(), self.is_node_ready()
+        )
+        self._shared.statuses.write_value(self._node_id, status)

@@ -1,0 +1,86 @@
+"""Memory that the launcher maps before it forks, through which nodes report without a system call."""
+
+import math
+import mmap
+import struct
+import time
+import zlib
+from typing import Generic, TypeVar
+
+import msgspec
+import numpy as np
+
+from orbitmesh.emulation.faults import LinkFaults
+from orbitmesh.runtime.lateness import BIN_COUNT, Histogram
+from orbitmesh.runtime.status import NodeStatus
+from orbitmesh.scenario.settings import Scenario
+
+SLOT_BYTES = 256 * 1024
+"""Only the pages that a value touches use memory."""
+SLOT_HEADER = struct.Struct("<II")
+"""(length, CRC-32)"""
+Value = TypeVar("Value")
+
+
+class HostClock:
+    """Emulated time on this host's monotonic clock. It starts once, and is only ever moved forward."""
+
+    def __init__(self, scenario: Scenario) -> None:
+        self.time_scale = scenario.emulation.time_scale
+        self._origin = memoryview(mmap.mmap(-1, 8)).cast("d")
+        self._origin[0] = math.inf
+
+    @property
+    def is_started(self) -> bool:
+        return self._origin[0] < math.inf
+
+    def get_time(self) -> float:
+        """Return the emulated time, which is -inf before the start."""
+        return (time.monotonic() - self._origin[0]) / self.time_scale
+
+    def advance_time(self, emulated_time: float) -> None:
+        self._origin[0] = min(self._origin[0], time.monotonic() - emulated_time * self.time_scale)
+
+
+class SharedSlots(Generic[Value]):
+    """One value per node, with one writer each. No lock is used, since a writer may stop at any point."""
+
+    def __init__(self, node_count: int, value_type: type[Value]) -> None:
+        self._memory = mmap.mmap(-1, node_count * SLOT_BYTES)
+        self._decoder = msgspec.msgpack.Decoder(value_type)
+        self._last_values: dict[int, Value] = {}
+
+    def write_value(self, node: int, value: Value) -> None:
+        data = msgspec.msgpack.encode(value)
+        record = SLOT_HEADER.pack(len(data), zlib.crc32(data)) + data
+        if len(record) > SLOT_BYTES:
+            raise ValueError(f"value of {len(record)} bytes exceeds SLOT_BYTES={SLOT_BYTES}")
+        self._memory[node * SLOT_BYTES : node * SLOT_BYTES + len(record)] = record
+
+    def read_value(self, node: int) -> Value | None:
+        """Return the node's value, or the one last read if a write is incomplete."""
+        length, checksum = SLOT_HEADER.unpack_from(self._memory, node * SLOT_BYTES)
+        start = node * SLOT_BYTES + SLOT_HEADER.size
+        data = self._memory[start : start + min(length, SLOT_BYTES)]
+        if data and zlib.crc32(data) == checksum:
+            self._last_values[node] = self._decoder.decode(data)
+        return self._last_values.get(node)
+
+
+class SharedMemory:
+    def __init__(self, scenario: Scenario, node_count: int) -> None:
+        self.clock = HostClock(scenario)
+        self.statuses = SharedSlots(node_count, NodeStatus)
+        """Written by each node."""
+        self.link_faults = SharedSlots(node_count, LinkFaults)
+        """Written by the launcher."""
+        self.pids = memoryview(mmap.mmap(-1, node_count * 8)).cast("q")
+        """Written by the supervisor; 0 while a node has no process."""
+        self._lateness_counts = memoryview(mmap.mmap(-1, node_count * BIN_COUNT * 8)).cast("q")
+
+    def get_lateness_counts(self, node: int) -> "memoryview[int]":
+        return self._lateness_counts[node * BIN_COUNT : (node + 1) * BIN_COUNT]
+
+    def get_lateness_histogram(self) -> Histogram:
+        histogram: Histogram = np.asarray(self._lateness_counts).reshape(-1, BIN_COUNT).sum(axis=0)
+        return histogram
