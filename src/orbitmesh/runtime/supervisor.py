@@ -12,11 +12,11 @@ import signal
 import socket
 import time
 from collections.abc import Callable
-from typing import Protocol
 
 import msgspec
 
 from orbitmesh.emulation.faults import NodeState
+from orbitmesh.runtime.node_programs import NodePrograms
 
 logger = logging.getLogger(__name__)
 
@@ -33,15 +33,6 @@ class NodeCommand(msgspec.Struct, frozen=True):
     state: NodeState
     should_wipe: bool = False
     should_preload: bool = False
-
-
-class NodePrograms(Protocol):
-    def get_name(self, node: int) -> str: ...
-
-    def run_node(self, node: int, should_preload: bool) -> None:
-        """The body of a node's process."""
-
-    def wipe_disk(self, node: int) -> None: ...
 
 
 def fork_process(function: Callable[[], None]) -> int:

@@ -1,0 +1,67 @@
+"""`orbitmesh up`: run a cluster, or one host of it, in the foreground."""
+
+from pathlib import Path
+from typing import Annotated, Literal
+
+import typer
+
+from orbitmesh.cli.options import DEFAULT_SCENARIO, ModelOption, PlacementOption, ScenarioArgument, SetOption
+from orbitmesh.errors import UsageError
+
+
+def register_commands(app: typer.Typer) -> None:
+    app.command("up")(start_cluster)
+
+
+def start_cluster(
+    scenario: ScenarioArgument = DEFAULT_SCENARIO,
+    port: Annotated[int, typer.Option(min=1, max=65535, help="Station i listens on this port + i.")] = 8000,
+    admin_port: Annotated[int, typer.Option(min=1, max=65535, help="The admin API and dashboard.")] = 8080,
+    state_directory: Annotated[Path, typer.Option(help="Holds the store and each node's disk.")] = Path(
+        "orbitmesh-state"
+    ),
+    model: ModelOption = None,
+    placement: PlacementOption = "mesh",
+    store: Annotated[
+        str, typer.Option(help="embedded, etcd (starts three members) or etcd://HOST:PORT,...")
+    ] = "embedded",
+    overrides: SetOption = None,
+    bind: Annotated[
+        str | None,
+        typer.Option(metavar="ADDRESS", help="The stations' address. Default: loopback, or that of --host."),
+    ] = None,
+    api_keys: Annotated[
+        list[str] | None,
+        typer.Option(
+            "--api-key", envvar="ORBITMESH_API_KEY", help="A key that clients must send. Repeatable."
+        ),
+    ] = None,
+    cluster: Annotated[Path | None, typer.Option(help="A TOML file that lists several hosts.")] = None,
+    host: Annotated[str | None, typer.Option(metavar="NAME", help="This host in the cluster file.")] = None,
+    cluster_key: Annotated[
+        str | None, typer.Option(envvar="ORBITMESH_CLUSTER_KEY", help="The secret that all hosts share.")
+    ] = None,
+    log_level: Literal["debug", "info", "warning", "error"] = "info",
+) -> None:
+    """Start every process, in the foreground. SIGINT or SIGTERM stops them all."""
+    from orbitmesh.runtime.launcher import run_launcher
+    from orbitmesh.runtime.options import LaunchOptions
+    from orbitmesh.scenario.loading import load_scenario
+
+    if any(not key.strip() for key in api_keys or ()):
+        raise UsageError("--api-key is empty; give a secret, or omit the option")
+    options = LaunchOptions(
+        model=model,
+        placement=placement,
+        port=port,
+        admin_port=admin_port,
+        state_directory=state_directory,
+        store=store,
+        bind_address=bind,
+        cluster_file=cluster,
+        host_name=host,
+        log_level=log_level.upper(),
+        api_keys=tuple(api_keys or ()),
+        cluster_key=cluster_key,
+    )
+    run_launcher(load_scenario(scenario, overrides or ()), options)

@@ -1,0 +1,101 @@
+"""The admin API, which the launcher serves on loopback. It is never on a token's path."""
+
+import asyncio
+import socket
+from typing import Any
+
+import msgspec
+import uvicorn
+from fastapi import Depends, FastAPI, HTTPException, Request, Response
+from pydantic import ValidationError
+
+from orbitmesh.api.server import EmbeddedServer
+from orbitmesh.dashboard.routes import create_dashboard_router
+from orbitmesh.emulation.faults import Fault
+from orbitmesh.errors import UsageError
+from orbitmesh.runtime.cluster import Cluster
+from orbitmesh.runtime.cluster_file import describe_validation_error
+
+LOOPBACK_HOST_NAMES = ("127.0.0.1", "localhost", "[::1]")
+MAX_BODY_BYTES = 2**20
+MAX_CONNECTION_COUNT = 256
+
+
+async def check_request_origin(request: Request) -> None:
+    """Refuse requests that a page of another site makes through the operator's browser."""
+    host = request.headers.get("host", "")
+    if host not in LOOPBACK_HOST_NAMES and host.rpartition(":")[0] not in LOOPBACK_HOST_NAMES:
+        raise HTTPException(403, f"Host is {host!r}; use 127.0.0.1 or localhost")
+    origin = request.headers.get("origin", f"http://{host}")
+    is_foreign_fetch = (
+        request.headers.get("sec-fetch-site") in ("cross-site", "same-site")
+        and request.headers.get("sec-fetch-mode") != "navigate"
+    )
+    if origin != f"http://{host}" or is_foreign_fetch:
+        raise HTTPException(403, f"cross-origin requests are refused; send them from http://{host}")
+
+
+async def read_fault(request: Request) -> Fault:
+    body = bytearray()
+    async for chunk in request.stream():
+        body += chunk
+        if len(body) > MAX_BODY_BYTES:
+            raise HTTPException(413, f"the body exceeds {MAX_BODY_BYTES} bytes; split the fault")
+    try:
+        return Fault.model_validate_json(body)
+    except ValidationError as error:
+        raise HTTPException(400, describe_validation_error(error)) from error
+
+
+def create_json_response(body: Any) -> Response:
+    return Response(msgspec.json.encode(body), media_type="application/json")
+
+
+def create_admin_app(cluster: Cluster, api_key: str | None) -> FastAPI:
+    app = FastAPI(openapi_url=None, dependencies=[Depends(check_request_origin)])
+    scenario = cluster.deployment.scenario
+
+    @app.get("/status")
+    async def get_status(memory: bool = False, lateness_since: float | None = None) -> Response:
+        status = cluster.get_status(lateness_since)
+        if memory:
+            status["memory_pss_bytes"] = await asyncio.to_thread(cluster.local_host.measure_memory)
+        return create_json_response(status)
+
+    @app.get("/scenario")
+    async def get_scenario() -> Response:
+        return create_json_response(scenario.model_dump(mode="json"))
+
+    @app.get("/plans")
+    async def get_plans() -> Response:
+        return create_json_response(cluster.plans.describe_plans())
+
+    @app.post("/faults")
+    async def post_fault(request: Request) -> Response:
+        try:
+            return create_json_response(cluster.inject_fault(await read_fault(request)))
+        except UsageError as error:
+            raise HTTPException(400, str(error)) from error
+
+    contact_plan = cluster.deployment.context.contact_plan
+    app.include_router(
+        create_dashboard_router(
+            scenario, contact_plan, cluster.get_status, cluster.plans.describe_plans, api_key
+        )
+    )
+    return app
+
+
+async def serve_admin_api(cluster: Cluster, listening_socket: socket.socket, api_key: str | None) -> None:
+    """Serve until canceled."""
+    config = uvicorn.Config(
+        create_admin_app(cluster, api_key),
+        ws="none",
+        lifespan="off",
+        log_config=None,
+        log_level="warning",
+        access_log=False,
+        proxy_headers=False,
+        limit_concurrency=MAX_CONNECTION_COUNT,
+    )
+    await EmbeddedServer(config).serve([listening_socket])

@@ -1,0 +1,142 @@
+"""The launcher's view of the whole cluster: its time, its faults and its status."""
+
+import contextlib
+import hashlib
+import secrets
+from typing import Any
+
+import numpy as np
+
+from orbitmesh.emulation.faults import Fault, create_fault_record
+from orbitmesh.errors import UsageError
+from orbitmesh.runtime.cluster_file import Host
+from orbitmesh.runtime.lateness import LatenessHistory, get_percentile_ms
+from orbitmesh.runtime.layout import Layout
+from orbitmesh.runtime.local_host import HostReport, LocalHost
+from orbitmesh.runtime.node_programs import NodePrograms
+from orbitmesh.runtime.peers import PeerExchange, PeerState
+from orbitmesh.runtime.plan_history import PlanHistory
+from orbitmesh.runtime.status import NodeStatus, StatusBuilder
+
+
+class Cluster:
+    def __init__(self, programs: NodePrograms, layout: Layout, local_host: LocalHost) -> None:
+        self.deployment = programs.deployment
+        self.local_host = local_host
+        self.clock = programs.shared.clock
+        self.plans = PlanHistory(self.deployment)
+        self.exchange = PeerExchange(layout, self._get_peer_state, self._handle_peer_state)
+        self.peer_states: dict[str, PeerState] = {}
+        self.is_prepared = False
+        self.ready_time: float | None = None
+        self._programs = programs
+        self._layout = layout
+        self._launch_id = secrets.token_hex(8)
+        self._peer_reports: dict[str, HostReport] = {}
+        self._cpu_times_s: dict[str, float] = {}
+        self._lateness = LatenessHistory()
+        self._status_builder = StatusBuilder(self.deployment, local_host.faults, self.plans)
+        configuration = (
+            self.deployment.get_digest(),
+            self.deployment.scenario.model_dump_json(),
+            programs.ports.store_url,
+            layout.hosts,
+        )
+        self._configuration_digest = hashlib.sha256(repr(configuration).encode()).hexdigest()
+
+    def get_time(self) -> float:
+        return max(self.clock.get_time(), self.deployment.scenario.emulation.start_time_s)
+
+    def sample_counters(self) -> None:
+        self.local_host.sample_cpu_time()
+        self._lateness.update_host(self._launch_id, self._programs.shared.get_lateness_histogram())
+        self._lateness.add_sample(self.get_time())
+
+    def get_node_statuses(self) -> dict[int, NodeStatus]:
+        return self._merge_statuses(self._get_host_reports())
+
+    def get_station_urls(self) -> list[str]:
+        urls = {
+            node: url for report in self._peer_reports.values() for node, url in report.station_urls.items()
+        }
+        return [url for _, url in sorted({**urls, **self.local_host.get_station_urls()}.items())]
+
+    def get_status(self, lateness_since: float | None = None) -> dict[str, Any]:
+        """Return the body of GET /status. Lateness covers the time since the cluster was ready by default."""
+        reports = self._get_host_reports()
+        self._cpu_times_s[self._launch_id] = reports[self._layout.local_host.name].cpu_s
+        histogram = self._lateness.get_histogram(
+            self.ready_time if lateness_since is None else lateness_since
+        )
+        return {
+            **self._status_builder.create_status(self.get_time(), self._merge_statuses(reports)),
+            "lateness_p99_ms": get_percentile_ms(histogram, 0.99),
+            "lateness_p50_ms": get_percentile_ms(histogram, 0.5),
+            "event_count": int(histogram.sum()),
+            "station_urls": self.get_station_urls(),
+            "host_cpu_cores": sum(report.cpu_cores for report in reports.values()),
+            "host_cpu_s": sum(self._cpu_times_s.values()),
+            "hosts": [{"name": host.name, "reachable": host.name in reports} for host in self._layout.hosts],
+        }
+
+    def inject_fault(self, fault: Fault) -> dict[str, Any]:
+        """Apply fault here. The other hosts receive it with their next poll."""
+        if not self.is_prepared or not self.clock.is_started:
+            raise UsageError("the cluster is still starting; wait for its 'ready' line")
+        context = self.deployment.context
+        is_store_replicated = bool(self._programs.ports.etcd_members)
+        record = create_fault_record(
+            fault, secrets.token_hex(6), self.get_time(), context, is_store_replicated
+        )
+        for node in record.nodes:
+            if node not in self._layout.node_hosts:
+                name = context.nodes.get_name(node)
+                raise UsageError(f"node {name!r} has no process with this --store; see `orbitmesh status`")
+            if node in self._layout.local_nodes:
+                self._status_builder.record_counters(node, self.local_host.get_node_status(node))
+        self.local_host.add_fault(record)
+        return self._status_builder.describe_fault(record)
+
+    def _get_host_reports(self) -> dict[str, HostReport]:
+        reports = {
+            host.name: self._peer_reports[host.name]
+            for host in self.exchange.peers
+            if host.name in self._peer_reports and self.exchange.is_reachable(host)
+        }
+        return {**reports, self._layout.local_host.name: self.local_host.get_report()}
+
+    def _merge_statuses(self, reports: dict[str, HostReport]) -> dict[int, NodeStatus]:
+        return {
+            node: reports[host.name].statuses[node] if host.name in reports else NodeStatus("unreachable")
+            for node, host in self._layout.node_hosts.items()
+        }
+
+    def _get_peer_state(self, is_report_requested: bool) -> PeerState:
+        return PeerState(
+            self._launch_id,
+            self._configuration_digest,
+            self.is_prepared,
+            list(self.local_host.recent_faults.values()),
+            self.local_host.get_report() if is_report_requested else None,
+            self.clock.get_time(),
+        )
+
+    def _handle_peer_state(self, host: Host, state: PeerState) -> None:
+        if state.configuration_digest != self._configuration_digest:
+            if self.clock.is_started:
+                return  # A running cluster outlasts a wrongly started host, which reports the error itself.
+            raise UsageError(
+                f"host {host.name!r} runs another scenario, model, placement, store or cluster file; "
+                "start every host with the same options"
+            )
+        # The peer's reading is already in the past, so following it never overtakes the fastest clock.
+        self.clock.advance_time(state.time)
+        self.peer_states[host.name] = state
+        if state.report:
+            self._peer_reports[host.name] = state.report
+            self._cpu_times_s[state.launch_id] = state.report.cpu_s
+            self._lateness.update_host(state.launch_id, np.array(state.report.lateness_counts))
+        if self.local_host.has_started_nodes:
+            for record in state.faults:
+                with contextlib.suppress(UsageError):  # At the limit of active faults; retried at each poll.
+                    self.local_host.add_fault(record)

@@ -1,0 +1,189 @@
+"""`orbitmesh up`: prepares one host, starts its nodes and serves the admin API until a signal."""
+
+import asyncio
+import contextlib
+import gc
+import logging
+import os
+import signal
+import socket
+import time
+from collections.abc import Callable
+
+import numpy as np
+
+from orbitmesh.errors import UsageError
+from orbitmesh.model.checkpoint import load_checkpoint
+from orbitmesh.protocol.context import NodeContext
+from orbitmesh.runtime.admin import serve_admin_api
+from orbitmesh.runtime.cluster import Cluster
+from orbitmesh.runtime.deployment import create_deployment
+from orbitmesh.runtime.layout import Layout, create_layout
+from orbitmesh.runtime.local_host import LocalHost
+from orbitmesh.runtime.logs import configure_logging
+from orbitmesh.runtime.node_programs import START_POLL_INTERVAL_S, NodePrograms
+from orbitmesh.runtime.options import LaunchOptions
+from orbitmesh.runtime.ports import HostPorts
+from orbitmesh.runtime.shared_memory import SharedMemory
+from orbitmesh.runtime.state_directory import StateDirectory
+from orbitmesh.scenario.nodes import NodeDirectory
+from orbitmesh.scenario.settings import Scenario
+from orbitmesh.store.client import StoreUnavailableError
+from orbitmesh.store.etcd_members import promote_member
+
+logger = logging.getLogger(__name__)
+
+POLL_INTERVAL_S = 0.1
+SAMPLE_INTERVAL_S = 1.0
+WAIT_WARNING_INTERVAL_S = 15.0
+GC_THRESHOLDS = (50_000, 20, 20)
+ORBIT_SAMPLE_COUNT = 16
+
+
+def run_launcher(scenario: Scenario, options: LaunchOptions) -> None:
+    configure_logging("launcher", options.log_level)
+    os.umask(0o077)
+    layout = create_layout(scenario, options)
+    nodes = NodeDirectory(scenario)
+    state = StateDirectory(options.state_directory)
+    ports = HostPorts(nodes, layout, options, state)
+    deployment = create_deployment(scenario, load_checkpoint(options.model), options.placement)
+    shared = SharedMemory(scenario, nodes.stores.stop)
+    programs = NodePrograms(deployment, options, ports, state, shared, get_min_link_delay(deployment.context))
+    # The collector would otherwise write to, and so copy, every inherited page in every node.
+    gc.collect()
+    gc.freeze()
+    gc.set_threshold(*GC_THRESHOLDS)
+    local_host = LocalHost(programs)
+    try:
+        asyncio.run(Launcher(programs, layout, local_host).run_until_signal())
+    finally:
+        local_host.stop_nodes()
+
+
+def get_min_link_delay(context: NodeContext) -> float:
+    """Return the shortest delay of any link at some instants of an orbit."""
+    plan = context.contact_plan
+    ground_delays_s = [
+        delay_s for _, _, delay_s in plan.get_ground_links(context.scenario.emulation.start_time_s)
+    ]
+    times = np.linspace(0, plan.period_s, ORBIT_SAMPLE_COUNT).tolist()
+    delays_s = np.concatenate([ground_delays_s, *(plan.get_link_delays(t) for t in times)])
+    return float(min(delays_s[np.isfinite(delays_s)], default=0.0))
+
+
+async def wait_until(condition: Callable[[], bool], description: str) -> None:
+    warning_time = time.monotonic() + WAIT_WARNING_INTERVAL_S
+    while not condition():
+        if time.monotonic() > warning_time:
+            logger.warning("still waiting for %s", description)
+            warning_time += WAIT_WARNING_INTERVAL_S
+        await asyncio.sleep(POLL_INTERVAL_S)
+
+
+class Launcher:
+    def __init__(self, programs: NodePrograms, layout: Layout, local_host: LocalHost) -> None:
+        self._programs = programs
+        self._layout = layout
+        self._local_host = local_host
+        self._cluster = Cluster(programs, layout, local_host)
+        self._is_store_bootstrapped = False
+
+    async def run_until_signal(self) -> None:
+        stop_event = asyncio.Event()
+        for signal_number in (signal.SIGINT, signal.SIGTERM):
+            asyncio.get_running_loop().add_signal_handler(signal_number, stop_event.set)
+        ports = self._programs.ports
+        api_key = next(iter(self._programs.options.api_keys), None)
+        coroutines = [
+            self._local_host.send_commands(),
+            self._local_host.watch_supervisor(),
+            self._cluster.exchange.exchange_states(),
+            serve_admin_api(self._cluster, socket.create_server(ports.admin_address), api_key),
+            self._start_cluster(),
+            self._follow_store(),
+            self._sample_counters(),
+            *(self._promote_member(node) for node in ports.etcd_members if node in self._layout.local_nodes),
+        ]
+        try:
+            async with asyncio.TaskGroup() as group:
+                tasks = [group.create_task(coroutine) for coroutine in coroutines]
+                await stop_event.wait()
+                logger.info("stopping")
+                for task in tasks:
+                    task.cancel()
+        except* UsageError as errors:
+            raise errors.exceptions[0] from None
+
+    async def _start_cluster(self) -> None:
+        cluster, state = self._cluster, self._programs.state
+        clock, peers = cluster.clock, cluster.exchange.peers
+        await wait_until(
+            lambda: clock.is_started or len(cluster.peer_states) == len(peers), "the other hosts"
+        )
+        is_rejoining = clock.is_started
+        digest = cluster.deployment.get_digest()
+        self._local_host.start_nodes(not is_rejoining and state.manifest.preloaded_digest != digest)
+        await wait_until(self._local_host.have_nodes_prepared, "the node processes")
+        state.manifest.preloaded_digest = digest
+        state.save_manifest()
+        await wait_until(
+            lambda: self._is_store_bootstrapped, f"the store at {self._programs.ports.store_url}"
+        )
+        cluster.is_prepared = True
+        await wait_until(
+            lambda: clock.is_started or all(peer.is_prepared for peer in cluster.peer_states.values()),
+            "the other hosts' nodes",
+        )
+        start_delay_s = 2 * START_POLL_INTERVAL_S / clock.time_scale
+        clock.advance_time(cluster.deployment.scenario.emulation.start_time_s - start_delay_s)
+        await wait_until(self._are_nodes_ready, "every station to be able to serve")
+        cluster.ready_time = cluster.get_time()
+        cluster.sample_counters()
+        address, port = self._programs.ports.admin_address
+        print(
+            f"ready: {len(self._layout.node_hosts)} nodes, API at {cluster.get_station_urls()[0]}/v1, "
+            f"dashboard at http://{address}:{port}/",
+            flush=True,
+        )
+
+    def _are_nodes_ready(self) -> bool:
+        """Nodes under a fault or on a lost host are not awaited."""
+        statuses = self._cluster.get_node_statuses().values()
+        return self._cluster.plans.get_latest_epoch() > 0 and all(
+            status.is_ready or status.state not in ("starting", "running") for status in statuses
+        )
+
+    async def _follow_store(self) -> None:
+        """Bootstrap the store, then record the plans that controllers commit to it."""
+        await wait_until(lambda: self._local_host.has_started_nodes, "the start of the nodes")
+        store = self._programs.create_store_client()
+        plans = self._cluster.plans
+        try:
+            while True:
+                with contextlib.suppress(StoreUnavailableError):
+                    if not self._is_store_bootstrapped:
+                        await store.execute(self._cluster.deployment.create_bootstrap_transactions())
+                        self._is_store_bootstrapped = True
+                    plans.add_plans((await store.execute([plans.create_read_transaction()]))[0])
+                await asyncio.sleep(SAMPLE_INTERVAL_S if self._cluster.ready_time else POLL_INTERVAL_S)
+        finally:
+            await store.close()
+
+    async def _sample_counters(self) -> None:
+        while True:
+            self._cluster.sample_counters()
+            await asyncio.sleep(SAMPLE_INTERVAL_S)
+
+    async def _promote_member(self, node: int) -> None:
+        """Make a local etcd member a voter after each of its starts."""
+        members = self._programs.ports.etcd_members
+        promoted_incarnation = 0
+        while True:
+            await asyncio.sleep(POLL_INTERVAL_S)
+            status = self._local_host.get_node_status(node)
+            if status.state == "running" and status.incarnation != promoted_incarnation:
+                # UsageError means that a later start is replacing the member.
+                with contextlib.suppress(UsageError):
+                    await promote_member(members[node], list(members.values()))
+                promoted_incarnation = status.incarnation

@@ -1,0 +1,107 @@
+"""Which host runs each node, and at which ports."""
+
+import hashlib
+import socket
+from dataclasses import dataclass
+from functools import cached_property
+
+from orbitmesh.errors import UsageError
+from orbitmesh.runtime.cluster_file import MAX_FIXED_PORT, Host, is_loopback, load_hosts
+from orbitmesh.runtime.datagrams import Address
+from orbitmesh.runtime.options import EMBEDDED_STORE, LOOPBACK_ADDRESS, MANAGED_ETCD_STORE, LaunchOptions
+from orbitmesh.scenario.nodes import STORE_COUNT, NodeDirectory
+from orbitmesh.scenario.settings import Scenario
+
+STORE_PORT_OFFSET = 1
+"""Each store member has two ports from base_port + 1. The launcher itself listens on base_port."""
+NODE_PORT_OFFSET = STORE_PORT_OFFSET + 2 * STORE_COUNT
+MIN_CLUSTER_KEY_LENGTH = 16
+
+
+@dataclass(frozen=True)
+class Layout:
+    hosts: tuple[Host, ...]
+    local_host: Host
+    node_hosts: dict[int, Host]
+    """Every node that has a process."""
+    api_address: str
+    cluster_key: bytes | None
+    """None without a cluster file, in which case the kernel chooses the internal ports."""
+
+    @cached_property
+    def local_nodes(self) -> frozenset[int]:
+        return frozenset(node for node, host in self.node_hosts.items() if host == self.local_host)
+
+    def get_node_addresses(self) -> dict[int, Address]:
+        """Return the fixed UDP address of every node."""
+        next_ports = {host.name: host.base_port + NODE_PORT_OFFSET for host in self.hosts}
+        addresses = {}
+        for node, host in self.node_hosts.items():
+            addresses[node] = (host.address, next_ports[host.name])
+            if next_ports[host.name] > MAX_FIXED_PORT:
+                raise UsageError(
+                    f"hosts.base_port is {host.base_port}: the ports of {host.name} would exceed "
+                    f"{MAX_FIXED_PORT}; lower it or add hosts"
+                )
+            next_ports[host.name] += 1
+        return addresses
+
+
+def create_layout(scenario: Scenario, options: LaunchOptions) -> Layout:
+    if options.cluster_file is None:
+        if options.host_name is not None:
+            raise UsageError(f"--host is {options.host_name!r} without a cluster file; add --cluster FILE")
+        local_host = Host(name="local", address=LOOPBACK_ADDRESS)
+        hosts: tuple[Host, ...] = (local_host,)
+        cluster_key = None
+    else:
+        hosts = tuple(
+            host.model_copy(update={"address": resolve_address("hosts.address", host.address)})
+            for host in load_hosts(options.cluster_file)
+        )
+        local_host = find_host(hosts, options.host_name)
+        cluster_key = derive_cluster_key(options.cluster_key)
+    api_address = resolve_address("--bind", options.bind_address or local_host.address)
+    if not is_loopback(api_address) and not options.api_keys:
+        raise UsageError(
+            f"the API address is {api_address}, which is not loopback; set --api-key or ORBITMESH_API_KEY"
+        )
+    return Layout(hosts, local_host, assign_nodes(scenario, hosts, options.store), api_address, cluster_key)
+
+
+def assign_nodes(scenario: Scenario, hosts: tuple[Host, ...], store: str) -> dict[int, Host]:
+    """Give each host consecutive whole planes, and spread each kind of ground node."""
+    nodes = NodeDirectory(scenario)
+    plane_count, slot_count = scenario.constellation.plane_count, scenario.constellation.satellites_per_plane
+    node_hosts = {node: hosts[node // slot_count * len(hosts) // plane_count] for node in nodes.satellites}
+    store_count = {EMBEDDED_STORE: 1, MANAGED_ETCD_STORE: STORE_COUNT}.get(store, 0)
+    for group, host_order in (
+        (nodes.stations, hosts),
+        (nodes.controllers, hosts[::-1]),
+        (nodes.stores[:store_count], hosts),
+    ):
+        node_hosts.update((node, host_order[index % len(hosts)]) for index, node in enumerate(group))
+    return node_hosts
+
+
+def find_host(hosts: tuple[Host, ...], name: str | None) -> Host:
+    for host in hosts:
+        if host.name == name:
+            return host
+    raise UsageError(f"--host is {name!r}; use one of {', '.join(host.name for host in hosts)}")
+
+
+def resolve_address(key: str, address: str) -> str:
+    try:
+        return socket.gethostbyname(address)
+    except (OSError, UnicodeError) as error:
+        raise UsageError(f"{key} is {address!r}: {error}; use an IPv4 address or a known name") from error
+
+
+def derive_cluster_key(secret: str | None) -> bytes:
+    if secret is None or len(secret) < MIN_CLUSTER_KEY_LENGTH:
+        raise UsageError(
+            f"--cluster needs a cluster key of at least {MIN_CLUSTER_KEY_LENGTH} characters; "
+            "set the same ORBITMESH_CLUSTER_KEY on every host"
+        )
+    return hashlib.sha256(secret.encode()).digest()

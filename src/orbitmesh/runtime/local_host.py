@@ -1,0 +1,163 @@
+"""The launcher's view of its own host: starts nodes, applies faults to them and reads their status."""
+
+import asyncio
+import contextlib
+import logging
+import os
+import socket
+import time
+from collections import deque
+
+import msgspec
+import psutil
+
+from orbitmesh.emulation.faults import ActiveFaults, FaultRecord, NodeState
+from orbitmesh.runtime.datagrams import FAULT_NOTICE_KIND, DatagramEndpoint
+from orbitmesh.runtime.node_programs import NodePrograms
+from orbitmesh.runtime.options import LOOPBACK_ADDRESS
+from orbitmesh.runtime.status import NodeStatus
+from orbitmesh.runtime.supervisor import NodeCommand, Supervisor, fork_process
+
+logger = logging.getLogger(__name__)
+
+CPU_WINDOW_SAMPLE_COUNT = 5
+FAULT_RETENTION_S = 5.0
+"""Other hosts still learn of a fault for this long after its end, so that they miss no short one."""
+
+
+class HostReport(msgspec.Struct, frozen=True):
+    statuses: dict[int, NodeStatus]
+    station_urls: dict[int, str]
+    lateness_counts: list[int]
+    cpu_s: float
+    cpu_cores: float
+
+
+class LocalHost:
+    def __init__(self, programs: NodePrograms) -> None:
+        """Fork the supervisor. The calling process must not have started a thread or an event loop."""
+        self.faults = ActiveFaults()
+        self.recent_faults: dict[str, FaultRecord] = {}
+        self.has_started_nodes = False
+        self._programs = programs
+        self._shared = programs.shared
+        self._book = programs.ports.address_book
+        self._stores = programs.deployment.context.nodes.stores
+        self._cpu_times_s: dict[int, float] = {}
+        self._cpu_samples = deque([(time.monotonic(), 0.0)], maxlen=CPU_WINDOW_SAMPLE_COUNT)
+        self._connection, supervisor_connection = socket.socketpair(type=socket.SOCK_SEQPACKET)
+
+        def run_supervisor() -> None:
+            self._connection.close()
+            Supervisor(programs, self._shared.pids, supervisor_connection).run_commands()
+
+        self._supervisor_pid = fork_process(run_supervisor)
+        supervisor_connection.close()
+        self._connection.setblocking(False)
+        self._commands: asyncio.Queue[NodeCommand] = asyncio.Queue()
+        notice_socket = socket.socket(type=socket.SOCK_DGRAM)
+        notice_socket.bind((LOOPBACK_ADDRESS, 0))
+        self._notice_endpoint = DatagramEndpoint(0, notice_socket, self._book, self._shared.clock)
+
+    async def send_commands(self) -> None:
+        while True:
+            data = msgspec.msgpack.encode(await self._commands.get())
+            await asyncio.get_running_loop().sock_sendall(self._connection, data)
+
+    async def watch_supervisor(self) -> None:
+        await asyncio.get_running_loop().sock_recv(self._connection, 1)
+        raise RuntimeError(f"the supervisor (pid {self._supervisor_pid}) exited, and all nodes with it")
+
+    def start_nodes(self, should_preload: bool) -> None:
+        self.has_started_nodes = True
+        for node in sorted(self._book.local_nodes, reverse=True):
+            self._commands.put_nowait(NodeCommand(node, "running", should_preload=should_preload))
+
+    def stop_nodes(self) -> None:
+        """Return once every process has exited."""
+        self._connection.close()
+        os.waitpid(self._supervisor_pid, 0)
+
+    def add_fault(self, record: FaultRecord) -> None:
+        """Apply a fault of this or another host to the local nodes, unless it is already known."""
+        clock = self._shared.clock
+        remaining_s = (record.end_time - clock.get_time()) * clock.time_scale
+        if record.fault_id in self.recent_faults or remaining_s < -FAULT_RETENTION_S:
+            return
+        self.faults.add_record(record)
+        self.recent_faults[record.fault_id] = record
+        logger.info("fault %s began: %s on %d nodes", record.fault_id, record.action, len(record.nodes))
+        self._apply_faults(record, should_wipe=record.action == "wipe")
+        asyncio.get_running_loop().call_later(remaining_s, self._end_fault, record)
+
+    def get_node_status(self, node: int) -> NodeStatus:
+        state = self.faults.get_node_state(node)
+        pid = self._shared.pids[node] or None
+        status = self._shared.statuses.read_value(node)
+        if state == "killed":
+            return NodeStatus(state)
+        if status is None or status.pid != pid:
+            return NodeStatus("starting" if state == "running" else state, pid)
+        return status if state == "running" else msgspec.structs.replace(status, state=state, is_ready=False)
+
+    def have_nodes_prepared(self) -> bool:
+        """Return whether every local node except the store has written its disk and awaits the clock."""
+        nodes = self._book.local_nodes.difference(self._stores)
+        return all(self._shared.statuses.read_value(node) for node in nodes)
+
+    def get_station_urls(self) -> dict[int, str]:
+        return {
+            node: f"http://{self._book.addresses[node][0] if address == '0.0.0.0' else address}:{port}"
+            for node, (address, port) in self._programs.ports.listen_addresses.items()
+            if node not in self._stores
+        }
+
+    def get_report(self) -> HostReport:
+        (first_time, first_cpu_s), (last_time, cpu_s) = self._cpu_samples[0], self._cpu_samples[-1]
+        return HostReport(
+            statuses={node: self.get_node_status(node) for node in self._book.local_nodes},
+            station_urls=self.get_station_urls(),
+            lateness_counts=self._shared.get_lateness_histogram().tolist(),
+            cpu_s=cpu_s,
+            cpu_cores=(cpu_s - first_cpu_s) / (last_time - first_time or 1.0),
+        )
+
+    def sample_cpu_time(self) -> None:
+        previous_times_s, self._cpu_times_s = self._cpu_times_s, {}
+        total_s = self._cpu_samples[-1][1]
+        for pid in self._get_pids():
+            with contextlib.suppress(OSError):
+                # The clock id that clock_getcpuclockid(3) returns; far cheaper than parsing /proc.
+                self._cpu_times_s[pid] = time.clock_gettime(~pid << 3 | 2)
+                total_s += self._cpu_times_s[pid] - previous_times_s.get(pid, 0.0)
+        self._cpu_samples.append((time.monotonic(), total_s))
+
+    def measure_memory(self) -> int:
+        """Return the proportional set size of all local processes in bytes. Takes seconds at full size."""
+        byte_count = 0
+        for pid in self._get_pids():
+            with contextlib.suppress(psutil.Error):
+                byte_count += psutil.Process(pid).memory_full_info().pss
+        return byte_count
+
+    def _get_pids(self) -> list[int]:
+        return [os.getpid(), self._supervisor_pid, *filter(None, self._shared.pids)]
+
+    def _end_fault(self, record: FaultRecord) -> None:
+        self.faults.remove_record(record)
+        logger.info("fault %s ended", record.fault_id)
+        self._apply_faults(record, should_wipe=False)
+        asyncio.get_running_loop().call_later(2 * FAULT_RETENTION_S, self.recent_faults.pop, record.fault_id)
+
+    def _apply_faults(self, record: FaultRecord, should_wipe: bool) -> None:
+        for node in sorted(record.nodes & self._book.local_nodes):
+            state: NodeState = self.faults.get_node_state(node)
+            link_faults = self.faults.get_link_faults(node)
+            if node not in self._stores:
+                self._shared.link_faults.write_value(node, link_faults)
+                self._notice_endpoint.send_payload(
+                    FAULT_NOTICE_KIND, node, self._shared.clock.get_time(), b""
+                )
+            elif link_faults.is_isolated and state == "running":
+                state = "paused"  # A store has no clients of its own, and etcd's traffic cannot be filtered.
+            self._commands.put_nowait(NodeCommand(node, state, should_wipe))

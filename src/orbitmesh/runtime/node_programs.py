@@ -1,0 +1,112 @@
+"""The body of each kind of process that the supervisor forks."""
+
+import asyncio
+import os
+import socket
+import time
+from dataclasses import dataclass
+
+from orbitmesh.api.server import serve_api
+from orbitmesh.runtime.datagrams import DatagramEndpoint
+from orbitmesh.runtime.deployment import Deployment
+from orbitmesh.runtime.disks import DirectoryDisk
+from orbitmesh.runtime.ground_driver import GroundDriver
+from orbitmesh.runtime.logs import configure_logging
+from orbitmesh.runtime.options import LaunchOptions
+from orbitmesh.runtime.ports import HostPorts
+from orbitmesh.runtime.process_driver import ProcessDriver
+from orbitmesh.runtime.shared_memory import SharedMemory
+from orbitmesh.runtime.state_directory import StateDirectory
+from orbitmesh.runtime.status import NodeStatus
+from orbitmesh.station.node import Station
+from orbitmesh.store.client import StoreClient, create_store_client
+from orbitmesh.store.etcd_members import prepare_member
+from orbitmesh.store.server import serve_store
+
+START_POLL_INTERVAL_S = 0.25
+LISTEN_BACKLOG = 2048
+
+
+@dataclass(frozen=True)
+class NodePrograms:
+    deployment: Deployment
+    options: LaunchOptions
+    ports: HostPorts
+    state: StateDirectory
+    shared: SharedMemory
+    min_link_delay_s: float
+
+    def get_name(self, node: int) -> str:
+        return self.deployment.context.nodes.get_name(node)
+
+    def wipe_disk(self, node: int) -> None:
+        self.state.wipe_node_directory(self.get_name(node))
+
+    def get_store_key(self) -> bytes:
+        return self.ports.address_book.cluster_key or self.ports.address_book.host_token
+
+    def create_store_client(self) -> StoreClient:
+        return create_store_client(self.ports.store_url, self.get_store_key())
+
+    def run_node(self, node: int, should_preload: bool) -> None:
+        configure_logging(self.get_name(node), self.options.log_level)
+        for other_node, descriptor in self.ports.udp_descriptors.items():
+            if other_node != node:
+                os.close(descriptor)
+        nodes = self.deployment.context.nodes
+        if node in nodes.stores:
+            self._run_store(node)
+            return
+        # select accepts only descriptors below 1,024, and dup returns the lowest free one.
+        udp_socket = socket.socket(fileno=os.dup(self.ports.udp_descriptors[node]))
+        udp_socket.setblocking(False)
+        endpoint = DatagramEndpoint(node, udp_socket, self.ports.address_book, self.shared.clock)
+        disk = DirectoryDisk(self.state.get_node_directory(self.get_name(node)))
+        if should_preload and node in nodes.satellites:
+            self.deployment.preload_satellite(node, disk)
+        endpoint.discard_datagrams()
+        self.shared.statuses.write_value(node, NodeStatus("starting", os.getpid()))
+        self._wait_for_start()
+        if node in nodes.satellites:
+            driver = ProcessDriver(node, self.deployment, self.shared, endpoint, disk)
+            driver.run_event_loop(self._get_min_link_delay(node))
+        else:
+            asyncio.run(self._run_ground_node(node, endpoint, disk))
+
+    def _wait_for_start(self) -> None:
+        clock = self.shared.clock
+        while (remaining_s := self.deployment.scenario.emulation.start_time_s - clock.get_time()) > 0:
+            time.sleep(min(remaining_s * clock.time_scale, START_POLL_INTERVAL_S))
+
+    def _get_min_link_delay(self, satellite: int) -> float:
+        """A frame from another host is timed from its reception, so it must be read at once."""
+        neighbors = self.deployment.context.contact_plan.get_neighbors(satellite)
+        return self.min_link_delay_s if self.ports.address_book.local_nodes.issuperset(neighbors) else 0.0
+
+    async def _run_ground_node(self, node: int, endpoint: DatagramEndpoint, disk: DirectoryDisk) -> None:
+        driver = GroundDriver(node, self.deployment, self.shared, endpoint, disk, self.create_store_client())
+        if isinstance(station := driver.environment.node, Station):
+            server = serve_api(
+                station,
+                self._create_server_socket(node),
+                self.options.api_keys,
+                driver.enter_node,
+                self.shared.clock.time_scale,
+            )
+            await asyncio.gather(driver.failure, server)
+        await driver.failure
+
+    def _run_store(self, node: int) -> None:
+        directory = self.state.get_node_directory(self.get_name(node))
+        status = NodeStatus("running", os.getpid(), time.time_ns(), is_ready=True)
+        if members := self.ports.etcd_members:
+            command = asyncio.run(prepare_member(members[node], list(members.values()), directory))
+            self.shared.statuses.write_value(node, status)
+            os.execv(command[0], command)
+        directory.mkdir(exist_ok=True)
+        server_socket = self._create_server_socket(node)
+        self.shared.statuses.write_value(node, status)
+        asyncio.run(serve_store(directory / "store.sqlite", server_socket, self.get_store_key()))
+
+    def _create_server_socket(self, node: int) -> socket.socket:
+        return socket.create_server(self.ports.listen_addresses[node], backlog=LISTEN_BACKLOG)

@@ -1,0 +1,25 @@
+"""The options of a launcher."""
+
+from dataclasses import dataclass, field
+from pathlib import Path
+
+EMBEDDED_STORE = "embedded"
+MANAGED_ETCD_STORE = "etcd"
+LOOPBACK_ADDRESS = "127.0.0.1"
+
+
+@dataclass(frozen=True, kw_only=True)
+class LaunchOptions:
+    model: str | None
+    placement: str
+    port: int
+    admin_port: int
+    state_directory: Path
+    store: str
+    bind_address: str | None
+    """The address of the stations' HTTP API. None means the host's address, or loopback on one host."""
+    cluster_file: Path | None
+    host_name: str | None
+    log_level: str
+    api_keys: tuple[str, ...] = field(repr=False)
+    cluster_key: str | None = field(repr=False)
