@@ -54,7 +54,7 @@ class StepComputer:
         normalized, gates = self._kernels.run_router(
             self._get_block(self._block_ids[visit.step]), visit.state
         )
-        experts = (gates[0] if len(gates) == 1 else gates.any(axis=0)).nonzero()[0].tolist()
+        experts = (gates[0] if len(gates) == 1 else gates.max(axis=0)).nonzero()[0].tolist()
         return normalized, gates, experts, self._costs.get_duration(self._costs.get_router_work(len(gates)))
 
     def run_experts(

@@ -91,10 +91,9 @@ class RunTable:
     def _copy_rows(self, run: Run) -> None:
         if run.row_copy:
             run.row_copy.cancel()
-        source = run.request.source
-        run.row_copy = source and self._transfers.start_copy(
-            run.stream, source, partial(self._handle_copy, run)
-        )
+        run.row_copy = None
+        if source := run.request.source:
+            run.row_copy = self._transfers.start_copy(run.stream, source, partial(self._handle_copy, run))
 
     def _handle_copy(self, run: Run, is_finished: bool) -> None:
         run.activity_time = now = self._environment.now

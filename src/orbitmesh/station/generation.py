@@ -126,7 +126,7 @@ class Generation:
         elif run is None:
             if now - self._open_time > RETRY_INTERVAL_S:
                 self._open_run()
-        elif run.is_started and now > self._stall_time and len(self.token_ids) <= run.credit.end_position + 1:
+        elif run.is_started and now > self._stall_time and not self._is_out_of_credit(run):
             self._fleet.count_event("restart_total", 1)
             self._close_runs()
             self._open_run(run.plan.lane)
@@ -204,6 +204,9 @@ class Generation:
             self._close_runs()
         else:
             self._close_run(run)
+
+    def _is_out_of_credit(self, run: LaneRun) -> bool:
+        return self._is_decoding and len(self.token_ids) > run.credit.end_position
 
     def _get_own_location(self, plan: LanePlan) -> RowLocation:
         return RowLocation(self.stream_id, plan, len(self.token_ids) - 1)

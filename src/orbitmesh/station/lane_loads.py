@@ -43,7 +43,7 @@ class LoadTable:
 
     def _broadcast_loads(self) -> None:
         self._is_broadcast_pending = False
-        lanes = self.own.any(axis=1).nonzero()[0]
+        lanes = np.flatnonzero(self.own.any(axis=1))
         message = LaneLoads(np.column_stack((lanes, self.own[lanes])).tolist())
         for peer in self._peers:
             self._network.send(peer, message)

@@ -14,6 +14,8 @@ NEAR_SAMPLE_COUNT = 3
 """The samples that decide whether a stream must leave its lane. A stream enters only if all are good."""
 REFRESH_LANE_COUNT = 4
 MAX_ROUTE_DELAY_S = 1.0
+MAX_TOKEN_TIME_S = 100.0
+"""Replaces the infinite times of a lane that the scheduled links do not connect."""
 
 
 class LaneOutlook:
@@ -26,7 +28,9 @@ class LaneOutlook:
         self._context = context
         self._network = network
         self._plans = plans
-        self._forecaster = LaneForecaster(context.contact_plan, context.costs)
+        self._forecaster = LaneForecaster(
+            context.contact_plan, context.costs, has_overlap=context.scenario.service.overlap
+        )
         self._estimates: list[dict[tuple[int, int], LaneEstimate]] = [{} for _ in plans]
         self._next_lane = 0
         lane_count = len(plans)
@@ -56,8 +60,8 @@ class LaneOutlook:
             for sample in range(first_sample, first_sample + SAMPLE_COUNT)
         }
         estimates = list(self._estimates[lane].values())
-        self.token_time[lane] = [estimate.token_time_s for estimate in estimates]
-        self.bottleneck[lane] = [estimate.bottleneck_s for estimate in estimates]
+        self.token_time[lane] = [min(estimate.token_time_s, MAX_TOKEN_TIME_S) for estimate in estimates]
+        self.bottleneck[lane] = [min(estimate.bottleneck_s, MAX_TOKEN_TIME_S) for estimate in estimates]
         self.board_time[lane] = estimates[0].board_time_s
         self.board_count[lane] = sum(
             len(stage.members) for stage in plan.stages if plan.get_attention_layers(stage)

@@ -2,7 +2,7 @@
 
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
-from typing import Protocol
+from typing import Protocol, get_args
 
 from orbitmesh.placement.plan import LanePlan, Stage
 from orbitmesh.protocol.data_messages import (
@@ -18,6 +18,8 @@ from orbitmesh.protocol.data_messages import (
 from orbitmesh.protocol.environment import Cancellable, Environment
 from orbitmesh.protocol.streams import StreamRequest
 from orbitmesh.routing.network import Network
+
+RunReply = RunOpened | RunRejected | PrefillProgress | TokenReport
 
 RESEND_INTERVAL_S = 0.6
 STAGE_TIMEOUT_S = 1.7
@@ -67,12 +69,10 @@ class RunRegistry:
         self.environment = environment
         self.network = network
         self.runs: dict[int, LaneRun] = {}
-        for message_type in (RunOpened, RunRejected, PrefillProgress, TokenReport):
+        for message_type in get_args(RunReply):
             network.subscribe(message_type, self._handle_reply)
 
-    def _handle_reply(
-        self, satellite: int, reply: RunOpened | RunRejected | PrefillProgress | TokenReport
-    ) -> None:
+    def _handle_reply(self, satellite: int, reply: RunReply) -> None:
         if run := self.runs.get(reply.run_id):
             run.handle_reply(satellite, reply)
 
@@ -114,7 +114,7 @@ class LaneRun:
         self._check_replies()
 
     def start(self, position: int, location: RowLocation | None = None) -> None:
-        """Start passes at position. With a location, the members copy the newest rows as the pass advances."""
+        """Start passes at position. With a location, members copy the newest rows meanwhile."""
         self.is_started = True
         self._request_number += 1
         self._send_requests(self.plan.stages if location else self.plan.stages[:1], location, position)
@@ -142,9 +142,7 @@ class LaneRun:
         for member in get_members(self.plan.stages):
             self._registry.network.send(member, CloseRun(self.credit.run_id))
 
-    def handle_reply(
-        self, satellite: int, reply: RunOpened | RunRejected | PrefillProgress | TokenReport
-    ) -> None:
+    def handle_reply(self, satellite: int, reply: RunReply) -> None:
         if isinstance(reply, TokenReport):
             self._rejections.clear()
             if reply.token.epoch == self.plan.epoch:
