@@ -108,7 +108,11 @@ class Forwarder:
 
     def _expire_held_packets(self, time: float) -> None:
         while self._held_packets and self._held_packets[0][0] <= time:
-            if not self._send_packet(self._held_packets.popleft()[1]):
+            _, packet = self._held_packets.popleft()
+            is_exhausted = packet.is_second_attempt
+            # A link that the packet found unusable may have returned since, so it starts over once.
+            packet.failed_links, packet.is_second_attempt = (), True
+            if is_exhausted or not self._send_packet(packet):
                 self._counters.dropped_packets += 1
         self._has_hold_timer = bool(self._held_packets)
         if self._has_hold_timer:

@@ -21,6 +21,7 @@ class Packet(msgspec.Struct, array_like=True, omit_defaults=True, gc=False):
     hop_count: NonNegative = 0
     failed_links: tuple[LinkKey, ...] = ()
     """The unusable links of the nodes that have chosen a route for this packet."""
+    is_second_attempt: bool = False
 
     def get_charged_bytes(self) -> int:
         return len(self.payload) + self.extra_bytes

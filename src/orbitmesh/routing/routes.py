@@ -98,10 +98,10 @@ class RouteTable:
             ),
             shape=(self._node_count, self._node_count),
         )
-        distances, predecessors = dijkstra(graph, indices=source, return_predecessors=True)
+        distances, predecessors = dijkstra(graph, indices=[source], return_predecessors=True)
         own_failed_links = tuple(
             get_link_key(source, neighbor)
             for neighbor in plan.get_scheduled_neighbors(source, start_time)
             if neighbor not in first_hops
         )
-        return RouteTree(distances, predecessors, own_failed_links)
+        return RouteTree(distances[0], predecessors[0], own_failed_links)

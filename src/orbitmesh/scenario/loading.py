@@ -12,6 +12,12 @@ from orbitmesh.errors import UsageError
 from orbitmesh.scenario.settings import Scenario
 
 BUNDLED_DIRECTORY = Path(__file__).parent / "bundled"
+TOML_REQUIREMENTS = {
+    "model_type": "should be a table",
+    "tuple_type": "should be an array",
+    "too_short": "should not be empty",
+}
+"""Replacements, by pydantic error type, for messages that use Python's terms."""
 
 Table = dict[str, Any]
 
@@ -101,10 +107,8 @@ def _describe_error(details: Mapping[str, Any]) -> str:
         suggestions = difflib.get_close_matches(location[-1].lower(), valid_keys, n=1)
         fix = f"did you mean {suggestions[0]}?" if suggestions else f"use one of: {', '.join(valid_keys)}"
         return f"{key} = {value!r:.80} has an unknown key; {fix}"
-    requirement = {"model_type": "Input should be a table", "tuple_type": "Input should be an array"}.get(
-        details["type"], details["msg"]
-    )
-    return f"{key} = {value!r:.80} is invalid; it {requirement.partition(' ')[2]}"
+    requirement = TOML_REQUIREMENTS.get(details["type"], details["msg"].partition(" ")[2])
+    return f"{key} = {value!r:.80} is invalid; it {requirement}"
 
 
 def _list_keys(location: Sequence[str | int]) -> list[str]:

@@ -94,6 +94,10 @@ class ServiceSettings(Section):
     """Assign and replicate experts by activation frequency."""
     overlap: bool = True
     """Compute redundantly while the members of a stage exchange partial sums."""
+    stage_count: PositiveInt | None = None
+    """Stages per lane. This key and the next two override the planner's choice."""
+    decode_mode: Literal["sharded", "alternate"] | None = None
+    prefill_chunk_size: int | None = Field(default=None, ge=1, le=32)
 
 
 class Scenario(Section):
