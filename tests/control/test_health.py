@@ -1,0 +1,60 @@
+"""Reports: failure detection, activation counts, and the plans that follow from them."""
+
+import numpy as np
+
+from orbitmesh.controller.activations import HALF_LIFE_S, MIN_POSITION_COUNT, ActivationHistory
+from orbitmesh.satellite.activations import ActivationCounter
+from tests.support.control_cluster import ControlCluster
+
+
+def create_gates(experts: list[int], position_count: int) -> np.ndarray:
+    gates = np.zeros((position_count, 8), np.float32)
+    gates[:, experts] = 0.5
+    return gates
+
+
+def test_only_a_long_silence_fails_a_satellite(cluster):
+    cluster.inject("kill", [16], 60)
+    cluster.inject("kill", cluster.nodes.stations[:1])
+    cluster.call_at(cluster.now + 14, cluster.inject, "isolate", range(32, 40), 10)
+    failed_names = set()
+    for _ in range(58):
+        cluster.run_for(1)
+        failed_names.update(cluster.get_leader_status()["failed_satellites"])
+    assert failed_names == {cluster.nodes.get_name(16)}
+    cluster.wait_until(lambda: not cluster.get_leader_status()["failed_satellites"], 20)
+
+
+def test_outage_of_all_stations_fails_no_satellite(cluster):
+    cluster.inject("kill", cluster.nodes.stations, 50)
+    for _ in range(60):
+        cluster.run_for(1)
+        assert not cluster.get_leader_status()["failed_satellites"]
+
+
+def test_activation_counts_reach_every_controller_once(cluster):
+    cluster.get_inventory(16).count_activations(1, create_gates([2, 5], 3))
+    cluster.get_inventory(18).count_activations(1, create_gates([2, 7], 1))
+    cluster.run_for(35)
+    for controller in cluster.nodes.controllers:
+        activations = cluster.get_node(controller).get_status()["activations"]
+        assert activations[:2] == [[0] * 8, [0, 0, 4, 0, 0, 3, 0, 1]]
+
+
+def test_old_counts_decay_to_a_usable_sample(tiny_model):
+    counter, history = ActivationCounter(), ActivationHistory(tiny_model.config.shape)
+    counter.count_activations(0, create_gates([1, 4], 100_000))
+    history.add_counts(counter.flush_counts())
+    history.decay_counts(HALF_LIFE_S)
+    assert history.get_counts()[0, 1, 4] == 50_000
+    for _ in range(1000):
+        history.decay_counts(1)
+    assert 0.9 * MIN_POSITION_COUNT < history.get_counts()[0, 1, 4] <= MIN_POSITION_COUNT
+
+
+def test_planner_replaces_a_failed_member_and_leaves_other_lanes(tiny_model):
+    cluster = ControlCluster(tiny_model, is_planned=True)
+    member = cluster.initial_plan[0].stages[0].members[0]
+    cluster.inject("kill", [member])
+    cluster.wait_until(lambda: member not in cluster.get_record().plan.satellite_blocks, 120)
+    assert cluster.is_lane_ready(cluster.get_record().plan)
