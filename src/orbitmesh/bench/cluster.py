@@ -1,7 +1,9 @@
 """Starts `orbitmesh up` as a child process, and stops it again."""
 
+import ctypes
 import random
 import select
+import signal
 import socket
 import subprocess
 import sys
@@ -12,6 +14,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from orbitmesh.errors import UsageError
+from orbitmesh.runtime.supervisor import PR_SET_PDEATHSIG
 
 PORT_RANGE = range(12000, 30000)
 """Below the range from which the kernel assigns ephemeral ports."""
@@ -38,12 +41,22 @@ def find_free_ports(count: int) -> range:
 
 @contextmanager
 def start_cluster(arguments: Sequence[str], port: int, admin_port: int, log_path: Path) -> Iterator[Cluster]:
-    """Run `orbitmesh up` with arguments and a temporary state directory, and wait until it is ready."""
+    """Run `orbitmesh up` with arguments and a temporary state directory, and wait until it is ready.
+
+    From then on SIGTERM raises KeyboardInterrupt in this process, so that the directory is removed.
+    """
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    set_process_option = ctypes.CDLL(None).prctl
     with tempfile.TemporaryDirectory(prefix="orbitmesh-") as state_directory, log_path.open("wb") as log_file:
         command = [sys.executable, "-m", "orbitmesh", "up", *arguments, "--state-directory", state_directory]
         command += ["--port", str(port), "--admin-port", str(admin_port)]
         with subprocess.Popen(
-            command, bufsize=0, stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, stderr=log_file
+            command,
+            bufsize=0,
+            stdin=subprocess.DEVNULL,
+            stdout=subprocess.PIPE,
+            stderr=log_file,
+            preexec_fn=lambda: set_process_option(PR_SET_PDEATHSIG, int(signal.SIGTERM)),
         ) as process:
             try:
                 _wait_until_ready(process, log_path)

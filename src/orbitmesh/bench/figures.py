@@ -50,12 +50,12 @@ def compute_figures(history: History, incorrect_request_ids: set[int | None]) ->
 
 def collect_first_token_delays(history: History) -> NDArray[np.float64]:
     """Return milliseconds. An accepted request without a token counts with the time that it waited."""
-    delays_s = [
-        (request.arrival_times_s or [request.ended_s])[0] - request.sent_s
+    delays_ms = [
+        1000 * ((request.arrival_times_s or [request.ended_s])[0] - request.sent_s)
         for request in history.requests
         if request.sent_s >= history.workload.warmup_s and request.outcome != "refused"
     ]
-    return np.array(delays_s) * 1000
+    return np.array(delays_ms)
 
 
 def summarize_values(values: NDArray[np.float64]) -> dict[str, float | None]:

@@ -27,7 +27,7 @@ def describe_run(report: Report) -> str:
 
 
 def create_tables(reports: Sequence[Report]) -> list[TextTable]:
-    """Return the figures and promises with one column per report, then each report's faults and violations."""
+    """Return the figures and promises, with a column per report, then the faults and violations."""
     placements = [report["placement"] for report in reports]
     columns = [_format_figures(report) for report in reports]
     tables = [
@@ -80,7 +80,7 @@ def _format_figures(report: Report) -> dict[str, str]:
         "Wrong tokens": f"{report['wrong_token_count']:,} of {report['token_count']:,}",
         "Refusals / resumes": f"{report['refusal_count']:,} / {report['resume_count']:,}",
         "Connection failures": failures or "none",
-        "Worst minute, p99 ITL": f"{_format_number(minute['itl_p99_ms'], ' ms')} from {minute['start_s']:g} s",
+        "Worst minute, p99 ITL": f"{_format_number(minute['itl_p99_ms'], ' ms')} at {minute['start_s']:g} s",
         "Worst station, p99 ITL": f"{_format_number(station['itl_p99_ms'], ' ms')} at {station['name']}",
         "Busiest / median satellite": f"{_format_number(busiest, '%', 100)} / "
         f"{_format_number(median, '%', 100)}",

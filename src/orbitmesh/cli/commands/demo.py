@@ -18,6 +18,7 @@ def run_demo(
     admin_port: Annotated[int, typer.Option("--admin-port", help="For the dashboard and admin API.")] = 8080,
     sessions: workload_options.SessionsOption = None,
     duration_s: workload_options.DurationOption = None,
+    model: options.ModelOption = None,
     output_directory: workload_options.OutputDirectoryOption = None,
 ) -> None:
     """Start a cluster, stream and verify as many chat sessions as the host can carry, and keep serving."""
@@ -40,6 +41,7 @@ def run_demo(
         flush=True,
     )
     arguments = [scenario_name, f"--set=emulation.time_scale={time_scale}"]
+    arguments += [f"--model={model}"] if model else []
     with start_cluster(arguments, port, admin_port, results.directory / "cluster.log") as cluster:
         print(f"Streaming {workload.sessions} chat sessions; watch them at {cluster.admin_url}/", flush=True)
         history_path = results.get_history_path("mesh")

@@ -1,0 +1,99 @@
+"""The commands, end to end on the scenario `small`."""
+
+import json
+import os
+import signal
+import subprocess
+import sys
+
+import psutil
+import pytest
+
+from orbitmesh.bench.cluster import find_free_ports
+from orbitmesh.bench.history import read_history, write_history
+
+COMMAND = [sys.executable, "-m", "orbitmesh"]
+WORKLOAD = """
+sessions = 3
+duration_s = 6
+station_exponent = 50
+
+[turns]
+prompt_tokens = { mean = 4 }
+output_tokens = { mean = 40 }
+pause_s = { mean = 0.01 }
+
+[[faults]]
+at_s = 2
+action = "kill"
+nodes = ["station-00"]
+"""
+
+
+def run_command(*arguments, input_text=""):
+    return subprocess.run(
+        [*COMMAND, *map(str, arguments)], input=input_text, capture_output=True, text=True, check=False
+    )
+
+
+@pytest.fixture
+def run_workload(tiny_model_directory, tmp_path):
+    workload_path = tmp_path / "workload.toml"
+    workload_path.write_text(WORKLOAD)
+
+    def run(command, output_name):
+        options = ["--workload", workload_path, "--model", tiny_model_directory, "--return-trace", "--json"]
+        result = run_command(command, "small", *options, "--output-directory", tmp_path / output_name)
+        assert result.returncode == 0, result.stdout + result.stderr
+        report = json.loads(result.stdout)
+        assert report["traced_token_count"] == report["token_count"] > 0
+        assert report["resume_count"] > 0 and report["replayed_stream_count"] > 0
+        assert report["faults"][0]["error"] is None
+        return tmp_path / output_name / "history.jsonl"
+
+    return run
+
+
+def test_simulation_is_reproducible(run_workload):
+    assert run_workload("simulate", "first").read_bytes() == run_workload("simulate", "second").read_bytes()
+
+
+def test_bench_records_a_history_that_verify_accepts_until_it_is_modified(run_workload):
+    path = run_workload("bench", "results")
+    assert run_command("verify", path).returncode == 0
+    history = read_history(path)
+    next(request for request in history.requests if request.token_ids).token_ids[0] += 1
+    write_history(path, history)
+    result = run_command("verify", path, "--json")
+    assert (result.returncode, json.loads(result.stdout)["wrong_token_count"]) == (1, 1)
+
+
+def test_demo_keeps_serving_the_terminal_client_and_stops_its_cluster(tiny_model_directory, tmp_path):
+    ports = find_free_ports(4)
+    options = [f"--port={ports[0]}", f"--admin-port={ports[-1]}", f"--output-directory={tmp_path}"]
+    options += ["--sessions=2", "--duration=2", f"--model={tiny_model_directory}"]
+    with subprocess.Popen([*COMMAND, "demo", "small", *options], stdout=subprocess.PIPE, text=True) as demo:
+        try:
+            assert any(line.startswith("Serving") for line in demo.stdout)
+            processes = psutil.Process(demo.pid).children(recursive=True)
+            admin_url = f"http://127.0.0.1:{ports[-1]}"
+            chat = run_command(
+                "chat", "--admin-url", admin_url, "--max-tokens=4", input_text="Hello\nAgain\n"
+            )
+            assert chat.returncode == 0 and chat.stdout.strip(), chat.stderr
+        finally:
+            os.kill(demo.pid, signal.SIGTERM)
+    assert not psutil.wait_procs(processes, timeout=30)[1]
+
+
+@pytest.mark.parametrize(
+    ("arguments", "message"),
+    [
+        (["simulate", "small", "--workload", "missing"], "--workload missing"),
+        (["simulate", "small", "--placement", "best"], "--placement best"),
+        (["bench", "small", "--sessions", "0"], "sessions = 0"),
+    ],
+)
+def test_bad_option_gives_one_line_and_status_2(arguments, message):
+    result = run_command(*arguments)
+    assert (result.returncode, result.stderr.count("\n")) == (2, 1) and message in result.stderr

@@ -1,0 +1,103 @@
+import json
+
+import pytest
+
+from orbitmesh.bench.figures import compute_figures
+from orbitmesh.bench.history import FaultRecord, StatusSample, read_history, write_history
+from orbitmesh.bench.results import Results
+from orbitmesh.errors import UsageError
+from tests.support.histories import create_request, create_test_history
+
+UNFINISHED = {"outcome": "unfinished", "ending": "open", "max_tokens": 100}
+
+
+def test_open_gap_counts_and_warmup_does_not(tiny_model):
+    requests = [
+        create_request(tiny_model, [1, 9, 11, 12]),
+        create_request(tiny_model, [14, 15], 1, ended_s=20, station=2, **UNFINISHED),
+    ]
+    figures = compute_figures(create_test_history(tiny_model, requests, duration_s=20, warmup_s=10), set())
+    assert figures["minutes"] == [{"start_s": 10, "gap_count": 4, "itl_p50_ms": 1000, "itl_p99_ms": 5000}]
+    assert figures["longest_stall_ms"] == figures["itl_ms"]["p99"] == 5000
+    assert figures["output_tokens_per_s"] == 0.4
+    assert figures["worst_station"]["name"] == "station-02"
+    assert figures["on_time_share"] is None
+
+
+@pytest.mark.parametrize(
+    ("times_s", "changes", "expected_share"),
+    [
+        ([4.0, 4.7], {}, 1),
+        ([4.1, 4.7], {}, 0),
+        ([1.0, 4.9], {}, 0),
+        ([1.0], {"ended_s": 4.7, **UNFINISHED}, 1),
+        ([1.0], {"ended_s": 4.9, **UNFINISHED}, 0),
+        ([], {"ended_s": 0.1, "outcome": "refused", "ending": "refused"}, 0),
+    ],
+)
+def test_on_time_share_follows_the_deadlines(tiny_model, times_s, changes, expected_share):
+    """The allowance for 4 prompt tokens is 4 s, and the budget is 0.8 s."""
+    history = create_test_history(tiny_model, [create_request(tiny_model, times_s, **changes)])
+    assert compute_figures(history, set())["on_time_share"] == expected_share
+    assert compute_figures(history, {0})["on_time_share"] == 0
+
+
+def test_worst_minute_and_resume_gaps_locate_a_fault(tiny_model):
+    requests = [
+        create_request(tiny_model, list(range(1, 120))),
+        create_request(tiny_model, [68, 69, 72, 73], 1),
+        create_request(tiny_model, [68, 69], 2, ended_s=120, **UNFINISHED),
+    ]
+    history = create_test_history(tiny_model, requests, duration_s=120)
+    history.faults.append(FaultRecord(time_s=69.5, fault={"action": "kill", "nodes": ["sat-00-00"]}))
+    figures = compute_figures(history, set())
+    (fault,) = figures["faults"]
+    assert figures["worst_minute"]["start_s"] == 60
+    assert (fault["stream_count"], fault["affected_count"], fault["resumed_count"]) == (3, 2, 1)
+    assert (fault["resume_gap_ms"]["p50"], fault["resume_gap_ms"]["max"]) == (3000, 51000)
+
+
+def test_host_figures_use_wall_time_and_flag_lateness(tiny_model):
+    history = create_test_history(tiny_model, [], overrides=["emulation.time_scale=2"])
+    history.header.driver, history.footer.lateness_p99_ms = "processes", 5.1
+    history.samples.extend(
+        StatusSample(
+            time_s=time_s, epoch=1, migrated_bytes=50 + time_s, host_cpu_s=cpu_s, memory_pss_bytes=None
+        )
+        for time_s, cpu_s in ((0, 100), (10, 160))
+    )
+    figures = compute_figures(history, set())
+    assert (figures["host_cpu_cores"], figures["is_host_limited"], figures["migrated_bytes"]) == (3, True, 10)
+
+
+def test_results_compare_placements_in_a_self_contained_page(tiny_model, tmp_path):
+    results = Results(tmp_path, run_count=2)
+    for placement, requests in (("mesh", [create_request(tiny_model, [1, 2, 3])]), ("random", [])):
+        history = create_test_history(tiny_model, requests)
+        history.header.placement = placement
+        history.faults.append(FaultRecord(time_s=2, fault={"action": "kill", "nodes": ["<script>"]}))
+        write_history(results.get_history_path(placement), history)
+        assert read_history(results.get_history_path(placement)) == history
+        results.add_history(results.get_history_path(placement))
+        assert results.has_passed == bool(requests)
+    reports = json.loads((tmp_path / "report.json").read_text())
+    assert [report["itl_ms"]["p99"] for report in reports] == [1000, None]
+    page = (tmp_path / "report.html").read_text()
+    assert "<th>mesh</th><th>random</th>" in page and "<polyline" in page and 'class="fault"' in page
+    assert "<script" not in page and "http" not in page
+
+
+@pytest.mark.parametrize(
+    ("modify_text", "message"),
+    [
+        (lambda text: text.replace('"version":1', '"version":2'), "version = 2"),
+        (lambda text: text.splitlines()[0], "footer record is missing"),
+        (lambda text: text[:-20], "truncated"),
+    ],
+)
+def test_damaged_history_is_a_usage_error(tiny_model, tmp_path, modify_text, message):
+    path = tmp_path / "history.jsonl"
+    write_history(path, create_test_history(tiny_model, []))
+    path.write_text(modify_text(path.read_text()))
+    with pytest.raises(UsageError, match=message):
+        read_history(path)

@@ -1,0 +1,101 @@
+from collections import Counter
+
+import pytest
+
+from orbitmesh.bench.sessions import SessionRunner
+from orbitmesh.bench.stream_client import MAX_FAILURE_COUNT, StreamClient
+from orbitmesh.bench.transport import ChatRequest, Ending
+from orbitmesh.bench.workload import Workload
+from orbitmesh.scenario.loading import load_scenario
+from tests.support.fake_transport import FakeTransport
+
+CONTEXT_LIMIT = 256
+
+
+def start_client(transport):
+    return StreamClient(transport, ChatRequest(0, [], 4), 2, lambda _client: None, lambda _text: None)
+
+
+def serve_reply(connection):
+    connection.listener.handle_start()
+    connection.send_token(0)
+    connection.listener.handle_end(Ending("done"))
+
+
+def run_sessions(checkpoint, serve_connection, **fields):
+    transport, workload = FakeTransport(serve_connection), Workload(**fields)
+    scenario = load_scenario("small", [f"service.context_limit={CONTEXT_LIMIT}"])
+    runner = SessionRunner(transport, workload, scenario, checkpoint.tokenizer, lambda _record: None)
+    runner.start_sessions()
+    transport.run_until(workload.duration_s)
+    return transport.connections
+
+
+@pytest.mark.parametrize("kind", ["error", "broken", "truncated"])
+def test_client_resumes_at_the_next_station_after_its_last_token(kind):
+    transport = FakeTransport()
+    client = start_client(transport)
+    client.handle_start()
+    transport.connections[0].send_token(0, "a")
+    transport.connections[0].send_token(1, "b")
+    client.handle_end(Ending(kind))
+    transport.run_until(0)
+    resumed = transport.connections[1]
+    assert (resumed.station, resumed.starting_after) == (0, 1)
+    resumed.send_token(2, "c")
+    client.handle_end(Ending("done"))
+    assert (client.text, client.record.outcome) == ("abc", "completed")
+    assert [(item.ending, item.token_count) for item in client.record.connections] == [(kind, 2), ("done", 1)]
+
+
+def test_client_repeats_the_request_after_five_seconds_without_a_keep_alive():
+    transport = FakeTransport()
+    client = start_client(transport)
+    transport.call_at(1, client.handle_start)
+    transport.call_at(3, client.handle_keep_alive)
+    transport.run_until(9)
+    first, second = transport.connections
+    assert first.is_cancelled and (second.time_s, second.request) == (8, first.request)
+
+
+def test_client_fails_after_a_bounded_number_of_connections():
+    transport = FakeTransport(lambda connection: connection.listener.handle_end(Ending("broken")))
+    client = start_client(transport)
+    transport.run_until(1000)
+    assert (client.record.outcome, len(transport.connections)) == ("failed", MAX_FAILURE_COUNT)
+
+
+def test_refused_turn_is_offered_again_after_retry_after(tiny_model):
+    def refuse(connection):
+        connection.listener.handle_end(Ending("refused", retry_after_s=4))
+
+    first, second = run_sessions(tiny_model, refuse, sessions=1, duration_s=7)
+    assert second.time_s >= 4 and second.request.messages == first.request.messages
+    assert second.request.request_id != first.request.request_id
+
+
+def test_turns_follow_the_distributions_and_fit_the_context_limit(tiny_model):
+    connections = run_sessions(tiny_model, serve_reply, sessions=300, duration_s=60)
+    requests = [connection.request for connection in connections]
+    assert max(len(request.prompt_token_ids) + request.max_tokens for request in requests) == CONTEXT_LIMIT
+    assert any([message["content"] for message in request.messages[1:2]] == [" the"] for request in requests)
+    station_counts = Counter(connection.station for connection in connections)
+    assert station_counts[0] / station_counts[2] == pytest.approx(3, rel=0.35)
+
+
+def test_seed_and_topic_drift_determine_the_requests(tiny_model):
+    def list_requests(**fields):
+        connections = run_sessions(tiny_model, serve_reply, sessions=3, duration_s=100, **fields)
+        return [connection.request for connection in connections]
+
+    requests, drifted_requests = list_requests(seed=1), list_requests(seed=1, topic_drift_s=50)
+    assert requests == list_requests(seed=1) != list_requests(seed=2)
+    assert drifted_requests[:3] == requests[:3] and drifted_requests != requests
+
+
+def test_surge_sessions_send_only_within_their_interval(tiny_model):
+    surges, turns = [{"multiplier": 4, "start_s": 10, "end_s": 20}], {"pause_s": {"mean": 1.01}}
+    connections = run_sessions(
+        tiny_model, serve_reply, sessions=2, duration_s=29.9, surges=surges, turns=turns
+    )
+    assert Counter(connection.time_s // 10 for connection in connections) == {0: 20, 1: 80, 2: 20}
