@@ -88,7 +88,8 @@ class Tokenizer:
             raise UsageError(
                 f"the text has a lone surrogate at index {error.start}; send valid Unicode"
             ) from error
-        return list(self._backend.encode(text, add_special_tokens=add_special_tokens).ids)
+        # Unlike encode, the batch call releases the GIL, so a long text does not stall a station's streams.
+        return list(self._backend.encode_batch_fast([text], add_special_tokens=add_special_tokens)[0].ids)
 
 
 class IncrementalDecoder:
