@@ -6,7 +6,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from orbitmesh.api import limits
-from orbitmesh.api.bodies import measure_nesting_depth
+from orbitmesh.api.bodies import measure_containers
 from tests.support.api_requests import CHAT_PATH, MESSAGES, assert_error, create_body
 from tests.support.fake_station import serve_fake_station
 
@@ -91,8 +91,9 @@ def test_context_limit_is_exact(client):
 
 
 def test_malformed_and_oversized_bodies_are_refused(client):
-    deep = b'{"x":' + b"[" * 100_000 + b"]" * 100_000 + b"}"
-    for content in (b"", b"{", b"[]", b'{"prompt":"\xff"}', b'{"prompt":"\\ud800"}', deep):
+    deep = b'{"x":' + b"[" * limits.MAX_NESTING_DEPTH + b"]" * limits.MAX_NESTING_DEPTH + b"}"
+    wide = json.dumps({"x": [[]] * limits.MAX_CONTAINER_COUNT})
+    for content in (b"", b"{", b"[]", b'{"prompt":"\xff"}', b'{"prompt":"\\ud800"}', deep, wide):
         assert_error(client.post("/v1/completions", content=content), 400, "invalid_json")
     oversized = b" " * (limits.MAX_BODY_BYTES + 1)
     assert_error(client.post(CHAT_PATH, content=oversized), 413, "body_too_large")
@@ -110,7 +111,7 @@ TEXT = st.text('[]{}"\\é')
 @settings(derandomize=True)
 @given(st.recursive(TEXT, lambda inner: st.lists(inner) | st.dictionaries(TEXT, inner)))
 def test_nesting_depth_ignores_brackets_in_strings(value):
-    assert measure_nesting_depth(json.dumps(value).encode()) == get_depth(value)
+    assert measure_containers(json.dumps(value).encode())[0] == get_depth(value)
 
 
 def test_bad_urls_get_openai_errors(client):

@@ -35,18 +35,22 @@ def _check_body_size(byte_count: int) -> None:
         raise ApiError("body_too_large", f"The body exceeds the limit of {limits.MAX_BODY_BYTES} bytes.")
 
 
-def measure_nesting_depth(body: bytes) -> int:
-    """Return the deepest nesting of arrays and objects in JSON text, without parsing it."""
+def measure_containers(body: bytes) -> tuple[int, int]:
+    """Return the nesting depth and the number of arrays and objects in JSON text, without parsing it."""
     characters = np.frombuffer(body.replace(b"\\\\", b"").replace(b'\\"', b""), np.uint8)
     is_in_string = np.logical_xor.accumulate(characters == ord('"'))
-    return int(_DEPTH_CHANGES[characters[~is_in_string]].cumsum(dtype=np.int32).max(initial=0))
+    depth_changes = _DEPTH_CHANGES[characters[~is_in_string]]
+    return int(depth_changes.cumsum(dtype=np.int32).max(initial=0)), int(np.count_nonzero(depth_changes > 0))
 
 
 def decode_fields(body: bytes) -> dict[str, Any]:
     """Return the fields of a JSON object. A null field counts as absent."""
-    depth = measure_nesting_depth(body)
-    if depth > limits.MAX_NESTING_DEPTH:
-        message = f"The body is nested {depth} levels deep; the limit is {limits.MAX_NESTING_DEPTH}."
+    depth, container_count = measure_containers(body)
+    if depth > limits.MAX_NESTING_DEPTH or container_count > limits.MAX_CONTAINER_COUNT:
+        message = (
+            f"The body has {container_count} arrays and objects, nested {depth} deep; "
+            f"the limits are {limits.MAX_CONTAINER_COUNT} and {limits.MAX_NESTING_DEPTH}."
+        )
         raise ApiError("invalid_json", message)
     try:
         fields = msgspec.json.decode(body, type=dict[str, Any])

@@ -3,6 +3,8 @@
 MAX_HEADER_BYTES = 64 * 1024
 MAX_BODY_BYTES = 1024 * 1024
 MAX_NESTING_DEPTH = 32
+MAX_CONTAINER_COUNT = 8192
+"""JSON arrays and objects in one body. Creating many more triggers garbage collections that stall streams."""
 MAX_MESSAGE_COUNT = 1024
 MAX_STOP_COUNT = 16
 MAX_STOP_LENGTH = 256

@@ -1,0 +1,78 @@
+"""A full-size dashboard over a scripted status and a fake station."""
+
+import math
+from types import SimpleNamespace
+
+import pytest
+import uvicorn
+from fastapi import FastAPI, HTTPException
+
+from orbitmesh.dashboard import routes
+from orbitmesh.emulation.faults import Fault
+from orbitmesh.orbit.contact_plan import ContactPlan
+from orbitmesh.scenario.loading import load_scenario
+from orbitmesh.scenario.nodes import NodeDirectory
+from tests.support.fake_station import serve_fake_station, serve_in_thread
+
+API_KEY = "secret"
+
+
+def create_status(nodes, contact_plan, station_url):
+    links = contact_plan.links[contact_plan.get_link_delays(0.0) < math.inf].tolist()
+    links += [link[:2] for link in contact_plan.get_ground_links(0.0)]
+    entries = [
+        {"name": nodes.get_name(node), "state": "running", "utilization": node % 80 / 100, "details": {}}
+        for node in range(nodes.controllers.stop)
+    ]
+    entries[5]["state"] = "killed"
+    entries[-1].update(leader=True, details={"activations": [[6, 2, 1, 1]] * 4})
+    migration = {
+        "lane": 0,
+        "phase": "preparing",
+        "from_epoch": 3,
+        "to_epoch": 4,
+        "missing_bytes": 250_000_000,
+    }
+    return {
+        "time": 0.0,
+        "placement": "mesh",
+        "epoch": 3,
+        "migrated_bytes": 500_000_000,
+        "migrations": [migration],
+        "faults": [{"action": "kill", "nodes": ["sat-00-05"], "links": [], "end_time": None}],
+        "lateness_p99_ms": 0.4,
+        "station_urls": [station_url],
+        "nodes": entries,
+        "links": [
+            {"a": nodes.get_name(a), "b": nodes.get_name(b), "up": index >= 100}
+            for index, (a, b) in enumerate(links)
+        ],
+    }
+
+
+@pytest.fixture
+def dashboard(tiny_model, monkeypatch):
+    monkeypatch.setattr(routes, "STATE_LIFETIME_S", 0.0)
+    scenario = load_scenario("lumara")
+    contact_plan = ContactPlan(scenario)
+    stages = [{"members": [slot, 32 + slot]} for slot in range(4)]
+    plans = [{"lane": 0, "epoch": epoch, "stages": stages, "current": epoch == 3} for epoch in (1, 3)]
+    faults = []
+    app = FastAPI()
+
+    @app.post("/faults")
+    def inject_fault(fault: Fault):
+        if "missing" in fault.nodes:
+            raise HTTPException(400, "node 'missing' does not exist")
+        faults.append(fault)
+
+    def serve_app(listening_socket):
+        return uvicorn.Server(uvicorn.Config(app, log_config=None, lifespan="off")).serve([listening_socket])
+
+    with serve_fake_station(tiny_model, [API_KEY]) as station:
+        status = create_status(NodeDirectory(scenario), contact_plan, station.url)
+        app.include_router(
+            routes.create_dashboard_router(scenario, contact_plan, lambda: status, lambda: plans, API_KEY)
+        )
+        with serve_in_thread(serve_app) as url:
+            yield SimpleNamespace(url=url, station=station, status=status, faults=faults)
