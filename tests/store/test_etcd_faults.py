@@ -9,6 +9,7 @@ from orbitmesh.protocol.transactions import Transaction
 from orbitmesh.store import etcd_client
 from orbitmesh.store.client import create_store_client
 from orbitmesh.store.etcd_gateway import EtcdGateway
+from orbitmesh.store.etcd_members import promote_member
 from orbitmesh.store.interface import StoreUnavailableError
 from tests.support.store_processes import EtcdCluster, execute_with_retries, stop_process
 
@@ -81,6 +82,8 @@ def test_member_with_an_old_or_empty_disk_is_a_learner_until_it_catches_up(clust
     write_key(run, client, "second")
 
     run(asyncio.wait_for(cluster.prepare_command(old), 60))
+    with pytest.raises(TimeoutError):
+        run(asyncio.wait_for(promote_member(old, cluster.members), 0.5))
     run(call_member(other, "kv/range", {"key": b"any"}))
     entries = run(call_member(other, "cluster/member/list", {}))["members"]
     assert [entry["peerURLs"] for entry in entries if entry.get("isLearner")] == [[old.peer_url]]
