@@ -29,13 +29,15 @@ _MIN_IDLE_SHARE = 0.1
 _CHUNK_SIZES = (1, 2, 4, 8, 16, 32)
 _CHUNK_TOLERANCE = 1.1
 _SCORE_TOLERANCE = 1.03
-"""Scores within this factor of the best are within the model's error, and the shortest lane wins."""
+"""Scores within this factor of the best are within the model's error, and the most regular lane wins."""
 
 
 @dataclass(frozen=True)
 class LaneShape:
     template: LaneTemplate
     band_width: int
+    is_regular: bool
+    """Whether all lanes are the same rectangle. Otherwise the sampled lanes may miss the worst one."""
     prefill_chunk_size: int
     median_token_time_s: float
     tail_token_time_s: float
@@ -51,7 +53,7 @@ def choose_shape(shapes: list[LaneShape]) -> LaneShape:
     limit = min(shape.score for shape in shapes) * _SCORE_TOLERANCE
     return min(
         (shape for shape in shapes if shape.score <= limit),
-        key=lambda shape: (shape.template.pair_count, shape.score),
+        key=lambda shape: (not shape.is_regular, shape.template.pair_count, shape.score),
     )
 
 
@@ -117,11 +119,13 @@ class ShapeEvaluator:
         )
         board_count = len(template.plan.stage_indexes)
         idle_share = max(1 - stream_count * self._times.pass_s / median_s / board_count, _MIN_IDLE_SHARE)
-        chunk_size = choose_chunk_size(self._costs, board_count)
+        chunk_size = self._service.prefill_chunk_size or choose_chunk_size(self._costs, board_count)
         token_count = self._service.context_limit // 2
         prefill_s = _get_prefill_time(self._costs, token_count, chunk_size, board_count) / idle_share
         allowance_s = self._service.on_time_base_s + token_count * self._service.on_time_per_prompt_token_s
-        return LaneShape(template, band_width, chunk_size, median_s, tail_s, prefill_s / allowance_s)
+        return LaneShape(
+            template, band_width, tiling.is_regular, chunk_size, median_s, tail_s, prefill_s / allowance_s
+        )
 
     def _estimate_load(
         self, samples: FloatArray, lane_count: int, drained_count: int

@@ -72,14 +72,15 @@ def check_blocks_fit(scenario: Scenario, costs: CostModel) -> None:
         required_mb = np.ceil(costs.kv_row_bytes * scenario.service.context_limit / 1e6)
         raise UsageError(
             f"board.kv_memory_mb = {scenario.board.kv_memory_mb:g} cannot hold one layer's KV rows at "
-            f"service.context_limit = {scenario.service.context_limit}; raise it to at least {required_mb:.0f}"
+            f"service.context_limit = {scenario.service.context_limit}; "
+            f"raise it to at least {required_mb:.0f}"
         )
 
 
 def create_capacity_error(scenario: Scenario, problem: str) -> UsageError:
     constellation = scenario.constellation
     return UsageError(
-        f"the model does not fit {constellation.plane_count} x {constellation.satellites_per_plane} satellites "
-        f"with board.weight_memory_mb = {scenario.board.weight_memory_mb:g} and board.kv_memory_mb = "
-        f"{scenario.board.kv_memory_mb:g}: {problem}; raise the memory or add satellites"
+        f"the model does not fit {constellation.plane_count} x {constellation.satellites_per_plane} "
+        f"satellites with board.weight_memory_mb = {scenario.board.weight_memory_mb:g} and "
+        f"board.kv_memory_mb = {scenario.board.kv_memory_mb:g}: {problem}; raise the memory or add satellites"
     )

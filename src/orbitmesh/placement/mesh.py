@@ -21,8 +21,10 @@ from orbitmesh.placement.tiling import Tiling
 from orbitmesh.scenario.costs import CostModel
 from orbitmesh.scenario.settings import Scenario
 
-_STAGE_COUNTS = frozenset({2, 3, 4, 6, 8, 10, 12, 16, 24, 32, 48, 64})
-"""The candidates, beside the lowest count that fits."""
+_STAGE_COUNTS = frozenset({2, 3, 4, 6, 8, 10, 12, 16, 24, 32})
+"""The candidates, beside the lowest count that fits. journal/lane-shape.md says why none is higher."""
+_EXTRA_CANDIDATE_COUNT = 2
+"""How many longer lanes are evaluated after the best one so far."""
 
 
 class LanePlanner:
@@ -36,7 +38,11 @@ class LanePlanner:
         self._evaluator = ShapeEvaluator(scenario, contact_plan, costs, self._grid, self._probabilities)
 
     def evaluate_mesh_shapes(self) -> list[LaneShape]:
-        modes: tuple[DecodeMode, ...] = ("alternate", "sharded")[: self._grid.member_count]
+        modes: list[DecodeMode] = ["alternate"]
+        if self._scenario.service.decode_mode:
+            modes = [self._scenario.service.decode_mode]
+        elif self._grid.member_count == 2 and self._costs.shape.head_group_count > 1:
+            modes.append("sharded")
         return self._evaluate_shapes({mode: self._get_stage_times(mode) for mode in modes})
 
     def evaluate_pipeline_shapes(self) -> list[LaneShape]:
@@ -77,24 +83,39 @@ class LanePlanner:
         return get_stage_times(self._scenario, self._costs, self._grid, mode)
 
     def _evaluate_shapes(self, stage_times: dict[DecodeMode, FloatArray]) -> list[LaneShape]:
-        templates = []
+        shapes: list[LaneShape] = []
+        required_counts = []
         for mode, times in stage_times.items():
-            partitions = find_partitions(times)
-            # The smallest ring has two pairs.
-            lowest_count = max(min(partitions), min(2, self._grid.pair_count))
-            templates += [
-                create_template(boundaries, mode, self._grid, self._costs, self._probabilities)
-                for count, boundaries in partitions.items()
-                if count == lowest_count or count in _STAGE_COUNTS
-            ]
-        fitting = [template for template in templates if template.pair_count <= self._grid.pair_count]
-        if not fitting:
-            required_count = min(template.pair_count for template in templates)
+            scores: list[float] = []
+            for boundaries in self._select_partitions(find_partitions(times)):
+                template = create_template(boundaries, mode, self._grid, self._costs, self._probabilities)
+                required_counts.append(template.pair_count)
+                if template.pair_count > self._grid.pair_count:
+                    break
+                candidates = self._evaluator.evaluate_shapes(template)
+                shapes += candidates
+                scores.append(min(shape.score for shape in candidates))
+                if min(scores) not in scores[-_EXTRA_CANDIDATE_COUNT:]:
+                    break
+        if not shapes:
             raise create_capacity_error(
                 self._scenario,
-                f"one lane needs {required_count} pairs and the shell has {self._grid.pair_count}",
+                f"one lane needs {min(required_counts)} pairs and the shell has {self._grid.pair_count}",
             )
-        return [shape for template in fitting for shape in self._evaluator.evaluate_shapes(template)]
+        return shapes
+
+    def _select_partitions(self, partitions: dict[int, list[int]]) -> list[list[int]]:
+        """Return the boundaries to evaluate, shortest lane first. The smallest ring has two pairs."""
+        lowest_count = max(min(partitions), min(2, self._grid.pair_count))
+        stage_count = self._scenario.service.stage_count
+        if stage_count is None:
+            return [partitions[count] for count in partitions if count in _STAGE_COUNTS | {lowest_count}]
+        if not lowest_count <= stage_count <= max(partitions):
+            raise UsageError(
+                f"service.stage_count = {stage_count} does not fit the model and the memory; "
+                f"use a value from {lowest_count} to {max(partitions)}"
+            )
+        return [partitions[stage_count]]
 
     def _add_spare_replicas(self, lanes: list[LanePlan], unused: set[int], loads: FloatArray) -> None:
         """Copy experts that have one host to unused satellites next to their stage, highest load first.

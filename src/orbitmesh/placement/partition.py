@@ -29,7 +29,8 @@ def get_stage_times(scenario: Scenario, costs: CostModel, grid: ShellGrid, mode:
 
     def sum_ranges(step_values: list[float]) -> FloatArray:
         totals = np.cumsum([0.0, *step_values])
-        return totals - totals[:, None]
+        differences: FloatArray = totals - totals[:, None]
+        return differences
 
     work = {
         "embedding": 0.0,
@@ -39,7 +40,8 @@ def get_stage_times(scenario: Scenario, costs: CostModel, grid: ShellGrid, mode:
     }
     if mode == "sharded":
         delay_s = np.array(grid.cross_plane_delay_s)
-        for kind in ("attention", "experts", "head"):
+        work["head"] = times.head_s / 2 + grid.cross_plane_delay_s
+        for kind in ("attention", "experts"):
             work[kind] = work[kind] / 2 + float(
                 get_exchange_wait(work[kind], delay_s, scenario.service.overlap)
             )

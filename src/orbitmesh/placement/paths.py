@@ -17,30 +17,34 @@ IntArray = NDArray[np.int64]
 def _search_paths(
     offsets: IntArray, neighbors: IntArray, links: IntArray, link_delays: FloatArray, pairs: IntArray
 ) -> FloatArray:
-    """Run Dijkstra's algorithm for each sample and pair, stopping at the target.
+    """Run Dijkstra's algorithm only as far as each target. Consecutive pairs with one source share a search.
 
     scipy.sparse.csgraph has no early stop, and most targets are one or two hops away.
     """
     results = np.full((len(link_delays), len(pairs)), np.inf)
     settled_in_search = np.full(len(offsets), -1)
+    settled_delays = np.zeros(len(offsets))
     heap = [(0.0, 0)]
+    search = -1
     for sample in range(len(link_delays)):
         for pair in range(len(pairs)):
-            search = sample * len(pairs) + pair
-            heap.clear()
-            heap.append((0.0, pairs[pair, 0]))
-            while heap:
+            source, target = pairs[pair, 0], pairs[pair, 1]
+            if pair == 0 or source != pairs[pair - 1, 0]:
+                search += 1
+                heap.clear()
+                heap.append((0.0, source))
+            while heap and settled_in_search[target] != search:
                 delay, satellite = heapq.heappop(heap)
-                if satellite == pairs[pair, 1]:
-                    results[sample, pair] = delay
-                    break
                 if settled_in_search[satellite] == search:
                     continue
                 settled_in_search[satellite] = search
+                settled_delays[satellite] = delay
                 for edge in range(offsets[satellite], offsets[satellite + 1]):
                     link_delay = link_delays[sample, links[edge]]
                     if link_delay < np.inf and settled_in_search[neighbors[edge]] != search:
                         heapq.heappush(heap, (delay + link_delay, neighbors[edge]))
+            if settled_in_search[target] == search:
+                results[sample, pair] = settled_delays[target]
     return results
 
 

@@ -137,7 +137,8 @@ class SingleLanePlanner:
             expert_hosts=tuple(tuple(map(tuple, layer)) for layer in hosts),
             backup_hosts=(((),) * shape.expert_count,) * shape.layer_count,
             decode_mode="primary",
-            prefill_chunk_size=choose_chunk_size(self._costs, len(stages) * grid.member_count),
+            prefill_chunk_size=self._scenario.service.prefill_chunk_size
+            or choose_chunk_size(self._costs, len(stages) * grid.member_count),
             exchange_delay_s=grid.cross_plane_delay_s if grid.member_count == 2 else 0.0,
         )
         return (lane,)

@@ -27,6 +27,8 @@ class Tiling:
 
     def __init__(self, grid: ShellGrid, lane_length: int, band_width: int) -> None:
         self.lane_count = grid.pair_count // lane_length
+        row_count, remainder = divmod(lane_length, band_width)
+        self.is_regular = not (remainder or grid.slot_count % row_count or grid.column_count % band_width)
         self._grid = grid
         self._lane_length = lane_length
         self._band_width = band_width

@@ -1,0 +1,135 @@
+"""`orbitmesh plan`: explain a placement without starting a cluster."""
+
+from typing import TYPE_CHECKING, Annotated
+
+import typer
+
+from orbitmesh.cli import options
+from orbitmesh.errors import UsageError
+
+if TYPE_CHECKING:
+    from orbitmesh.placement.summary import PlanSummary
+    from orbitmesh.scenario.nodes import NodeDirectory
+
+_LISTED_DRAIN_COUNT = 12
+_TABLE_WIDTH = 110
+
+
+def register_commands(app: typer.Typer) -> None:
+    app.command("plan")(explain_plan)
+
+
+def explain_plan(
+    scenario_name: options.ScenarioArgument = options.DEFAULT_SCENARIO,
+    placement: options.PlacementOption = "mesh",
+    model: options.ModelOption = None,
+    overrides: options.SetOption = None,
+    lane: Annotated[int, typer.Option("--lane", help="The lane whose rings and experts are listed.")] = 0,
+    as_json: options.JsonOption = False,
+) -> None:
+    """Show a placement's rings, experts, memory, predicted token time, roofline and coming polar drains."""
+    import msgspec
+
+    from orbitmesh.model.checkpoint import load_checkpoint
+    from orbitmesh.model.profile import measure_activations
+    from orbitmesh.orbit.contact_plan import ContactPlan
+    from orbitmesh.placement.planner import create_plan
+    from orbitmesh.placement.summary import summarize_plan
+    from orbitmesh.scenario.costs import CostModel
+    from orbitmesh.scenario.loading import load_scenario
+    from orbitmesh.scenario.nodes import NodeDirectory
+
+    scenario = load_scenario(scenario_name, overrides or ())
+    checkpoint = load_checkpoint(model)
+    inputs = (
+        scenario,
+        ContactPlan(scenario),
+        CostModel(scenario, checkpoint.config.shape),
+        measure_activations(checkpoint),
+    )
+    plan = create_plan(placement, *inputs)
+    if not 0 <= lane < len(plan):
+        raise UsageError(f"--lane {lane} does not exist; use a value from 0 to {len(plan) - 1}")
+    summary = summarize_plan(plan, *inputs)
+    if as_json:
+        typer.echo(msgspec.json.encode({"scenario": scenario.name, "placement": placement, **vars(summary)}))
+        return
+    typer.echo(f"{scenario.name}, placement {placement}, at {summary.time_s:g} s. All times are calculated.")
+    _print_overview(summary)
+    _print_lane(summary, lane, NodeDirectory(scenario))
+    _print_drains(summary)
+
+
+def _print_overview(summary: "PlanSummary") -> None:
+    plan = summary.lanes[0].plan
+    typer.echo(
+        f"Lanes:      {len(summary.lanes)} of {len(plan.stages)} stages, "
+        f"on {summary.used_satellite_count} of {summary.satellite_count} satellites\n"
+        f"Execution:  {plan.decode_mode} decoding, prefill chunk size {plan.prefill_chunk_size}\n"
+        f"Weights:    up to {summary.max_weight_mb:.0f} of {summary.weight_capacity_mb:g} MB per satellite\n"
+        f"Token time: {summary.median_token_time_s * 1e3:.0f} ms for one stream on the median lane\n"
+        f"Roofline:   {summary.board_time_s * 1e3:.0f} ms of board time per token, so at most "
+        f"{summary.roofline_tokens_per_s:.0f} tokens/s, or {summary.roofline_token_time_s * 1e3:.0f} ms "
+        f"per token for {summary.design_stream_count} streams"
+    )
+
+
+def _print_lane(summary: "PlanSummary", lane: int, nodes: "NodeDirectory") -> None:
+    from orbitmesh.model.steps import get_step_block_id
+
+    details = summary.lanes[lane]
+    plan, estimate = details.plan, details.estimate
+
+    def join_names(satellites: tuple[int, ...]) -> str:
+        return " ".join(map(nodes.get_name, satellites)) or "-"
+
+    stage_rows = []
+    for index, stage in enumerate(plan.stages):
+        first_block, last_block = (
+            get_step_block_id(step, len(plan.expert_hosts)).replace("router", "experts")
+            for step in (stage.first_step, stage.end_step - 1)
+        )
+        weight_mb = max(details.weight_mb[member] for member in stage.members)
+        stage_rows.append(
+            [index // 2, index, first_block, last_block, join_names(stage.members), f"{weight_mb:.0f}"]
+        )
+    _print_table(
+        f"Lane {lane}: {estimate.token_time_s * 1e3:.0f} ms per token, "
+        f"bottleneck {estimate.bottleneck_s * 1e3:.0f} ms, "
+        f"{estimate.solo_stage_count} stages without their pair link",
+        ["Ring", "Stage", "First step", "Last step", "Members", "MB"],
+        stage_rows,
+    )
+    expert_rows = []
+    for layer, layer_hosts in enumerate(plan.expert_hosts):
+        groups: dict[tuple[tuple[int, ...], tuple[int, ...]], list[int]] = {}
+        for expert, hosts in enumerate(layer_hosts):
+            groups.setdefault((hosts, plan.backup_hosts[layer][expert]), []).append(expert)
+        for (hosts, backups), experts in groups.items():
+            share = sum(summary.activation_shares[layer][expert] for expert in experts)
+            listed = "all" if len(groups) == 1 else " ".join(map(str, experts))
+            expert_rows.append([layer, listed, f"{share:.0%}", join_names(hosts), join_names(backups)])
+    _print_table(
+        f"Experts of lane {lane}", ["Layer", "Experts", "Load", "Hosts", "Backup hosts"], expert_rows
+    )
+
+
+def _print_drains(summary: "PlanSummary") -> None:
+    active_lanes = [str(drain.lane) for drain in summary.drains if drain.start_s == summary.time_s]
+    coming = [drain for drain in summary.drains if drain.start_s > summary.time_s][:_LISTED_DRAIN_COUNT]
+    typer.echo(f"\nLanes in a polar drain now: {' '.join(active_lanes) or 'none'}")
+    if coming:
+        rows: list[list[object]] = [[drain.lane, f"{drain.start_s:g}"] for drain in coming]
+        _print_table("Next polar drains", ["Lane", "Start (s)"], rows)
+
+
+def _print_table(title: str, columns: list[str], rows: list[list[object]]) -> None:
+    from rich import box
+    from rich.console import Console
+    from rich.table import Table
+
+    table = Table(*columns, box=box.SIMPLE_HEAD, show_edge=False)
+    for row in rows:
+        table.add_row(*map(str, row))
+    typer.echo(f"\n{title}")
+    Console(width=_TABLE_WIDTH).print(table)
