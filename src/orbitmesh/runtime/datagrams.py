@@ -57,7 +57,7 @@ class DatagramEndpoint:
             self._send_fragments(kind, destination, time, payload)
 
     def receive_datagram(self) -> Arrival | None:
-        """Read one datagram, and return the payload that it completes. Raises BlockingIOError if none waits."""
+        """Read one datagram, and return the payload that it completes. May raise BlockingIOError."""
         datagram = self.socket.recv(MAX_DATAGRAM_BYTES)
         if len(datagram) < HEADER.size:
             return None

@@ -166,7 +166,9 @@ class Launcher:
                         await store.execute(self._cluster.deployment.create_bootstrap_transactions())
                         self._is_store_bootstrapped = True
                     plans.add_plans((await store.execute([plans.create_read_transaction()]))[0])
-                await asyncio.sleep(SAMPLE_INTERVAL_S if self._cluster.ready_time else POLL_INTERVAL_S)
+                await asyncio.sleep(
+                    POLL_INTERVAL_S if self._cluster.ready_time is None else SAMPLE_INTERVAL_S
+                )
         finally:
             await store.close()
 

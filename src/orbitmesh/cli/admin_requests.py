@@ -1,0 +1,18 @@
+"""One blocking request to the admin API."""
+
+from typing import Any
+
+
+def request_admin_api(admin_url: str, path: str, body: dict[str, Any] | None = None) -> Any:
+    """GET path, or POST body to it. Raises UsageError if the admin API is unreachable or declines."""
+    import asyncio
+
+    import aiohttp
+
+    from orbitmesh.bench.admin import AdminClient
+
+    async def send_request() -> Any:
+        async with aiohttp.ClientSession() as session:
+            return await AdminClient(session, admin_url).request_json(path, body)
+
+    return asyncio.run(send_request())

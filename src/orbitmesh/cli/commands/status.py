@@ -1,0 +1,67 @@
+"""`orbitmesh status`: show a running cluster."""
+
+import json
+from collections import Counter, defaultdict
+from statistics import median
+from typing import Any
+
+import typer
+
+from orbitmesh.cli.admin_requests import request_admin_api
+from orbitmesh.cli.options import DEFAULT_ADMIN_URL, AdminUrlOption, JsonOption
+
+LISTED_NAME_COUNT = 5
+
+
+def register_commands(app: typer.Typer) -> None:
+    app.command("status")(show_status)
+
+
+def show_status(admin_url: AdminUrlOption = DEFAULT_ADMIN_URL, is_json: JsonOption = False) -> None:
+    """Show the nodes, links, epoch, migrations and faults of a running cluster."""
+    status = request_admin_api(admin_url, "/status")
+    if is_json:
+        print(json.dumps(status))
+        return
+    for label, text in create_summary(status):
+        print(f"{label:<12}{text}")
+
+
+def create_summary(status: dict[str, Any]) -> list[tuple[str, str]]:
+    nodes, links = status["nodes"], status["links"]
+    satellites = sorted(
+        (node for node in nodes if node["role"] == "satellite"), key=lambda node: -node["utilization"]
+    )
+    rows = [
+        ("scenario", f"{status['scenario']}, placement {status['placement']}, time {status['time']:.1f} s"),
+        ("nodes", ", ".join(f"{count} {role}" for role, count in Counter(n["role"] for n in nodes).items())),
+        ("links", f"{sum(link['up'] for link in links)} up of {len(links)} scheduled"),
+        ("leader", next((node["name"] for node in nodes if node.get("leader")), "none")),
+        ("epoch", f"{status['epoch']}, {status['migrated_bytes'] / 1e6:.0f} MB migrated"),
+        (
+            "boards",
+            f"median utilization {median(node['utilization'] for node in satellites):.0%}, "
+            f"busiest {satellites[0]['name']} at {satellites[0]['utilization']:.0%}",
+        ),
+        ("host", f"{status['host_cpu_cores']:.1f} cores, p99 lateness {status['lateness_p99_ms']:.2f} ms"),
+        ("stations", join_names(status["station_urls"])),
+    ]
+    names_by_state = defaultdict(list)
+    for node in nodes:
+        if node["state"] != "running":
+            names_by_state[node["state"]].append(node["name"])
+    rows += [(state, join_names(names)) for state, names in names_by_state.items()]
+    rows += [
+        ("migration", ", ".join(f"{key} {value}" for key, value in migration.items()))
+        for migration in status["migrations"]
+    ]
+    for fault in status["faults"]:
+        targets = fault["nodes"] + [":".join(link) for link in fault["links"]]
+        end = "with no end" if fault["end_time"] is None else f"until {fault['end_time']:.1f} s"
+        rows.append(("fault", f"{fault['action']} {join_names(targets)} {end}"))
+    return rows
+
+
+def join_names(names: list[str]) -> str:
+    omitted_count = len(names) - LISTED_NAME_COUNT
+    return ", ".join(names[:LISTED_NAME_COUNT]) + (f" and {omitted_count} more" if omitted_count > 0 else "")

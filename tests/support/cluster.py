@@ -1,0 +1,101 @@
+"""Runs `orbitmesh up small` as real processes on free ports."""
+
+import os
+import select
+import signal
+import subprocess
+import sys
+import time
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from contextlib import contextmanager
+from pathlib import Path
+from typing import Any, TypeVar
+
+import httpx
+
+from orbitmesh.runtime.ports import find_free_ports
+
+READY_TIMEOUT_S = 240.0
+REQUEST_TIMEOUT_S = 60.0
+STATION_PORT_COUNT = 16
+Result = TypeVar("Result")
+
+
+def wait_until(get_result: Callable[[], Result], timeout_s: float = 60.0) -> Result:
+    """Return the first truthy result."""
+    deadline = time.monotonic() + timeout_s
+    while not (result := get_result()):
+        assert time.monotonic() < deadline, f"the condition did not hold within timeout_s={timeout_s}"
+        time.sleep(0.05)
+    return result
+
+
+class RunningCluster:
+    """One launcher. Its log is in directory, and its state in directory / "state"."""
+
+    def __init__(
+        self,
+        directory: Path,
+        model_directory: Path,
+        arguments: Sequence[str] = (),
+        scenario: str = "small",
+        environment: Mapping[str, str] | None = None,
+    ) -> None:
+        directory.mkdir(parents=True, exist_ok=True)
+        admin_port = find_free_ports(1 + STATION_PORT_COUNT)
+        self.admin_url = f"http://127.0.0.1:{admin_port}"
+        self.state_directory = directory / "state"
+        self.log_path = directory / "launcher.log"
+        command = [sys.executable, "-m", "orbitmesh", "up", scenario, "--model", str(model_directory)]
+        command += ["--admin-port", str(admin_port), "--port", str(admin_port + 1)]
+        command += ["--state-directory", str(self.state_directory), *arguments]
+        with self.log_path.open("ab") as log_file:
+            self.process = subprocess.Popen(
+                command, stdout=subprocess.PIPE, stderr=log_file, env={**os.environ, **(environment or {})}
+            )
+
+    def __enter__(self) -> "RunningCluster":
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.stop()
+
+    def wait_until_ready(self) -> None:
+        assert self.process.stdout is not None
+        is_readable = select.select([self.process.stdout], [], [], READY_TIMEOUT_S)[0]
+        assert is_readable and self.process.stdout.readline().startswith(b"ready"), self.log_path.read_text()
+
+    def stop(self, signal_number: int = signal.SIGTERM) -> int:
+        """Signal the launcher, and return its exit status."""
+        self.process.send_signal(signal_number)
+        try:
+            self.process.communicate(timeout=REQUEST_TIMEOUT_S)
+        finally:
+            self.process.kill()
+        return self.process.returncode
+
+    @property
+    def station_urls(self) -> list[str]:
+        return self.get_status()["station_urls"]
+
+    def get_status(self) -> dict[str, Any]:
+        return httpx.get(f"{self.admin_url}/status", timeout=REQUEST_TIMEOUT_S).raise_for_status().json()
+
+    def get_node(self, name: str) -> dict[str, Any]:
+        return next(node for node in self.get_status()["nodes"] if node["name"] == name)
+
+    def wait_for_state(self, name: str, state: str) -> dict[str, Any]:
+        return wait_until(lambda: (node := self.get_node(name))["state"] == state and node)
+
+    def inject_fault(self, action: str, duration_s: float | None = None, **targets: Any) -> None:
+        """targets is nodes=[...] or links=[[a, b], ...]."""
+        body = {"action": action, "duration_s": duration_s, **targets}
+        httpx.post(f"{self.admin_url}/faults", json=body, timeout=REQUEST_TIMEOUT_S).raise_for_status()
+
+
+@contextmanager
+def start_cluster(directory: Path, model_directory: Path, *arguments: str) -> Iterator[RunningCluster]:
+    """Start `small` with further arguments of `orbitmesh up`, and wait until it is ready."""
+    with RunningCluster(directory, model_directory, arguments) as cluster:
+        cluster.wait_until_ready()
+        yield cluster
