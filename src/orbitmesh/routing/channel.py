@@ -148,14 +148,12 @@ class Channel:
         self._retry_deadline = deadline
 
     def _update_timer(self) -> None:
-        """Replace the timer if it is too late, or if it would soon fire with nothing to do.
+        """Replace the timer if it is too late, or if it would fire with nothing to do.
 
         A wake-up of the process costs far more than replacing a timer.
         """
         deadline = min(self._acknowledgement_deadline, self._retry_deadline)
         if deadline <= self._timer_time <= deadline + TIMER_SLACK_S:
-            return
-        if self._environment.now + ACKNOWLEDGEMENT_DELAY_S < self._timer_time < deadline < inf:
             return
         if self._timer is not None:
             self._timer.cancel()
