@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 from scipy.spatial.transform import Rotation
 
+from orbitmesh.errors import UsageError
 from orbitmesh.orbit.contact_plan import ContactPlan
 from orbitmesh.scenario.loading import list_bundled_scenarios, load_scenario
 from orbitmesh.scenario.nodes import NodeDirectory
@@ -23,7 +24,7 @@ SHELLS = {
     },
     "retrograde": {"plane_count": 8, "inclination_deg": 97.6, "phasing": 2},
     "equatorial": {"plane_count": 9, "inclination_deg": 0, "phasing": 1},
-    "no-in-plane-line-of-sight": {"plane_count": 20, "satellites_per_plane": 4, "phasing": 0},
+    "sparsest-planes": {"plane_count": 20, "satellites_per_plane": 8, "phasing": 0},
     "two-planes": {"plane_count": 2, "raan_spread_deg": 360, "altitude_km": 20_000},
     "one-satellite": {"plane_count": 1, "satellites_per_plane": 1},
 }
@@ -103,6 +104,11 @@ def test_links_match_the_positions(shell_name, t):
     )
     symmetric = expected | {(b, a): delay for (a, b), delay in expected.items()}
     assert dict(plan.get_graph(t).todok().items()) == pytest.approx(symmetric)
+
+
+def test_shell_without_in_plane_line_of_sight_is_rejected():
+    with pytest.raises(UsageError, match=r"satellites_per_plane = 7 .* at least 8 "):
+        ContactPlan(load_scenario("lumara", ["constellation.satellites_per_plane=7"]))
 
 
 def test_coordinates_are_earth_fixed():

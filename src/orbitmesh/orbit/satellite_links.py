@@ -11,6 +11,7 @@ import math
 import numpy as np
 from numpy.typing import NDArray
 
+from orbitmesh.errors import UsageError
 from orbitmesh.orbit.geometry import EARTH_RADIUS_KM, LIGHT_SPEED_KM_S, FloatArray, Geometry
 from orbitmesh.scenario.settings import ConstellationSettings, Scenario
 
@@ -24,6 +25,7 @@ class SatelliteLinks:
         self._frequency_rad_s = 2 * geometry.mean_motion_rad_s
         self._delay_scale_s = math.sqrt(2) * geometry.radius_km / LIGHT_SPEED_KM_S
 
+        _check_in_plane_visibility(scenario.constellation, geometry.radius_km)
         ends = _list_adjacent_pairs(scenario.constellation)
         means, amplitudes, phases = self._fit_cosines(geometry, ends)
         horizon_cosine = 2 * (EARTH_RADIUS_KM / geometry.radius_km) ** 2 - 1
@@ -93,6 +95,16 @@ class SatelliteLinks:
         separations = 1 - means - amplitudes * np.cos(self._frequency_rad_s * t + phases)
         delays = self._delay_scale_s * np.sqrt(np.maximum(separations, MIN_SEPARATION))
         return np.where(has_outage.any(axis=1), np.inf, delays)
+
+
+def _check_in_plane_visibility(shell: ConstellationSettings, radius_km: float) -> None:
+    """Reject a shell whose slots can never reach each other."""
+    min_slot_count = math.floor(math.pi / math.acos(EARTH_RADIUS_KM / radius_km)) + 1
+    if 1 < shell.satellites_per_plane < min_slot_count:
+        raise UsageError(
+            f"constellation.satellites_per_plane = {shell.satellites_per_plane} blocks in-plane links "
+            f"at altitude_km = {shell.altitude_km}; use at least {min_slot_count} or raise altitude_km"
+        )
 
 
 def _list_adjacent_pairs(shell: ConstellationSettings) -> NDArray[np.int64]:

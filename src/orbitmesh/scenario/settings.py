@@ -40,7 +40,8 @@ class LinkSettings(Section):
     failure_probability: Probability
     detection_delay_ms: NonNegativeFloat
     frame_loss_probability: Probability
-    max_frame_bytes: int = Field(ge=65_536)
+    max_frame_bytes: int = Field(ge=524_288)
+    """Messages are not fragmented, and bulk chunks are 256 KiB plus metadata."""
 
 
 class BoardSettings(Section):
