@@ -2,8 +2,6 @@
 
 import dataclasses
 
-from orbitmesh.protocol.lane_records import CONTROL_PREFIX, decode_committed_plans
-from orbitmesh.protocol.transactions import Transaction
 from tests.support.control_cluster import SPARE, ControlCluster, replace_satellite
 
 
@@ -36,8 +34,7 @@ def test_same_deployment_continues_in_its_committed_epochs(cluster):
 def test_other_deployment_uses_neither_stored_plans_nor_their_epochs(cluster):
     migrate_lane(cluster)
     restart_cluster(cluster, "another")
-    (result,) = cluster.store.execute([Transaction(read_prefixes=(CONTROL_PREFIX,))])
-    plans = decode_committed_plans(result.values)
+    plans = [cluster.get_record(lane).plan for lane in range(2)]
     assert [(plan.epoch, plan.stages) for plan in plans] == [
         (3, plan.stages) for plan in cluster.initial_plan
     ]

@@ -92,7 +92,7 @@ class ControlDeployment(Deployment):
 
 
 class ControlCluster(Simulation):
-    """`small` with two fixed lanes that only proposals change, or with the planner's if is_planned."""
+    """`small` with two fixed lanes, or with the planner's if is_planned."""
 
     def __init__(
         self,
@@ -100,16 +100,23 @@ class ControlCluster(Simulation):
         overrides: Sequence[str] = (),
         is_planned: bool = False,
         impairments: Impairments | None = None,
+        deployment_type: type[Deployment] = ControlDeployment,
     ) -> None:
         scenario = load_scenario("small", overrides)
         fields = vars(create_deployment(scenario, checkpoint, "mesh"))
         if not is_planned:
             plan = tuple(create_lane_plan(lane, members) for lane, members in enumerate(LANE_MEMBERS))
             fields = {**fields, "placement": "fixed", "initial_plan": plan}
-        self.deployment = ControlDeployment(**fields)
+        self.deployment = deployment_type(**fields)
         super().__init__(scenario, checkpoint, impairments=impairments, deployment=self.deployment)
         self.nodes = self.context.nodes
-        self.wait_until(lambda: self.get_leaders() and all(item.lanes for item in self.get_directories()), 5)
+        self.wait_until(
+            lambda: (
+                self.get_leaders()
+                and all(self.get_node(node).get_status()["lane_count"] for node in self.nodes.stations)
+            ),
+            5,
+        )
 
     def run_for(self, duration_s: float) -> None:
         self.run_until(self.now + duration_s)

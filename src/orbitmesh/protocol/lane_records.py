@@ -71,9 +71,3 @@ class DeploymentKeys:
 def encode_first_plan(plan: Plan) -> bytes:
     """Compress the plans of all lanes into one value, so that one transaction commits them all."""
     return zlib.compress(msgspec.msgpack.encode(plan))
-
-
-def decode_committed_plans(values: Mapping[str, bytes]) -> list[LanePlan]:
-    """Return the running deployment's committed plans, given the store's entries under CONTROL_PREFIX."""
-    keys = DeploymentKeys(values.get(DEPLOYMENT_KEY, b"").decode())
-    return [record.plan for record in keys.decode_records(values).values()]
