@@ -1,6 +1,5 @@
 """Starts `orbitmesh up` as a child process, and stops it again."""
 
-import ctypes
 import random
 import select
 import signal
@@ -14,7 +13,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from orbitmesh.errors import UsageError
-from orbitmesh.runtime.supervisor import PR_SET_PDEATHSIG
+from orbitmesh.runtime.forking import set_parent_death_signal
 
 PORT_RANGE = range(12000, 30000)
 """Below the range from which the kernel assigns ephemeral ports."""
@@ -46,7 +45,6 @@ def start_cluster(arguments: Sequence[str], port: int, admin_port: int, log_path
     From then on SIGTERM raises KeyboardInterrupt in this process, so that the directory is removed.
     """
     signal.signal(signal.SIGTERM, signal.default_int_handler)
-    set_process_option = ctypes.CDLL(None).prctl
     with tempfile.TemporaryDirectory(prefix="orbitmesh-") as state_directory, log_path.open("wb") as log_file:
         command = [sys.executable, "-m", "orbitmesh", "up", *arguments, "--state-directory", state_directory]
         command += ["--port", str(port), "--admin-port", str(admin_port)]
@@ -56,7 +54,7 @@ def start_cluster(arguments: Sequence[str], port: int, admin_port: int, log_path
             stdin=subprocess.DEVNULL,
             stdout=subprocess.PIPE,
             stderr=log_file,
-            preexec_fn=lambda: set_process_option(PR_SET_PDEATHSIG, int(signal.SIGTERM)),
+            preexec_fn=lambda: set_parent_death_signal(signal.SIGTERM),
         ) as process:
             try:
                 _wait_until_ready(process, log_path)

@@ -13,10 +13,11 @@ import psutil
 
 from orbitmesh.emulation.faults import ActiveFaults, FaultRecord, NodeState
 from orbitmesh.runtime.datagrams import FAULT_NOTICE_KIND, DatagramEndpoint
+from orbitmesh.runtime.forking import fork_process
 from orbitmesh.runtime.node_programs import NodePrograms
 from orbitmesh.runtime.options import LOOPBACK_ADDRESS
 from orbitmesh.runtime.status import NodeStatus
-from orbitmesh.runtime.supervisor import NodeCommand, Supervisor, fork_process
+from orbitmesh.runtime.supervisor import NodeCommand, Supervisor
 
 logger = logging.getLogger(__name__)
 

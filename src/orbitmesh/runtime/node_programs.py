@@ -10,6 +10,7 @@ from orbitmesh.api.server import serve_api
 from orbitmesh.runtime.datagrams import DatagramEndpoint
 from orbitmesh.runtime.deployment import Deployment
 from orbitmesh.runtime.disks import DirectoryDisk
+from orbitmesh.runtime.forking import fork_process
 from orbitmesh.runtime.ground_driver import GroundDriver
 from orbitmesh.runtime.logs import configure_logging
 from orbitmesh.runtime.options import LaunchOptions
@@ -63,7 +64,8 @@ class NodePrograms:
         endpoint = DatagramEndpoint(node, udp_socket, self.ports.address_book, self.shared.clock)
         disk = DirectoryDisk(self.state.get_node_directory(self.get_name(node)))
         if should_preload and node in nodes.satellites:
-            self.deployment.preload_satellite(node, disk)
+            # This reads every lane's plan. A temporary child keeps the copied pages out of the node.
+            os.waitpid(fork_process(lambda: self.deployment.preload_satellite(node, disk)), 0)
         endpoint.discard_datagrams()
         self.shared.statuses.write_value(node, NodeStatus("starting", os.getpid()))
         self._wait_for_start()

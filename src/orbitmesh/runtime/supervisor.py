@@ -4,23 +4,21 @@ It is forked before the launcher starts an event loop or a thread, so every node
 begins from the same clean state. Each process has the kernel kill it when its parent dies.
 """
 
-import ctypes
 import logging
 import os
 import select
 import signal
 import socket
 import time
-from collections.abc import Callable
 
 import msgspec
 
 from orbitmesh.emulation.faults import NodeState
+from orbitmesh.runtime.forking import fork_process
 from orbitmesh.runtime.node_programs import NodePrograms
 
 logger = logging.getLogger(__name__)
 
-PR_SET_PDEATHSIG = 1
 POLL_INTERVAL_MS = 100
 RESTART_DELAY_S = 1.0
 MAX_COMMAND_BYTES = 256
@@ -33,23 +31,6 @@ class NodeCommand(msgspec.Struct, frozen=True):
     state: NodeState
     should_wipe: bool = False
     should_preload: bool = False
-
-
-def fork_process(function: Callable[[], None]) -> int:
-    """Run function in a child that receives SIGKILL when this process dies, and return its pid."""
-    parent_pid = os.getpid()
-    if pid := os.fork():
-        return pid
-    exit_status = 1
-    try:
-        ctypes.CDLL(None).prctl(PR_SET_PDEATHSIG, int(signal.SIGKILL))
-        if os.getppid() == parent_pid:
-            function()
-            exit_status = 0
-    except BaseException:
-        logger.exception("process failed")
-    finally:
-        os._exit(exit_status)
 
 
 class Supervisor:
