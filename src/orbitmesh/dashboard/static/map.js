@@ -2,6 +2,9 @@
 
 import { COLORS, drawLabel, fillCircle, getLoadColor, prepareCanvas, strokeSegments } from "./canvas.js";
 
+/** As a share of the map's width. A wider ring is near a pole, where a polygon would misrepresent it. */
+const MAX_RING_RADIUS = 0.08;
+
 export function drawMap(cluster, viewport, landPolygons, selectedNodes) {
   const { context } = prepareCanvas(viewport.canvas);
   if (viewport.isEarth) drawLand(context, viewport, landPolygons);
@@ -46,12 +49,16 @@ function drawLanes(context, cluster, viewport) {
 }
 
 function fillRing(context, viewport, nodes) {
-  const points = nodes.map((node) => viewport.getSegments(nodes[0], node)[0].slice(2));
+  const points = nodes.map((node) => viewport.unwrapPoint(viewport.points[node], viewport.points[nodes[0]]));
   const [centerX, centerY] = [0, 1].map((axis) => points.reduce((sum, point) => sum + point[axis], 0) / points.length);
+  if (viewport.isEarth && points.some(([x]) => Math.abs(x - centerX) > MAX_RING_RADIUS * viewport.width)) return;
   const getAngle = ([x, y]) => Math.atan2(y - centerY, x - centerX);
-  context.beginPath();
-  for (const point of points.sort((a, b) => getAngle(a) - getAngle(b))) context.lineTo(...point);
-  context.fill();
+  points.sort((a, b) => getAngle(a) - getAngle(b));
+  for (const shift of [-viewport.width, 0, viewport.width]) {
+    context.beginPath();
+    for (const [x, y] of points) context.lineTo(x + shift, y);
+    context.fill();
+  }
 }
 
 function drawLinks(context, cluster, viewport) {

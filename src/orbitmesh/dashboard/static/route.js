@@ -3,7 +3,7 @@
 import { COLORS, drawLabel, fillCircle, prepareCanvas, strokeSegments } from "./canvas.js";
 import { getElement } from "./dom.js";
 
-const ANIMATION_MS = 600;
+const MAX_ANIMATION_MS = 600;
 const MIN_LABEL_HEIGHT = 9;
 
 export class RouteView {
@@ -11,6 +11,7 @@ export class RouteView {
   #satellites = [];
   #hops = [];
   #startTime = 0;
+  #durationMs = MAX_ANIMATION_MS;
   #frame = 0;
 
   constructor(cluster, viewport) {
@@ -24,6 +25,8 @@ export class RouteView {
     this.#satellites = [...new Set(path)];
     const hops = path.slice(1).map((node, index) => [path[index], node]).filter(([a, b]) => a !== b);
     this.#hops = [...new Map(hops.map((hop) => [hop.toSorted().join(), hop])).values()];
+    // An animation as long as the previous gap ends at about the time when the next token arrives.
+    this.#durationMs = Math.min(MAX_ANIMATION_MS, performance.now() - this.#startTime);
     this.#startTime = performance.now();
     getElement("route-summary").textContent =
       `token ${sequenceNumber} · epoch ${epoch} · ${this.#satellites.length} satellites`;
@@ -38,7 +41,7 @@ export class RouteView {
 
   #drawOverlay() {
     const { context } = prepareCanvas(getElement("route-overlay"));
-    const progress = (performance.now() - this.#startTime) / ANIMATION_MS;
+    const progress = (performance.now() - this.#startTime) / this.#durationMs;
     const segments = this.#hops.flatMap((hop) => this.viewport.getSegments(...hop));
     strokeSegments(context, segments, { strokeStyle: COLORS.ocean, lineWidth: 5, globalAlpha: 0.7 });
     strokeSegments(context, segments, { strokeStyle: COLORS.route, lineWidth: 2 });

@@ -2,6 +2,13 @@
 
 const MAX_ZOOM = 12;
 const STATION_ROW_HEIGHT = 0.07;
+const ARC_STEP_DEG = 10;
+const DEGREE = Math.PI / 180;
+
+function convertToVector(longitude, latitude) {
+  const radius = Math.cos(latitude * DEGREE);
+  return [radius * Math.cos(longitude * DEGREE), radius * Math.sin(longitude * DEGREE), Math.sin(latitude * DEGREE)];
+}
 
 export class Viewport {
   isEarth = true;
@@ -26,11 +33,19 @@ export class Viewport {
     return this.#convertToPixels((longitude + 180) / 360, (90 - latitude) / 180);
   }
 
-  /** Returns the link between two nodes as one segment, or as two if it crosses the edge of the map. */
+  /** Returns the copy of point, shifted by whole map widths, that is nearest to origin. */
+  unwrapPoint([x, y], [originX]) {
+    return [x - this.width * Math.round((x - originX) / this.width), y];
+  }
+
+  /** Returns the [x1, y1, x2, y2] segments of the link between two nodes, on both sides of the map's edge. */
   getSegments(a, b) {
-    const [[x1, y1], [x2, y2]] = [this.points[a], this.points[b]];
-    const shift = this.width * Math.round((x2 - x1) / this.width);
-    return shift ? [[x1, y1, x2 - shift, y2], [x1 + shift, y1, x2, y2]] : [[x1, y1, x2, y2]];
+    const path = [this.points[a], ...this.#getArcPoints(a, b), this.points[b]];
+    return path.slice(1).flatMap((end, index) => {
+      const [start, nearestEnd] = [path[index], this.unwrapPoint(end, path[index])];
+      const segment = [...start, ...nearestEnd];
+      return nearestEnd[0] === end[0] ? [segment] : [segment, [...this.unwrapPoint(start, end), ...end]];
+    });
   }
 
   zoomAt([x, y], factor) {
@@ -46,6 +61,18 @@ export class Viewport {
       clampOffset(this.offset[0] + deltaX, this.canvas.clientWidth),
       clampOffset(this.offset[1] + deltaY, this.canvas.clientHeight),
     ];
+  }
+
+  /** Returns the inner points of the great circle from a to b, which bends visibly near the poles. */
+  #getArcPoints(a, b) {
+    const span = Math.abs(this.unwrapPoint(this.points[b], this.points[a])[0] - this.points[a][0]) / this.width;
+    const segmentCount = Math.ceil((span * 360) / ARC_STEP_DEG);
+    if (!this.isEarth || segmentCount < 2) return [];
+    const [start, end] = [a, b].map((node) => convertToVector(...this.#getCoordinates(node)));
+    return Array.from({ length: segmentCount - 1 }, (_, index) => {
+      const [x, y, z] = start.map((value, axis) => value + ((end[axis] - value) * (index + 1)) / segmentCount);
+      return this.projectCoordinates(Math.atan2(y, x) / DEGREE, Math.atan2(z, Math.hypot(x, y)) / DEGREE);
+    });
   }
 
   #getCoordinates(node) {
