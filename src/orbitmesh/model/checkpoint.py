@@ -14,7 +14,7 @@ from huggingface_hub.errors import HFValidationError
 from orbitmesh.errors import UsageError
 from orbitmesh.model.arithmetic import Block
 from orbitmesh.model.blocks import BlockCatalog
-from orbitmesh.model.config import ModelConfig, read_model_config
+from orbitmesh.model.config import ModelConfig, read_config_file, read_model_config
 from orbitmesh.model.packing import pack_blocks
 from orbitmesh.model.stand_in import STAND_IN_VERSION, create_stand_in
 from orbitmesh.model.tensors import TensorReader
@@ -86,6 +86,8 @@ def _download_checkpoint(hub_id: str) -> Path:
     if not HUB_ID_PATTERN.fullmatch(hub_id):
         raise UsageError(f"--model {hub_id} is not a directory; {advice}")
     try:
+        # An unsupported model is rejected before its weights are downloaded.
+        read_config_file(Path(huggingface_hub.snapshot_download(hub_id, allow_patterns="config.json")))
         return Path(huggingface_hub.snapshot_download(hub_id, allow_patterns=HUB_FILE_PATTERNS))
     except (OSError, HFValidationError) as error:
         raise UsageError(

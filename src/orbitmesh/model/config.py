@@ -80,7 +80,7 @@ class ConfigFile(BaseModel):
         return self.head_dim or self.hidden_size // self.num_attention_heads
 
 
-def _read_config_file(directory: Path) -> ConfigFile:
+def read_config_file(directory: Path) -> ConfigFile:
     path = directory / "config.json"
     values = read_json_object(path)
     generation_values = read_json_object(directory / "generation_config.json", is_required=False)
@@ -111,7 +111,7 @@ def _read_config_file(directory: Path) -> ConfigFile:
 
 
 def read_model_config(directory: Path, name: str, block_dtype: np.dtype[Any]) -> ModelConfig:
-    file = _read_config_file(directory)
+    file = read_config_file(directory)
     is_granite = file.model_type == "granitemoe"
     eos_token_ids = [file.eos_token_id] if isinstance(file.eos_token_id, int) else file.eos_token_id or []
     rope_theta = (file.rope_parameters or RopeSettings()).rope_theta or file.rope_theta

@@ -6,11 +6,11 @@ of any rank, and are not checked.
 """
 
 import operator
+from collections.abc import Callable
 from typing import Any
 
-from llvmlite import ir
+from llvmlite import ir  # type: ignore[import-untyped]
 from numba import types
-from numba.core import cgutils
 from numba.extending import intrinsic, models, overload, register_model
 
 LANE_COUNT = 16
@@ -31,7 +31,12 @@ VECTOR = VectorType()
 @register_model(VectorType)
 class VectorModel(models.PrimitiveModel):
     def __init__(self, manager: Any, numba_type: VectorType) -> None:
-        super().__init__(manager, numba_type, _FLOATS)
+        super().__init__(manager, numba_type, _FLOATS)  # type: ignore[no-untyped-call]
+
+
+def _define_intrinsic(definition: Callable[..., Any]) -> Callable[..., Any]:
+    """Apply numba's intrinsic decorator. Callers omit the definition's first parameter."""
+    return intrinsic(definition)
 
 
 def _emit_pointer(context: Any, builder: Any, signature: Any, arguments: Any, vector_type: Any) -> Any:
@@ -46,7 +51,7 @@ def _emit_broadcast(builder: Any, value: Any) -> Any:
     return builder.shuffle_vector(first_lane, undefined, _INT32S(0))
 
 
-@intrinsic
+@_define_intrinsic
 def broadcast_scalar(typing_context: Any, value: Any) -> Any:
     def emit(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
         return _emit_broadcast(builder, arguments[0])
@@ -54,7 +59,7 @@ def broadcast_scalar(typing_context: Any, value: Any) -> Any:
     return VECTOR(types.float32), emit
 
 
-@intrinsic
+@_define_intrinsic
 def load_vector(typing_context: Any, array: Any, index: Any) -> Any:
     """Load from a float32 array, or from a uint16 array that holds bfloat16 bits."""
 
@@ -68,7 +73,7 @@ def load_vector(typing_context: Any, array: Any, index: Any) -> Any:
     return VECTOR(array, types.intp), emit
 
 
-@intrinsic
+@_define_intrinsic
 def load_lanes(typing_context: Any, array: Any, index: Any, lane_count: Any) -> Any:
     """Load the first lane_count lanes from a float32 array. The others are zero and are not read."""
 
@@ -78,13 +83,13 @@ def load_lanes(typing_context: Any, array: Any, index: Any, lane_count: Any) -> 
         mask = builder.icmp_signed("<", lane_indexes, _emit_broadcast(builder, arguments[2]))
         operands = [pointer, ir.IntType(32)(1), mask, _FLOATS(0.0)]
         function_type = ir.FunctionType(_FLOATS, [operand.type for operand in operands])
-        function = cgutils.get_or_insert_function(builder.module, function_type, "llvm.masked.load.v16f32.p0")
+        function = builder.module.declare_intrinsic("llvm.masked.load.v16f32.p0", fnty=function_type)
         return builder.call(function, operands)
 
     return VECTOR(array, types.intp, types.int32), emit
 
 
-@intrinsic
+@_define_intrinsic
 def store_vector(typing_context: Any, array: Any, index: Any, vector: Any) -> Any:
     def emit(context: Any, builder: Any, signature: Any, arguments: Any) -> None:
         builder.store(arguments[2], _emit_pointer(context, builder, signature, arguments, _FLOATS), align=1)
@@ -92,7 +97,7 @@ def store_vector(typing_context: Any, array: Any, index: Any, vector: Any) -> An
     return types.void(array, types.intp, VECTOR), emit
 
 
-@intrinsic
+@_define_intrinsic
 def add_truncated(typing_context: Any, array: Any, index: Any, vector: Any) -> Any:
     """Add the lanes, rounded toward zero, to an int64 array. Each must be within the int64 range."""
 
@@ -104,7 +109,7 @@ def add_truncated(typing_context: Any, array: Any, index: Any, vector: Any) -> A
     return types.void(array, types.intp, VECTOR), emit
 
 
-@intrinsic
+@_define_intrinsic
 def shift_into_exponent(typing_context: Any, vector: Any) -> Any:
     """Return the floats whose biased exponents are the low mantissa bits of the lanes."""
 
@@ -117,7 +122,7 @@ def shift_into_exponent(typing_context: Any, vector: Any) -> Any:
 def _overload_binary(function: Any, emit_instruction: Any) -> None:
     """Define function(vector, vector) and function(vector, scalar). A scalar is rounded to float32."""
 
-    @intrinsic
+    @_define_intrinsic
     def apply_instruction(typing_context: Any, left: Any, right: Any) -> Any:
         def emit(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
             operand = arguments[1] if right == VECTOR else _emit_broadcast(builder, arguments[1])

@@ -14,7 +14,7 @@ from pathlib import Path
 from random import Random
 
 import numpy as np
-from safetensors.numpy import save_file
+import safetensors.numpy
 
 from orbitmesh.errors import UsageError
 from orbitmesh.model.arithmetic import Block, FixedArray, FloatArray
@@ -40,7 +40,7 @@ from orbitmesh.model.vocabulary import (
 __all__ = ["STAND_IN_VERSION", "TOPIC_COUNT", "create_prompt", "create_stand_in"]
 
 # Names the cached copy. Increment it when a change alters the files that a seed produces.
-STAND_IN_VERSION = 0
+STAND_IN_VERSION = 1
 
 HIDDEN_SIZE, HEAD_COUNT, HEAD_SIZE = 64, 16, 2
 EXPERT_COUNT, TOP_K, EXPERT_SIZE = 8, 2, 32
@@ -69,6 +69,7 @@ def create_stand_in(
     generator = np.random.default_rng(seed)
     embedding, head = _create_embedding_and_head(generator)
     layers = [_create_layer(generator, layer_count) for _ in range(layer_count)]
+    _sharpen_attention(layers[0], layer_count)
     _add_topic_heads(layers[0])
     if hot_expert_share is not None:
         config = read_model_config(directory, directory.name, embedding.dtype)
@@ -77,7 +78,7 @@ def create_stand_in(
     for index, layer in enumerate(layers):
         tensors |= {f"model.layers.{index}.{name}": tensor for name, tensor in layer.items()}
     weights = {f"{name}.weight": tensor for name, tensor in tensors.items()}
-    save_file(weights, directory / "model.safetensors", metadata={"format": "pt"})
+    (directory / "model.safetensors").write_bytes(safetensors.numpy.save(weights, metadata={"format": "pt"}))
 
 
 def _write_config(directory: Path, layer_count: int) -> None:
@@ -164,6 +165,15 @@ def _create_layer(generator: np.random.Generator, layer_count: int) -> dict[str,
         layer[f"{prefix}.w3"] = _create_input_matrix(generator, 1.0, EXPERT_SIZE)
         layer[f"{prefix}.w2"] = _create_output_matrix(generator, 2 * output_gain, EXPERT_SIZE)
     return layer
+
+
+def _sharpen_attention(layer: dict[str, FloatArray], layer_count: int) -> None:
+    """Make the output depend strongly on the position and context, which keeps replies out of loops.
+
+    In every layer, this would also amplify rounding errors until tokens differ from transformers'.
+    """
+    layer["self_attn.q_proj"] *= 4
+    layer["self_attn.o_proj"] *= 0.7 * math.sqrt(layer_count)
 
 
 def _add_topic_heads(layer: dict[str, FloatArray]) -> None:

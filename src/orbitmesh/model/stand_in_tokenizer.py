@@ -1,7 +1,7 @@
 """The stand-in's tokenizer: whole words where possible, and single bytes as the last resort.
 
-The pre-tokenizer starts a piece at every space, and the model emits only EOS and words with a leading
-space. A reply therefore always re-encodes to the same ids.
+The pre-tokenizer never joins two words, and the model emits only EOS and words with a leading space.
+A reply therefore always re-encodes to the same ids.
 """
 
 import itertools
@@ -12,7 +12,7 @@ from pathlib import Path
 
 from tokenizers import Regex, Tokenizer, decoders, models, pre_tokenizers
 
-from orbitmesh.model.vocabulary import load_words
+from orbitmesh.model.vocabulary import COMMON_WORD_COUNT, load_words
 
 VOCABULARY_SIZE = 32_000
 SPECIAL_TOKENS = ["<|system|>", "<s>", "</s>", "<|user|>", "<|assistant|>"]
@@ -20,9 +20,9 @@ BOS_TOKEN_ID = SPECIAL_TOKENS.index("<s>")
 EOS_TOKEN_ID = SPECIAL_TOKENS.index("</s>")
 # The word of rank r, with a leading space, has the id FIRST_WORD_ID + r.
 FIRST_WORD_ID = len(SPECIAL_TOKENS) + 256
-LOWERCASE_WORD_COUNT = 21_000
+LOWERCASE_WORD_COUNT = 20_000
 
-PIECE_PATTERN = r" ?\p{L}+(?:['\x{2019}]\p{L}+)?| ?\p{N}+| ?[^\s\p{L}\p{N}]+|\s+(?!\S)|\s"
+PIECE_PATTERN = r"(?:[,.;?]? |-)?\p{L}+(?:['\x{2019}]\p{L}+)?| ?\p{N}+| ?[^\s\p{L}\p{N}]+|\s+(?!\S)|\s"
 SUFFIXES = "'s \u2019s ing ed es ly er ers est ness ment ion ions ation able ity ize ized ful less ive ous"
 PUNCTUATION = '\u2014 \u2013 \u2018 \u2019 \u201c \u201d .\u201d ,\u201d ." ," ?" !" ", ". ), ). -- ...'
 CHAT_TEMPLATE = (
@@ -37,17 +37,20 @@ def _generate_pieces() -> Iterator[str]:
     words = load_words()
     yield from (f" {word}" for word in words[:LOWERCASE_WORD_COUNT])
     yield from [*SUFFIXES.split(), "\n\n", "  ", "    "]
-    curly_contractions = [word.replace("'", "\u2019") for word in words if "'" in word]
+    contractions = [word for word in words if "'" in word]
     numbers = map(str, [*range(100), *range(100, 1001, 100), *range(1950, 2040), "000"])
     for piece in [*string.ascii_letters, *string.punctuation, *PUNCTUATION.split(), *numbers]:
         yield from (piece, f" {piece}")
-    for word in curly_contractions:
-        yield from (f" {word}", f" {word.capitalize()}")
+    for word in [*contractions, *(word.replace("'", "\u2019") for word in contractions)]:
+        yield from (f" {word}", f" {word.capitalize()}", f". {word.capitalize()}", word.capitalize())
+    for word in words[:COMMON_WORD_COUNT]:
+        yield from (f"; {word}", f"? {word.capitalize()}", f", {word.capitalize()}")
     yield from map("".join, itertools.product(string.ascii_lowercase, repeat=2))
     for rank, word in enumerate(words):
         yield f" {word.capitalize()}"
-        if rank % 3 == 0:
-            yield from (words[rank // 3], words[rank // 3].capitalize())
+        if rank % 4 == 0:
+            common = words[rank // 4]
+            yield from (common, common.capitalize(), f", {common}", f". {common.capitalize()}", f"-{common}")
 
 
 def write_tokenizer(directory: Path) -> None:

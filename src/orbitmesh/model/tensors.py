@@ -6,22 +6,28 @@ from typing import Any
 import ml_dtypes
 import numpy as np
 from numpy.typing import NDArray
+from pydantic import TypeAdapter
 from safetensors import SafetensorError, safe_open
 
 from orbitmesh.errors import UsageError
 from orbitmesh.model.files import read_json_object, report_file_errors
 
 SUPPORTED_DTYPES = ("F32", "F16", "BF16")
+_WEIGHT_MAP = TypeAdapter(dict[str, str])
 
 
 class TensorReader:
     def __init__(self, directory: Path) -> None:
         self._directory = directory
         self._files: dict[str, Any] = {}
-        index = read_json_object(directory / "model.safetensors.index.json", is_required=False)
-        for file_name in sorted(set(index.get("weight_map", {}).values())) or ["model.safetensors"]:
+        index_path = directory / "model.safetensors.index.json"
+        with report_file_errors(index_path, ValueError):
+            weight_map = _WEIGHT_MAP.validate_python(
+                read_json_object(index_path, is_required=False).get("weight_map", {})
+            )
+        for file_name in sorted(set(weight_map.values())) or ["model.safetensors"]:
             with report_file_errors(directory / file_name, SafetensorError):
-                file = safe_open(directory / file_name, framework="numpy")
+                file: Any = safe_open(directory / file_name, framework="numpy")
             self._files.update(dict.fromkeys(file.keys(), file))
         self._dtypes = {name: file.get_slice(name).get_dtype() for name, file in self._files.items()}
         self.unread_names = set(self._files)
@@ -48,5 +54,5 @@ class TensorReader:
 
     def create_error(self, name: str, problem: str) -> UsageError:
         return UsageError(
-            f"model {self._directory}: tensor {name} {problem}; use an intact Mixtral or GraniteMoe checkpoint"
+            f"model {self._directory}: tensor {name} {problem}; use an intact Mixtral or GraniteMoe model"
         )

@@ -1,0 +1,116 @@
+"""Unsupported and damaged checkpoints give one-line errors, and blocks are verified."""
+
+import json
+import shutil
+from concurrent.futures import ThreadPoolExecutor
+
+import huggingface_hub
+import numpy as np
+import pytest
+from huggingface_hub.errors import LocalEntryNotFoundError
+from safetensors.numpy import load_file, save_file
+
+from orbitmesh.errors import UsageError
+from orbitmesh.model.checkpoint import load_checkpoint
+
+
+@pytest.fixture
+def directory(tiny_model_directory, tmp_path):
+    return shutil.copytree(tiny_model_directory, tmp_path / "model")
+
+
+def update_config(directory, **values):
+    path = directory / "config.json"
+    path.write_text(json.dumps(json.loads(path.read_text()) | values))
+
+
+def assert_rejected(model, expected_text):
+    with pytest.raises(UsageError) as error:
+        load_checkpoint(model)
+    assert expected_text in str(error.value)
+    assert "\n" not in str(error.value)
+
+
+@pytest.mark.parametrize(
+    ("values", "expected_text"),
+    [
+        ({"model_type": "llama"}, "model_type = 'llama'"),
+        ({"hidden_act": "gelu"}, "hidden_act = 'gelu'"),
+        ({"attention_bias": True}, "attention_bias = True"),
+        ({"rope_scaling": {"type": "linear", "factor": 2}}, "rope_scaling = "),
+        ({"rope_parameters": {"rope_type": "yarn"}}, "rope_type = 'yarn'"),
+        ({"quantization_config": {"bits": 4}}, "quantization_config = "),
+        ({"num_experts_per_tok": 9}, "num_experts_per_tok = 9"),
+        ({"num_key_value_heads": 5}, "num_key_value_heads = 5"),
+        ({"head_dim": 3}, "head_dim = 3"),
+        ({"hidden_size": 60}, "hidden_size = 60"),
+        ({"vocab_size": 1000}, "vocab_size = 1000"),
+        ({"intermediate_size": 64}, "has shape (32, 64)"),
+        ({"num_hidden_layers": 5}, "model.layers.4.input_layernorm.weight is missing"),
+        ({"num_hidden_layers": 3}, "is not part of the model"),
+    ],
+)
+def test_unsupported_configuration(directory, values, expected_text):
+    update_config(directory, **values)
+    assert_rejected(directory, expected_text)
+
+
+@pytest.mark.parametrize("name", ["config.json", "model.safetensors", "tokenizer.json"])
+def test_truncated_or_missing_file(directory, name):
+    (directory / name).write_bytes((directory / name).read_bytes()[:-20])
+    assert_rejected(directory, name)
+    (directory / name).unlink()
+    assert_rejected(directory, name)
+
+
+@pytest.mark.parametrize(
+    ("tensor", "expected_text"),
+    [(np.full(64, np.nan, np.float32), "NaN"), (np.ones(64, np.int8), "dtype I8")],
+)
+def test_invalid_tensor(directory, tensor, expected_text):
+    path = directory / "model.safetensors"
+    save_file(load_file(path) | {"model.norm.weight": tensor}, path)
+    assert_rejected(directory, expected_text)
+
+
+def test_sliding_window_limits_the_context(directory):
+    update_config(directory, sliding_window=100)
+    assert load_checkpoint(directory).config.max_position_count == 100
+
+
+def test_generation_config_overrides_the_eos_ids(directory):
+    (directory / "generation_config.json").write_text('{"eos_token_id": [2, 7]}')
+    assert load_checkpoint(directory).config.eos_token_ids == {2, 7}
+
+
+def test_digest_depends_on_the_configuration_but_not_the_directory(directory, tiny_model):
+    assert load_checkpoint(directory).digest == tiny_model.digest
+    update_config(directory, rms_norm_eps=1e-3)
+    assert load_checkpoint(directory).digest != tiny_model.digest
+
+
+def test_missing_directory_and_failed_download(monkeypatch, tmp_path):
+    def fail_download(hub_id, allow_patterns):
+        raise LocalEntryNotFoundError("no connection")
+
+    monkeypatch.setattr(huggingface_hub, "snapshot_download", fail_download)
+    assert_rejected(tmp_path / "absent", "is not a directory")
+    assert_rejected("owner/name", "download failed")
+
+
+def test_concurrent_loads_share_one_cached_stand_in(monkeypatch, tmp_path, stand_in):
+    monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path))
+    with ThreadPoolExecutor(2) as executor:
+        checkpoints = list(executor.map(load_checkpoint, [None, None]))
+    assert {checkpoint.digest for checkpoint in checkpoints} == {stand_in.digest}
+    assert checkpoints[0].directory.is_relative_to(tmp_path)
+
+
+def test_load_block_verifies_the_data(tiny_model):
+    block_id, catalog = "layer-2-expert-5", tiny_model.catalog
+    data = tiny_model.get_block_data(block_id)
+    block = catalog.load_block(block_id, data)
+    assert block is tiny_model.get_block(block_id) and not block.flags.writeable
+    assert catalog.get_size(block_id) == len(data)
+    assert catalog.load_block(block_id, data[:-1] + bytes([data[-1] ^ 1])) is None
+    assert catalog.load_block("layer-2-expert-4", data) is None

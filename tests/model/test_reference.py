@@ -1,0 +1,73 @@
+"""The reference decoder, and the `reference` and `model create` commands."""
+
+import json
+import os
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from orbitmesh.model.checkpoint import load_checkpoint
+from orbitmesh.model.reference import ReferenceDecoder, decode_requests
+from tests.support.models import create_chat_prompt
+
+
+def run_command(*arguments, input_text="", **environment):
+    command = [Path(sys.executable).with_name("orbitmesh"), *arguments]
+    return subprocess.run(
+        command, input=input_text, env=os.environ | environment, capture_output=True, text=True
+    )
+
+
+def test_eos_is_included_and_ends_the_reply(tiny_model):
+    prompt = create_chat_prompt(tiny_model, 0)
+    token_ids, digests = ReferenceDecoder(tiny_model).decode(prompt, 2000, True)
+    length = token_ids.index(*tiny_model.config.eos_token_ids) + 1
+    assert ReferenceDecoder(tiny_model).decode(prompt, 2000, False) == (token_ids[:length], digests[:length])
+
+
+def test_prefix_reuse_and_parallel_decoding_do_not_change_replies(tiny_model):
+    prompt = create_chat_prompt(tiny_model, 0)
+    history = prompt + ReferenceDecoder(tiny_model).decode(prompt, 10, True).token_ids
+    prompts = [prompt, [*history, 700], prompt, history, [*prompt[:9], 700, *prompt[10:]], prompt[:1]]
+    requests = [(prompt, 10, True) for prompt in prompts] + [(prompt, 0, True)]
+    expected = [ReferenceDecoder(tiny_model).decode(*request) for request in requests]
+    decoder = ReferenceDecoder(tiny_model)
+    assert [decoder.decode(*request) for request in requests] == expected
+    assert decode_requests(tiny_model, requests * 50) == expected * 50
+
+
+def test_command_on_a_generic_cpu_gives_the_same_digests(stand_in):
+    requests = [(create_chat_prompt(stand_in, topic), 100, topic > 0) for topic in range(3)]
+    keys = ("prompt_token_ids", "max_tokens", "ignore_eos")
+    lines = "".join(json.dumps(dict(zip(keys, request, strict=True))) + "\n" for request in requests)
+    result = run_command(
+        "reference", "--model", stand_in.directory, input_text=lines, NUMBA_CPU_NAME="generic"
+    )
+    assert result.returncode == 0, result.stderr
+    expected = [reply._asdict() for reply in decode_requests(stand_in, requests)]
+    assert [json.loads(line) for line in result.stdout.splitlines()] == expected
+
+
+@pytest.mark.parametrize(
+    ("line", "expected_text"),
+    [
+        ('{"prompt_token_ids": [5]}', "max_tokens"),
+        ('{"prompt_token_ids": [32000], "max_tokens": 1}', "32000"),
+        ('{"prompt_token_ids": [5], "max_tokens": 40000}', "40000"),
+    ],
+)
+def test_command_names_a_bad_line(tiny_model_directory, line, expected_text):
+    result = run_command("reference", "--model", tiny_model_directory, input_text=f"\n{line}\n")
+    assert (result.returncode, result.stdout) == (2, "")
+    assert "line 2" in result.stderr and expected_text in result.stderr
+
+
+def test_model_create_writes_the_stand_in_and_overwrites_nothing(stand_in, tmp_path):
+    result = run_command("model", "create", tmp_path, "--hot-expert-share", "0.6")
+    assert result.returncode == 2 and "--hot-expert-share 0.6" in result.stderr
+    assert run_command("model", "create", tmp_path).returncode == 0
+    result = run_command("model", "create", tmp_path, "--seed", "1")
+    assert result.returncode == 2 and "not empty" in result.stderr
+    assert load_checkpoint(tmp_path).digest == stand_in.digest
