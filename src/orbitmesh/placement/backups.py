@@ -20,7 +20,7 @@ class BackupFinder:
         self._host_arrays: dict[int, IntArray] = {}
 
     def find_backups(self, lane: LanePlan, failed_satellites: Iterable[int] = ()) -> ExpertHosts:
-        """Return each expert's nearest copies in other lanes, in a plane other than its first host's."""
+        """Return each expert's nearest copies in other lanes, if possible outside its first host's plane."""
         lane_order = np.argsort(self._grid.get_distances(lane.stages[0].members[0], self._first_members))
         others = [other for other in lane_order[: _SEARCHED_LANE_COUNT + 1].tolist() if other != lane.lane]
         if not others:
@@ -31,10 +31,11 @@ class BackupFinder:
         own_hosts = _get_host_array(lane.expert_hosts)
         sources = np.array([lane.stages[index].members[0] for index in lane.layer_stage_indexes])
         distances = self._grid.get_distances(sources[:, None, None], candidates)
+        is_same_plane = candidates // self._grid.slot_count == own_hosts[:, :, :1] // self._grid.slot_count
+        distances += is_same_plane * (distances.max() + 1)
         is_excluded = (
             (np.diff(candidates, prepend=-1) == 0)
-            | (candidates // self._grid.slot_count == own_hosts[:, :, :1] // self._grid.slot_count)
-            | (candidates == own_hosts[:, :, 1:])
+            | (candidates[..., None] == own_hosts[:, :, None]).any(axis=3)
             | np.isin(candidates, list(failed_satellites))
         )
         nearest = np.where(is_excluded, np.inf, distances).argsort(kind="stable")[:, :, :_BACKUP_COUNT]

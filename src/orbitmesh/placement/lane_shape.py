@@ -25,6 +25,8 @@ _DRAWS_PER_LANE = 4
 _DRAINED_SHARES = (0.0, 0.25, 1 / 3)
 _TAIL_QUANTILES = (0.98, 0.985, 0.99, 0.995)
 """Their mean estimates p99 with less sampling noise than the single quantile."""
+_MAX_VISIT_COUNT = 1200
+"""Bounds the search for a satellite that failures have cut off, which would visit the whole shell."""
 _MIN_IDLE_SHARE = 0.1
 _CHUNK_SIZES = (1, 2, 4, 8, 16, 32)
 _CHUNK_TOLERANCE = 1.1
@@ -86,7 +88,7 @@ class ShapeEvaluator:
         self._grid = grid
         self._probabilities = probabilities
         self._times = StepTimes(costs)
-        self._paths = PathFinder(contact_plan)
+        self._paths = PathFinder(contact_plan, _MAX_VISIT_COUNT)
         # Link delays repeat every half orbit.
         times = np.arange(_TIME_COUNT) * contact_plan.period_s / 2 / _TIME_COUNT
         scheduled = np.array([get_hop_delays(contact_plan, costs, float(time)) for time in times])

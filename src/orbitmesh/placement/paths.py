@@ -1,6 +1,7 @@
 """Least-delay paths between many pairs of nearby satellites."""
 
 import heapq
+import sys
 
 import numba
 import numpy as np
@@ -15,7 +16,12 @@ IntArray = NDArray[np.int64]
 
 @numba.njit(cache=True)
 def _search_paths(
-    offsets: IntArray, neighbors: IntArray, links: IntArray, link_delays: FloatArray, pairs: IntArray
+    offsets: IntArray,
+    neighbors: IntArray,
+    links: IntArray,
+    link_delays: FloatArray,
+    pairs: IntArray,
+    max_visit_count: int,
 ) -> FloatArray:
     """Run Dijkstra's algorithm only as far as each target. Consecutive pairs with one source share a search.
 
@@ -25,20 +31,21 @@ def _search_paths(
     settled_in_search = np.full(len(offsets), -1)
     settled_delays = np.zeros(len(offsets))
     heap = [(0.0, 0)]
-    search = -1
+    search, visit_count = -1, 0
     for sample in range(len(link_delays)):
         for pair in range(len(pairs)):
             source, target = pairs[pair, 0], pairs[pair, 1]
             if pair == 0 or source != pairs[pair - 1, 0]:
-                search += 1
+                search, visit_count = search + 1, 0
                 heap.clear()
                 heap.append((0.0, source))
-            while heap and settled_in_search[target] != search:
+            while heap and visit_count < max_visit_count and settled_in_search[target] != search:
                 delay, satellite = heapq.heappop(heap)
                 if settled_in_search[satellite] == search:
                     continue
                 settled_in_search[satellite] = search
                 settled_delays[satellite] = delay
+                visit_count += 1
                 for edge in range(offsets[satellite], offsets[satellite + 1]):
                     link_delay = link_delays[sample, links[edge]]
                     if link_delay < np.inf and settled_in_search[neighbors[edge]] != search:
@@ -49,7 +56,10 @@ def _search_paths(
 
 
 class PathFinder:
-    def __init__(self, contact_plan: ContactPlan) -> None:
+    """A target beyond the source's max_visit_count nearest satellites counts as unreachable."""
+
+    def __init__(self, contact_plan: ContactPlan, max_visit_count: int = sys.maxsize) -> None:
+        self._max_visit_count = max_visit_count
         ends = np.asarray(contact_plan.links, dtype=np.int64).reshape(-1, 2)
         order = np.argsort(ends.ravel(), kind="stable")
         satellite_count = int(ends.max(initial=0)) + 1
@@ -66,4 +76,6 @@ class PathFinder:
 
     def get_path_delays(self, link_delays: FloatArray, pairs: IntArray) -> FloatArray:
         """Return delays [sample, pair] for link_delays [sample, link] and pairs [pair, 2]; inf if no path."""
-        return _search_paths(self._offsets, self._neighbors, self._links, link_delays, pairs)
+        return _search_paths(
+            self._offsets, self._neighbors, self._links, link_delays, pairs, self._max_visit_count
+        )

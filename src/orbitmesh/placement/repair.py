@@ -11,6 +11,9 @@ from orbitmesh.placement.plan import HomeLayout, LanePlan, Plan, Stage
 from orbitmesh.placement.step_times import StepTimes
 from orbitmesh.scenario.costs import CostModel
 
+_PREFERENCE_S = 1e6
+"""Subtracted from the rank of a satellite that already has a role's blocks. It exceeds any delay."""
+
 
 def get_home_plan(lane: LanePlan) -> LanePlan:
     """Return lane as it was before any repair."""
@@ -81,7 +84,7 @@ class LaneRepair:
             partners = list(members.values())
             ranks = self._rank_satellites([member, *partners], partners)
             ranks[list(self._members.difference(present_substitutes))] = np.inf
-            ranks[present_substitutes] -= ranks[np.isfinite(ranks)].max(initial=0)
+            ranks[present_substitutes] -= _PREFERENCE_S
             substitute = self._reserve_blocks(ranks, self._home.satellite_blocks[member])
             if substitute is None:
                 substitute = self._reserve_blocks(ranks, stage_blocks)
@@ -98,10 +101,9 @@ class LaneRepair:
             if host not in self._unavailable:
                 continue
             ranks = self._rank_satellites(list(stage.members), hosts)
-            spread = ranks[np.isfinite(ranks)].max(initial=0)
-            ranks[list(self._current.expert_hosts[layer][expert])] -= spread
-            if host in self._substitutes:
-                ranks[self._substitutes[host]] -= 2 * spread
+            ranks[list(self._current.expert_hosts[layer][expert])] -= _PREFERENCE_S
+            if host in self._substitutes and self._substitutes[host] not in hosts:
+                ranks[self._substitutes[host]] = -2 * _PREFERENCE_S
             substitute = self._reserve_blocks(ranks, {steps.get_expert_block_id(layer, expert)})
             if substitute is not None:
                 hosts.insert(index, substitute)

@@ -1,0 +1,40 @@
+"""The output of `orbitmesh plan`."""
+
+import json
+from pathlib import Path
+
+import pytest
+import typer
+from typer.testing import CliRunner
+
+from orbitmesh.cli.commands.plan import register_commands
+from orbitmesh.errors import UsageError
+
+
+def run_command(model_directory: Path, *arguments: str) -> str:
+    app = typer.Typer()
+    register_commands(app)
+    return (
+        CliRunner()
+        .invoke(app, ["strip", f"--model={model_directory}", *arguments], catch_exceptions=False)
+        .stdout
+    )
+
+
+def test_text_lists_the_requested_lane(tiny_model_directory: Path) -> None:
+    output = run_command(tiny_model_directory, "--lane=1")
+    for expected in ("Roofline:", "Lane 1:", "Experts of lane 1", "sat-01-", "Next polar drains"):
+        assert expected in output
+
+
+def test_json_has_drains_for_the_lanes_without_pair_links(tiny_model_directory: Path) -> None:
+    report = json.loads(run_command(tiny_model_directory, "--json", "--set=service.stage_count=2"))
+    draining = {drain["lane"] for drain in report["drains"] if drain["start_s"] == 0}
+    polar = {lane["plan"]["lane"] for lane in report["lanes"] if lane["estimate"]["solo_stage_count"]}
+    assert polar and polar <= draining and len(draining) < len(report["lanes"]) / 2
+    assert report["roofline_token_time_s"] < report["median_token_time_s"] < report["board_time_s"]
+
+
+def test_unknown_lane_is_a_usage_error(tiny_model_directory: Path) -> None:
+    with pytest.raises(UsageError, match="--lane 999 does not exist"):
+        run_command(tiny_model_directory, "--lane=999")

@@ -1,0 +1,116 @@
+"""Repair, recovery and expert moves."""
+
+from dataclasses import replace
+from random import Random
+
+import msgspec
+import pytest
+
+from orbitmesh.placement.plan import LanePlan, Plan
+from orbitmesh.placement.planner import PLACEMENTS, fits_during_move
+from tests.support.planning import (
+    MIXTRAL_SHAPE,
+    TINY_SHAPE,
+    PlannerInputs,
+    create_activations,
+    create_inputs,
+    get_collision_share,
+    replace_lane,
+)
+
+PlannedShell = tuple[PlannerInputs, Plan]
+
+
+@pytest.fixture(scope="module")
+def small_memory() -> PlannedShell:
+    inputs = create_inputs(
+        "lumara-small-memory",
+        "constellation.plane_count=7",
+        "constellation.raan_spread_deg=38.0",
+        "constellation.phasing=3",
+    )
+    return inputs, inputs.create_plan()
+
+
+@pytest.mark.parametrize("placement", PLACEMENTS)
+def test_repairs_are_valid_stable_and_undone_by_recovery(placement: str) -> None:
+    inputs = create_inputs("small", shape=TINY_SHAPE)
+    initial = plan = inputs.create_plan(placement)
+    random = Random(0)
+    assert inputs.revise_lane(plan, 0) is None
+    for failed_count in (1, 2, 5, 3, 6, 1, 0):
+        failed = random.sample(sorted(set(plan[0].satellite_blocks) | set(range(12))), failed_count)
+        for lane in range(len(plan)):
+            plan = replace_lane(plan, inputs.revise_lane(plan, lane, *failed) or plan[lane])
+            assert plan[lane].satellite_blocks.keys().isdisjoint(failed)
+            assert all(len(stage.members) == 2 for stage in plan[lane].stages)
+            assert inputs.revise_lane(plan, lane, *failed) is None
+        inputs.check_plan(plan)
+    for lane, initial_lane in zip(plan, initial, strict=True):
+        assert (lane.stages, lane.expert_hosts, lane.home) == (
+            initial_lane.stages,
+            initial_lane.expert_hosts,
+            None,
+        )
+
+
+def test_second_failure_keeps_the_first_substitute() -> None:
+    inputs = create_inputs("strip")
+    plan = inputs.create_plan()
+    first, second = plan[0].stages[5].members[0], plan[0].stages[4].members[0]
+    plan = replace_lane(plan, inputs.revise_lane(plan, 0, first))
+    revised = inputs.revise_lane(plan, 0, first, second)
+    assert revised is not None
+    assert revised.stages[5] == plan[0].stages[5]
+    assert fits_during_move(plan, revised, inputs.costs)
+    assert msgspec.msgpack.decode(msgspec.msgpack.encode(revised), type=LanePlan) == revised
+
+
+def test_unused_satellite_takes_the_whole_role(small_memory: PlannedShell) -> None:
+    inputs, plan = small_memory
+    failed, survivor = plan[1].stages[9].members
+    repaired = replace_lane(plan, inputs.revise_lane(plan, 1, failed))
+    inputs.check_plan(repaired)
+    substitute, partner = repaired[1].stages[9].members
+    assert partner == survivor
+    assert all(substitute not in lane.satellite_blocks for lane in plan)
+    assert repaired[1].satellite_blocks[substitute] == plan[1].satellite_blocks[failed]
+
+
+def test_lane_is_kept_when_no_satellite_has_the_memory() -> None:
+    inputs = create_inputs("strip", "board.weight_memory_mb=150")
+    (lane,) = inputs.create_plan()
+    unused = set(range(128)) - lane.stage_indexes.keys()
+    assert inputs.revise_lane((lane,), 0, *lane.stages[3].members, *unused) is None
+
+
+@pytest.mark.parametrize("token_count", [0, 20, 300, 20000])
+def test_sampling_noise_moves_nothing(small_memory: PlannedShell, token_count: int) -> None:
+    inputs, plan = small_memory
+    noisy = replace(inputs, activations=create_activations(MIXTRAL_SHAPE, 0, token_count, draw_seed=1))
+    assert [noisy.revise_lane(plan, lane) for lane in range(len(plan))] == [None] * len(plan)
+
+
+def test_experts_follow_a_changed_distribution_and_backups_follow_them(small_memory: PlannedShell) -> None:
+    inputs, initial = small_memory
+    drifted = replace(inputs, activations=create_activations(MIXTRAL_SHAPE, routing_seed=1))
+    plan = replace_lane(initial, drifted.revise_lane(initial, 0))
+    assert not fits_during_move(initial, plan[0], inputs.costs)
+    old_share, new_share = (get_collision_share(lanes[0], drifted.activations) for lanes in (initial, plan))
+    assert new_share < 0.7 * old_share
+    for lane in list(range(len(plan))) * 2:
+        plan = replace_lane(plan, drifted.revise_lane(plan, lane) or plan[lane])
+    drifted.check_plan(plan)
+    for lane in plan:
+        assert drifted.revise_lane(plan, lane.lane) is None
+        for layer, layer_hosts in enumerate(lane.expert_hosts):
+            for expert, hosts in enumerate(layer_hosts):
+                holders = {host for other in plan for host in other.expert_hosts[layer][expert]}
+                assert len(holders.intersection(hosts + lane.backup_hosts[layer][expert])) >= 2
+
+
+def test_small_gain_does_not_pay_for_a_drain(small_memory: PlannedShell) -> None:
+    inputs, plan = small_memory
+    activations = inputs.activations.copy()
+    activations[:2] = create_activations(MIXTRAL_SHAPE, routing_seed=1)[:2]
+    assert replace(inputs, activations=activations).revise_lane(plan, 0) is None
