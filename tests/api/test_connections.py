@@ -71,7 +71,7 @@ def test_client_that_never_reads_loses_its_socket(station, monkeypatch):
     monkeypatch.setattr(limits, "WRITE_TIMEOUT_S", 0.1)
     station.trace_length, station.token_limit = 500, 1500
     with send_request(station, stream=True, return_trace=True, max_tokens=2000) as connection:
-        wait_until(lambda: station.saved_streams)
+        wait_until(lambda: "s0" in station.saved_streams and station.saved_streams["s0"].saved_count)
         wait_until(lambda: not station.tasks)
         with pytest.raises((http.client.IncompleteRead, ConnectionResetError)):
             connection.getresponse().read()

@@ -1,0 +1,80 @@
+# The HTTP API shares a station's event loop
+
+**Problem.** A station's node logic and its HTTP server run on one asyncio loop, so any time that a request holds
+the loop or the GIL is added to the inter-token latency of every stream at that station. One station may also have
+to deliver 2,000 tokens/s.
+
+All figures were measured on real processes, on a 32-core host that other work kept at a load average of 10 to 60.
+They are therefore pessimistic, and the three runs of each are all given.
+
+## Parsing a prompt without stalling streams
+
+The measure is the longest delay of a 1 ms sleep in the main thread while a worker thread does the work.
+
+| Work in the worker thread | Longest stall, ms |
+| --- | --- |
+| `Tokenizer.encode`, 1 MB of English | 765, 514, 471 |
+| `Tokenizer.encode_batch_fast`, the same text | 13, 8, 7 |
+| Whole request, 1 MB of text, refused by its length before tokenizing | 2.2, 2.2, 3.4 |
+| Whole request, 65,000 CJK characters, with `encode` | 96, 95, 106 |
+| The same with `encode_batch_fast` | 4.1, 3.0, 4.0 |
+| Whole request, 250,000 empty arrays in an unknown field, no limit on their number | 285, 290, 188 |
+| The same, refused by counting brackets before parsing | 2.5, 2.1, 2.9 |
+| Whole request, 340,000 token ids (the worst case found that remains) | 6.6, 6.5, 6.4 |
+
+- **A worker thread alone did not help.** `encode` in the `tokenizers` library holds the GIL; the batch calls release
+  it. The tokenizer now sends a batch of one.
+- **Wrong guess: that a 1 MiB body with a nesting limit is cheap to decode.** A wide body is shallow, and it stalled
+  the loop longer than the tokenizer did. A body of the same size that holds only integers takes 6 ms, which points
+  to the garbage collections that creating containers triggers. The NumPy scan that finds the nesting depth now also
+  counts containers, and more than 8,192 are refused.
+- Text longer than 32 characters per token of the context limit is refused untokenized. This bounds the one parser
+  thread's time per request at about 60 ms.
+
+## The path of a token
+
+The station's callback appends the token to a deque and sets an event. The response's task encodes a dictionary with
+msgspec and calls the ASGI `send` directly. One timer per connection, re-armed only when it fires, serves both the
+keep-alive comment and the slow-reader check, so a token creates no timer.
+
+Server CPU with 200 streams at 10 tokens/s each, including the scripted station that produced the tokens, the
+requests themselves and the socket writes:
+
+| Chunks | CPU per token, µs | Share of a core at 2,000 tokens/s (calculated) |
+| --- | --- | --- |
+| With token ids | 104, 128, 125 | 21 to 26% |
+| Also a trace of 194 entries | 188, 213, 212 | 38 to 43% |
+
+That leaves enough headroom, so nothing further was tried. Starlette's `StreamingResponse` was not timed: it fixes
+the status before the first event, and the status has to wait for admission so that a refusal is a 429 or 503.
+
+## Slow readers
+
+A limit on buffered bytes or tokens was rejected without being built: a resume replays up to 2,048 tokens in one
+call, which would look like a slow reader. Instead the buffer holds references to tokens that the stream manager
+keeps anyway, and they are formatted 16 at a time when the socket accepts data. A reader is slow when one write has
+blocked for 10 s.
+
+## The dashboard
+
+The launcher reduces the status before the browser sees it, and shares one result per second among all viewers. With
+1,056 satellites and 25 streams:
+
+| Request | Bytes | Time, ms |
+| --- | --- | --- |
+| `/status`, which the page would otherwise poll | 921,000 | 33, 24, 24 |
+| `/dashboard/state`, including the metrics of 12 stations | 61,000 | 78, 78, 43 |
+| `/plans` | 368,000 | 13, 17, 19 |
+| `/dashboard/lanes` | 7,200 | 13 (then 1.5 and 2.3 from the cache) |
+
+The map is redrawn only on new data or input; a token's route is animated on a second canvas. During continuous
+zooming in Chromium without a GPU, a frame took 33 ms at the median and 44 ms at worst. The effect of an open page
+on the cluster's latency was not measured.
+
+The first map drew links as straight lines, which turned a short link across a pole into a line across half of the
+world. Links are now great-circle arcs, and a second view shows slots by planes.
+
+## Clients
+
+Against a real `small` cluster, guidellm 0.8.1 completed 12 of 12 requests at a concurrency of 4, with one token per
+chunk. `curl` resumed a stream and repeated an `Idempotency-Key` at other stations, and `openai` 3.80 streamed a chat.
