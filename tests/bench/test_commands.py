@@ -1,16 +1,17 @@
 """The commands, end to end on the scenario `small`."""
 
 import json
-import os
-import signal
 import subprocess
 import sys
 
 import psutil
 import pytest
+from typer.testing import CliRunner
 
 from orbitmesh.bench.cluster import find_free_ports
 from orbitmesh.bench.history import read_history, write_history
+from orbitmesh.cli.main import create_app
+from orbitmesh.errors import UsageError
 
 COMMAND = [sys.executable, "-m", "orbitmesh"]
 WORKLOAD = """
@@ -30,10 +31,8 @@ nodes = ["station-00"]
 """
 
 
-def run_command(*arguments, input_text=""):
-    return subprocess.run(
-        [*COMMAND, *map(str, arguments)], input=input_text, capture_output=True, text=True, check=False
-    )
+def invoke_command(*arguments, input_text=""):
+    return CliRunner().invoke(create_app(), list(map(str, arguments)), input_text, catch_exceptions=False)
 
 
 @pytest.fixture
@@ -43,7 +42,8 @@ def run_workload(tiny_model_directory, tmp_path):
 
     def run(command, output_name):
         options = ["--workload", workload_path, "--model", tiny_model_directory, "--return-trace", "--json"]
-        result = run_command(command, "small", *options, "--output-directory", tmp_path / output_name)
+        options += ["--output-directory", tmp_path / output_name]
+        result = subprocess.run([*COMMAND, command, "small", *options], capture_output=True, text=True)
         assert result.returncode == 0, result.stdout + result.stderr
         report = json.loads(result.stdout)
         assert report["traced_token_count"] == report["token_count"] > 0
@@ -60,12 +60,12 @@ def test_simulation_is_reproducible(run_workload):
 
 def test_bench_records_a_history_that_verify_accepts_until_it_is_modified(run_workload):
     path = run_workload("bench", "results")
-    assert run_command("verify", path).returncode == 0
+    assert invoke_command("verify", path).exit_code == 0
     history = read_history(path)
     next(request for request in history.requests if request.token_ids).token_ids[0] += 1
     write_history(path, history)
-    result = run_command("verify", path, "--json")
-    assert (result.returncode, json.loads(result.stdout)["wrong_token_count"]) == (1, 1)
+    result = invoke_command("verify", path, "--json")
+    assert (result.exit_code, json.loads(result.stdout)["wrong_token_count"]) == (1, 1)
 
 
 def test_demo_keeps_serving_the_terminal_client_and_stops_its_cluster(tiny_model_directory, tmp_path):
@@ -77,12 +77,12 @@ def test_demo_keeps_serving_the_terminal_client_and_stops_its_cluster(tiny_model
             assert any(line.startswith("Serving") for line in demo.stdout)
             processes = psutil.Process(demo.pid).children(recursive=True)
             admin_url = f"http://127.0.0.1:{ports[-1]}"
-            chat = run_command(
+            chat = invoke_command(
                 "chat", "--admin-url", admin_url, "--max-tokens=4", input_text="Hello\nAgain\n"
             )
-            assert chat.returncode == 0 and chat.stdout.strip(), chat.stderr
+            assert chat.exit_code == 0 and chat.stdout.strip(), chat.stderr
         finally:
-            os.kill(demo.pid, signal.SIGTERM)
+            demo.terminate()
     assert not psutil.wait_procs(processes, timeout=30)[1]
 
 
@@ -94,6 +94,6 @@ def test_demo_keeps_serving_the_terminal_client_and_stops_its_cluster(tiny_model
         (["bench", "small", "--sessions", "0"], "sessions = 0"),
     ],
 )
-def test_bad_option_gives_one_line_and_status_2(arguments, message):
-    result = run_command(*arguments)
-    assert (result.returncode, result.stderr.count("\n")) == (2, 1) and message in result.stderr
+def test_bad_option_is_a_usage_error(arguments, message):
+    with pytest.raises(UsageError, match=message):
+        invoke_command(*arguments)

@@ -1,5 +1,6 @@
 """Starts `orbitmesh up` as a child process, and stops it again."""
 
+import os
 import random
 import select
 import signal
@@ -39,7 +40,9 @@ def find_free_ports(count: int) -> range:
 
 
 @contextmanager
-def start_cluster(arguments: Sequence[str], port: int, admin_port: int, log_path: Path) -> Iterator[Cluster]:
+def start_cluster(
+    arguments: Sequence[str], port: int, admin_port: int, log_path: Path, api_key: str | None = None
+) -> Iterator[Cluster]:
     """Run `orbitmesh up` with arguments and a temporary state directory, and wait until it is ready.
 
     From then on SIGTERM raises KeyboardInterrupt in this process, so that the directory is removed.
@@ -54,6 +57,7 @@ def start_cluster(arguments: Sequence[str], port: int, admin_port: int, log_path
             stdin=subprocess.DEVNULL,
             stdout=subprocess.PIPE,
             stderr=log_file,
+            env=dict(os.environ) | ({"ORBITMESH_API_KEY": api_key} if api_key else {}),
             preexec_fn=lambda: set_parent_death_signal(signal.SIGTERM),
         ) as process:
             try:

@@ -1,10 +1,12 @@
 """Runs a workload against a cluster of real processes, and writes the history as it goes."""
 
 import asyncio
+import gc
 import logging
 import math
 import resource
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 from pathlib import Path
 from random import Random
 from typing import Any
@@ -33,6 +35,17 @@ SAMPLES_PER_MEMORY_SAMPLE = 12
 TICK_INTERVAL_S = 0.25
 
 
+@contextmanager
+def suspend_full_collections() -> Iterator[None]:
+    """A full garbage collection delays timestamps by up to 250 ms; see journal/measurement.md."""
+    thresholds = gc.get_threshold()
+    gc.set_threshold(thresholds[0], thresholds[1], 2**31 - 1)
+    try:
+        yield
+    finally:
+        gc.set_threshold(*thresholds)
+
+
 def run_http_workload(
     admin_url: str,
     workload: Workload,
@@ -55,7 +68,7 @@ def run_http_workload(
             http_run = HttpRun(session, admin, status, scenario, checkpoint, workload, add_record)
             await http_run.run_workload(report_progress)
 
-    with history_path.open("wb") as file:
+    with history_path.open("wb") as file, suspend_full_collections():
         asyncio.run(run(lambda record: file.write(encode_record(record))))
 
 

@@ -10,7 +10,7 @@ from numpy.typing import NDArray
 
 from orbitmesh.bench.charts import Chart, Marker, Point, Series, compute_layout
 from orbitmesh.bench.figures import collect_first_token_delays
-from orbitmesh.bench.gaps import collect_gaps
+from orbitmesh.bench.gaps import collect_gaps, compute_percentile
 from orbitmesh.bench.history import History
 from orbitmesh.bench.report import Report
 from orbitmesh.bench.report_text import create_tables, describe_run
@@ -49,9 +49,9 @@ def collect_chart_data(history: History) -> ChartData:
             Series(
                 f"p{percent}",
                 [
-                    (time_s, float(np.percentile(values, percent)))
+                    (time_s, latency_ms)
                     for time_s, values in intervals
-                    if len(values)
+                    if (latency_ms := compute_percentile(values, percent)) is not None
                 ],
             )
             for percent in (50, 99)
@@ -109,6 +109,6 @@ def render_html(reports: Sequence[Report], chart_data: Sequence[ChartData]) -> s
 def _compute_distribution(values: NDArray[np.float64]) -> list[Point]:
     if not len(values):
         return []
-    positions = np.linspace(0, min(PERCENTILE_TICKS[-1][0], np.log10(len(values))), 100)
-    quantiles = np.quantile(values, 1 - 10**-positions)
+    positions = np.linspace(0, min(PERCENTILE_TICKS[-1][0], np.log10(len(values) + 1)), 100)
+    quantiles = np.quantile(values, 1 - 10**-positions, method="inverted_cdf")
     return list(zip(positions.tolist(), quantiles.tolist(), strict=True))

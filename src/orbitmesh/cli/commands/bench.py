@@ -66,7 +66,7 @@ def run_benchmark(
                 ports = find_free_ports(len(scenario.ground.stations) + 1)
                 log_path = results.directory / f"cluster-{placement}.log"
                 cluster = start_cluster(
-                    [*arguments, f"--placement={placement}"], ports[0], ports[-1], log_path
+                    [*arguments, f"--placement={placement}"], ports[0], ports[-1], log_path, api_key
                 )
                 admin_url = stack.enter_context(cluster).admin_url
             report_progress = stack.enter_context(show_progress(workload.duration_s))

@@ -19,6 +19,7 @@ def run_demo(
     sessions: workload_options.SessionsOption = None,
     duration_s: workload_options.DurationOption = None,
     model: options.ModelOption = None,
+    api_key: workload_options.ApiKeyOption = None,
     output_directory: workload_options.OutputDirectoryOption = None,
 ) -> None:
     """Start a cluster, stream and verify as many chat sessions as the host can carry, and keep serving."""
@@ -42,11 +43,11 @@ def run_demo(
     )
     arguments = [scenario_name, f"--set=emulation.time_scale={time_scale}"]
     arguments += [f"--model={model}"] if model else []
-    with start_cluster(arguments, port, admin_port, results.directory / "cluster.log") as cluster:
+    with start_cluster(arguments, port, admin_port, results.directory / "cluster.log", api_key) as cluster:
         print(f"Streaming {workload.sessions} chat sessions; watch them at {cluster.admin_url}/", flush=True)
         history_path = results.get_history_path("mesh")
         with show_progress(workload.duration_s) as report_progress:
-            run_http_workload(cluster.admin_url, workload, history_path, report_progress)
+            run_http_workload(cluster.admin_url, workload, history_path, report_progress, api_key)
         results.add_history(history_path)
         results.print_summary()
         if not results.has_passed:

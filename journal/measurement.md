@@ -1,0 +1,70 @@
+# Measuring at the client
+
+## Problem
+
+The headline is the p99 of gaps of 200 to 800 ms, taken by one Python process that reads up to 6,000
+tokens/s. A pause of that process lengthens a gap in every stream at once, so it lands directly in the
+tail. The simulator has to give comparable figures, and a whole orbit (2.7 million tokens) has to be
+verified token by token.
+
+## One client for both drivers
+
+The session logic is a callback state machine over a small transport interface: a clock, create and
+resume. One transport is aiohttp, and the other calls the simulated stations' stream managers. Coroutines
+would read better, but would need an event loop in virtual time; that was not built. The simulated
+transport sends its keep-alives from inside the station, so a paused station is silent in both drivers.
+
+## The garbage collector was the largest error
+
+Measured on real processes: four mock stations wrote their send time into each chunk, and the client read
+1,600 streams at 6,400 tokens/s (96,000 tokens). Other work shared the 32 cores, with a load average of 8
+for the first two rows and up to 75 for the third, so only the pause column, which is thread CPU time,
+compares cleanly. Two runs each; that is fewer than a speed claim needs.
+
+| Collector | Longest pause (ms) | Timestamp delay p50 (ms) | p99 | p99.9 |
+| --- | --- | --- | --- | --- |
+| Default | 244, 192 | 0.14, 0.14 | 154, 88 | 255, 193 |
+| `gc.freeze()` after the imports | 70, 66 | 0.14, 0.14 | 8.3, 2.9 | 51, 46 |
+| No full collections (chosen) | 16, 16 | 0.19, 0.23 | 76, 8.5 | 112, 16 |
+
+The first guess was that parsing would be the limit. It was not: the client used 0.32 to 0.41 of a core.
+A full collection walks the objects of NumPy, SciPy and Numba, and after a freeze still those of 1,600
+connections. Without full collections, five cyclic objects per connection stay uncollected until the run
+ends. The delay of 76 ms came with no pause above 16 ms, so it was probably the host's scheduler. No
+setting removes that, which is why each report states the lateness of the client's own timers.
+
+Building a request, chat template included, blocks the loop for 0.4 ms at p50 and 3.5 ms at p99
+(measured, 300 turns), so it stays on the loop.
+
+## A whole orbit
+
+Each request is one line with parallel lists, written when it ends, so the client holds only open streams.
+Measured on a synthetic history of 2.71 million tokens: the file is 170 MB, and reading it, the three
+structural checkers, the figures and the chart data took 5.1 s, at a peak of 1.6 GB. The reference decoder
+took 61 CPU seconds for 67,759 output tokens of `chat` turns with their prompts, so an orbit needs about
+2,400 CPU seconds, or 2 minutes at the observed 19 busy cores (calculated). Every token is checked.
+
+## Where a definition was open
+
+- An error in the middle of a stream makes the request a miss in the on-time share, even if it resumes in
+  time. Each refused attempt at a turn is a miss of its own.
+- An accepted request without a token counts in the time to first token with its wait so far. Leaving it
+  out would reward starving long prompts.
+- The pause between turns has only a mean in the requirements. Its sigma is 0.5.
+- The client records what arrives and filters nothing. A client that dropped duplicates would hide them
+  from the checker.
+- "Acknowledged tokens never change" cannot fail in a history that reads each token once, so the run ends
+  by reading up to 256 streams again at other stations. Replays during the run would add store load that
+  the main job does not have.
+- Idempotency keys have a random prefix over HTTP. With keys derived from the seed, a second run against
+  the same cluster would measure replays of the first.
+
+## Known weaknesses
+
+- A stream counts as affected by a fault if a gap near it exceeds 1.5 times the median. Ordinary queueing
+  passes that test too: in a simulated run on `small`, a fault that was never injected "affected" three
+  streams, with gaps of up to 320 ms against a median of 188 ms. The threshold also misses streams whose
+  failover was nearly free. Read the resume gaps, not the count.
+- The 5 s silence timeout cannot apply before the response headers, because a station may queue a request
+  for 10 s without sending a byte. A POST to a paused station therefore costs 12 s; that run had a time to
+  first token of 12.7 s.
