@@ -39,4 +39,5 @@ def test_other_deployment_uses_neither_stored_plans_nor_their_epochs(cluster):
         (3, plan.stages) for plan in cluster.initial_plan
     ]
     assert all(list(item.lanes.values()) == plans for item in cluster.get_directories())
+    cluster.wait_until(lambda: cluster.is_lane_ready(plans[1]), 1)
     cluster.wait_until(lambda: all(map(cluster.is_lane_ready, plans)), 30)

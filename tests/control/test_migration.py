@@ -54,6 +54,16 @@ def test_epoch_in_use_is_retired_only_after_its_station_dies(cluster):
     cluster.wait_for_phase("serving", 10)
 
 
+def test_retirement_waits_for_a_station_that_has_not_seen_the_commit(cluster):
+    cluster.run_for(1)
+    cluster.inject("pause", [cluster.nodes.stations[2]], 14)
+    cluster.propose_lane(cluster.initial_plan[0])
+    cluster.wait_for_phase("retiring", 10)
+    cluster.run_for(3)
+    assert cluster.get_record().phase == "retiring"
+    cluster.wait_for_phase("serving", 12)
+
+
 @pytest.mark.parametrize("phase", ["preparing", "retiring"])
 @pytest.mark.parametrize("party", ["leader", "controllers", "store", "stations", "source", "destination"])
 def test_crash_leaves_old_epoch_intact_and_migration_completes(cluster, phase, party):

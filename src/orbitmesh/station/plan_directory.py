@@ -13,6 +13,7 @@ from orbitmesh.routing.network import Network
 from orbitmesh.satellite.block_server import BlockServer
 from orbitmesh.station.satellite_gateway import SatelliteGateway
 
+PRELOADED_EPOCH = 1
 POLL_INTERVAL_S = 0.5
 MAX_LANE_READ_COUNT = 32
 """With more changed lanes than this, one read of all lanes replaces a read of each."""
@@ -84,8 +85,11 @@ class PlanDirectory:
             self._keys = DeploymentKeys(values[DEPLOYMENT_KEY].decode())
             self._read_prefixes([self._keys.prefix])
         elif self._keys:
+            is_first_read = not self.lanes
             for record in self._keys.decode_records(values).values():
                 self._apply_record(record)
+            if is_first_read and any(plan.epoch > PRELOADED_EPOCH for plan in self.lanes.values()):
+                self._gateway.announce_plans()
             self._read_changed_lanes(self._keys, self._keys.decode_revisions(values))
 
     def _read_changed_lanes(self, keys: DeploymentKeys, revisions: dict[int, int]) -> None:

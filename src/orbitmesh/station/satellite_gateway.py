@@ -1,6 +1,6 @@
 """A station's service to satellites: their plans, the holders of blocks, and the relay to the controllers."""
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 
 import numpy as np
 from scipy.sparse.csgraph import dijkstra
@@ -45,6 +45,14 @@ class SatelliteGateway:
             for satellite in plan.named_satellites:
                 self._satellite_lanes[satellite].add(lane)
 
+    def announce_plans(self) -> None:
+        """Send their plans to this station's share of the satellites, without waiting for their reports."""
+        nodes = self._context.nodes
+        station_index = nodes.stations.index(self._environment.node_id)
+        for satellite in nodes.satellites[station_index :: len(nodes.stations)]:
+            if assignments := tuple(self._iterate_corrections(satellite, {})):
+                self._network.send(satellite, AssignmentUpdate(assignments, {}))
+
     def _handle_poll(self, controller: int, poll: PollSatellites) -> None:
         for satellite in poll.satellites:
             self._network.send(satellite, ReportRequest())
@@ -54,20 +62,22 @@ class SatelliteGateway:
             self._network.send(controller, report)
         if not self._records:
             return
-        assignments = tuple(self._iterate_corrections(report))
+        assignments = tuple(self._iterate_corrections(satellite, report.lanes))
         if assignments or report.unlocated_block_ids or report.is_reply_expected:
             holders = self._find_holders(satellite, report.unlocated_block_ids)
             self._network.send(satellite, AssignmentUpdate(assignments, holders))
 
-    def _iterate_corrections(self, report: SatelliteReport) -> Iterator[LaneAssignment]:
-        """Yield the lanes in which the report's plans differ from records that are at least as recent."""
-        for lane in sorted(self._satellite_lanes[report.satellite].union(report.lanes)):
-            held = report.lanes.get(lane, NO_PLANS)
+    def _iterate_corrections(
+        self, satellite: int, held_lanes: Mapping[int, HeldLane]
+    ) -> Iterator[LaneAssignment]:
+        """Yield the lanes in which held_lanes differs from records that are at least as recent."""
+        for lane in sorted(self._satellite_lanes[satellite].union(held_lanes)):
+            held = held_lanes.get(lane, NO_PLANS)
             record = self._records.get(lane)
             if record is None:
                 yield LaneAssignment(lane, held.revision, ())
             elif record.revision >= held.revision:
-                plans = tuple(plan for plan in record.live_plans if report.satellite in plan.named_satellites)
+                plans = tuple(plan for plan in record.live_plans if satellite in plan.named_satellites)
                 if {plan.digest for plan in plans} != {plan.digest for plan in held.plans}:
                     yield LaneAssignment(lane, record.revision, plans)
 
