@@ -72,11 +72,13 @@ def get_min_link_delay(context: NodeContext) -> float:
     return float(min(delays_s[np.isfinite(delays_s)], default=0.0))
 
 
-async def wait_until(condition: Callable[[], bool], description: str) -> None:
+async def wait_until(
+    condition: Callable[[], bool], description: str, get_reason: Callable[[], str] = str
+) -> None:
     warning_time = time.monotonic() + WAIT_WARNING_INTERVAL_S
     while not condition():
         if time.monotonic() > warning_time:
-            logger.warning("still waiting for %s", description)
+            logger.warning("still waiting for %s%s", description, get_reason())
             warning_time += WAIT_WARNING_INTERVAL_S
         await asyncio.sleep(POLL_INTERVAL_S)
 
@@ -88,6 +90,7 @@ class Launcher:
         self._local_host = local_host
         self._cluster = Cluster(programs, layout, local_host)
         self._is_store_bootstrapped = False
+        self._store_error = "no reply"
 
     async def run_until_signal(self) -> None:
         stop_event = asyncio.Event()
@@ -128,7 +131,9 @@ class Launcher:
         state.manifest.preloaded_digest = digest
         state.save_manifest()
         await wait_until(
-            lambda: self._is_store_bootstrapped, f"the store at {self._programs.ports.store_url}"
+            lambda: self._is_store_bootstrapped,
+            f"the store at {self._programs.ports.store_url}",
+            lambda: f": {self._store_error}",
         )
         cluster.is_prepared = True
         await wait_until(
@@ -161,11 +166,13 @@ class Launcher:
         plans = self._cluster.plans
         try:
             while True:
-                with contextlib.suppress(StoreUnavailableError):
+                try:
                     if not self._is_store_bootstrapped:
                         await store.execute(self._cluster.deployment.create_bootstrap_transactions())
                         self._is_store_bootstrapped = True
                     plans.add_plans((await store.execute([plans.create_read_transaction()]))[0])
+                except StoreUnavailableError as error:
+                    self._store_error = str(error)
                 await asyncio.sleep(
                     POLL_INTERVAL_S if self._cluster.ready_time is None else SAMPLE_INTERVAL_S
                 )
@@ -179,7 +186,8 @@ class Launcher:
 
     async def _promote_member(self, node: int) -> None:
         """Make a local etcd member a voter after each of its starts."""
-        members = self._programs.ports.etcd_members
+        members, tls = self._programs.ports.etcd_members, self._programs.ports.store_tls
+        assert tls is not None
         promoted_incarnation = 0
         while True:
             await asyncio.sleep(POLL_INTERVAL_S)
@@ -187,5 +195,5 @@ class Launcher:
             if status.state == "running" and status.incarnation != promoted_incarnation:
                 # UsageError means that a later start is replacing the member.
                 with contextlib.suppress(UsageError):
-                    await promote_member(members[node], list(members.values()))
+                    await promote_member(members[node], list(members.values()), tls)
                 promoted_incarnation = status.incarnation

@@ -43,11 +43,8 @@ class NodePrograms:
     def wipe_disk(self, node: int) -> None:
         self.state.wipe_node_directory(self.get_name(node))
 
-    def get_store_key(self) -> bytes:
-        return self.ports.address_book.cluster_key or self.ports.address_book.host_token
-
     def create_store_client(self) -> StoreClient:
-        return create_store_client(self.ports.store_url, self.get_store_key())
+        return create_store_client(self.ports.store_url, self.ports.store_key, self.ports.store_tls)
 
     def run_node(self, node: int, should_preload: bool) -> None:
         configure_logging(self.get_name(node), self.options.log_level)
@@ -101,14 +98,14 @@ class NodePrograms:
     def _run_store(self, node: int) -> None:
         directory = self.state.get_node_directory(self.get_name(node))
         status = NodeStatus("running", os.getpid(), time.time_ns(), is_ready=True)
-        if members := self.ports.etcd_members:
-            command = asyncio.run(prepare_member(members[node], list(members.values()), directory))
+        if (members := self.ports.etcd_members) and (tls := self.ports.store_tls):
+            command = asyncio.run(prepare_member(members[node], list(members.values()), directory, tls))
             self.shared.statuses.write_value(node, status)
             os.execv(command[0], command)
         directory.mkdir(exist_ok=True)
         server_socket = self._create_server_socket(node)
         self.shared.statuses.write_value(node, status)
-        asyncio.run(serve_store(directory / "store.sqlite", server_socket, self.get_store_key()))
+        asyncio.run(serve_store(directory / "store.sqlite", server_socket, self.ports.store_key))
 
     def _create_server_socket(self, node: int) -> socket.socket:
         return socket.create_server(self.ports.listen_addresses[node], backlog=LISTEN_BACKLOG)

@@ -3,6 +3,8 @@
 from dataclasses import dataclass, field
 from pathlib import Path
 
+from orbitmesh.store.tls import TlsFiles
+
 EMBEDDED_STORE = "embedded"
 MANAGED_ETCD_STORE = "etcd"
 LOOPBACK_ADDRESS = "127.0.0.1"
@@ -16,6 +18,8 @@ class LaunchOptions:
     admin_port: int
     state_directory: Path
     store: str
+    store_tls: TlsFiles | None
+    """The operator's files for an etcds:// store."""
     bind_address: str | None
     """The address of the stations' HTTP API. None means the host's address, or loopback on one host."""
     cluster_file: Path | None

@@ -13,6 +13,7 @@ from orbitmesh.runtime.state_directory import StateDirectory
 from orbitmesh.scenario.nodes import NodeDirectory
 from orbitmesh.store.client import create_store_client
 from orbitmesh.store.etcd_members import EtcdMember, find_etcd_program, get_etcd_url
+from orbitmesh.store.tls import write_host_credentials
 
 RECEIVE_BUFFER_BYTES = 4 * 2**20
 SPARE_DESCRIPTOR_COUNT = 128
@@ -46,9 +47,15 @@ class HostPorts:
         }
         """The TCP address of each local station, and of the embedded store if it is local."""
         self.etcd_members: dict[int, EtcdMember] = {}
-        self.store_url = self._reserve_store_ports(options.store, state)
+        self.store_url = self._reserve_store_ports(options, state)
         self.udp_descriptors: dict[int, int] = {}
         self.address_book = self._bind_node_sockets()
+        self.store_key = layout.cluster_key or self.address_book.host_token
+        self.store_tls = options.store_tls
+        if self.etcd_members:
+            self.store_tls = write_host_credentials(
+                self.store_key, layout.local_host.address, state.get_tls_directory()
+            )
         if layout.cluster_key:
             self._reserve_port("hosts.base_port", (layout.local_host.address, layout.local_host.base_port))
 
@@ -57,8 +64,8 @@ class HostPorts:
         self._reservations.append(reservation)
         return address[0], reservation.getsockname()[1]
 
-    def _reserve_store_ports(self, store: str, state: StateDirectory) -> str:
-        layout, stores = self._layout, self._nodes.stores
+    def _reserve_store_ports(self, options: LaunchOptions, state: StateDirectory) -> str:
+        layout, stores, store = self._layout, self._nodes.stores, options.store
         if store == EMBEDDED_STORE:
             host = layout.node_hosts[stores[0]]
             address = (host.address, host.base_port + STORE_PORT_OFFSET if layout.cluster_key else 0)
@@ -66,9 +73,11 @@ class HostPorts:
                 address = self.listen_addresses[stores[0]] = self._reserve_port("hosts.base_port", address)
             return f"embedded://{address[0]}:{address[1]}"
         if store != MANAGED_ETCD_STORE:
-            if not store.startswith("etcd://"):
-                raise UsageError(f"--store is {store!r}; use embedded, etcd or etcd://HOST:PORT,...")
-            create_store_client(store, None)  # Validates the URL without connecting.
+            if not store.startswith(("etcd://", "etcds://")):
+                raise UsageError(
+                    f"--store is {store!r}; use embedded, etcd, etcds://HOST:PORT,... or etcd://HOST:PORT,..."
+                )
+            create_store_client(store, None, options.store_tls)  # Validates the options without connecting.
             return store
         find_etcd_program()
         if not layout.cluster_key and not state.manifest.etcd_port:
@@ -115,10 +124,10 @@ def bind_socket(key: str, kind: socket.SocketKind, address: Address) -> socket.s
     return bound_socket
 
 
-def find_free_ports(count: int) -> int:
+def find_free_ports(count: int, candidates: range = NON_EPHEMERAL_PORTS) -> int:
     """Return the first of count consecutive TCP ports that are free on loopback."""
     while True:
-        first_port = random.SystemRandom().choice(NON_EPHEMERAL_PORTS)
+        first_port = random.SystemRandom().choice(candidates)
         with contextlib.suppress(OSError):
             for port in range(first_port, first_port + count):
                 with socket.socket() as probe:

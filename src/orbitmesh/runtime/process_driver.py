@@ -22,6 +22,8 @@ from orbitmesh.runtime.status import NodeStatus
 PAUSE_THRESHOLD_S = 0.5
 """After an event that is this late in real time, the node's clock jumps to the present."""
 MAX_RECEIVE_BATCH = 4096
+COALESCING_DELAY_S = 0.0007
+"""Real time by which a wake-up is postponed, so that nearby events share it. It counts as lateness."""
 
 
 class ProcessDriver:
@@ -82,11 +84,10 @@ class ProcessDriver:
             wait_s = self.get_wait_time()
             if wait_s <= max_sleep_s:
                 if wait_s > 0:
-                    time.sleep(wait_s)
+                    time.sleep(wait_s + COALESCING_DELAY_S)
                 self.receive_datagrams()
-            elif select(descriptors, (), (), wait_s)[0]:
-                self.receive_datagrams(max_count=1)
-                continue
+            elif select(descriptors, (), (), wait_s + COALESCING_DELAY_S)[0]:
+                self.receive_datagrams()
             self.run_due_timers()
 
     def get_wait_time(self) -> float:
@@ -97,10 +98,10 @@ class ProcessDriver:
         wait_s: float = (timers[0][0] - self._get_time()) * self._time_scale
         return wait_s
 
-    def receive_datagrams(self, max_count: int = MAX_RECEIVE_BATCH) -> None:
+    def receive_datagrams(self) -> None:
         """Turn waiting datagrams into timers."""
         environment = self.environment
-        for _ in range(max_count):
+        for _ in range(MAX_RECEIVE_BATCH):
             try:
                 arrival = self._endpoint.receive_datagram()
             except BlockingIOError:

@@ -44,6 +44,9 @@ class StateDirectory:
     def get_node_directory(self, name: str) -> Path:
         return self._path / name
 
+    def get_tls_directory(self) -> Path:
+        return self._path / "tls"
+
     def wipe_node_directory(self, name: str) -> None:
         if (directory := self.get_node_directory(name)).exists():
             shutil.rmtree(directory)

@@ -1,0 +1,60 @@
+import pytest
+
+from tests.support.probe_nodes import ProbeSimulation
+
+ONE_SECOND_WORK = (50e9, 0.0)
+
+
+@pytest.fixture
+def simulation(tiny_model):
+    return ProbeSimulation(tiny_model, "board.gflops=50", "board.memory_bandwidth_gb_s=10")
+
+
+def submit_operation(simulation, name, priority, work=ONE_SECOND_WORK):
+    node = simulation.get_node(0)
+    node.environment.advance_time(simulation.now)
+    return node.environment.run_operation(work, priority, node.record_callback, name)
+
+
+def get_completions(simulation):
+    simulation.run_until(60)
+    return [(round(time, 9), name) for time, name in simulation.get_node(0).callbacks]
+
+
+def test_operation_takes_the_longer_of_compute_and_memory_time(simulation):
+    submit_operation(simulation, "compute", 0, (50e9, 5e9))
+    submit_operation(simulation, "memory", 0, (50e9, 30e9))
+    assert get_completions(simulation) == [(1.0, "compute"), (4.0, "memory")]
+
+
+def test_lower_priority_value_preempts_and_the_remainder_resumes_first(simulation):
+    submit_operation(simulation, "first", 5)
+    submit_operation(simulation, "second", 5)
+    simulation.run_until(0.25)
+    submit_operation(simulation, "urgent", 1)
+    assert get_completions(simulation) == [(1.25, "urgent"), (2.0, "first"), (3.0, "second")]
+
+
+def test_canceled_operations_release_the_board(simulation):
+    running, waiting = submit_operation(simulation, "running", 0), submit_operation(simulation, "waiting", 0)
+    submit_operation(simulation, "last", 0)
+    simulation.call_at(0.5, simulation.call_node, 0, waiting.cancel)
+    simulation.call_at(0.5, simulation.call_node, 0, running.cancel)
+    assert get_completions(simulation) == [(1.5, "last")]
+
+
+def test_operation_from_a_callback_waits_behind_a_more_urgent_one(simulation):
+    environment = simulation.get_node(0).environment
+    environment.run_operation(ONE_SECOND_WORK, 0, submit_operation, simulation, "nested", 2)
+    submit_operation(simulation, "waiting", 1)
+    assert get_completions(simulation) == [(2.0, "waiting"), (3.0, "nested")]
+
+
+def test_utilization_follows_the_recent_busy_share(simulation):
+    for second in range(0, 60, 2):
+        simulation.call_at(second, submit_operation, simulation, "periodic", 0, (25e9, 0.0))
+    simulation.run_until(59.25)
+    entry = simulation.get_status()["nodes"][0]
+    assert (entry["utilization"], entry["busy_s"]) == (pytest.approx(0.25, abs=0.02), pytest.approx(15))
+    simulation.run_until(120)
+    assert simulation.get_status()["nodes"][0]["utilization"] < 0.001

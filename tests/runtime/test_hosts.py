@@ -1,0 +1,102 @@
+"""Clusters of several hosts, each on its own loopback address."""
+
+import shutil
+import signal
+from collections import Counter
+from contextlib import ExitStack
+from pathlib import Path
+
+import httpx
+import pytest
+
+from orbitmesh.errors import UsageError
+from orbitmesh.runtime.cluster_file import Host
+from orbitmesh.runtime.layout import assign_nodes, create_layout
+from orbitmesh.runtime.options import LaunchOptions
+from orbitmesh.runtime.ports import find_free_ports
+from orbitmesh.scenario.loading import load_scenario
+from tests.support.cluster import RunningCluster, wait_until
+
+CLUSTER_KEY = "a shared secret for tests"
+HOST_NAMES = ("a", "b", "c")
+COMPLETION = {"prompt": [5, 6, 7], "max_tokens": 3, "ignore_eos": True}
+
+
+def write_cluster_file(directory: Path, base_port: int = 10_000) -> Path:
+    path = directory / "cluster.toml"
+    path.write_text(
+        "".join(
+            f'[[hosts]]\nname = "{name}"\naddress = "127.0.0.{index + 2}"\nbase_port = {base_port}\n'
+            for index, name in enumerate(HOST_NAMES)
+        )
+    )
+    return path
+
+
+def get_state_counts(cluster):
+    return Counter(node["state"] for node in cluster.get_status()["nodes"])
+
+
+def test_hosts_get_whole_planes_and_a_share_of_the_ground_nodes():
+    hosts = tuple(Host(name=name, address="127.0.0.1") for name in "abcd")
+    names = "".join(host.name for host in assign_nodes(load_scenario("lumara"), hosts, "etcd").values())
+    assert names == "a" * 9 * 32 + "b" * 8 * 32 + "c" * 8 * 32 + "d" * 8 * 32 + "abcd" * 3 + "dc" + "abc"
+
+
+@pytest.mark.parametrize(
+    ("changes", "message"),
+    [
+        ({"cluster_key": None}, "needs a cluster key"),
+        ({"host_name": "z"}, "use one of a, b, c"),
+        ({"bind_address": "0.0.0.0"}, "set --api-key"),
+        ({"cluster_file": None}, "add --cluster"),
+        ({"cluster_file": Path(__file__)}, "give a TOML file"),
+    ],
+)
+def test_unsafe_or_incomplete_options_are_refused(tmp_path, changes, message):
+    options = dict.fromkeys(LaunchOptions.__dataclass_fields__)
+    options |= {"cluster_file": write_cluster_file(tmp_path), "host_name": "a", "cluster_key": CLUSTER_KEY}
+    with pytest.raises(UsageError, match=message):
+        create_layout(load_scenario("small"), LaunchOptions(**options | changes))
+
+
+def test_cluster_survives_the_replacement_of_a_host(tmp_path, tiny_model_directory):
+    cluster_file = write_cluster_file(tmp_path, find_free_ports(32, range(12_000, 16_000)))
+    with ExitStack() as stack:
+
+        def start_host(name):
+            arguments = ["--cluster", str(cluster_file), "--host", name, "--store", "etcd"]
+            environment = {"ORBITMESH_CLUSTER_KEY": CLUSTER_KEY}
+            return stack.enter_context(
+                RunningCluster(tmp_path / name, tiny_model_directory, arguments, environment=environment)
+            )
+
+        def request_completion(station):
+            response = httpx.post(
+                f"{first.station_urls[station]}/v1/completions", json=COMPLETION, timeout=60
+            )
+            return response.json().get("state_digests")
+
+        first, second, third = (start_host(name) for name in HOST_NAMES)
+        for host in (first, second, third):
+            host.wait_until_ready()
+        assert get_state_counts(second) == {"running": 56}
+        times = [host.get_status()["time"] for host in (first, second, third, first)]
+        assert times[0] - 0.1 < times[1] < times[2] + 0.1 < times[3] + 0.2
+        expected_digests = request_completion(0)
+        assert expected_digests and request_completion(2) == expected_digests
+
+        first.inject_fault("kill", nodes=["sat-05-00"])
+        third.wait_for_state("sat-05-00", "killed")
+        third.stop(signal.SIGKILL)
+        wait_until(lambda: get_state_counts(first)["unreachable"] == 16 + 3)
+        shutil.rmtree(third.state_directory)
+
+        third = start_host("c")
+        third.wait_until_ready()
+        assert third.get_status()["time"] > times[3]
+        wait_until(lambda: get_state_counts(first) == {"running": 55, "killed": 1})
+        wait_until(lambda: first.get_status()["migrated_bytes"] > 0)
+        second.inject_fault("kill", nodes=["store-0"])
+        first.wait_for_state("store-0", "killed")
+        assert wait_until(lambda: request_completion(2)) == expected_digests
