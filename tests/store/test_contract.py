@@ -12,14 +12,14 @@ from tests.support.store_processes import EmbeddedStoreProcess, EtcdCluster, exe
 
 
 @pytest.fixture(scope="module", params=["embedded", "etcd"])
-def store_url(request, tmp_path_factory):
+def store(request, tmp_path_factory):
     directory = tmp_path_factory.mktemp(request.param)
     with closing(
         EtcdCluster(directory) if request.param == "etcd" else EmbeddedStoreProcess(directory)
     ) as store:
         if request.param == "etcd":
             asyncio.run(store.start_all_members())
-        yield store.url
+        yield store
 
 
 @pytest.fixture
@@ -29,8 +29,8 @@ def runner():
 
 
 @pytest.fixture
-def client(store_url, runner):
-    client = create_store_client(store_url, None)
+def client(store, runner):
+    client = create_store_client(store.url, None, store.tls)
     runner.run(execute_with_retries(client, Transaction(delete_prefixes=("",))))
     yield client
     runner.run(client.close())

@@ -31,13 +31,13 @@ def cluster(request, tmp_path, run):
 
 @pytest.fixture
 def client(cluster, run):
-    client = create_store_client(cluster.url, None)
+    client = create_store_client(cluster.url, None, cluster.tls)
     yield client
     run(client.close())
 
 
-async def call_member(member, method, arguments):
-    async with aclosing(EtcdGateway([member.client_address])) as gateway:
+async def call_member(cluster, member, method, arguments):
+    async with aclosing(EtcdGateway([member.client_address], cluster.tls)) as gateway:
         return await gateway.call_method(method, arguments)
 
 
@@ -51,7 +51,9 @@ def read_keys(run, client):
 
 def test_paused_leader_lost_quorum_and_full_restart_lose_nothing(cluster, client, run):
     write_key(run, client, "first")
-    statuses = {member: run(call_member(member, "maintenance/status", {})) for member in cluster.members}
+    statuses = {
+        member: run(call_member(cluster, member, "maintenance/status", {})) for member in cluster.members
+    }
     leader = next(
         member for member, status in statuses.items() if status["leader"] == status["header"]["member_id"]
     )
@@ -83,9 +85,9 @@ def test_member_with_an_old_or_empty_disk_is_a_learner_until_it_catches_up(clust
 
     run(asyncio.wait_for(cluster.prepare_command(old), 60))
     with pytest.raises(TimeoutError):
-        run(asyncio.wait_for(promote_member(old, cluster.members), 0.5))
-    run(call_member(other, "kv/range", {"key": b"any"}))
-    entries = run(call_member(other, "cluster/member/list", {}))["members"]
+        run(asyncio.wait_for(promote_member(old, cluster.members, cluster.tls), 0.5))
+    run(call_member(cluster, other, "kv/range", {"key": b"any"}))
+    entries = run(call_member(cluster, other, "cluster/member/list", {}))["members"]
     assert [entry["peerURLs"] for entry in entries if entry.get("isLearner")] == [[old.peer_url]]
     run(cluster.start_member(old))
 
@@ -112,7 +114,7 @@ def test_history_is_compacted_and_a_full_store_refuses_writes(cluster, client, r
 
     async def read_first_revision_until_error():
         while True:
-            await call_member(cluster.members[0], "kv/range", {"key": b"any", "revision": 1})
+            await call_member(cluster, cluster.members[0], "kv/range", {"key": b"any", "revision": 1})
             await asyncio.sleep(0.05)
 
     with pytest.raises(StoreUnavailableError, match="compacted"):

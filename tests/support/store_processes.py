@@ -10,7 +10,9 @@ from pathlib import Path
 from orbitmesh.protocol.transactions import Transaction, TransactionResult
 from orbitmesh.store.etcd_members import EtcdMember, get_etcd_url, prepare_member, promote_member
 from orbitmesh.store.interface import StoreClient, StoreUnavailableError
+from orbitmesh.store.tls import write_host_credentials
 
+CLUSTER_KEY = b"a cluster key for tests"
 _SERVER_PROGRAM = """
 import asyncio, socket, sys
 from orbitmesh.store.server import serve_store
@@ -33,6 +35,8 @@ async def execute_with_retries(client: StoreClient, transaction: Transaction) ->
 
 
 class EmbeddedStoreProcess:
+    tls = None
+
     def __init__(self, directory: Path, key: str = "") -> None:
         self.path = directory / "store" / "store.sqlite"
         self._key = key
@@ -54,6 +58,7 @@ class EmbeddedStoreProcess:
 class EtcdCluster:
     def __init__(self, directory: Path, options: tuple[str, ...] = ()) -> None:
         self.directory = directory
+        self.tls = write_host_credentials(CLUSTER_KEY, "127.0.0.1", directory / "tls")
         self._options = options
         with ExitStack() as stack:
             sockets = [stack.enter_context(socket.create_server(("127.0.0.1", 0))) for _ in range(6)]
@@ -63,12 +68,12 @@ class EtcdCluster:
         self.processes: dict[EtcdMember, subprocess.Popen] = {}
 
     async def prepare_command(self, member: EtcdMember) -> list[str]:
-        return await prepare_member(member, self.members, self.directory / member.name)
+        return await prepare_member(member, self.members, self.directory / member.name, self.tls)
 
     async def start_member(self, member: EtcdMember) -> None:
         async with asyncio.timeout(60):
             self.processes[member] = subprocess.Popen([*await self.prepare_command(member), *self._options])
-            await promote_member(member, self.members)
+            await promote_member(member, self.members, self.tls)
 
     async def start_all_members(self) -> None:
         await asyncio.gather(*map(self.start_member, self.members))

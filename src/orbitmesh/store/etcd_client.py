@@ -9,6 +9,7 @@ from typing import Any
 from orbitmesh.protocol.transactions import Transaction, TransactionResult
 from orbitmesh.store.etcd_gateway import EtcdGateway
 from orbitmesh.store.interface import StoreUnavailableError, get_key_range
+from orbitmesh.store.tls import TlsFiles
 
 KEY_NAMESPACE = "orbitmesh/v1/"
 MAX_OPERATIONS = 128
@@ -22,9 +23,10 @@ _QUOTA_CHECK: dict[str, Any] = {"request_put": {"key": b"orbitmesh/quota-check"}
 
 
 class EtcdStoreClient:
-    def __init__(self, addresses: Sequence[str]) -> None:
+    def __init__(self, addresses: Sequence[str], tls: TlsFiles | None) -> None:
         self._addresses = addresses
-        self._gateway = EtcdGateway(addresses)
+        self._tls = tls
+        self._gateway = EtcdGateway(addresses, tls)
         self._revision = 0
         self._compaction_task: asyncio.Task[None] | None = None
 
@@ -51,7 +53,7 @@ class EtcdStoreClient:
 
     async def _compact_periodically(self) -> None:
         """Discard the revisions that are older than one interval. Fails if another client was first."""
-        async with aclosing(EtcdGateway(self._addresses)) as gateway:
+        async with aclosing(EtcdGateway(self._addresses, self._tls)) as gateway:
             while True:
                 revision = self._revision
                 await asyncio.sleep(COMPACTION_INTERVAL_S)

@@ -8,6 +8,7 @@ import aiohttp
 import msgspec
 
 from orbitmesh.store.interface import StoreUnavailableError
+from orbitmesh.store.tls import TlsFiles
 
 CALL_TIMEOUT_S = 1.5
 """Longer than an election, and short enough to try every member before a stream times out."""
@@ -17,8 +18,10 @@ _HEADERS = {"Grpc-Metadata-Hasleader": "true"}
 
 
 class EtcdGateway:
-    def __init__(self, addresses: Sequence[str]) -> None:
+    def __init__(self, addresses: Sequence[str], tls: TlsFiles | None) -> None:
         self._addresses = addresses
+        self._scheme = "https" if tls else "http"
+        self._ssl_context = tls.create_client_context() if tls else None
         self._member_index = random.randrange(len(addresses))
         self._session: aiohttp.ClientSession | None = None
 
@@ -30,12 +33,13 @@ class EtcdGateway:
         """
         if self._session is None:
             timeout = aiohttp.ClientTimeout(total=CALL_TIMEOUT_S)
-            self._session = aiohttp.ClientSession(timeout=timeout, headers=_HEADERS)
+            connector = aiohttp.TCPConnector(ssl=self._ssl_context or True)
+            self._session = aiohttp.ClientSession(connector=connector, timeout=timeout, headers=_HEADERS)
         body = msgspec.json.encode(arguments)
         first_index = self._member_index
         for offset in range(len(self._addresses)):
             index = (first_index + offset) % len(self._addresses)
-            url = f"http://{self._addresses[index]}/v3/{method}"
+            url = f"{self._scheme}://{self._addresses[index]}/v3/{method}"
             try:
                 async with self._session.post(url, data=body, allow_redirects=False) as response:
                     payload = await response.read()

@@ -16,6 +16,7 @@ from typing import Any, TypeVar
 from orbitmesh.errors import UsageError
 from orbitmesh.store.etcd_gateway import EtcdGateway
 from orbitmesh.store.interface import StoreUnavailableError
+from orbitmesh.store.tls import TlsFiles
 
 QUOTA_BYTES = 8 * 2**30
 RETRY_DELAY_S = 0.1
@@ -38,12 +39,12 @@ class EtcdMember:
 
     @property
     def peer_url(self) -> str:
-        return f"http://{self.host}:{self.peer_port}"
+        return f"https://{self.host}:{self.peer_port}"
 
 
 def get_etcd_url(members: Sequence[EtcdMember]) -> str:
     """Return the URL for create_store_client."""
-    return "etcd://" + ",".join(member.client_address for member in members)
+    return "etcds://" + ",".join(member.client_address for member in members)
 
 
 def find_etcd_program() -> str:
@@ -53,20 +54,22 @@ def find_etcd_program() -> str:
     return program
 
 
-async def prepare_member(member: EtcdMember, members: Sequence[EtcdMember], directory: Path) -> list[str]:
+async def prepare_member(
+    member: EtcdMember, members: Sequence[EtcdMember], directory: Path, tls: TlsFiles
+) -> list[str]:
     """Return the command that starts a stopped member, whose state directory is directory.
 
     A member cannot tell an old disk from a current one, and must not vote with an old log. So whenever
     the others have a quorum, it discards its data and returns as a learner. Otherwise it starts from
     its data, because the quorum needs it. If that has been wiped, this waits for the others' quorum.
     """
-    command = [find_etcd_program(), *_get_options(member, directory / "etcd")]
+    command = [find_etcd_program(), *_get_options(member, directory / "etcd", tls)]
     directory.mkdir(mode=0o700, parents=True, exist_ok=True)
     started_marker = directory.with_name(f"{directory.name}.started")  # Outside what a wipe erases.
     is_wiped = started_marker.exists() and not (directory / "etcd").exists()
     initial_cluster = {each.name: each.peer_url for each in members}
     state = "new"
-    async with aclosing(_create_peer_gateway(member, members)) as gateway:
+    async with aclosing(_create_peer_gateway(member, members, tls)) as gateway:
         if is_wiped or await _has_quorum(gateway, len(members) - 1):
             _logger.info("re-adding etcd member %s as a learner", member.name)
             peer_urls = await _retry_call(partial(_add_learner, gateway, member, directory / "etcd"))
@@ -77,7 +80,7 @@ async def prepare_member(member: EtcdMember, members: Sequence[EtcdMember], dire
     return [*command, f"--initial-cluster={peers}", f"--initial-cluster-state={state}"]
 
 
-async def promote_member(member: EtcdMember, members: Sequence[EtcdMember]) -> None:
+async def promote_member(member: EtcdMember, members: Sequence[EtcdMember], tls: TlsFiles) -> None:
     """Return once the started member votes. etcd promotes a learner only after it has caught up."""
 
     async def promote_learner() -> None:
@@ -87,18 +90,30 @@ async def promote_member(member: EtcdMember, members: Sequence[EtcdMember]) -> N
         if entry.get("isLearner"):
             await gateway.call_method("cluster/member/promote", {"ID": entry["ID"]})
 
-    async with aclosing(_create_peer_gateway(member, members)) as gateway:
+    async with aclosing(_create_peer_gateway(member, members, tls)) as gateway:
         await _retry_call(promote_learner)
 
 
-def _get_options(member: EtcdMember, data_directory: Path) -> list[str]:
+def _get_options(member: EtcdMember, data_directory: Path, tls: TlsFiles) -> list[str]:
     return [
         f"--name={member.name}",
         f"--data-dir={data_directory}",
-        f"--listen-client-urls=http://{member.client_address}",
-        f"--advertise-client-urls=http://{member.client_address}",
+        f"--listen-client-urls=https://{member.client_address}",
+        f"--advertise-client-urls=https://{member.client_address}",
         f"--listen-peer-urls={member.peer_url}",
         f"--initial-advertise-peer-urls={member.peer_url}",
+        *(
+            option
+            for prefix in ("--", "--peer-")
+            for option in (
+                f"{prefix}trusted-ca-file={tls.ca}",
+                f"{prefix}cert-file={tls.certificate}",
+                f"{prefix}key-file={tls.key}",
+                f"{prefix}client-cert-auth=true",
+            )
+        ),
+        # The source address of a host with several addresses can differ from the one in its certificate.
+        "--experimental-peer-skip-client-san-verification=true",
         f"--quota-backend-bytes={QUOTA_BYTES}",
         "--snapshot-count=10000",
         "--heartbeat-interval=50",
@@ -109,8 +124,8 @@ def _get_options(member: EtcdMember, data_directory: Path) -> list[str]:
     ]
 
 
-def _create_peer_gateway(member: EtcdMember, members: Sequence[EtcdMember]) -> EtcdGateway:
-    return EtcdGateway([each.client_address for each in members if each != member])
+def _create_peer_gateway(member: EtcdMember, members: Sequence[EtcdMember], tls: TlsFiles) -> EtcdGateway:
+    return EtcdGateway([each.client_address for each in members if each != member], tls)
 
 
 async def _retry_call(call: Callable[[], Awaitable[_Result]]) -> _Result:

@@ -23,8 +23,18 @@ def start_cluster(
     model: ModelOption = None,
     placement: PlacementOption = "mesh",
     store: Annotated[
-        str, typer.Option(help="embedded, etcd (starts three members) or etcd://HOST:PORT,...")
+        str, typer.Option(help="embedded, etcd (starts three members), etcds://HOST:PORT,... or etcd://...")
     ] = "embedded",
+    store_ca: Annotated[
+        Path | None, typer.Option(envvar="ORBITMESH_STORE_CA", help="The CA file for etcds://.")
+    ] = None,
+    store_certificate: Annotated[
+        Path | None,
+        typer.Option(envvar="ORBITMESH_STORE_CERTIFICATE", help="The client certificate file for etcds://."),
+    ] = None,
+    store_key: Annotated[
+        Path | None, typer.Option(envvar="ORBITMESH_STORE_KEY", help="The client key file for etcds://.")
+    ] = None,
     overrides: SetOption = None,
     bind: Annotated[
         str | None,
@@ -47,9 +57,18 @@ def start_cluster(
     from orbitmesh.runtime.launcher import run_launcher
     from orbitmesh.runtime.options import LaunchOptions
     from orbitmesh.scenario.loading import load_scenario
+    from orbitmesh.store.tls import TlsFiles
 
     if any(not key.strip() for key in api_keys or ()):
         raise UsageError("--api-key is empty; give a secret, or omit the option")
+    store_tls = None
+    if store_ca and store_certificate and store_key:
+        store_tls = TlsFiles(store_ca, store_certificate, store_key)
+    if (store_ca or store_certificate or store_key) and not store.startswith("etcds://"):
+        raise UsageError(
+            f"--store is {store!r}, which does not use --store-ca, --store-certificate or --store-key; "
+            "use etcds://HOST:PORT,... or omit them"
+        )
     options = LaunchOptions(
         model=model,
         placement=placement,
@@ -57,6 +76,7 @@ def start_cluster(
         admin_port=admin_port,
         state_directory=state_directory,
         store=store,
+        store_tls=store_tls,
         bind_address=bind,
         cluster_file=cluster,
         host_name=host,
