@@ -90,7 +90,10 @@ class RequestParser:
 
     def _encode_text(self, text: str) -> list[int]:
         self._check_length(len(text), "prompt")
-        return self._tokenizer.encode_text(text)
+        try:
+            return self._tokenizer.encode_text(text)
+        except UsageError as error:
+            raise ApiError("invalid_value", str(error), "prompt") from None
 
     def _encode_prompt(self, prompt: str | list[Any]) -> list[int]:
         if isinstance(prompt, list) and len(prompt) == 1 and not isinstance(prompt[0], int):

@@ -62,9 +62,11 @@ def choose_shape(shapes: list[LaneShape]) -> LaneShape:
 def choose_chunk_size(costs: CostModel, board_count: int) -> int:
     """Return the smallest chunk size that prefills a typical prompt nearly as fast as any."""
     durations = {
-        size: _get_prefill_time(costs, TYPICAL_CONTEXT_LENGTH, size, board_count) for size in _CHUNK_SIZES
+        size: _get_prefill_time(costs, TYPICAL_CONTEXT_LENGTH, size, board_count)
+        for size in _CHUNK_SIZES
+        if size <= costs.frame_row_count
     }
-    return min(size for size in _CHUNK_SIZES if durations[size] <= min(durations.values()) * _CHUNK_TOLERANCE)
+    return min(size for size in durations if durations[size] <= min(durations.values()) * _CHUNK_TOLERANCE)
 
 
 def _get_prefill_time(costs: CostModel, token_count: int, chunk_size: int, board_count: int) -> float:

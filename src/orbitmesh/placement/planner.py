@@ -6,6 +6,7 @@ from orbitmesh.errors import UsageError
 from orbitmesh.orbit.contact_plan import ContactPlan
 from orbitmesh.placement.backups import BackupFinder, has_stale_backups
 from orbitmesh.placement.forecast import LaneForecaster
+from orbitmesh.placement.frames import check_messages_fit
 from orbitmesh.placement.grid import ShellGrid
 from orbitmesh.placement.memory import check_blocks_fit, fits_during_move
 from orbitmesh.placement.mesh import LanePlanner
@@ -29,6 +30,7 @@ def create_plan(
     if placement not in PLACEMENTS:
         raise UsageError(f"--placement {placement!r} is unknown; use one of {', '.join(PLACEMENTS)}")
     check_blocks_fit(scenario, costs)
+    check_messages_fit(scenario, costs)
     if placement == "spacemoe":
         return SingleLanePlanner(scenario, contact_plan, costs).create_spacemoe_plan(activations)
     if placement == "random":

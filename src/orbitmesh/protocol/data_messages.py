@@ -121,6 +121,8 @@ class Partial(Message):
     run_id: int
     position: int
     epoch: int
+    use_overlap: bool
+    """With the epoch it determines the split, so only shares that agree in both may be joined."""
     step: int
     value: bytes | HeadResult
     rows: bytes

@@ -21,6 +21,8 @@ class RunTable:
         self._network = network = services.network
         self._inventory = services.inventory
         self._runs: dict[int, Run] = {}
+        self._close_times: dict[int, float] = {}
+        """By run id, for RUN_LEASE_S after a CloseRun, so that a late OpenRun does not reopen the run."""
         self._cache = KvCache(services.context)
         self._transfers = RowTransfers(environment, services.context, network, self._cache)
         self._executor = Executor(services, self._runs)
@@ -41,6 +43,8 @@ class RunTable:
         }
 
     def _handle_open(self, station: int, request: OpenRun) -> None:
+        if request.credit.run_id in self._close_times:
+            return
         run = self._runs.get(request.credit.run_id) or self._create_run(station, request)
         if run is None:
             self._network.send(station, RunRejected(request.credit.run_id, request.credit.epoch))
@@ -121,6 +125,7 @@ class RunTable:
             self._executor.forwarder.start_next_pass(run, is_sharded=False)
 
     def _handle_close(self, _station: int, request: CloseRun) -> None:
+        self._close_times[request.run_id] = self._environment.now
         if run := self._runs.get(request.run_id):
             self._close_run(run)
 
@@ -137,5 +142,6 @@ class RunTable:
         for run in list(self._runs.values()):
             if now - run.activity_time > RUN_LEASE_S:
                 self._close_run(run)
+        self._close_times = {key: time for key, time in self._close_times.items() if now - time < RUN_LEASE_S}
         self._cache.expire_streams(now)
         self._environment.call_at(now + SWEEP_INTERVAL_S, self._sweep_runs)

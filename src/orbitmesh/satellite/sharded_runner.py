@@ -49,13 +49,13 @@ class ShardedRunner(Runner):
 
     def join_step(self, visit: Visit) -> None:
         """Complete the current step if the own work is done and the partner's share has arrived."""
-        exchange, run, position = visit.activity, visit.run, visit.header.position
+        exchange, run, header = visit.activity, visit.run, visit.header
         if not (isinstance(exchange, Exchange) and exchange.is_computed):
             return
         partial = None
         if exchange.has_partner_share:
-            partial = run.partials.get(position, {}).pop(visit.step, None)
-            if partial is None or partial.epoch != visit.header.epoch:
+            partial = run.partials.get(header.position, {}).pop(visit.step, None)
+            if partial is None or (partial.epoch, partial.use_overlap) != (header.epoch, header.use_overlap):
                 return
         if visit.trace is not None:
             visit.trace += (exchange.trace or []) + (partial.trace or [] if partial else [])
@@ -188,6 +188,7 @@ class ShardedRunner(Runner):
                     run.run_id,
                     header.position,
                     header.epoch,
+                    header.use_overlap,
                     visit.step,
                     value,
                     rows,

@@ -1,6 +1,6 @@
 """Computes whole steps on one member, and mirrors the KV rows to the other."""
 
-from collections.abc import Iterable
+from collections.abc import Sequence
 from functools import partial as bind
 
 from orbitmesh.model import steps
@@ -15,14 +15,18 @@ from orbitmesh.satellite.state import Visit
 class SoloRunner(Runner):
     """Consecutive steps form one board operation, which saves the host a wake-up for each."""
 
-    def mirror_rows(self, visit: Visit, layers: Iterable[int], is_stage_finished: bool) -> None:
+    def mirror_rows(self, visit: Visit, layers: Sequence[int], is_stage_finished: bool) -> None:
+        """Send the pass's rows of layers in as many frames as they need. The last reports the finish."""
         run, header = visit.run, visit.header
-        if run.partner is not None:
-            positions = slice(header.position, header.position + len(header.token_ids))
-            rows = {layer: run.stream.layers[layer].rows[positions].tobytes() for layer in layers}
-            mirror = Mirror(
-                run.run_id, header.position, header.token_ids, rows, is_stage_finished, visit.next_turn
-            )
+        if run.partner is None:
+            return
+        positions = slice(header.position, header.position + len(header.token_ids))
+        batch_size = self._context.costs.frame_row_count // len(header.token_ids)
+        for start in range(0, max(len(layers), 1), batch_size):
+            batch = layers[start : start + batch_size]
+            rows = {layer: run.stream.layers[layer].rows[positions].tobytes() for layer in batch}
+            is_finished = is_stage_finished and start + batch_size >= len(layers)
+            mirror = Mirror(run.run_id, header.position, header.token_ids, rows, is_finished, visit.next_turn)
             self._network.send(run.partner, mirror)
 
     def _start_step(self, visit: Visit) -> None:

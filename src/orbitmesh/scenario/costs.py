@@ -5,6 +5,8 @@ from dataclasses import dataclass
 from orbitmesh.scenario.settings import Scenario
 
 FRAME_HEADER_BYTES = 64
+FRAME_METADATA_BYTES = 32_768
+"""The part of a frame that is reserved for its header, route, message fields and trace."""
 BYTES_PER_MB = 10**6
 
 Work = tuple[float, float]
@@ -45,6 +47,9 @@ class CostModel:
         self.shape = shape
         self.state_bytes = hidden_size * settings.activation_bytes
         self.kv_row_bytes = 2 * kv_size * settings.activation_bytes
+        self.frame_payload_bytes = scenario.links.max_frame_bytes - FRAME_METADATA_BYTES
+        self.frame_row_count = self.frame_payload_bytes // max(self.state_bytes, self.kv_row_bytes)
+        """The number of hidden states, or of KV rows, that fit in one frame."""
         self.attention_bytes = 2 * hidden_size * (query_size + kv_size) * weight_bytes
         self.router_bytes = hidden_size * shape.expert_count * weight_bytes
         self.expert_bytes = 3 * hidden_size * expert_size * weight_bytes

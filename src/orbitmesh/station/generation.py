@@ -144,7 +144,8 @@ class Generation:
         if plan.epoch != run.plan.epoch and plan.stages == run.plan.stages:
             run.switch_epoch(plan)
         has_new_members = plan.epoch != run.plan.epoch
-        if now - self._migration_time < (RETRY_INTERVAL_S if has_new_members else MIGRATION_INTERVAL_S):
+        is_urgent = has_new_members or plan.lane in self._fleet.directory.draining_lanes
+        if now - self._migration_time < (RETRY_INTERVAL_S if is_urgent else MIGRATION_INTERVAL_S):
             return False
         lane = self._fleet.chooser.find_better_lane(plan.lane, self._get_demand())
         if lane is None and not has_new_members:
