@@ -10,6 +10,7 @@ import httpx
 import pytest
 
 from orbitmesh.errors import UsageError
+from orbitmesh.placement.plan import LanePlan, Stage
 from orbitmesh.runtime.cluster_file import Host
 from orbitmesh.runtime.layout import assign_nodes, create_layout
 from orbitmesh.runtime.options import LaunchOptions
@@ -37,10 +38,12 @@ def get_state_counts(cluster):
     return Counter(node["state"] for node in cluster.get_status()["nodes"])
 
 
-def test_hosts_get_whole_planes_and_a_share_of_the_ground_nodes():
+def test_hosts_get_whole_planes_whole_pairs_and_a_share_of_the_ground_nodes():
     hosts = tuple(Host(name=name, address="127.0.0.1") for name in "abcd")
-    names = "".join(host.name for host in assign_nodes(load_scenario("lumara"), hosts, "etcd").values())
-    assert names == "a" * 9 * 32 + "b" * 8 * 32 + "c" * 8 * 32 + "d" * 8 * 32 + "abcd" * 3 + "dc" + "abc"
+    pair_across_planes_7_and_8 = LanePlan(0, 1, (Stage(0, 1, (7 * 32, 8 * 32)),), (), (), "sharded", 1, 0.0)
+    node_hosts = assign_nodes(load_scenario("lumara"), (pair_across_planes_7_and_8,), hosts, "etcd")
+    names = "".join(host.name for host in node_hosts.values())
+    assert names == "a" * 9 * 32 + "b" * 7 * 32 + "c" * 9 * 32 + "d" * 8 * 32 + "abcd" * 3 + "dc" + "abc"
 
 
 @pytest.mark.parametrize(
@@ -57,7 +60,7 @@ def test_unsafe_or_incomplete_options_are_refused(tmp_path, changes, message):
     options = dict.fromkeys(LaunchOptions.__dataclass_fields__)
     options |= {"cluster_file": write_cluster_file(tmp_path), "host_name": "a", "cluster_key": CLUSTER_KEY}
     with pytest.raises(UsageError, match=message):
-        create_layout(load_scenario("small"), LaunchOptions(**options | changes))
+        create_layout(load_scenario("small"), (), LaunchOptions(**options | changes))
 
 
 def test_cluster_survives_the_replacement_of_a_host(tmp_path, tiny_model_directory):

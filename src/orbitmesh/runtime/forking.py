@@ -1,6 +1,7 @@
-"""Child processes that cannot outlive their parent."""
+"""Child processes that share their parent's memory and cannot outlive it."""
 
 import ctypes
+import gc
 import logging
 import os
 import signal
@@ -9,7 +10,22 @@ from collections.abc import Callable
 logger = logging.getLogger(__name__)
 
 PR_SET_PDEATHSIG = 1
-_set_process_option = ctypes.CDLL(None).prctl
+M_MMAP_THRESHOLD = -3
+MMAP_THRESHOLD_BYTES = 256 * 1024
+GC_THRESHOLDS = (50_000, 20, 20)
+_libc = ctypes.CDLL(None)
+_set_process_option = _libc.prctl
+
+
+def freeze_heap() -> None:
+    """Minimize the pages that each child forked from now on copies."""
+    # A collection writes to every object that it tracks.
+    gc.collect()
+    gc.freeze()
+    gc.set_threshold(*GC_THRESHOLDS)
+    # Without a fixed threshold, a buffer such as a block file stays in the heap after it is freed.
+    _libc.mallopt(M_MMAP_THRESHOLD, MMAP_THRESHOLD_BYTES)
+    _libc.malloc_trim(0)
 
 
 def set_parent_death_signal(signal_number: int) -> None:

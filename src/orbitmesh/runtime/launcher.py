@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import gc
 import logging
 import os
 import signal
@@ -16,8 +15,10 @@ from orbitmesh.errors import UsageError
 from orbitmesh.model.checkpoint import load_checkpoint
 from orbitmesh.protocol.context import NodeContext
 from orbitmesh.runtime.admin import serve_admin_api
+from orbitmesh.runtime.capacity import check_disk, check_memory
 from orbitmesh.runtime.cluster import Cluster
 from orbitmesh.runtime.deployment import create_deployment
+from orbitmesh.runtime.forking import freeze_heap
 from orbitmesh.runtime.layout import Layout, create_layout
 from orbitmesh.runtime.local_host import LocalHost
 from orbitmesh.runtime.logs import configure_logging
@@ -26,7 +27,6 @@ from orbitmesh.runtime.options import LaunchOptions
 from orbitmesh.runtime.ports import HostPorts
 from orbitmesh.runtime.shared_memory import SharedMemory
 from orbitmesh.runtime.state_directory import StateDirectory
-from orbitmesh.scenario.nodes import NodeDirectory
 from orbitmesh.scenario.settings import Scenario
 from orbitmesh.store.client import StoreUnavailableError
 from orbitmesh.store.etcd_members import promote_member
@@ -36,24 +36,23 @@ logger = logging.getLogger(__name__)
 POLL_INTERVAL_S = 0.1
 SAMPLE_INTERVAL_S = 1.0
 WAIT_WARNING_INTERVAL_S = 15.0
-GC_THRESHOLDS = (50_000, 20, 20)
 ORBIT_SAMPLE_COUNT = 16
 
 
 def run_launcher(scenario: Scenario, options: LaunchOptions) -> None:
     configure_logging("launcher", options.log_level)
     os.umask(0o077)
-    layout = create_layout(scenario, options)
-    nodes = NodeDirectory(scenario)
     state = StateDirectory(options.state_directory)
-    ports = HostPorts(nodes, layout, options, state)
     deployment = create_deployment(scenario, load_checkpoint(options.model), options.placement)
+    nodes = deployment.context.nodes
+    layout = create_layout(scenario, deployment.initial_plan, options)
+    ports = HostPorts(nodes, layout, options, state)
+    check_memory(deployment, layout.local_nodes)
+    if state.manifest.preloaded_digest != deployment.get_digest():
+        check_disk(deployment, options.state_directory)
     shared = SharedMemory(scenario, nodes.stores.stop)
     programs = NodePrograms(deployment, options, ports, state, shared, get_min_link_delay(deployment.context))
-    # The collector would otherwise write to, and so copy, every inherited page in every node.
-    gc.collect()
-    gc.freeze()
-    gc.set_threshold(*GC_THRESHOLDS)
+    freeze_heap()
     local_host = LocalHost(programs)
     try:
         asyncio.run(Launcher(programs, layout, local_host).run_until_signal())

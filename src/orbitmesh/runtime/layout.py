@@ -2,10 +2,13 @@
 
 import hashlib
 import socket
+from bisect import bisect_right
 from dataclasses import dataclass
 from functools import cached_property
+from math import ceil, floor
 
 from orbitmesh.errors import UsageError
+from orbitmesh.placement.plan import Plan
 from orbitmesh.runtime.cluster_file import MAX_FIXED_PORT, Host, is_loopback, load_hosts
 from orbitmesh.runtime.datagrams import Address
 from orbitmesh.runtime.options import EMBEDDED_STORE, LOOPBACK_ADDRESS, MANAGED_ETCD_STORE, LaunchOptions
@@ -47,7 +50,7 @@ class Layout:
         return addresses
 
 
-def create_layout(scenario: Scenario, options: LaunchOptions) -> Layout:
+def create_layout(scenario: Scenario, plan: Plan, options: LaunchOptions) -> Layout:
     if options.cluster_file is None:
         if options.host_name is not None:
             raise UsageError(f"--host is {options.host_name!r} without a cluster file; add --cluster FILE")
@@ -66,14 +69,16 @@ def create_layout(scenario: Scenario, options: LaunchOptions) -> Layout:
         raise UsageError(
             f"the API address is {api_address}, which is not loopback; set --api-key or ORBITMESH_API_KEY"
         )
-    return Layout(hosts, local_host, assign_nodes(scenario, hosts, options.store), api_address, cluster_key)
+    return Layout(
+        hosts, local_host, assign_nodes(scenario, plan, hosts, options.store), api_address, cluster_key
+    )
 
 
-def assign_nodes(scenario: Scenario, hosts: tuple[Host, ...], store: str) -> dict[int, Host]:
+def assign_nodes(scenario: Scenario, plan: Plan, hosts: tuple[Host, ...], store: str) -> dict[int, Host]:
     """Give each host consecutive whole planes, and spread each kind of ground node."""
     nodes = NodeDirectory(scenario)
-    plane_count, slot_count = scenario.constellation.plane_count, scenario.constellation.satellites_per_plane
-    node_hosts = {node: hosts[node // slot_count * len(hosts) // plane_count] for node in nodes.satellites}
+    boundaries = sorted(choose_boundary(scenario, plan, index / len(hosts)) for index in range(1, len(hosts)))
+    node_hosts = {node: hosts[bisect_right(boundaries, node)] for node in nodes.satellites}
     store_count = {EMBEDDED_STORE: 1, MANAGED_ETCD_STORE: STORE_COUNT}.get(store, 0)
     for group, host_order in (
         (nodes.stations, hosts),
@@ -82,6 +87,22 @@ def assign_nodes(scenario: Scenario, hosts: tuple[Host, ...], store: str) -> dic
     ):
         node_hosts.update((node, host_order[index % len(hosts)]) for index, node in enumerate(group))
     return node_hosts
+
+
+def choose_boundary(scenario: Scenario, plan: Plan, share: float) -> int:
+    """Return the first satellite of a plane near share of the shell that separates the fewest stage members.
+
+    The members of a stage exchange twice per layer, and would pay the real network's delay each time.
+    """
+    slot_count = scenario.constellation.satellites_per_plane
+    ideal_plane = share * scenario.constellation.plane_count
+    stage_members = [stage.members for lane in plan for stage in lane.stages]
+
+    def get_cost(plane: int) -> tuple[int, float]:
+        split_count = sum(min(members) < plane * slot_count <= max(members) for members in stage_members)
+        return split_count, abs(plane - ideal_plane)
+
+    return slot_count * min(range(ceil(ideal_plane - 1), floor(ideal_plane + 1) + 1), key=get_cost)
 
 
 def find_host(hosts: tuple[Host, ...], name: str | None) -> Host:
