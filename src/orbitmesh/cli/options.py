@@ -4,14 +4,14 @@ from typing import Annotated, Literal
 
 import typer
 
-DEFAULT_SCENARIO = "lumara"
 DEFAULT_ADMIN_URL = "http://127.0.0.1:8080"
 
 ScenarioArgument = Annotated[
-    str,
+    str | None,
     typer.Argument(
         metavar="[SCENARIO]",
-        help="A TOML file, or lumara, lumara-fast, lumara-small-memory, lumara-4x, small, strip or granite.",
+        help="A TOML file, or lumara, lumara-fast, lumara-small-memory, lumara-4x, small, strip or granite. "
+        "Default: lumara, or granite with a large --model.",
     ),
 ]
 SetOption = Annotated[

@@ -8,13 +8,14 @@ from pathlib import Path
 
 import huggingface_hub
 import platformdirs
+import psutil
 from filelock import FileLock
 from huggingface_hub.errors import HFValidationError
 
 from orbitmesh.errors import UsageError
 from orbitmesh.model.arithmetic import Block
 from orbitmesh.model.blocks import BlockCatalog
-from orbitmesh.model.config import ModelConfig, read_config_file, read_model_config
+from orbitmesh.model.config import ConfigFile, ModelConfig, read_config_file, read_model_config
 from orbitmesh.model.packing import pack_blocks
 from orbitmesh.model.stand_in import STAND_IN_VERSION, create_stand_in
 from orbitmesh.model.tensors import TensorReader
@@ -24,6 +25,10 @@ from orbitmesh.model.tokenizer import Tokenizer
 ARITHMETIC_VERSION = 1
 HUB_ID_PATTERN = re.compile(r"\w[\w.-]*/\w[\w.-]*")
 HUB_FILE_PATTERNS = ["*.json", "*.jinja", "model*.safetensors"]
+LARGE_MODEL_BYTES = 500_000_000
+"""From this size, one host cannot run a thousand satellites or store a copy of each one's blocks."""
+LOADING_MEMORY_FACTOR = 2.2
+"""Loading holds every block twice, plus the largest tensor in float32."""
 
 
 @dataclass(frozen=True, eq=False)
@@ -40,17 +45,19 @@ class Checkpoint:
     def get_block_data(self, block_id: str) -> bytes:
         return self.catalog.get_block(block_id).tobytes()
 
+    def read_block_range(self, block_id: str, start: int, end: int) -> bytes:
+        return self.catalog.get_block(block_id).view("uint8")[start:end].tobytes()
+
 
 def load_checkpoint(directory_or_hub_id: str | Path | None) -> Checkpoint:
     """Load and validate a checkpoint. None selects the stand-in with seed 0."""
     if directory_or_hub_id is None:
         directory, name = _cache_stand_in(), "stand-in"
-    elif Path(directory_or_hub_id).is_dir():
-        directory = Path(directory_or_hub_id).resolve()
-        name = directory.name
     else:
-        name = str(directory_or_hub_id)
-        directory = _download_checkpoint(name)
+        # An unsupported or oversized model is rejected before its weights are downloaded.
+        _check_memory(directory_or_hub_id, fetch_config_file(directory_or_hub_id))
+        directory = _fetch_files(directory_or_hub_id, HUB_FILE_PATTERNS)
+        name = directory.name if Path(directory_or_hub_id).is_dir() else str(directory_or_hub_id)
     reader = TensorReader(directory)
     config = read_model_config(directory, name, reader.block_dtype)
     tokenizer = Tokenizer(directory, config.eos_token_ids)
@@ -61,6 +68,21 @@ def load_checkpoint(directory_or_hub_id: str | Path | None) -> Checkpoint:
         )
     catalog = BlockCatalog(pack_blocks(reader, config))
     return Checkpoint(directory, config, _compute_model_digest(config, catalog), catalog, tokenizer)
+
+
+def fetch_config_file(directory_or_hub_id: str | Path) -> ConfigFile:
+    """Return the validated config.json without downloading any weights."""
+    return read_config_file(_fetch_files(directory_or_hub_id, ["config.json"]))
+
+
+def _check_memory(directory_or_hub_id: str | Path, config_file: ConfigFile) -> None:
+    required_bytes = LOADING_MEMORY_FACTOR * config_file.estimate_weight_bytes()
+    available_bytes = psutil.virtual_memory().available
+    if required_bytes > available_bytes:
+        raise UsageError(
+            f"--model {directory_or_hub_id} needs {required_bytes / 1e9:.1f} GB of memory to load, and "
+            f"{available_bytes / 1e9:.1f} GB is available; use a smaller model or a larger host"
+        )
 
 
 def _compute_model_digest(config: ModelConfig, catalog: BlockCatalog) -> str:
@@ -81,14 +103,16 @@ def _cache_stand_in() -> Path:
     return directory
 
 
-def _download_checkpoint(hub_id: str) -> Path:
+def _fetch_files(directory_or_hub_id: str | Path, patterns: list[str]) -> Path:
+    """Return the checkpoint's directory. For a Hugging Face id, download the files that match patterns."""
+    if Path(directory_or_hub_id).is_dir():
+        return Path(directory_or_hub_id).resolve()
+    hub_id = str(directory_or_hub_id)
     advice = "give a checkpoint directory or a Hugging Face id such as owner/name"
     if not HUB_ID_PATTERN.fullmatch(hub_id):
         raise UsageError(f"--model {hub_id} is not a directory; {advice}")
     try:
-        # An unsupported model is rejected before its weights are downloaded.
-        read_config_file(Path(huggingface_hub.snapshot_download(hub_id, allow_patterns="config.json")))
-        return Path(huggingface_hub.snapshot_download(hub_id, allow_patterns=HUB_FILE_PATTERNS))
+        return Path(huggingface_hub.snapshot_download(hub_id, allow_patterns=patterns))
     except (OSError, HFValidationError) as error:
         raise UsageError(
             f"--model {hub_id} is not a directory, and its download failed ({type(error).__name__}); {advice}"

@@ -6,7 +6,16 @@ from pathlib import Path
 from typing import Annotated, Any, Literal
 
 import numpy as np
-from pydantic import BaseModel, ConfigDict, Field, NonNegativeInt, PositiveFloat, PositiveInt, ValidationError
+from pydantic import (
+    AliasChoices,
+    BaseModel,
+    ConfigDict,
+    Field,
+    NonNegativeInt,
+    PositiveFloat,
+    PositiveInt,
+    ValidationError,
+)
 
 from orbitmesh.errors import UsageError
 from orbitmesh.model.files import describe_validation_error, read_json_object
@@ -74,10 +83,18 @@ class ConfigFile(BaseModel):
     partial_rotary_factor: Literal[1] = 1
     rope_scaling: None = None
     quantization_config: None = None
+    dtype: str | None = Field(default=None, validation_alias=AliasChoices("dtype", "torch_dtype"))
 
     @property
     def head_size(self) -> int:
         return self.head_dim or self.hidden_size // self.num_attention_heads
+
+    def estimate_weight_bytes(self) -> int:
+        """Return the size of all blocks in memory, without the norms."""
+        attention_rows = 2 * (self.num_attention_heads + self.num_key_value_heads) * self.head_size
+        expert_rows = self.num_local_experts * (3 * self.intermediate_size + 1)
+        row_count = self.num_hidden_layers * (attention_rows + expert_rows) + 2 * self.vocab_size
+        return row_count * self.hidden_size * (2 if self.dtype == "bfloat16" else 4)
 
 
 def read_config_file(directory: Path) -> ConfigFile:

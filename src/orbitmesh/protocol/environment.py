@@ -23,6 +23,9 @@ class Disk(Protocol):
 
     def read_file(self, name: str) -> bytes | None: ...
 
+    def read_file_range(self, name: str, start: int, end: int) -> bytes:
+        """Return those of the bytes from start to end that exist."""
+
     def write_file(self, name: str, data: bytes) -> None:
         """Replace the file atomically. The write may be lost in a crash."""
 

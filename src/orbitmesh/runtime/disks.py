@@ -1,21 +1,31 @@
-"""The two implementations of a node's disk."""
+"""The implementations of a node's disk."""
 
 from pathlib import Path
 from urllib.parse import quote, unquote
 
+from orbitmesh.satellite.block_store import BLOCK_FILE_PREFIX
+
+COMPARISON_BYTES = 2**20
 TEMPORARY_NAME = "#partial"
 """Cannot collide with a node's file, whose name is percent-encoded."""
 
 
 class MemoryDisk:
-    def __init__(self) -> None:
+    def __init__(self, shared_files: dict[str, bytes] | None = None) -> None:
+        """Disks with the same shared_files keep one copy of a file that has the same name and content."""
         self.files: dict[str, bytes] = {}
+        self._shared_files = {} if shared_files is None else shared_files
 
     def read_file(self, name: str) -> bytes | None:
         return self.files.get(name)
 
+    def read_file_range(self, name: str, start: int, end: int) -> bytes:
+        return self.files.get(name, b"")[start:end]
+
     def write_file(self, name: str, data: bytes) -> None:
-        self.files[name] = data
+        if self._shared_files.get(name) != data:
+            self._shared_files[name] = data
+        self.files[name] = self._shared_files[name]
 
     def delete_file(self, name: str) -> None:
         self.files.pop(name, None)
@@ -35,6 +45,14 @@ class DirectoryDisk:
         except FileNotFoundError:
             return None
 
+    def read_file_range(self, name: str, start: int, end: int) -> bytes:
+        try:
+            with self._get_path(name).open("rb") as file:
+                file.seek(start)
+                return file.read(end - start)
+        except FileNotFoundError:
+            return b""
+
     def write_file(self, name: str, data: bytes) -> None:
         temporary_path = self._directory / TEMPORARY_NAME
         temporary_path.write_bytes(data)
@@ -48,3 +66,34 @@ class DirectoryDisk:
 
     def _get_path(self, name: str) -> Path:
         return self._directory / quote(name, safe="")
+
+
+class DeduplicatingDisk(DirectoryDisk):
+    """A disk whose block files are hard links into a directory that the host's nodes share.
+
+    Deleting or rewriting a file affects one node. Damage in place affects every holder of that block.
+    """
+
+    def __init__(self, directory: Path, shared_directory: Path) -> None:
+        super().__init__(directory)
+        self._shared_disk = DirectoryDisk(shared_directory)
+
+    def write_file(self, name: str, data: bytes) -> None:
+        if not name.startswith(BLOCK_FILE_PREFIX):
+            super().write_file(name, data)
+            return
+        path, shared_path = self._get_path(name), self._shared_disk._get_path(name)
+        if not self._is_shared(name, data):
+            super().write_file(name, data)
+            # Another node may have been faster. If both replace the file, one duplicate remains.
+            if not self._is_shared(name, data):
+                path.replace(shared_path)
+        path.unlink(missing_ok=True)
+        path.hardlink_to(shared_path)
+
+    def _is_shared(self, name: str, data: bytes) -> bool:
+        return all(
+            self._shared_disk.read_file_range(name, start, start + COMPARISON_BYTES)
+            == data[start : start + COMPARISON_BYTES]
+            for start in range(0, len(data) + 1, COMPARISON_BYTES)
+        )

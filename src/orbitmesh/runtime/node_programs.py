@@ -7,9 +7,10 @@ import time
 from dataclasses import dataclass
 
 from orbitmesh.api.server import serve_api
+from orbitmesh.model.checkpoint import LARGE_MODEL_BYTES
 from orbitmesh.runtime.datagrams import DatagramEndpoint
 from orbitmesh.runtime.deployment import Deployment
-from orbitmesh.runtime.disks import DirectoryDisk
+from orbitmesh.runtime.disks import DeduplicatingDisk, DirectoryDisk
 from orbitmesh.runtime.forking import fork_process
 from orbitmesh.runtime.ground_driver import GroundDriver
 from orbitmesh.runtime.logs import configure_logging
@@ -59,7 +60,7 @@ class NodePrograms:
         udp_socket = socket.socket(fileno=os.dup(self.ports.udp_descriptors[node]))
         udp_socket.setblocking(False)
         endpoint = DatagramEndpoint(node, udp_socket, self.ports.address_book, self.shared.clock)
-        disk = DirectoryDisk(self.state.get_node_directory(self.get_name(node)))
+        disk = self._create_disk(node)
         if should_preload and node in nodes.satellites:
             # This reads every lane's plan. A temporary child keeps the copied pages out of the node.
             os.waitpid(fork_process(lambda: self.deployment.preload_satellite(node, disk)), 0)
@@ -71,6 +72,12 @@ class NodePrograms:
             driver.run_event_loop(self._get_min_link_delay(node))
         else:
             asyncio.run(self._run_ground_node(node, endpoint, disk))
+
+    def _create_disk(self, node: int) -> DirectoryDisk:
+        directory = self.state.get_node_directory(self.get_name(node))
+        if self.deployment.checkpoint.catalog.weights.nbytes < LARGE_MODEL_BYTES:
+            return DirectoryDisk(directory)
+        return DeduplicatingDisk(directory, self.state.get_shared_block_directory())
 
     def _wait_for_start(self) -> None:
         clock = self.shared.clock

@@ -67,7 +67,8 @@ class Simulation:
         max_skew_s = impairments.max_clock_skew_s if impairments else 0.0
         self._skews_s = [self._random.uniform(0, max_skew_s) for _ in node_ids]
         self._incarnations = [0 for _ in node_ids]
-        self.disks = [MemoryDisk() for _ in node_ids]
+        self._shared_files: dict[str, bytes] = {}
+        self.disks = [MemoryDisk(self._shared_files) for _ in node_ids]
         self._environments: list[EmulatedEnvironment | None] = [None for _ in node_ids]
         self._read_plans()
         for satellite in self.context.nodes.satellites:
@@ -122,7 +123,7 @@ class Simulation:
         self._apply_faults(record)
         if record.action == "wipe":
             for node in record.nodes:
-                self.disks[node] = MemoryDisk()
+                self.disks[node] = MemoryDisk(self._shared_files)
         if math.isfinite(record.end_time):
             self.call_at(record.end_time, self._end_fault, record)
 

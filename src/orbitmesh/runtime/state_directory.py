@@ -44,6 +44,9 @@ class StateDirectory:
     def get_node_directory(self, name: str) -> Path:
         return self._path / name
 
+    def get_shared_block_directory(self) -> Path:
+        return self._path / "blocks"
+
     def get_tls_directory(self) -> Path:
         return self._path / "tls"
 

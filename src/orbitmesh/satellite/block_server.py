@@ -2,25 +2,33 @@
 
 from collections.abc import Callable
 
+from orbitmesh.model.blocks import BlockCatalog
 from orbitmesh.protocol.control_messages import BlockChunk, BlockUnavailable, ChunkRequest
 from orbitmesh.routing.network import Network
 
 
 class BlockServer:
-    def __init__(self, network: Network, get_block_data: Callable[[str], bytes | None]) -> None:
+    def __init__(
+        self,
+        network: Network,
+        catalog: BlockCatalog,
+        read_block_range: Callable[[str, int, int], bytes | None],
+    ) -> None:
         self._network = network
-        self._get_block_data = get_block_data
+        self._catalog = catalog
+        self._read_block_range = read_block_range
         self.sent_chunk_count = 0
         network.subscribe(ChunkRequest, self._handle_request)
 
     def _handle_request(self, source: int, request: ChunkRequest) -> None:
-        data = self._get_block_data(request.block_id)
-        if data is None:
-            self._network.send(source, BlockUnavailable(request.block_id))
-            return
+        size = self._catalog.get_size(request.block_id)
         for index in request.chunk_indexes:
-            start = index * len(data) // request.chunk_count
-            end = (index + 1) * len(data) // request.chunk_count
-            chunk = BlockChunk(request.block_id, request.chunk_count, index, bytes(data[start:end]))
+            start = index * size // request.chunk_count
+            end = (index + 1) * size // request.chunk_count
+            data = self._read_block_range(request.block_id, start, end)
+            if data is None:
+                self._network.send(source, BlockUnavailable(request.block_id))
+                return
+            chunk = BlockChunk(request.block_id, request.chunk_count, index, data)
             self._network.send(source, chunk, is_bulk=True)
             self.sent_chunk_count += 1

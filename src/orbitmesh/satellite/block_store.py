@@ -46,8 +46,10 @@ class BlockStore:
             self.used_bytes -= self._costs.get_block_bytes(block_id)
             self._disk.delete_file(BLOCK_FILE_PREFIX + block_id)
 
-    def get_block_data(self, block_id: str) -> bytes | None:
-        return self._read_file(block_id) if block_id in self.blocks else None
+    def read_block_range(self, block_id: str, start: int, end: int) -> bytes | None:
+        if block_id not in self.blocks:
+            return None
+        return self._disk.read_file_range(BLOCK_FILE_PREFIX + block_id, start, end)
 
     def _read_file(self, block_id: str) -> bytes:
         return self._disk.read_file(BLOCK_FILE_PREFIX + block_id) or b""

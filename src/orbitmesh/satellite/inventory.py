@@ -35,7 +35,7 @@ class Inventory:
         self._environment = environment
         self._context = context
         self._store = BlockStore(environment.disk, context)
-        self._server = BlockServer(network, self._store.get_block_data)
+        self._server = BlockServer(network, context.catalog, self._store.read_block_range)
         self._fetcher = BlockFetcher(environment, context, network, self._store, self._update_missing_blocks)
         self._reporter = Reporter(environment, context, network, self._create_report)
         self._activations = ActivationCounter()

@@ -6,6 +6,7 @@ from typing import Annotated
 import typer
 
 from orbitmesh.cli import options, workload_options
+from orbitmesh.cli.scenario_choice import choose_scenario
 from orbitmesh.errors import UsageError
 
 
@@ -14,7 +15,7 @@ def register_commands(app: typer.Typer) -> None:
 
 
 def run_benchmark(
-    scenario_name: options.ScenarioArgument = options.DEFAULT_SCENARIO,
+    scenario_name: options.ScenarioArgument = None,
     workload_name: workload_options.WorkloadOption = "chat",
     url: Annotated[
         str | None, typer.Option("--url", help="The admin URL of a running cluster to use instead.")
@@ -47,6 +48,7 @@ def run_benchmark(
                 f"{option} {value} cannot change the cluster at --url; pass it to `orbitmesh up`"
             )
     placements = workload_options.validate_placements(placements)
+    scenario_name = choose_scenario(scenario_name, None if url else model)
     scenario = load_scenario(scenario_name, overrides or ())
     workload = override_workload(
         load_workload(workload_name), sessions, duration_s, seed, topic_drift_s, return_trace

@@ -5,7 +5,8 @@ from typing import Annotated, Literal
 
 import typer
 
-from orbitmesh.cli.options import DEFAULT_SCENARIO, JsonOption, ScenarioArgument, SetOption
+from orbitmesh.cli.options import JsonOption, ScenarioArgument, SetOption
+from orbitmesh.cli.scenario_choice import choose_scenario
 from orbitmesh.errors import UsageError
 
 MAX_DURATION_S = 7 * 86_400
@@ -16,7 +17,7 @@ def register_commands(app: typer.Typer) -> None:
 
 
 def export_contacts(
-    scenario_name: ScenarioArgument = DEFAULT_SCENARIO,
+    scenario_name: ScenarioArgument = None,
     output_format: Annotated[
         Literal["csv", "ion"], typer.Option("--format", help="CSV, or commands for ION's ionadmin.")
     ] = "csv",
@@ -40,7 +41,7 @@ def export_contacts(
         raise UsageError(
             f"--duration-s {duration_s} is invalid; give a value above 0 and up to {MAX_DURATION_S}"
         )
-    scenario = load_scenario(scenario_name, overrides or ())
+    scenario = load_scenario(choose_scenario(scenario_name, None), overrides or ())
     start_s = scenario.emulation.start_time_s
     contacts = list_contacts(scenario, start_s, start_s + (duration_s or Geometry(scenario).period_s))
     WRITERS["json" if as_json else output_format](contacts, NodeDirectory(scenario), sys.stdout)

@@ -6,6 +6,7 @@ from typing import Annotated
 import typer
 
 from orbitmesh.cli import options, workload_options
+from orbitmesh.cli.scenario_choice import choose_scenario
 
 
 def register_commands(app: typer.Typer) -> None:
@@ -13,7 +14,7 @@ def register_commands(app: typer.Typer) -> None:
 
 
 def run_demo(
-    scenario_name: options.ScenarioArgument = options.DEFAULT_SCENARIO,
+    scenario_name: options.ScenarioArgument = None,
     port: Annotated[int, typer.Option("--port", help="Station i listens on this port plus i.")] = 8000,
     admin_port: Annotated[int, typer.Option("--admin-port", help="For the dashboard and admin API.")] = 8080,
     sessions: workload_options.SessionsOption = None,
@@ -34,6 +35,7 @@ def run_demo(
     core_count = len(os.sched_getaffinity(0))
     time_scale = choose_time_scale(core_count)
     workload = override_workload(create_demo_workload(core_count), sessions, duration_s)
+    scenario_name = choose_scenario(scenario_name, model)
     scenario = load_scenario(scenario_name)
     results = Results(output_directory)
     print(

@@ -5,6 +5,7 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 
 from orbitmesh.cli import options
+from orbitmesh.cli.scenario_choice import choose_scenario
 from orbitmesh.errors import UsageError
 
 if TYPE_CHECKING:
@@ -20,7 +21,7 @@ def register_commands(app: typer.Typer) -> None:
 
 
 def explain_plan(
-    scenario_name: options.ScenarioArgument = options.DEFAULT_SCENARIO,
+    scenario_name: options.ScenarioArgument = None,
     placement: options.PlacementOption = "mesh",
     model: options.ModelOption = None,
     overrides: options.SetOption = None,
@@ -39,7 +40,7 @@ def explain_plan(
     from orbitmesh.scenario.loading import load_scenario
     from orbitmesh.scenario.nodes import NodeDirectory
 
-    scenario = load_scenario(scenario_name, overrides or ())
+    scenario = load_scenario(choose_scenario(scenario_name, model), overrides or ())
     checkpoint = load_checkpoint(model)
     inputs = (
         scenario,

@@ -3,6 +3,7 @@
 import typer
 
 from orbitmesh.cli import options, workload_options
+from orbitmesh.cli.scenario_choice import choose_scenario
 
 
 def register_commands(app: typer.Typer) -> None:
@@ -10,7 +11,7 @@ def register_commands(app: typer.Typer) -> None:
 
 
 def run_simulation(
-    scenario_name: options.ScenarioArgument = options.DEFAULT_SCENARIO,
+    scenario_name: options.ScenarioArgument = None,
     workload_name: workload_options.WorkloadOption = "chat",
     sessions: workload_options.SessionsOption = None,
     duration_s: workload_options.DurationOption = None,
@@ -34,7 +35,7 @@ def run_simulation(
     from orbitmesh.scenario.loading import load_scenario
 
     placements = workload_options.validate_placements(placements)
-    scenario = load_scenario(scenario_name, overrides or ())
+    scenario = load_scenario(choose_scenario(scenario_name, model), overrides or ())
     workload = override_workload(
         load_workload(workload_name), sessions, duration_s, seed, topic_drift_s, return_trace
     )

@@ -5,7 +5,8 @@ from typing import Annotated, Literal
 
 import typer
 
-from orbitmesh.cli.options import DEFAULT_SCENARIO, ModelOption, PlacementOption, ScenarioArgument, SetOption
+from orbitmesh.cli.options import ModelOption, PlacementOption, ScenarioArgument, SetOption
+from orbitmesh.cli.scenario_choice import choose_scenario
 from orbitmesh.errors import UsageError
 
 
@@ -14,7 +15,7 @@ def register_commands(app: typer.Typer) -> None:
 
 
 def start_cluster(
-    scenario: ScenarioArgument = DEFAULT_SCENARIO,
+    scenario: ScenarioArgument = None,
     port: Annotated[int, typer.Option(min=1, max=65535, help="Station i listens on this port + i.")] = 8000,
     admin_port: Annotated[int, typer.Option(min=1, max=65535, help="The admin API and dashboard.")] = 8080,
     state_directory: Annotated[Path, typer.Option(help="Holds the store and each node's disk.")] = Path(
@@ -84,4 +85,4 @@ def start_cluster(
         api_keys=tuple(api_keys or ()),
         cluster_key=cluster_key,
     )
-    run_launcher(load_scenario(scenario, overrides or ()), options)
+    run_launcher(load_scenario(choose_scenario(scenario, model), overrides or ()), options)
