@@ -103,7 +103,7 @@ def check_resume_or_refuse(history: History) -> Iterator[Violation]:
         arrival_times_s = iter(request.arrival_times_s)
         for index, connection in enumerate(request.connections):
             times_s = list(islice(arrival_times_s, connection.token_count))
-            if error := _find_connection_error(connection, times_s, is_resumed=index > 0):
+            if error := _find_connection_error(connection, times_s, index > 0 or request.is_replay):
                 yield Violation(request.request_id, f"connection {index} {error}")
 
 

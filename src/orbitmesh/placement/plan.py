@@ -55,7 +55,8 @@ class LanePlan(msgspec.Struct, frozen=True, dict=True):
     expert_hosts: ExpertHosts
     """The replicas that this plan keeps in memory. A host need not be a member of any stage."""
     backup_hosts: ExpertHosts
-    """Replicas of other lanes, used when no expert host responds. This plan does not reserve them."""
+    """Replicas of other lanes, which this plan does not reserve. A member that lacks an expert sends it
+    to the expert host or backup host with the lowest recent latency."""
     decode_mode: DecodeMode
     prefill_chunk_size: int
     exchange_delay_s: float

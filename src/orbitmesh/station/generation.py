@@ -24,6 +24,9 @@ RUN_AHEAD_TOKEN_COUNT = 24
 CREDIT_STEP = 8
 DECODE_STALL_FACTOR = 2.0
 DECODE_STALL_MARGIN_S = 0.6
+MAX_STALL_BACKOFF = 4.0
+STALL_BACKOFF_DECAY = 0.9
+"""A restart doubles the decode timeout and each token shortens it, so a slow lane cannot livelock."""
 REORDER_TIMEOUT_S = 0.3
 PREFILL_STALL_S = 5.0
 PROGRESS_TIMEOUT_S = 9.5
@@ -73,6 +76,7 @@ class Generation:
         self._is_decoding = False
         self._early_tokens: dict[int, Token] = {}
         self._token_time: float | None = None
+        self._stall_backoff = 1.0
         self._degraded_count = 0
         self._best_row_count = -1
         self._stall_time = self._progress_time = self._repair_time = self._migration_time = (
@@ -128,6 +132,7 @@ class Generation:
                 self._open_run()
         elif run.is_started and now > self._stall_time and not self._is_out_of_credit(run):
             self._fleet.count_event("restart_total", 1)
+            self._stall_backoff = min(2 * self._stall_backoff, MAX_STALL_BACKOFF)
             self._close_runs()
             self._open_run(run.plan.lane)
         elif not self._is_decoding and now - self._repair_time > LEASE_RENEWAL_S:
@@ -186,6 +191,7 @@ class Generation:
             self._stall_time = min(self._stall_time, now + REORDER_TIMEOUT_S)
             return
         self._token_time = now
+        self._stall_backoff = max(STALL_BACKOFF_DECAY * self._stall_backoff, 1.0)
         self._begin_decoding(run)
         while not self.is_stopped and len(self.token_ids) in self._early_tokens:
             self._accept_token(self._early_tokens.pop(len(self.token_ids)))
@@ -267,7 +273,8 @@ class Generation:
 
     def _begin_decoding(self, run: LaneRun) -> None:
         token_time = self._fleet.chooser.get_token_time(run.plan.lane)
-        self._stall_time = self._environment.now + DECODE_STALL_FACTOR * token_time + DECODE_STALL_MARGIN_S
+        timeout = DECODE_STALL_FACTOR * token_time + DECODE_STALL_MARGIN_S
+        self._stall_time = self._environment.now + self._stall_backoff * timeout
         self._is_decoding = True
         self._set_load(run, 0)
 
