@@ -162,7 +162,7 @@ def test_station_with_a_wrong_clock_still_uses_its_links(mesh, skew_s):
 def test_route_trees_are_cached_and_expire_at_different_times(mesh):
     expiry_steps = set()
     for source in range(4):
-        table = RouteTable(source, mesh.nodes, mesh.plan)
+        table = RouteTable(source, mesh.plan)
         trees = [table.get_tree(step / 10, (source + 32,), ()) for step in range(1, 41)]
         assert len({id(tree) for tree in trees}) == 2
         expiry_steps.add(sum(tree is trees[0] for tree in trees))

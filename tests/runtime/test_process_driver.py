@@ -11,9 +11,10 @@ import pytest
 
 from orbitmesh.runtime.datagrams import FRAME_KIND, AddressBook, DatagramEndpoint
 from orbitmesh.runtime.disks import DirectoryDisk, MemoryDisk
+from orbitmesh.runtime.host_clock import HostClock
 from orbitmesh.runtime.lateness import get_percentile_ms
 from orbitmesh.runtime.process_driver import ProcessDriver
-from orbitmesh.runtime.shared_memory import HostClock, SharedMemory
+from orbitmesh.runtime.shared_memory import SharedMemory
 from orbitmesh.scenario.loading import load_scenario
 from tests.support.probe_nodes import create_probe_deployment
 

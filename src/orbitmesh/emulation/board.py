@@ -1,23 +1,26 @@
 """Board physics: one operation at a time, with preemption by priority."""
 
 from collections.abc import Callable
-from dataclasses import dataclass
 from heapq import heappop, heappush
 from math import exp
 from typing import Any
 
-from orbitmesh.emulation.clock import NodeClock, Timer, get_sequence_number
+from orbitmesh.emulation.clock import NodeClock, Timer
 from orbitmesh.scenario.costs import CostModel, Work
 
 UTILIZATION_TIME_CONSTANT_S = 5.0
 
 
-@dataclass(slots=True, eq=False)
 class Operation:
-    board: "Board"
-    remaining_s: float
-    callback: Callable[..., None] | None
-    arguments: tuple[Any, ...]
+    __slots__ = ("arguments", "board", "callback", "remaining_s")
+
+    def __init__(
+        self, board: "Board", remaining_s: float, callback: Callable[..., None], arguments: tuple[Any, ...]
+    ) -> None:
+        self.board = board
+        self.remaining_s = remaining_s
+        self.callback: Callable[..., None] | None = callback
+        self.arguments = arguments
 
     def cancel(self) -> None:
         self.board.cancel_operation(self)
@@ -34,6 +37,7 @@ class Board:
         self._waiting: list[QueueEntry] = []
         self._running: tuple[QueueEntry, Timer] | None = None
         self._accounted_time = clock.time
+        self._sequence_number = 0
         self._utilization = 0.0
         self._busy_s = 0.0
 
@@ -41,12 +45,13 @@ class Board:
         self, work: Work, priority: float, callback: Callable[..., None], *arguments: Any
     ) -> Operation:
         operation = Operation(self, self._get_duration(work), callback, arguments)
-        heappush(self._waiting, (priority, get_sequence_number(), operation))
+        self._sequence_number += 1
+        heappush(self._waiting, (priority, self._sequence_number, operation))
         if self._running is not None:
             entry, timer = self._running
             if priority >= entry[0]:
                 return operation
-            entry[2].remaining_s = timer[0] - self._clock.time
+            entry[2].remaining_s = timer.time - self._clock.time
             heappush(self._waiting, entry)
             self._stop_running(timer)
         self._start_next()

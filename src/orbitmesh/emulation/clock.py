@@ -1,24 +1,55 @@
 """Timers, and the clock of one node."""
 
 from collections.abc import Callable
-from heapq import heappush
-from itertools import count
+from heapq import heappop, heappush
 from typing import Any
 
 ROUNDING_MARGIN_S = 1e-9
 """Added to a computed boundary time, so that rounding cannot put it before the boundary."""
 
-CALLBACK_INDEX = 3
-get_sequence_number = count().__next__
 
+class Timer:
+    __slots__ = ("arguments", "callback", "clock", "is_cancelled", "time")
 
-class Timer(list[Any]):
-    """[time, sequence number, clock, callback, arguments]. A list, so that heapq compares it in C."""
-
-    __slots__ = ()
+    def __init__(
+        self, time: float, clock: "NodeClock", callback: Callable[..., Any], arguments: tuple[Any, ...]
+    ) -> None:
+        self.time = time
+        self.clock = clock
+        self.callback = callback
+        self.arguments = arguments
+        self.is_cancelled = False
 
     def cancel(self) -> None:
-        self[CALLBACK_INDEX] = None
+        self.is_cancelled = True
+
+
+class TimerQueue:
+    """Timers by time, and in order of insertion for equal times. Cancelled ones are skipped."""
+
+    def __init__(self) -> None:
+        self._heap: list[Any] = []
+        self._sequence_number = 0
+
+    def add_timer(self, timer: Timer) -> None:
+        self._sequence_number += 1
+        heappush(self._heap, (timer.time, self._sequence_number, timer))
+
+    def get_next_timer(self) -> Timer | None:
+        heap = self._heap
+        while heap:
+            timer: Timer = heap[0][2]
+            if not timer.is_cancelled:
+                return timer
+            heappop(heap)
+        return None
+
+    def pop_due_timer(self, time: float) -> Timer | None:
+        timer = self.get_next_timer()
+        if timer is None or timer.time > time:
+            return None
+        heappop(self._heap)
+        return timer
 
 
 class NodeClock:
@@ -27,7 +58,7 @@ class NodeClock:
     `time` is true emulated time, which the physics uses. `now` is the node's reading, time + skew_s.
     """
 
-    def __init__(self, timers: list[Timer], time: float, skew_s: float = 0.0) -> None:
+    def __init__(self, timers: TimerQueue, time: float, skew_s: float = 0.0) -> None:
         self.timers = timers
         self.skew_s = skew_s
         self.time = time
@@ -46,8 +77,6 @@ class NodeClock:
 
     def add_timer(self, time: float, callback: Callable[..., Any], arguments: tuple[Any, ...] = ()) -> Timer:
         """Call back at a true time, or as soon as possible if it has passed."""
-        timer = Timer(
-            (time if time > self.time else self.time, get_sequence_number(), self, callback, arguments)
-        )
-        heappush(self.timers, timer)
+        timer = Timer(time if time > self.time else self.time, self, callback, arguments)
+        self.timers.add_timer(timer)
         return timer

@@ -6,7 +6,7 @@ from typing import Any, Protocol
 import msgspec
 
 from orbitmesh.emulation.board import Board
-from orbitmesh.emulation.clock import NodeClock, Timer
+from orbitmesh.emulation.clock import NodeClock, TimerQueue
 from orbitmesh.emulation.failure_draw import FailureDraw
 from orbitmesh.emulation.faults import LinkFaults
 from orbitmesh.emulation.links import Links
@@ -19,7 +19,7 @@ from orbitmesh.protocol.transactions import StoreCallback, Transaction
 class Driver(Protocol):
     """Pops the timer heap, and carries payloads and store requests. It applies no physics."""
 
-    timers: list[Timer]
+    timers: TimerQueue
 
     def deliver_frame(self, source: int, destination: int, time: float, payload: bytes) -> None:
         """Call Links.receive_frame of destination at time."""

@@ -7,6 +7,7 @@ from scipy.sparse import csr_array
 
 from orbitmesh.orbit.geometry import FloatArray, Geometry
 from orbitmesh.orbit.ground_links import GroundLinks
+from orbitmesh.orbit.link_graph import create_link_graph
 from orbitmesh.orbit.satellite_links import SatelliteLinks
 from orbitmesh.scenario.nodes import NodeDirectory
 from orbitmesh.scenario.settings import Scenario
@@ -26,6 +27,7 @@ class ContactPlan:
         self.period_s = self._geometry.period_s
         self.links = self._satellite_links.ends
         """(lower id, higher id) of every inter-satellite link that can exist, [link_count, 2]."""
+        self.graph = create_link_graph(self.links, self._satellite_count)
         self._link_indexes: list[dict[int, int]] = [{} for _ in range(nodes.stores.stop)]
         for index, (a, b) in enumerate(self.links.tolist()):
             self._link_indexes[a][b] = self._link_indexes[b][a] = index

@@ -2,7 +2,7 @@
 
 from collections.abc import Callable
 from dataclasses import dataclass
-from math import inf
+from math import exp, inf
 
 from orbitmesh.orbit.contact_plan import ContactPlan
 from orbitmesh.protocol.environment import Cancellable, Environment
@@ -21,6 +21,10 @@ MIN_ATTEMPTS_BEFORE_SILENCE = 3
 MAX_ATTEMPT_COUNT = 10
 PROBE_INTERVAL_S = 0.25
 MAX_PENDING_ACKNOWLEDGEMENTS = 64
+MAX_EXCESS_DELAY_S = 1.0
+EXCESS_DELAY_DECAY_S = 4.0
+"""Timeouts grow by the longest recent wait for an overdue acknowledgement. With fixed timeouts, a slow
+host makes live neighbors look silent, and the rerouted duplicates keep it slow (journal/host-cost.md)."""
 
 
 @dataclass(slots=True)
@@ -58,6 +62,9 @@ class Channel:
         self._acknowledgement_deadline = inf
         self._retry_deadline = inf
         """The time of the next retransmission or, while the neighbor is silent, of the next probe."""
+        self._excess_delay_s = 0.0
+        self._excess_time = environment.now
+        self._silence_start_time = 0.0
         self._timer: Cancellable | None = None
         self._timer_time = inf
 
@@ -116,7 +123,21 @@ class Channel:
     def _get_timeout(self) -> float:
         environment = self._environment
         delay_s = self._contact_plan.get_delay(environment.node_id, self._neighbor, environment.now)
-        return 2 * delay_s + ACKNOWLEDGEMENT_DELAY_S + RETRANSMISSION_MARGIN_S
+        timeout_s = 2 * delay_s + ACKNOWLEDGEMENT_DELAY_S + RETRANSMISSION_MARGIN_S
+        return timeout_s + self._get_excess_delay() if self._excess_delay_s else timeout_s
+
+    def _get_excess_delay(self) -> float:
+        excess_s = self._excess_delay_s * exp(
+            (self._excess_time - self._environment.now) / EXCESS_DELAY_DECAY_S
+        )
+        if excess_s < TIMER_SLACK_S:
+            self._excess_delay_s = 0.0
+        return excess_s
+
+    def _record_overdue_wait(self, start_time: float) -> None:
+        now = self._environment.now
+        self._excess_delay_s = max(self._get_excess_delay(), min(now - start_time, MAX_EXCESS_DELAY_S))
+        self._excess_time = now
 
     def _transmit_frame(self, sequence: int | None, packet: Packet | None) -> None:
         data = encode_frame(Frame(self._pending_acknowledgements, sequence, packet))
@@ -135,7 +156,11 @@ class Channel:
 
     def _apply_acknowledgements(self, sequences: list[int]) -> None:
         for sequence in sequences:
-            self._unacknowledged.pop(sequence, None)
+            transmission = self._unacknowledged.pop(sequence, None)
+            if transmission and transmission.attempt_count > 1:
+                self._record_overdue_wait(transmission.first_departure_time)
+        if self.is_silent:
+            self._record_overdue_wait(self._silence_start_time)
         self._last_acknowledged_time = self._environment.now
         self.is_silent = False
         self._update_retry_deadline()
@@ -179,9 +204,10 @@ class Channel:
             if transmission.deadline > now:
                 continue
             wait_start_time = max(transmission.first_departure_time, self._last_acknowledged_time)
-            silence_time = wait_start_time + SILENCE_TIMEOUT_S
+            silence_time = wait_start_time + SILENCE_TIMEOUT_S + 2 * self._get_excess_delay()
             if now >= silence_time and transmission.attempt_count >= MIN_ATTEMPTS_BEFORE_SILENCE:
                 self.is_silent = True
+                self._silence_start_time = wait_start_time
                 self._handle_silence_change()
                 return
             if transmission.attempt_count >= MAX_ATTEMPT_COUNT:

@@ -28,7 +28,7 @@ class Forwarder:
         self._environment = environment
         self._usable_links = usable_links
         self._counters = counters
-        self._routes = RouteTable(environment.node_id, context.nodes, context.contact_plan)
+        self._routes = RouteTable(environment.node_id, context.contact_plan)
         shell = context.scenario.constellation
         self._max_hop_count = 2 * (shell.plane_count + shell.satellites_per_plane) + 16
         self._held_packets: deque[tuple[float, Packet]] = deque()
@@ -41,7 +41,7 @@ class Forwarder:
 
     def get_route_delay(self, destination: int) -> float:
         tree = self._routes.get_tree(self._environment.now, tuple(sorted(self._usable_links)), ())
-        return tree.delays.item(destination)
+        return tree.get_delay(destination)
 
     def forward_packet(self, packet: Packet) -> None:
         if packet.hop_count >= self._max_hop_count or len(packet.failed_links) > MAX_FAILED_LINKS:

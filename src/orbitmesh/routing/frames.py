@@ -39,6 +39,10 @@ def get_link_key(a: int, b: int) -> int:
     return a << 16 | b if a < b else b << 16 | a
 
 
+def get_link_ends(key: int) -> tuple[int, int]:
+    return key >> 16, key & 0xFFFF
+
+
 encode_frame = msgspec.msgpack.Encoder().encode
 decode_frame = msgspec.msgpack.Decoder(Frame).decode
 DECODE_ERRORS = (msgspec.DecodeError, UnicodeDecodeError)

@@ -1,19 +1,15 @@
 """Shortest routes from one node over the contact plan."""
 
-from dataclasses import dataclass, field
 from functools import lru_cache
-from math import floor
+from math import floor, inf
 
 import numpy as np
-from numpy.typing import NDArray
-from scipy.sparse import csr_array
-from scipy.sparse.csgraph import dijkstra
 
 from orbitmesh.orbit.contact_plan import ContactPlan
 from orbitmesh.orbit.geometry import FloatArray
 from orbitmesh.orbit.ground_links import get_node_phase
-from orbitmesh.routing.frames import get_link_key
-from orbitmesh.scenario.nodes import NodeDirectory
+from orbitmesh.orbit.link_graph import search_tree
+from orbitmesh.routing.frames import get_link_ends, get_link_key
 
 BUCKET_S = 4.0
 HORIZON_S = BUCKET_S + 1.0
@@ -21,87 +17,98 @@ HORIZON_S = BUCKET_S + 1.0
 CACHED_TREE_COUNT = 16
 
 
-@dataclass(slots=True)
 class RouteTree:
-    delays: FloatArray
-    """By destination id, inf if unreachable."""
-    predecessors: NDArray[np.int32]
-    own_failed_links: tuple[int, ...]
-    """The keys of the source's scheduled links that are not first hops."""
-    routes: dict[int, tuple[int, ...]] = field(default_factory=dict)
+    """The routes that start with one of first_hops, then avoid failed_links. None crosses a station."""
+
+    def __init__(
+        self,
+        source: int,
+        plan: ContactPlan,
+        start_time: float,
+        link_delays: FloatArray,
+        first_hops: tuple[int, ...],
+        failed_links: tuple[int, ...],
+    ) -> None:
+        self._plan = plan
+        self._start_time = start_time
+        self._failed_links = failed_links
+        self._satellite_count = count = len(plan.graph.offsets) - 1
+        self._routes: dict[int, tuple[float, tuple[int, ...]]] = {
+            hop: (plan.get_delay(source, hop, start_time), (hop,)) for hop in first_hops
+        }
+        link_delays = link_delays.copy()
+        own_links = [(source, neighbor) for neighbor in plan.get_neighbors(source)]
+        for a, b in own_links + [get_link_ends(key) for key in failed_links]:
+            if b < count and a in plan.get_neighbors(b):
+                link_delays[plan.get_link_index(a, b)] = inf
+        roots = [hop for hop in first_hops if hop < count]
+        root_delays = np.array([self._routes.pop(root)[0] for root in roots], np.float64)
+        self._delays, self._predecessors = search_tree(
+            plan.graph, link_delays, np.array(roots, np.int64), root_delays
+        )
+        self.own_failed_links = tuple(
+            get_link_key(source, neighbor)
+            for neighbor in plan.get_scheduled_neighbors(source, start_time)
+            if neighbor not in first_hops
+        )
+        """The keys of the source's scheduled links that are not first hops."""
+
+    def get_delay(self, destination: int) -> float:
+        """Return the route's propagation delay, or inf if destination is unreachable."""
+        if destination < self._satellite_count:
+            return self._delays.item(destination)
+        return self._get_entry(destination)[0]
 
     def get_route(self, destination: int) -> tuple[int, ...]:
         """Return the nodes after the source, ending with destination, or () if it is unreachable."""
-        route = self.routes.get(destination)
-        if route is None:
+        return self._get_entry(destination)[1]
+
+    def _get_entry(self, destination: int) -> tuple[float, tuple[int, ...]]:
+        entry = self._routes.get(destination)
+        if entry is None:
             nodes = [destination]
-            while (predecessor := self.predecessors.item(nodes[-1])) >= 0:
+            if destination < self._satellite_count:
+                delay = self._delays.item(destination)
+            else:
+                delay, last_hop = self._choose_downlink(destination)
+                nodes.append(last_hop)
+            while delay < inf and (predecessor := self._predecessors.item(nodes[-1])) >= 0:
                 nodes.append(predecessor)
-            route = self.routes[destination] = tuple(reversed(nodes[:-1]))
-        return route
+            entry = self._routes[destination] = (delay, tuple(reversed(nodes)) if delay < inf else ())
+        return entry
+
+    def _choose_downlink(self, station: int) -> tuple[float, int]:
+        get_links, time = self._plan.get_station_links, self._start_time
+        # If no link lasts, as in a handover of a single antenna, a detour finds the one that is up.
+        links = get_links(station, time, HORIZON_S) or (
+            get_links(station, time) + get_links(station, time + HORIZON_S)
+        )
+        return min(
+            (
+                (self._delays.item(satellite) + delay_s, satellite)
+                for satellite, delay_s in links
+                if get_link_key(satellite, station) not in self._failed_links
+            ),
+            default=(inf, -1),
+        )
 
 
 class RouteTable:
     """Route trees, cached by time bucket, first hops and failed links."""
 
-    def __init__(self, source: int, nodes: NodeDirectory, contact_plan: ContactPlan) -> None:
+    def __init__(self, source: int, contact_plan: ContactPlan) -> None:
         self._source = source
-        self._stations = nodes.stations
-        self._node_count = nodes.stores.stop
         self._contact_plan = contact_plan
         self._bucket_offset_s = get_node_phase(source) * BUCKET_S
-        self._get_cached_edges = lru_cache(1)(self._create_edges)
+        self._get_link_delays = lru_cache(1)(contact_plan.get_link_delays)
         self._get_cached_tree = lru_cache(CACHED_TREE_COUNT)(self._create_tree)
 
     def get_tree(self, t: float, first_hops: tuple[int, ...], failed_links: tuple[int, ...]) -> RouteTree:
-        """Return the routes that start with one of first_hops, and then avoid failed_links."""
         bucket = floor((t - self._bucket_offset_s) / BUCKET_S)
         return self._get_cached_tree(bucket * BUCKET_S + self._bucket_offset_s, first_hops, failed_links)
-
-    def _create_edges(self, start_time: float) -> tuple[NDArray[np.int32], NDArray[np.int32], FloatArray]:
-        """Return the (tails, heads, delays) of other satellites' directed edges. No edge leaves a station."""
-        plan = self._contact_plan
-        downlinks = [
-            (satellite, station, delay_s)
-            for station in self._stations
-            for satellite, delay_s in self._list_downlinks(station, start_time)
-        ]
-        delays = plan.get_link_delays(start_time, HORIZON_S)
-        downlink_array = np.array(downlinks).reshape(-1, 3)
-        ends = np.concatenate([plan.links, plan.links[:, ::-1], downlink_array[:, :2]]).astype(np.int32)
-        delays = np.concatenate([delays, delays, downlink_array[:, 2]])
-        is_included = np.isfinite(delays) & (ends[:, 0] != self._source)
-        return ends[is_included, 0], ends[is_included, 1], delays[is_included]
-
-    def _list_downlinks(self, station: int, start_time: float) -> list[tuple[int, float]]:
-        get_links = self._contact_plan.get_station_links
-        # If no link lasts, as in a handover of a single antenna, a detour finds the one that is up.
-        return get_links(station, start_time, HORIZON_S) or (
-            get_links(station, start_time) + get_links(station, start_time + HORIZON_S)
-        )
 
     def _create_tree(
         self, start_time: float, first_hops: tuple[int, ...], failed_links: tuple[int, ...]
     ) -> RouteTree:
-        source, plan = self._source, self._contact_plan
-        tails, heads, delays = self._get_cached_edges(start_time)
-        if failed_links:
-            keys = np.minimum(tails, heads).astype(np.int64) << 16 | np.maximum(tails, heads)
-            delays = np.where(np.isin(keys, failed_links), np.inf, delays)
-        graph = csr_array(
-            (
-                np.append(delays, [plan.get_delay(source, hop, start_time) for hop in first_hops]),
-                (
-                    np.append(tails, np.full(len(first_hops), source, np.int32)),
-                    np.append(heads, np.array(first_hops, np.int32)),
-                ),
-            ),
-            shape=(self._node_count, self._node_count),
-        )
-        distances, predecessors = dijkstra(graph, indices=[source], return_predecessors=True)
-        own_failed_links = tuple(
-            get_link_key(source, neighbor)
-            for neighbor in plan.get_scheduled_neighbors(source, start_time)
-            if neighbor not in first_hops
-        )
-        return RouteTree(distances[0], predecessors[0], own_failed_links)
+        link_delays = self._get_link_delays(start_time, HORIZON_S)
+        return RouteTree(self._source, self._contact_plan, start_time, link_delays, first_hops, failed_links)

@@ -8,7 +8,7 @@ import struct
 from dataclasses import dataclass, field
 from hashlib import blake2b
 
-from orbitmesh.runtime.shared_memory import HostClock
+from orbitmesh.runtime.host_clock import HostClock
 
 FRAME_KIND, TERRESTRIAL_KIND, FAULT_NOTICE_KIND = range(3)
 TAG_BYTES = 16

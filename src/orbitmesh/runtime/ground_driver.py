@@ -39,7 +39,7 @@ class GroundDriver(ProcessDriver):
         self._events_end_time = self.environment.time
         self._is_in_node = False
         self._wake_handle = self._loop.call_later(0, self._handle_wake)
-        self._wake_time = self.timers[0][0]
+        self._wake_time: float | None = self.get_next_time()
         self._loop.add_reader(endpoint.socket, self._run_events)
 
     def enter_node(self, function: Callable[..., Result], *arguments: Any) -> Result:
@@ -93,7 +93,7 @@ class GroundDriver(ProcessDriver):
 
     def _schedule_wake(self) -> None:
         wait_s = self.get_wait_time()
-        if self.timers[0][0] != self._wake_time:
+        if self.get_next_time() != self._wake_time:
             self._wake_handle.cancel()
-            self._wake_time = self.timers[0][0]
+            self._wake_time = self.get_next_time()
             self._wake_handle = self._loop.call_later(wait_s, self._handle_wake)

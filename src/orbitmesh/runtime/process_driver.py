@@ -3,12 +3,11 @@
 import math
 import os
 import time
-from heapq import heappop, heappush
 from math import log2
 from random import Random
 from select import select
 
-from orbitmesh.emulation.clock import CALLBACK_INDEX, NodeClock, Timer, get_sequence_number
+from orbitmesh.emulation.clock import NodeClock, Timer, TimerQueue
 from orbitmesh.emulation.environment import EmulatedEnvironment
 from orbitmesh.emulation.faults import LinkFaults
 from orbitmesh.protocol.environment import Disk
@@ -39,17 +38,17 @@ class ProcessDriver:
         endpoint: DatagramEndpoint,
         disk: Disk,
     ) -> None:
-        self.timers: list[Timer] = []
+        self.timers = TimerQueue()
         self._node_id = node_id
         self._shared = shared
         self._endpoint = endpoint
-        self._get_time = shared.clock.get_time
+        self._clock = shared.clock
         self._time_scale = shared.clock.time_scale
         self._lateness_counts = shared.get_lateness_counts(node_id)
         self._resume_time = -math.inf
         self._incarnation = time.time_ns()
         self.environment = EmulatedEnvironment(
-            node_id, deployment.context, self, deployment.failure_draw, disk, Random(), self._get_time()
+            node_id, deployment.context, self, deployment.failure_draw, disk, Random(), self._clock.get_time()
         )
         self._read_link_faults()
         self.environment.attach_node(deployment.create_node(self.environment))
@@ -90,13 +89,14 @@ class ProcessDriver:
                 self.receive_datagrams()
             self.run_due_timers()
 
+    def get_next_time(self) -> float:
+        timer = self.timers.get_next_timer()
+        assert timer is not None, "the status timer is always pending"
+        return timer.time
+
     def get_wait_time(self) -> float:
-        """Return the real seconds until the next live timer. The status timer is always pending."""
-        timers = self.timers
-        while timers[0][CALLBACK_INDEX] is None:
-            heappop(timers)
-        wait_s: float = (timers[0][0] - self._get_time()) * self._time_scale
-        return wait_s
+        """Return the real seconds until the next timer."""
+        return (self.get_next_time() - self._clock.get_time()) * self._time_scale
 
     def receive_datagrams(self) -> None:
         """Turn waiting datagrams into timers."""
@@ -113,28 +113,21 @@ class ProcessDriver:
                 environment.add_timer(arrival_time, self._read_link_faults)
             else:
                 handler = environment.receive_frame if kind == FRAME_KIND else environment.receive_terrestrial
-                event = (arrival_time, get_sequence_number(), environment, handler, (source, payload))
-                heappush(self.timers, Timer(event))
+                self.timers.add_timer(Timer(arrival_time, environment, handler, (source, payload)))
 
     def run_due_timers(self) -> float:
         """Run the timers that are due on entry, and return the time of entry."""
-        timers, environment = self.timers, self.environment
-        end_time = self._get_time()
-        while timers[0][0] <= end_time:
-            event_time, _, _, callback, arguments = heappop(timers)
-            if callback is None:
-                continue
-            if event_time < self._resume_time:
-                event_time = self._resume_time
-            present = self._get_time()
+        end_time = self._clock.get_time()
+        while timer := self.timers.pop_due_timer(end_time):
+            event_time = max(timer.time, self._resume_time)
+            present = self._clock.get_time()
             lateness_s = present - event_time
             index = int(BINS_PER_OCTAVE * log2(1.0 + lateness_s / LATENESS_UNIT_S))
             self._lateness_counts[index if index < BIN_COUNT else -1] += 1
             if lateness_s * self._time_scale > PAUSE_THRESHOLD_S:
                 event_time = self._resume_time = present
-            if event_time > environment.time:
-                environment.time = environment.now = event_time
-            callback(*arguments)
+            self.environment.advance_time(event_time)
+            timer.callback(*timer.arguments)
         return end_time
 
     def _read_link_faults(self) -> None:

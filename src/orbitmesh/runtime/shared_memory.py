@@ -1,9 +1,7 @@
 """Memory that the launcher maps before it forks, through which nodes report without a system call."""
 
-import math
 import mmap
 import struct
-import time
 import zlib
 from typing import Generic, TypeVar
 
@@ -11,6 +9,7 @@ import msgspec
 import numpy as np
 
 from orbitmesh.emulation.faults import LinkFaults
+from orbitmesh.runtime.host_clock import HostClock
 from orbitmesh.runtime.lateness import BIN_COUNT, Histogram
 from orbitmesh.runtime.status import NodeStatus
 from orbitmesh.scenario.settings import Scenario
@@ -20,26 +19,6 @@ SLOT_BYTES = 256 * 1024
 SLOT_HEADER = struct.Struct("<II")
 """(length, CRC-32)"""
 Value = TypeVar("Value")
-
-
-class HostClock:
-    """Emulated time on this host's monotonic clock. It starts once, and is only ever moved forward."""
-
-    def __init__(self, scenario: Scenario) -> None:
-        self.time_scale = scenario.emulation.time_scale
-        self._origin = memoryview(mmap.mmap(-1, 8)).cast("d")
-        self._origin[0] = math.inf
-
-    @property
-    def is_started(self) -> bool:
-        return self._origin[0] < math.inf
-
-    def get_time(self) -> float:
-        """Return the emulated time, which is -inf before the start."""
-        return (time.monotonic() - self._origin[0]) / self.time_scale
-
-    def advance_time(self, emulated_time: float) -> None:
-        self._origin[0] = min(self._origin[0], time.monotonic() - emulated_time * self.time_scale)
 
 
 class SharedSlots(Generic[Value]):

@@ -3,11 +3,10 @@
 import math
 from collections import deque
 from collections.abc import Callable
-from heapq import heappop, heappush
 from random import Random
 from typing import Any
 
-from orbitmesh.emulation.clock import NodeClock, Timer, get_sequence_number
+from orbitmesh.emulation.clock import NodeClock, Timer, TimerQueue
 from orbitmesh.emulation.environment import EmulatedEnvironment, NodeReport
 from orbitmesh.emulation.faults import ActiveFaults, Fault, FaultRecord, create_fault_record
 from orbitmesh.errors import UsageError
@@ -46,7 +45,7 @@ class Simulation:
         self.now = scenario.emulation.start_time_s
         self.impairments = impairments
         """May be replaced at any time; clock skew is drawn only at construction."""
-        self.timers: list[Timer] = []
+        self.timers = TimerQueue()
         self.timeline: deque[tuple[float, str]] = deque(maxlen=MAX_TIMELINE_LENGTH)
         """(time, description) of each fault, recovery and committed plan."""
         self.store = SqliteStore(":memory:")
@@ -81,16 +80,12 @@ class Simulation:
         return self._clock.add_timer(max(time, self.now), callback, arguments)
 
     def run_until(self, time: float) -> None:
-        timers = self.timers
-        while timers and timers[0][0] <= time:
-            timer = heappop(timers)
-            event_time, _, clock, callback, arguments = timer
-            if callback is None:
-                continue
+        while timer := self.timers.pop_due_timer(time):
+            clock = timer.clock
             if clock.is_running:
-                self.now = clock.time = event_time
-                clock.now = event_time + clock.skew_s
-                callback(*arguments)
+                self.now = timer.time
+                clock.advance_time(timer.time)
+                timer.callback(*timer.arguments)
             elif clock in self._paused_events:
                 self._paused_events[clock].append(timer)
         self.now = max(self.now, time)
@@ -135,12 +130,7 @@ class Simulation:
         return self._plans.describe_plans()
 
     def deliver_frame(self, source: int, destination: int, time: float, payload: bytes) -> None:
-        if (receiver := self._environments[destination]) is None:
-            return
-        if receiver.is_running and self.impairments is None:
-            event = (time, get_sequence_number(), receiver, receiver.receive_frame, (source, payload))
-            heappush(self.timers, Timer(event))
-        else:
+        if receiver := self._environments[destination]:
             self._schedule_arrival(receiver, receiver.receive_frame, source, time, payload)
 
     def deliver_terrestrial(self, source: int, destination: int, time: float, payload: bytes) -> None:
@@ -221,8 +211,8 @@ class Simulation:
         overdue_timers = self._paused_events.pop(clock, [])
         if clock.is_running:
             for timer in overdue_timers:
-                timer[:2] = self.now, get_sequence_number()
-                heappush(self.timers, timer)
+                timer.time = self.now
+                self.timers.add_timer(timer)
 
     def _start_node(self, node: int) -> EmulatedEnvironment:
         environment = EmulatedEnvironment(

@@ -1,0 +1,90 @@
+"""The fixed graph of inter-satellite links, and Dijkstra's algorithm on it.
+
+scipy.sparse.csgraph cannot stop at a target, and validates and copies its graph in every call, which
+costs several times the search itself (journal/host-cost.md).
+"""
+
+import heapq
+from typing import NamedTuple
+
+import numba
+import numpy as np
+from numpy.typing import NDArray
+
+from orbitmesh.orbit.geometry import FloatArray
+
+IntArray = NDArray[np.int64]
+
+
+class LinkGraph(NamedTuple):
+    """The edges of satellite s are offsets[s] <= edge < offsets[s + 1]."""
+
+    offsets: IntArray
+    neighbors: IntArray
+    links: IntArray
+
+
+class Search(NamedTuple):
+    """Results by satellite. An entry is valid if its search number is the current one."""
+
+    numbers: IntArray
+    delays: FloatArray
+    predecessors: IntArray
+
+
+def create_link_graph(links: IntArray, satellite_count: int) -> LinkGraph:
+    tails, heads = links.T.ravel(), links[:, ::-1].T.ravel()
+    order = np.argsort(tails, kind="stable")
+    offsets = np.searchsorted(tails[order], np.arange(satellite_count + 1))
+    graph = LinkGraph(offsets, heads[order], order % max(len(links), 1))
+    # Compile now, so that forked nodes inherit the code.
+    search_tree(graph, np.ones(len(links)), np.zeros(1, np.int64), np.zeros(1))
+    return graph
+
+
+@numba.njit(cache=True)
+def create_search(satellite_count: int) -> Search:
+    return Search(
+        np.full(satellite_count, -1), np.full(satellite_count, np.inf), np.full(satellite_count, -1)
+    )
+
+
+@numba.njit(cache=True)
+def continue_search(
+    graph: LinkGraph,
+    link_delays: FloatArray,
+    search: Search,
+    number: int,
+    heap: list[tuple[float, int, int]],
+    target: int,
+    visit_budget: int,
+) -> int:
+    """Settle satellites from a heap of (delay, satellite, predecessor). Return the unused visit_budget.
+
+    Stops at target, or never if it is -1.
+    """
+    while heap and visit_budget and (target < 0 or search.numbers[target] != number):
+        delay, satellite, predecessor = heapq.heappop(heap)
+        if search.numbers[satellite] == number:
+            continue
+        search.numbers[satellite] = number
+        search.delays[satellite] = delay
+        search.predecessors[satellite] = predecessor
+        visit_budget -= 1
+        for edge in range(graph.offsets[satellite], graph.offsets[satellite + 1]):
+            link_delay, neighbor = link_delays[graph.links[edge]], graph.neighbors[edge]
+            if link_delay < np.inf and search.numbers[neighbor] != number:
+                heapq.heappush(heap, (delay + link_delay, neighbor, satellite))
+    return visit_budget
+
+
+@numba.njit(cache=True)
+def search_tree(
+    graph: LinkGraph, link_delays: FloatArray, roots: IntArray, root_delays: FloatArray
+) -> tuple[NDArray[np.float32], NDArray[np.int32]]:
+    """Return each satellite's delay and predecessor (-1 for roots)."""
+    search = create_search(len(graph.offsets) - 1)
+    heap = [(root_delays[index], roots[index], -1) for index in range(len(roots))]
+    heapq.heapify(heap)
+    continue_search(graph, link_delays, search, 0, heap, -1, len(graph.offsets))
+    return search.delays.astype(np.float32), search.predecessors.astype(np.int32)

@@ -1,0 +1,27 @@
+"""The emulated time that all processes of a host share."""
+
+import math
+import mmap
+import time
+
+from orbitmesh.scenario.settings import Scenario
+
+
+class HostClock:
+    """Emulated time on this host's monotonic clock. It starts once, and is only ever moved forward."""
+
+    def __init__(self, scenario: Scenario) -> None:
+        self.time_scale = scenario.emulation.time_scale
+        self._origin = memoryview(mmap.mmap(-1, 8)).cast("d")
+        self._origin[0] = math.inf
+
+    @property
+    def is_started(self) -> bool:
+        return self._origin[0] < math.inf
+
+    def get_time(self) -> float:
+        """Return the emulated time, which is -inf before the start."""
+        return (time.monotonic() - self._origin[0]) / self.time_scale
+
+    def advance_time(self, emulated_time: float) -> None:
+        self._origin[0] = min(self._origin[0], time.monotonic() - emulated_time * self.time_scale)
