@@ -3,7 +3,7 @@
 import os
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
 
@@ -20,6 +20,7 @@ from orbitmesh.model.operations import (
     run_head,
     run_router,
 )
+from orbitmesh.model.simd import view_as_readonly
 
 BATCHES_PER_CORE = 4
 
@@ -47,25 +48,40 @@ def _generate_tokens(
     rows [layer, position, row, group] must be valid before position.
     """
     model = parameters[0]
+    # With Kernels' argument types (read-only inputs, no integer literals), no operation is compiled again.
+    zero: Any = np.int64(0)
+    slice_count, shard_count = zero + EXPERT_SLICE_COUNT, zero + HEAD_SHARD_COUNT
     for length in range(prompt_length, len(token_ids)):
         state = embed_tokens(parameters, weights, token_ids[position:length])
         normalized = np.empty(state.shape, np.float32)
         gates = np.empty((len(state), model.expert_count), np.float32)
+        input_state = view_as_readonly(state)
+        expert_inputs, expert_gates = view_as_readonly(normalized), view_as_readonly(gates)
         for layer in range(len(rows)):
             index = 1 + layer * (2 + model.expert_count)
             # A row's sum is added after its input has been read, so state can be its own partial sum.
             block = weights[offsets[index] :]
             run_attention(
-                parameters, frequencies, block, state, position, rows[layer], 0, model.group_count, state
+                parameters,
+                frequencies,
+                block,
+                input_state,
+                position,
+                rows[layer],
+                zero,
+                model.group_count,
+                state,
             )
-            run_router(parameters, weights[offsets[index + 1] :], state, normalized, gates)
+            run_router(parameters, weights[offsets[index + 1] :], input_state, normalized, gates)
             for expert in range(model.expert_count):
                 if len(state) > 1 or gates[0, expert] > 0:
                     block = weights[offsets[index + 2 + expert] :]
-                    run_expert(parameters, block, normalized, gates, expert, 0, EXPERT_SLICE_COUNT, state)
+                    run_expert(
+                        parameters, block, expert_inputs, expert_gates, expert, zero, slice_count, state
+                    )
         for column in range(model.hidden_size):
             final_states[length - prompt_length, column] = state[-1, column]
-        token_ids[length] = run_head(parameters, weights[offsets[-2] :], state, 0, HEAD_SHARD_COUNT)[1]
+        token_ids[length] = run_head(parameters, weights[offsets[-2] :], input_state, zero, shard_count)[1]
         position = length
         if token_ids[length] in stop_ids:
             return length + 1

@@ -52,6 +52,15 @@ def _emit_broadcast(builder: Any, value: Any) -> Any:
 
 
 @_define_intrinsic
+def view_as_readonly(typing_context: Any, array: Any) -> Any:
+    def emit(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
+        context.nrt.incref(builder, array, arguments[0])
+        return arguments[0]
+
+    return array.copy(readonly=True)(array), emit
+
+
+@_define_intrinsic
 def broadcast_scalar(typing_context: Any, value: Any) -> Any:
     def emit(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
         return _emit_broadcast(builder, arguments[0])
