@@ -62,3 +62,19 @@ was rolled back. Re-adding only wiped members would miss that case. So a restart
 as a new learner if the others have a quorum. Measured with about 75,000 keys: it served requests 0.44 s
 and 0.45 s after the restart began. The cost is a copy of the database per restart. etcd also refuses to
 add a member during the first 5 s of the others' connections, which delays a second restart in a row.
+
+## Authenticating etcd
+
+Launched members first spoke plain HTTP, so on several hosts anyone on the network could read prompts.
+
+| Option | Outcome |
+| --- | --- |
+| etcd's `--auto-tls` | Not built: it encrypts, but authenticates nobody |
+| etcd's users, with a password from the cluster key | Not built: it leaves the peer port open, and the client port too until authentication is enabled |
+| Certificates from the operator | Kept for `etcds://` only, because it adds a step on every host |
+| A CA whose Ed25519 key is an HMAC of the cluster key | Chosen: each host issues its own certificate, and nothing is exchanged |
+
+Ed25519 signatures are deterministic, so the CA's certificate has the same bytes on every host (tested).
+Certificates are valid from 1970 to 9999, because host clocks may differ. etcd's comparison of a peer's
+source address with its certificate is off, because a host with several addresses can connect from another
+one; the CA is the only test of membership. The cost of TLS per call was not measured.
