@@ -18,9 +18,9 @@ lint: .venv/installed-test
 
 # The tests run etcd and Chromium. Where they are missing, install Debian's packages.
 system-packages:
-	@(command -v etcd && command -v chromium && command -v chromedriver) >/dev/null || { \
+	@(command -v etcd && command -v chromium) >/dev/null || { \
 		sudo=$$([ "$$(id -u)" = 0 ] || echo sudo); \
-		$$sudo apt-get update && $$sudo apt-get install --yes etcd-server chromium chromium-driver; }
+		$$sudo apt-get update && $$sudo apt-get install --yes etcd-server chromium; }
 
 $(BIN)/python:
 	$(PYTHON) -m venv .venv
