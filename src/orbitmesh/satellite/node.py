@@ -23,7 +23,7 @@ class Satellite:
         computer = StepComputer(context, inventory)
         board = BoardScheduler(environment, context)
         ExpertServer(environment, context, network, inventory, computer, board)
-        dispatcher = ExpertDispatcher(environment, network)
+        dispatcher = ExpertDispatcher(environment, context, network)
         self._runs = RunTable(Services(environment, context, network, inventory, computer, board, dispatcher))
 
     def get_status(self) -> dict[str, Any]:

@@ -55,7 +55,7 @@ class PartnerMonitor:
         run = self._runs.get(probe.run_id)
         visit = run.visits.get(probe.position) if run else None
         is_present = visit is not None and visit.role is not Role.STANDBY
-        if visit and visit.role is Role.SHARDED and visit.check_count > 1:
+        if visit and visit.is_awaiting_share and visit.check_count > 1:
             is_present = False  # Both members wait, so a share was lost with a failed relay.
         self._network.send(partner, Presence(probe.run_id, is_present))
 

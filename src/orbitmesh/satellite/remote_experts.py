@@ -3,6 +3,7 @@
 import math
 from collections.abc import Callable
 from dataclasses import dataclass, field
+from typing import Final
 
 import numpy as np
 
@@ -17,12 +18,12 @@ from orbitmesh.satellite.board import PREFILL_PRIORITY, BoardScheduler
 from orbitmesh.satellite.compute import Array, MissingBlockError, StepComputer
 from orbitmesh.satellite.inventory import Inventory
 
-DECODE_TIMEOUT_S = 0.1
-PREFILL_TIMEOUT_S = 1.0
-"""Time allowed for queueing on a host, beyond the round trip, before another replica is asked."""
-ROUND_COUNT = 3
-FAILURE_PENALTY_S = 2.0
-PENALTY_DECAY_S = 3.0
+DECODE_TIMEOUT_S: Final = 0.1
+PREFILL_TIMEOUT_S: Final = 1.0
+"""Time allowed for queueing on a host, beyond the round trip and twice the work, before a retry."""
+ROUND_COUNT: Final = 3
+FAILURE_PENALTY_S: Final = 2.0
+PENALTY_DECAY_S: Final = 3.0
 
 
 class ExpertServer:
@@ -93,8 +94,9 @@ class Dispatch:
 class ExpertDispatcher:
     """Sends an expert's input to the replica with the lowest round trip plus recent queueing delay."""
 
-    def __init__(self, environment: Environment, network: Network) -> None:
+    def __init__(self, environment: Environment, context: NodeContext, network: Network) -> None:
         self._environment = environment
+        self._costs = context.costs
         self._network = network
         self._dispatches: dict[int, Dispatch] = {}
         self._waits: dict[int, tuple[float, float]] = {}
@@ -142,7 +144,8 @@ class ExpertDispatcher:
         dispatch.send_times[host] = now
         self._network.send(host, dispatch.request)
         timeout = PREFILL_TIMEOUT_S if dispatch.request.is_prefill else DECODE_TIMEOUT_S
-        deadline = now + self._get_round_trip(host) + timeout * dispatch.attempt_count
+        duration = self._costs.get_duration(self._costs.get_expert_work(len(dispatch.request.gates)))
+        deadline = now + self._get_round_trip(host) + (timeout + 2 * duration) * dispatch.attempt_count
         dispatch.timer = self._environment.call_at(deadline, self._retry_request, dispatch)
 
     def _retry_request(self, dispatch: Dispatch) -> None:

@@ -29,7 +29,6 @@ class Exchange:
     common_duration: float = 0.0
     has_own_share: bool = True
     has_partner_share: bool = True
-    is_computed: bool = False
     operation: Cancellable | None = None
 
     def cancel(self) -> None:
@@ -50,13 +49,14 @@ class ShardedRunner(Runner):
     def join_step(self, visit: Visit) -> None:
         """Complete the current step if the own work is done and the partner's share has arrived."""
         exchange, run, header = visit.activity, visit.run, visit.header
-        if not (isinstance(exchange, Exchange) and exchange.is_computed):
+        if not (isinstance(exchange, Exchange) and visit.is_awaiting_share):
             return
         partial = None
         if exchange.has_partner_share:
             partial = run.partials.get(header.position, {}).pop(visit.step, None)
             if partial is None or (partial.epoch, partial.use_overlap) != (header.epoch, header.use_overlap):
                 return
+        visit.is_awaiting_share = False
         if visit.trace is not None:
             visit.trace += (exchange.trace or []) + (partial.trace or [] if partial else [])
         if isinstance(exchange.value, HeadResult):
@@ -198,11 +198,12 @@ class ShardedRunner(Runner):
             )
         if exchange.common_duration:
             exchange.operation = self._board.submit(
-                exchange.common_duration, visit.priority, self._finish_computing, visit, exchange
+                exchange.common_duration, visit.priority, self._finish_computing, visit
             )
         else:
-            self._finish_computing(visit, exchange)
+            self._finish_computing(visit)
 
-    def _finish_computing(self, visit: Visit, exchange: Exchange) -> None:
-        exchange.is_computed = True
+    def _finish_computing(self, visit: Visit) -> None:
+        visit.is_awaiting_share = True
+        visit.check_count = 0
         self.join_step(visit)

@@ -63,6 +63,8 @@ class Visit:
     next_turn: int
     is_blocked: bool = False
     """Whether the next step waits for the KV rows of earlier positions."""
+    is_awaiting_share: bool = False
+    """Whether the own share of a sharded step is done, and the partner's has not arrived."""
     head_result: HeadResult | None = None
     activity: Cancellable | None = None
     """The step in progress."""
@@ -77,4 +79,4 @@ class Visit:
         if self.activity:
             self.activity.cancel()
         self.activity = None
-        self.is_blocked = False
+        self.is_blocked = self.is_awaiting_share = False
