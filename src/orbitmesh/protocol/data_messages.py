@@ -214,9 +214,12 @@ class RowsReply(Message):
 
 
 class LaneLoads(Message):
-    """What one station has put on each lane: (lane, streams, prefill positions, reserved rows)."""
+    """What one station has put on each lane.
 
-    loads: list[tuple[int, int, int, int]]
+    Each item is (lane, streams, prefill-only streams, prefill positions, reserved rows).
+    """
+
+    loads: list[tuple[int, int, int, int, int]]
 
 
 class StreamLocation(Message):

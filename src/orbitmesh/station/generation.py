@@ -305,7 +305,8 @@ class Generation:
                 self._fleet.chooser.mark_degraded(run.plan.lane)
 
     def _set_load(self, run: LaneRun, prefill_count: int) -> None:
-        load = (run.plan.lane, int(not self._is_prefill_only), prefill_count, get_row_capacity(self.request))
+        stream_counts = (0, 1) if self._is_prefill_only else (1, 0)
+        load = (run.plan.lane, *stream_counts, prefill_count, get_row_capacity(self.request))
         if self._loads.get(run) != load:
             self._remove_load(run)
             self._loads[run] = load

@@ -7,7 +7,13 @@ from numpy.typing import NDArray
 
 from orbitmesh.protocol.context import NodeContext
 from orbitmesh.protocol.environment import Environment
-from orbitmesh.station.lane_loads import PREFILL_POSITIONS, RESERVED_ROWS, STREAMS, LoadTable
+from orbitmesh.station.lane_loads import (
+    PREFILL_ONLY_STREAMS,
+    PREFILL_POSITIONS,
+    RESERVED_ROWS,
+    STREAMS,
+    LoadTable,
+)
 from orbitmesh.station.lane_outlook import NEAR_SAMPLE_COUNT, SAMPLE_COUNT, LaneOutlook
 from orbitmesh.station.lane_run import RowLocation
 
@@ -97,9 +103,10 @@ class LaneChooser:
         is_usable = self._get_usable_lanes(demand)
         stream_limits = self._get_stream_limits()
         free_count = np.maximum(stream_limits - self.loads.total[:, STREAMS], 0)[is_usable].sum()
-        promised_count = np.count_nonzero(self.loads.total[:, PREFILL_POSITIONS])
+        promised_count = self.loads.total[:, PREFILL_ONLY_STREAMS].sum()
         slot_count = stream_limits.sum()
-        is_below_share = self.loads.own[:, STREAMS].sum() < slot_count / self._station_count
+        own_count = self.loads.own[:, [STREAMS, PREFILL_ONLY_STREAMS]].sum()
+        is_below_share = own_count < slot_count / self._station_count
         if free_count - promised_count <= (0 if is_below_share else STATION_RESERVE * slot_count):
             return False
         prefill_times = self.get_prefill_times(demand.prefill_count)[is_usable]

@@ -8,9 +8,9 @@ from orbitmesh.protocol.data_messages import LaneLoads
 from orbitmesh.protocol.environment import Environment
 from orbitmesh.routing.network import Network
 
-STREAMS, PREFILL_POSITIONS, RESERVED_ROWS = range(3)
-Load = tuple[int, int, int, int]
-"""(lane, streams, prefill positions, reserved rows)."""
+STREAMS, PREFILL_ONLY_STREAMS, PREFILL_POSITIONS, RESERVED_ROWS = range(4)
+Load = tuple[int, int, int, int, int]
+"""(lane, streams, streams that will decode on another lane, prefill positions, reserved rows)."""
 
 BROADCAST_DELAY_S = 0.02
 HEARTBEAT_INTERVAL_S = 1.0
@@ -26,7 +26,7 @@ class LoadTable:
         self._environment = environment
         self._network = network
         self._peers = [station for station in context.nodes.stations if station != environment.node_id]
-        self.own: NDArray[np.int64] = np.zeros((lane_count, 3), np.int64)
+        self.own: NDArray[np.int64] = np.zeros((lane_count, 4), np.int64)
         self.total = self.own.copy()
         self._peer_loads: dict[int, tuple[float, NDArray[np.int64]]] = {}
         self._is_broadcast_pending = False
@@ -50,7 +50,7 @@ class LoadTable:
 
     def _handle_loads(self, station: int, message: LaneLoads) -> None:
         self._remove_peer(station)
-        loads = np.array(message.loads, np.int64).reshape(-1, 4)
+        loads = np.array(message.loads, np.int64).reshape(-1, 5)
         self.total[loads[:, 0]] += loads[:, 1:]
         self._peer_loads[station] = (self._environment.now, loads)
 
