@@ -1,0 +1,27 @@
+"""The seeded fault simulation. ORBITMESH_FAULT_SEEDS=FIRST:END selects the seeds FIRST <= seed < END."""
+
+import os
+
+import pytest
+
+from orbitmesh.satellite.kv_cache import KvCache, LayerRows
+from tests.support.fault_simulation import FaultRun
+
+SEEDS = range(*map(int, os.environ.get("ORBITMESH_FAULT_SEEDS", "0:24").split(":")))
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_promises_hold_under_random_faults(tiny_model, seed):
+    if failure := FaultRun(tiny_model, seed).find_failure():
+        pytest.fail(failure, pytrace=False)
+
+
+def test_simulation_reports_wrong_rows_and_leaks(tiny_model, monkeypatch):
+    write_rows = LayerRows.write_rows
+    monkeypatch.setattr(
+        LayerRows, "write_rows", lambda rows, at, data: write_rows(rows, at, bytes(len(data)))
+    )
+    monkeypatch.setattr(KvCache, "release_stream", lambda *_: None)
+    failure = FaultRun(tiny_model, 0).find_failure()
+    assert failure.startswith("seed 0: ")
+    assert all(text in failure for text in ("reference_output", "has kv_bytes=", "timeline:", "fault 1: "))

@@ -1,0 +1,49 @@
+"""Overload is refused explicitly, running streams keep their latency, and no station starves."""
+
+from tests.support.mesh_client import create_token_ids, open_stream
+from tests.support.mesh_cluster import start_mesh
+
+SLOW_BOARD = "board.gflops=2"
+
+
+def test_overload_is_refused_within_10_s(tiny_model):
+    cluster = start_mesh(tiny_model, None, SLOW_BOARD)
+    first_stream = open_stream(cluster, create_token_ids(4), 60)
+    first_stream.wait_for_tokens(10)
+    unloaded_gap_s = first_stream.get_max_gap()
+    streams = []
+    for seed in range(300):
+        streams.append(open_stream(cluster, create_token_ids(4, seed), 30, seed % 3))
+        cluster.run_for(0.01)
+    cluster.run_until(streams[0].open_time + 10)
+    refused_streams = [stream for stream in streams if stream.stream_id is None]
+    assert 0 < len(refused_streams) < len(streams)
+    assert {stream.error and stream.error.code for stream in refused_streams} == {"overloaded"}
+    first_stream.check_reply()
+    assert first_stream.get_max_gap() < 3 * unloaded_gap_s
+    for stream in streams:
+        if stream.stream_id:
+            stream.check_reply()
+    cluster.wait_until(lambda: not cluster.find_leaks(), 5)
+    open_stream(cluster, create_token_ids(4), 3).check_reply()
+
+
+def test_overloaded_station_does_not_starve_another(tiny_model):
+    cluster = start_mesh(tiny_model, None, SLOW_BOARD)
+    busy_streams, other_streams = [], []
+    for second in range(20):
+        busy_streams += [open_stream(cluster, create_token_ids(2, 10 * second + i), 20) for i in range(10)]
+        if second >= 10 and second % 3 == 0:
+            other_streams.append(open_stream(cluster, create_token_ids(3, second), 5, 1))
+        cluster.run_for(1)
+    assert sum(stream.error is not None for stream in busy_streams) > 50
+    for stream in other_streams:
+        stream.check_reply()
+
+
+def test_station_without_a_link_refuses_within_10_s(tiny_model):
+    cluster = start_mesh(tiny_model, None)
+    cluster.inject("kill", cluster.nodes.satellites)
+    stream = open_stream(cluster, create_token_ids(4), 5)
+    stream.wait_for_end(10)
+    assert stream.error.code in ("no_lane_available", "generation_stalled")

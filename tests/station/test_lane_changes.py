@@ -1,0 +1,60 @@
+"""Streams leave draining and polar lanes without recomputation, and endure a lane that is slow."""
+
+import msgspec
+
+from orbitmesh.protocol.data_messages import Handoff
+from tests.support.mesh_client import create_token_ids, filter_messages, open_stream, record_messages
+from tests.support.mesh_cluster import create_lane, start_mesh
+
+
+def test_stream_leaves_a_draining_lane_at_once(tiny_model, monkeypatch):
+    cluster = start_mesh(tiny_model, (create_lane(0), create_lane(1)), "board.weight_memory_mb=600")
+    stream = open_stream(cluster, create_token_ids(20), 200)
+    stream.wait_for_tokens(1)
+    satellites = stream.get_satellites()
+    plan = cluster.initial_plan[min(satellites) // 16]
+    first, second = plan.stages
+    stages = (
+        msgspec.structs.replace(first, members=second.members),
+        msgspec.structs.replace(second, members=first.members),
+    )
+    handoffs = record_messages(monkeypatch, Handoff)
+    cluster.propose_lane(msgspec.structs.replace(plan, stages=stages, expert_hosts=plan.expert_hosts[::-1]))
+    cluster.wait_until(lambda: cluster.get_node(stream.station).get_status()["draining_lanes"], 5)
+    cluster.wait_until(lambda: satellites.isdisjoint(stream.get_satellites()), 2)
+    stream.check_reply()
+    assert stream.get_max_gap() < 1
+    assert not any(handoff.header.is_prefill for handoff in handoffs)
+
+
+def test_stream_leaves_a_lane_before_it_crosses_the_pole(tiny_model, monkeypatch):
+    """Lane 1 is polar when the stream starts, and lane 0 when it ends."""
+    plan = (create_lane(0), create_lane(1, first_slot=2))
+    cluster = start_mesh(tiny_model, plan, "board.gflops=0.4", "emulation.start_time_s=60")
+    stream = open_stream(cluster, create_token_ids(2), 400)
+    stream.wait_for_tokens(1)
+    handoffs = record_messages(monkeypatch, Handoff)
+    stream.wait_for_end(1000)
+    stream.check_reply()
+    assert not cluster.context.contact_plan.is_scheduled(1, 9, stream.times[-20])
+    assert stream.get_satellites(1) == plan[0].stage_indexes.keys()
+    assert stream.get_satellites() == plan[1].stage_indexes.keys()
+    assert cluster.sum_statuses("solo_pass_total", cluster.nodes.satellites) == 0
+    assert not any(handoff.header.is_prefill for handoff in handoffs)
+
+
+def test_lane_that_is_slower_than_its_forecast_does_not_livelock(tiny_model, monkeypatch):
+    cluster = start_mesh(tiny_model, (create_lane(decode_mode="alternate", boundaries=(0, 3, 5, 7, 9, 10)),))
+    stream = open_stream(cluster, create_token_ids(4), 20)
+    stream.wait_for_tokens(2)
+
+    def delay_handoff(network, destination, message) -> bool:
+        if isinstance(message, Handoff):
+            cluster.call_at(
+                cluster.now + 0.3, cluster.call_node, network._node_id, send, network, destination, message
+            )
+        return not isinstance(message, Handoff)
+
+    send = filter_messages(monkeypatch, delay_handoff)
+    stream.check_reply()
+    assert stream.get_max_gap() > 1.5

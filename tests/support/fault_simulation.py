@@ -1,0 +1,223 @@
+"""One seeded run on `small`: a workload under random faults, then healing and a liveness check."""
+
+import sys
+import traceback
+from collections.abc import Iterator
+from dataclasses import replace
+from random import Random
+
+import msgspec
+
+from orbitmesh.bench.checkers import check_history
+from orbitmesh.bench.history import History
+from orbitmesh.bench.simulated_run import simulate_workload
+from orbitmesh.bench.simulated_transport import SimulatedTransport
+from orbitmesh.bench.stream_client import StreamClient
+from orbitmesh.bench.transport import ChatRequest
+from orbitmesh.bench.workload import LogNormal, Turns, Workload
+from orbitmesh.emulation.faults import Fault
+from orbitmesh.model.checkpoint import Checkpoint
+from orbitmesh.runtime.impairments import Impairments
+from tests.support.mesh_cluster import MeshCluster
+
+WORKLOAD_DURATION_S = 30.0
+LAST_FAULT_TIME_S = 24.0
+RESUME_TIMEOUT_S = 120.0
+"""The longest time after healing in which no resumed stream gets a token."""
+DRAIN_TIMEOUT_S = 60.0
+
+
+def draw_overrides(random: Random) -> list[str]:
+    choices = {
+        "service.decode_mode": ["sharded", "sharded", "alternate"],
+        "service.overlap": ["true", "false"],
+        "service.prefill_chunk_size": [1, 1, 4, 16],
+        "board.gflops": [7.28, 20],
+        "board.weight_memory_mb": [3000, 400, 250, 180],
+        "board.kv_memory_mb": [2000, 2000, 40],
+        "links.failure_probability": [0, 0.05, 0.15],
+        "links.frame_loss_probability": [0.0001, 0.01, 0.05],
+        "emulation.start_time_s": [random.randrange(6000)],
+        "service.context_limit": [256],
+    }
+    return [f"{key}={random.choice(values)}" for key, values in choices.items()]
+
+
+def draw_impairments(random: Random) -> Impairments:
+    return Impairments(
+        duplication_probability=random.choice([0, 0.02, 0.2]),
+        reordering_probability=random.choice([0, 0.02, 0.2]),
+        truncation_probability=random.choice([0, 0, 0.01]),
+        max_extra_delay_s=random.choice([0.01, 0.05, 0.3]),
+        max_clock_skew_s=random.choice([0, 0.05, 2]),
+    )
+
+
+class FaultInjector:
+    """Aims most faults at satellites that hold a pass, and follows some with a fault during recovery."""
+
+    def __init__(self, cluster: MeshCluster, random: Random) -> None:
+        self._cluster = cluster
+        self._random = random
+        self._nodes = cluster.context.nodes
+        self.heal_time = cluster.now
+        for _ in range(random.randint(2, 6)):
+            time = cluster.now + random.uniform(1, LAST_FAULT_TIME_S)
+            cluster.call_at(time, self._inject_fault)
+            if random.random() < 0.5:
+                cluster.call_at(time + random.uniform(0.05, 2), self._inject_fault)
+        for _ in range(random.randint(0, 4)):
+            cluster.call_at(cluster.now + random.uniform(1, LAST_FAULT_TIME_S), self._change_epoch)
+
+    def _change_epoch(self) -> None:
+        """Propose the plan that replaces a busy satellite, or the same roles in a new epoch."""
+        cluster, satellite = self._cluster, self._choose_satellite()
+        for lane_plan in cluster.get_current_plan():
+            if satellite in lane_plan.satellite_blocks:
+                repaired_plan = cluster.create_repaired_lane(lane_plan.lane, satellite)
+                cluster.propose_lane(self._random.choice([lane_plan, repaired_plan or lane_plan]))
+
+    def _inject_fault(self) -> None:
+        random = self._random
+        create_fault = random.choices(
+            [self._create_satellite_fault, self._create_link_fault, self._create_ground_fault], [5, 3, 2]
+        )[0]
+        duration_s = random.choice([0.05, 0.5, 2, 6, 20])
+        self.heal_time = max(self.heal_time, self._cluster.now + duration_s)
+        self._cluster.inject_fault(Fault(**create_fault(), duration_s=duration_s))
+
+    def _choose_satellite(self) -> int:
+        key = self._random.choice(["pass_count", "pass_count", "run_count"])
+        statuses = self._cluster.get_statuses(self._nodes.satellites)
+        busy_satellites = [node for node, status in statuses.items() if status[key]]
+        return self._random.choice(busy_satellites or self._nodes.satellites)
+
+    def _create_satellite_fault(self) -> dict:
+        random, satellite = self._random, self._choose_satellite()
+        neighbors = self._cluster.context.contact_plan.get_neighbors(satellite)
+        others = random.choice([(), (), (random.choice(neighbors),), (self._choose_satellite(),), neighbors])
+        action = random.choice(["kill", "pause", "wipe", "isolate"])
+        return {"action": action, "nodes": self._get_names({satellite, *others})}
+
+    def _create_ground_fault(self) -> dict:
+        random, nodes = self._random, self._nodes
+        station = random.choice(nodes.stations)
+        targets = random.choice(
+            [nodes.stations[:1], [station], nodes.controllers[:1], nodes.controllers, nodes.stores[:1]]
+        )
+        return {"action": random.choice(["kill", "pause", "isolate"]), "nodes": self._get_names(targets)}
+
+    def _create_link_fault(self) -> dict:
+        random, contact_plan = self._random, self._cluster.context.contact_plan
+        satellite = self._choose_satellite()
+        all_links = [tuple(link) for link in contact_plan.links.tolist()]
+        plane_size = self._cluster.context.scenario.constellation.satellites_per_plane
+        boundary = plane_size * max(1, satellite // plane_size)
+        station = random.choice(self._nodes.stations)
+        links = random.choice(
+            [
+                [(satellite, random.choice(contact_plan.get_neighbors(satellite)))],
+                [(satellite, neighbor) for neighbor in contact_plan.get_neighbors(satellite)],
+                random.sample(all_links, len(all_links) * 15 // 100),
+                [link for link in all_links if min(link) < boundary <= max(link)],
+                [(station, other) for other in self._nodes.satellites if other % 2],
+            ]
+        )
+        action, direction = random.choice(["cut", "drop"]), random.choice(["forward", "backward", "both"])
+        reversed_links = [link[::-1] for link in links]
+        links = {"forward": links, "backward": reversed_links, "both": links + reversed_links}[direction]
+        return {"action": action, "links": [tuple(map(self._nodes.get_name, link)) for link in links]}
+
+    def _get_names(self, nodes) -> list[str]:
+        return [self._nodes.get_name(node) for node in sorted(nodes)]
+
+
+class FaultRun:
+    def __init__(self, checkpoint: Checkpoint, seed: int) -> None:
+        self._random = random = Random(seed)
+        self._checkpoint = checkpoint
+        self._seed = seed
+        placement = random.choice(["mesh"] * 7 + ["pipeline", "spacemoe", "random"])
+        overrides, impairments = draw_overrides(random), draw_impairments(random)
+        self._settings = f"placement={placement} {' '.join(overrides)} {impairments}"
+        self.cluster = MeshCluster(checkpoint, overrides, placement, seed, impairments)
+        self.history: History | None = None
+
+    def find_failure(self) -> str | None:
+        """Run all phases. Return the seed, the violations and the timeline if there is a violation."""
+        try:
+            violations = list(self._run_phases())
+        except Exception:
+            violations = [traceback.format_exc()]
+        if not violations:
+            return None
+        start_time = self.cluster.context.scenario.emulation.start_time_s
+        timeline = [f"{time - start_time:8.3f} {event[:200]}" for time, event in self.cluster.timeline]
+        return "\n".join([f"seed {self._seed}: {self._settings}", *violations, "timeline:", *timeline])
+
+    def _run_phases(self) -> Iterator[str]:
+        cluster, random = self.cluster, self._random
+        turns = Turns(
+            prompt_tokens=LogNormal(mean=random.choice([15, 60]), sigma=0.6),
+            output_tokens=LogNormal(mean=40, sigma=0.7),
+            pause_s=LogNormal(mean=2, sigma=0.5),
+        )
+        workload = Workload(
+            sessions=random.choice([2, 4, 8]),
+            duration_s=WORKLOAD_DURATION_S,
+            ramp_s=3,
+            seed=self._seed,
+            trace_share=0.5,
+            turns=turns,
+        )
+        injector = FaultInjector(cluster, random)
+        self.history = history = simulate_workload(cluster, self._checkpoint, workload)
+        yield from self._check_promises(history)
+
+        cluster.run_until(injector.heal_time)
+        cluster.impairments = None
+        cluster.timeline.append((cluster.now, "healed"))
+        yield from self._resume_streams(history)
+
+        deadline = cluster.now + DRAIN_TIMEOUT_S
+        while cluster.find_leaks() and cluster.now < deadline:
+            cluster.run_for(1)
+        yield from cluster.find_leaks()
+
+    def _check_promises(self, history: History) -> Iterator[str]:
+        for promise, violations in check_history(history, self._checkpoint).items():
+            yield from (f"{promise}: request {item.request_id}: {item.message}" for item in violations)
+
+    def _resume_streams(self, history: History) -> Iterator[str]:
+        """Read each unfinished stream from its start, for as long as any of them makes progress."""
+        cluster = self.cluster
+        transport = SimulatedTransport(cluster)
+        requests = [item for item in history.requests if item.outcome != "completed" and item.stream_id]
+        token_times_s = [0.0]
+        clients = [
+            StreamClient(
+                transport,
+                ChatRequest(request.request_id, [], request.max_tokens, request.prompt_token_ids),
+                self._random.randrange(transport.station_count),
+                lambda _client: None,
+                lambda _text: token_times_s.append(transport.get_time()),
+                request.stream_id,
+                max_failure_count=sys.maxsize,
+            )
+            for request in requests
+        ]
+        records = [client.record for client in clients]
+        while not all(record.ended_s for record in records):
+            cluster.run_for(0.5)
+            if transport.get_time() - token_times_s[-1] > RESUME_TIMEOUT_S:
+                for client in clients:
+                    if not client.record.ended_s:
+                        client.stop()
+        for request, record in zip(requests, records, strict=True):
+            if record.outcome != "completed":
+                codes = [connection.code or connection.ending for connection in record.connections]
+                yield f"request {request.request_id} is {record.outcome} after healing: {codes}"
+            elif record.epochs[: len(request.epochs)] != request.epochs:
+                yield f"request {request.request_id} changed the epochs of its saved tokens"
+        footer = msgspec.structs.replace(history.footer, plans=cluster.get_lane_plans())
+        yield from self._check_promises(replace(history, requests=records, replays=[], footer=footer))

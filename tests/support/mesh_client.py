@@ -1,0 +1,120 @@
+"""One connection to a station of a MeshCluster, and a filter for the messages between its nodes."""
+
+from collections.abc import Callable, Sequence
+from copy import deepcopy
+from itertools import pairwise
+from random import Random
+
+import msgspec
+import pytest
+
+from orbitmesh.bench.traces import TraceValidator
+from orbitmesh.model.reference import ReferenceDecoder
+from orbitmesh.protocol.message import Message
+from orbitmesh.protocol.streams import StreamError, StreamRequest, Token
+from orbitmesh.routing.network import Network
+from tests.support.mesh_cluster import MeshCluster
+
+
+def create_token_ids(count: int, seed: int = 0) -> tuple[int, ...]:
+    return tuple(Random(seed).choices(range(300, 600), k=count))
+
+
+class MeshConnection:
+    def __init__(self, cluster: MeshCluster, request: StreamRequest, station_index: int) -> None:
+        self.request = request
+        self.station = cluster.nodes.stations[station_index]
+        self.stream_id: str | None = None
+        self.tokens: list[Token] = []
+        self.times: list[float] = []
+        self.error: StreamError | None = None
+        self.open_time = cluster.now
+        self.end_time: float | None = None
+        self._cluster = cluster
+
+    def handle_start(self, stream_id, request) -> None:
+        self.stream_id = stream_id
+
+    def handle_token(self, token, text, finish_reason) -> None:
+        self.tokens.append(token)
+        self.times.append(self._cluster.now)
+
+    def handle_finish(self, finish_reason, token_count) -> None:
+        self.end_time = self._cluster.now
+
+    def handle_error(self, error) -> None:
+        self.error, self.end_time = error, self._cluster.now
+
+    def resume(self, station_index: int) -> "MeshConnection":
+        """Return a connection that continues this one's tokens."""
+        connection = MeshConnection(self._cluster, self.request, station_index)
+        connection.tokens = list(self.tokens)
+        resume_stream = self._cluster.get_node(connection.station).streams.resume_stream
+        arguments = (self.stream_id, self.request.scope, len(self.tokens) - 1, connection)
+        self._cluster.call_node(connection.station, resume_stream, *arguments)
+        return connection
+
+    def wait_for_tokens(self, count: int, timeout_s: float = 120) -> None:
+        self._cluster.wait_until(lambda: len(self.tokens) >= count or self.error, timeout_s)
+        assert self.error is None
+
+    def wait_for_end(self, timeout_s: float = 120) -> None:
+        self._cluster.wait_until(lambda: self.end_time is not None, timeout_s)
+
+    def get_max_gap(self) -> float:
+        return max(later - earlier for earlier, later in pairwise(self.times))
+
+    def get_satellites(self, index: int = -1) -> set[int]:
+        """Return the satellites that computed the token at index."""
+        return {entry.satellite for entry in self.tokens[index].trace}
+
+    def check_reply(self) -> None:
+        """Wait for the end, then compare each token with the reference and with its epoch's plan."""
+        self.wait_for_end()
+        assert self.error is None
+        checkpoint, request = self._cluster.checkpoint, self.request
+        expected = ReferenceDecoder(checkpoint).decode(request.prompt_token_ids, request.max_tokens, True)
+        assert [token.token_id for token in self.tokens] == list(expected[0])
+        assert [token.state_digest for token in self.tokens] == list(expected[1])
+        validator = TraceValidator(self._cluster.get_lane_plans(), checkpoint.config.shape)
+        for token in self.tokens:
+            assert validator.find_error(token.epoch, msgspec.Raw(msgspec.json.encode(token.trace))) is None
+
+
+def open_stream(
+    cluster: MeshCluster, prompt: Sequence[int], max_tokens: int, station_index: int = 0, scope: str = ""
+) -> MeshConnection:
+    request = StreamRequest(
+        prompt_token_ids=tuple(prompt), max_tokens=max_tokens, ignore_eos=True, return_trace=True, scope=scope
+    )
+    connection = MeshConnection(cluster, request, station_index)
+    create_stream = cluster.get_node(connection.station).streams.create_stream
+    cluster.call_node(connection.station, create_stream, request, connection)
+    return connection
+
+
+def filter_messages(
+    monkeypatch: pytest.MonkeyPatch, should_send: Callable[[Network, int, Message], bool]
+) -> Callable[[Network, int, Message], None]:
+    """Pass each message through should_send(network, destination, message). Return the unfiltered send."""
+    send = Network.send
+
+    def send_filtered(network: Network, destination: int, message: Message, is_bulk: bool = False) -> None:
+        if should_send(network, destination, message):
+            send(network, destination, message, is_bulk)
+
+    monkeypatch.setattr(Network, "send", send_filtered)
+    return send
+
+
+def record_messages(monkeypatch: pytest.MonkeyPatch, message_type: type[Message]) -> list:
+    """Return a list that receives a copy of each message of message_type that is sent."""
+    messages = []
+
+    def record_message(_network: Network, _destination: int, message: Message) -> bool:
+        if isinstance(message, message_type):
+            messages.append(deepcopy(message))
+        return True
+
+    filter_messages(monkeypatch, record_message)
+    return messages

@@ -1,0 +1,128 @@
+"""A simulated `small` cluster of complete nodes."""
+
+from collections.abc import Callable, Iterable, Sequence
+from dataclasses import replace
+from itertools import pairwise
+from typing import Any
+
+import msgspec
+
+from orbitmesh.emulation.faults import Fault, FaultAction
+from orbitmesh.model.checkpoint import Checkpoint
+from orbitmesh.placement.grid import ShellGrid
+from orbitmesh.placement.plan import DecodeMode, LanePlan, Plan, Stage, get_expert_layers
+from orbitmesh.placement.repair import LaneRepair
+from orbitmesh.runtime.deployment import create_deployment
+from orbitmesh.runtime.impairments import Impairments
+from orbitmesh.runtime.simulator import Simulation
+from orbitmesh.scenario.loading import load_scenario
+
+POLL_INTERVAL_S = 0.02
+RELIABLE_LINKS = ("links.failure_probability=0", "links.frame_loss_probability=0")
+IDLE_KEYS = (
+    "run_count",
+    "pass_count",
+    "kv_bytes",
+    "running_count",
+    "waiting_count",
+    "kv_usage",
+    "stream_count",
+    "connection_count",
+    "queued_bulk_bytes",
+)
+"""The status fields that are zero in an idle cluster."""
+
+
+class MeshCluster(Simulation):
+    def __init__(
+        self,
+        checkpoint: Checkpoint,
+        overrides: Sequence[str] = (),
+        placement: str = "mesh",
+        seed: int = 0,
+        impairments: Impairments | None = None,
+        plan: Plan | None = None,
+    ) -> None:
+        """plan replaces the planner's first plan."""
+        scenario = load_scenario("small", overrides)
+        deployment = create_deployment(scenario, checkpoint, placement, seed)
+        if plan:
+            deployment = replace(deployment, placement="fixed", initial_plan=plan)
+        super().__init__(scenario, checkpoint, placement, seed, impairments, deployment)
+        self.checkpoint = checkpoint
+        self.nodes = self.context.nodes
+
+    def run_for(self, duration_s: float) -> None:
+        self.run_until(self.now + duration_s)
+
+    def wait_until(self, predicate: Callable[[], Any], timeout_s: float) -> None:
+        deadline = self.now + timeout_s
+        while not predicate():
+            assert self.now < deadline, f"timeout_s={timeout_s} expired: {list(self.timeline)}"
+            self.run_for(POLL_INTERVAL_S)
+
+    def inject(self, action: FaultAction, nodes: Iterable[int], duration_s: float | None = None) -> None:
+        names = tuple(map(self.nodes.get_name, nodes))
+        self.inject_fault(Fault(action=action, nodes=names, duration_s=duration_s))
+
+    def sum_statuses(self, key: str, nodes: Iterable[int]) -> int:
+        return sum(status.get(key, 0) for status in self.get_statuses(nodes).values())
+
+    def get_statuses(self, nodes: Iterable[int]) -> dict[int, dict[str, Any]]:
+        """Return the status of each of nodes that is not killed."""
+        return {node: instance.get_status() for node in nodes if (instance := self.get_node(node))}
+
+    def get_lane_plans(self) -> list[LanePlan]:
+        return msgspec.convert(self.get_plans(), list[LanePlan])
+
+    def get_current_plan(self) -> Plan:
+        plans = msgspec.convert([plan for plan in self.get_plans() if plan["current"]], list[LanePlan])
+        return tuple(sorted(plans, key=lambda plan: plan.lane))
+
+    def create_repaired_lane(self, lane: int, satellite: int) -> LanePlan | None:
+        """Return the planner's plan for lane without satellite, or None if no other satellite has room."""
+        grid = ShellGrid(self.context.scenario, self.context.contact_plan)
+        plan = self.get_current_plan()
+        return LaneRepair(plan, lane, grid, self.context.costs, frozenset([satellite])).create_lane()
+
+    def propose_lane(self, plan: LanePlan) -> None:
+        """Propose plan to the leading controller, if there is one."""
+        self.timeline.append((self.now, f"proposed lane {plan.lane}: {plan.stages}"))
+        for node, status in self.get_statuses(self.nodes.controllers).items():
+            if status["leader"]:
+                self.call_node(node, self.get_node(node).propose_lane, plan)
+
+    def find_leaks(self) -> list[str]:
+        statuses = self.get_statuses([*self.nodes.satellites, *self.nodes.stations])
+        return [
+            f"{self.nodes.get_name(node)} has {key}={status[key]}"
+            for node, status in statuses.items()
+            for key in IDLE_KEYS
+            if status.get(key)
+        ]
+
+
+def create_lane(
+    lane: int = 0,
+    decode_mode: DecodeMode = "sharded",
+    boundaries: Sequence[int] = (0, 5, 10),
+    chunk_size: int = 4,
+    first_slot: int = 0,
+) -> LanePlan:
+    """Return a lane for 4 layers in plane 2 * lane and the next. Members hold their stage's experts."""
+    stages = tuple(
+        Stage(first_step, end_step, (16 * lane + slot, 16 * lane + 8 + slot))
+        for slot, (first_step, end_step) in enumerate(pairwise(boundaries), first_slot)
+    )
+    expert_hosts = tuple(
+        (stage.members,) * 8 for stage in stages for _ in get_expert_layers(stage.first_step, stage.end_step)
+    )
+    return LanePlan(lane, 1, stages, expert_hosts, (((),) * 8,) * 4, decode_mode, chunk_size, 0.003)
+
+
+def start_mesh(checkpoint: Checkpoint, plan: Plan | None, *overrides: str) -> MeshCluster:
+    """Return a cluster without random link failures, once it has a leader and every station can serve."""
+    cluster = MeshCluster(checkpoint, [*RELIABLE_LINKS, *overrides], plan=plan)
+    cluster.wait_until(lambda: all(cluster.get_node(node).can_serve() for node in cluster.nodes.stations), 5)
+    cluster.wait_until(lambda: cluster.sum_statuses("leader", cluster.nodes.controllers), 10)
+    return cluster
