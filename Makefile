@@ -7,8 +7,9 @@ export PATH := $(CURDIR)/$(BIN):$(PATH)
 demo: .venv/installed
 	$(BIN)/orbitmesh demo
 
+# Unlike "auto", nproc counts only the cores that this process may use.
 test: lint system-packages
-	$(BIN)/pytest --numprocesses auto --maxprocesses 8
+	$(BIN)/pytest --numprocesses $$(nproc) --maxprocesses 8
 
 lint: .venv/installed-test
 	$(BIN)/ruff check .
