@@ -31,9 +31,9 @@ def test_overload_is_refused_within_10_s(tiny_model):
 def test_overloaded_station_does_not_starve_another(tiny_model):
     cluster = start_mesh(tiny_model, None, SLOW_BOARD)
     busy_streams, other_streams = [], []
-    for second in range(20):
-        busy_streams += [open_stream(cluster, create_token_ids(2, 10 * second + i), 20) for i in range(10)]
-        if second >= 10 and second % 3 == 0:
+    for second in range(14):
+        busy_streams += [open_stream(cluster, create_token_ids(2, 10 * second + i), 200) for i in range(10)]
+        if second in (7, 13):
             other_streams.append(open_stream(cluster, create_token_ids(3, second), 5, 1))
         cluster.run_for(1)
     assert sum(stream.error is not None for stream in busy_streams) > 50
