@@ -5,7 +5,7 @@ costs several times the search itself (journal/host-cost.md).
 """
 
 import heapq
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numba
 import numpy as np
@@ -86,5 +86,8 @@ def search_tree(
     search = create_search(len(graph.offsets) - 1)
     heap = [(root_delays[index], roots[index], -1) for index in range(len(roots))]
     heapq.heapify(heap)
-    continue_search(graph, link_delays, search, 0, heap, -1, len(graph.offsets))
+    # With integer literals as arguments, Numba would compile continue_search a second time.
+    number: Any = np.int64(0)
+    target: Any = np.int64(-1)
+    continue_search(graph, link_delays, search, number, heap, target, len(graph.offsets))
     return search.delays.astype(np.float32), search.predecessors.astype(np.int32)

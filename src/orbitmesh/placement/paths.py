@@ -38,6 +38,11 @@ def _search_paths(
     return results
 
 
+def compile_path_search(contact_plan: ContactPlan) -> None:
+    """Compile now, so that forked nodes inherit the code. The baseline planners do not search."""
+    PathFinder(contact_plan).get_path_delays(np.ones((0, 0)), np.zeros((0, 2), np.int64))
+
+
 class PathFinder:
     """A target beyond the source's max_visit_count nearest satellites counts as unreachable."""
 

@@ -10,6 +10,7 @@ from orbitmesh.model.checkpoint import Checkpoint
 from orbitmesh.model.kernels import Kernels
 from orbitmesh.model.profile import measure_activations
 from orbitmesh.orbit.contact_plan import ContactPlan
+from orbitmesh.placement.paths import compile_path_search
 from orbitmesh.placement.plan import Plan
 from orbitmesh.placement.planner import create_plan
 from orbitmesh.protocol.context import NodeContext
@@ -71,6 +72,7 @@ def create_deployment(
         catalog=checkpoint.catalog,
         kernels=Kernels(checkpoint.config),
     )
+    compile_path_search(context.contact_plan)
     activations = measure_activations(checkpoint)
     initial_plan = create_plan(placement, node_scenario, context.contact_plan, context.costs, activations)
     return Deployment(scenario, checkpoint, placement, context, initial_plan, failure_draw)
