@@ -1,0 +1,83 @@
+# Failover, and the seeded fault simulation
+
+The data plane served a full constellation before it had seen one fault. The question was which of its
+recovery paths were wrong. All figures are simulated in virtual time on `small` with the 4-layer
+stand-in, unless they say otherwise.
+
+## The simulation
+
+One seed (`tests/support/fault_simulation.py`) draws a placement, decode mode, overlap, chunk size, board
+speed, weight and KV memory, link failures up to 15%, frame loss up to 5%, duplication, reordering,
+truncation and clock skew. It runs 2 to 8 sessions for 30 s under 2 to 12 faults, most of them on
+satellites that hold a pass at that moment, and under up to 4 proposed epoch changes. Then it heals
+everything, resumes every unfinished stream, runs the checkers on both phases, and waits for runs,
+passes, queues and pinned KV bytes to reach zero.
+
+    ORBITMESH_FAULT_SEEDS=0:1000 pytest -n auto tests/faults/test_seeds.py
+
+The first version changed no epoch at all: a satellite counts as failed after 45 s, and no fault lasted
+that long. The explicit proposals came from noticing that zero.
+
+Seeds 0 to 999 at commit 310eef6, at 3.5 CPU seconds each:
+
+| | Count |
+| --- | --- |
+| Faults | 5,981 |
+| Committed epochs | 2,048 |
+| Tokens received under faults | 221,334 |
+| Errors sent: `generation_stalled`, `store_unavailable`, `context_lost`, `no_lane_available` | 598, 242, 174, 10 |
+| Exceptions; wrong, lost or reordered tokens; mixed epochs; failed resumes; leaks | 0 |
+| Seeds that pass every checker | **998** |
+
+Eleven more seeds with the 32-layer stand-in on `strip` passed.
+
+## The two seeds that fail
+
+In both, a stream is already stalled by one fault, and its station is then paused before the error that
+is due at 9 s.
+
+- Seed 428: the pause begins 7.8 s into the gap. The client leaves after 5 s of silence, at 11.2 s.
+- Seed 575: a pause of 2 s begins 8.1 to 8.4 s into three gaps. The errors arrive at 10.1 to 10.4 s.
+
+A paused station can send nothing, so no change to the station closes this window. Two changes would
+make the seeds pass, and neither was made. A client that gives up 9.8 s after its last token would also
+hide a station that never sends its error. A checker that stops the clock while the station is paused
+agrees with the API's contract, but it is a weaker test and needs a second reader first.
+
+## Defects
+
+| Defect | How it showed | Fix |
+| --- | --- | --- |
+| A lane more than twice as slow as its forecast restarted every token, until the stream failed | Seed 26, with delayed frames: 8 s without a token and without a fault | A restart doubles the decode timeout, up to 4 times, and each token multiplies it by 0.9. `generation_stalled` in seeds 0 to 99: 102 before, 67 after |
+| A sharded pass that spent 0.4 s in a stage was taken for a lost share, so a slow or queued board doubled its own work | A trace of a slow board had degraded passes without a fault | Only the time spent waiting for the partner's share counts. Solo passes in the test: 7 before, 0 after |
+| The timeout of a remote expert ignored the expert's duration | With 0.28 s per expert, the retries overloaded the host and every run was rejected | The timeout includes twice the work |
+| Admission counted prefill-only streams once per lane | A burst of 300 short prompts was admitted into 23 slots | They are counted one by one, and 66 are admitted. The rest of the excess is three stations that decide in the same instant, before each other's loads arrive |
+| Two members could join shares that they had split with different overlap settings | Reading. In a test, the attention step raised an exception | A share carries the setting, and is ignored if it differs |
+| A late `OpenRun` reopened a closed run and pinned its memory for 30 s | Reading, then a test | Closed run ids are remembered for the lease time |
+| A message could exceed `links.max_frame_bytes`, which crashed its sender | Reading | The planner bounds the chunk size or refuses the scenario, and mirrors are split by layer |
+| A stream stayed on a draining lane for up to 10 s | Reading, then a test | Draining uses the retry interval of 0.4 s |
+
+One violation came from the checker: it counted the saved tokens of a replay as newly generated, and so
+charged the prefill that follows them to the 10 s promise. A replay now counts as a resume.
+
+## Redundancy
+
+The wrong guess was that a restarted member is a standby again once it has copied the context. At a
+context of 1,500 it had copied every requested row and still lacked four, whose mirrors had arrived just
+before the delayed `OpenRun`. Killing its partner at that moment cost a gap of 3.6 s, of which 2.1 s went
+into asking the dead partner for rows. The next repair, 5 s later, fills such a hole. The test therefore
+waits until the member appears in a trace, and the second loss then costs under 2 s.
+
+## Backup hosts
+
+The dispatcher picks the replica with the lowest recent latency, whether it is an expert host or a backup
+host. The alternative was to use only expert hosts. With 135 MB of weight memory and 8 sessions:
+
+| Seed | Any replica, p50 / p99 ITL | Expert hosts only |
+| --- | --- | --- |
+| 1 | 244 / 365 ms | 244 / 367 ms |
+| 2 | 296 / 489 ms | 298 / 550 ms |
+| 3 | 296 / 466 ms | 292 / 454 ms |
+
+The comparison is weak, because in that plan a member of the stage holds every expert and only solo
+passes dispatch. It shows no gain from the restriction, so the single rule stayed.
