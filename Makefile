@@ -1,5 +1,7 @@
 PYTHON ?= python3
 BIN := .venv/bin
+# Installing compiles the modules that src/orbitmesh/native.py lists, if they have changed.
+INSTALL_INPUTS := pyproject.toml constraints.txt $(shell find src -name "*.py")
 export PATH := $(CURDIR)/$(BIN):$(PATH)
 
 .PHONY: demo test lint system-packages
@@ -26,10 +28,10 @@ system-packages:
 $(BIN)/python:
 	$(PYTHON) -m venv .venv
 
-.venv/installed: pyproject.toml constraints.txt | $(BIN)/python
+.venv/installed: $(INSTALL_INPUTS) | $(BIN)/python
 	$(BIN)/pip install --quiet --constraint constraints.txt --editable .
 	touch $@
 
-.venv/installed-test: pyproject.toml constraints.txt | $(BIN)/python
+.venv/installed-test: $(INSTALL_INPUTS) | $(BIN)/python
 	$(BIN)/pip install --quiet --constraint constraints.txt --editable '.[test]'
 	touch $@ .venv/installed

@@ -3,12 +3,12 @@
 from collections.abc import Callable
 from heapq import heappop, heappush
 from math import exp
-from typing import Any
+from typing import Any, Final
 
 from orbitmesh.emulation.clock import NodeClock, Timer
 from orbitmesh.scenario.costs import CostModel, Work
 
-UTILIZATION_TIME_CONSTANT_S = 5.0
+UTILIZATION_TIME_CONSTANT_S: Final = 5.0
 
 
 class Operation:
@@ -80,7 +80,7 @@ class Board:
 
     def _start_next(self) -> None:
         clock = self._clock
-        while self._waiting:
+        while self._running is None and self._waiting:
             entry = heappop(self._waiting)
             operation = entry[2]
             if operation.callback is not None:
@@ -88,15 +88,13 @@ class Board:
                     self._account_time()
                 timer = clock.add_timer(clock.time + operation.remaining_s, self._finish, (operation,))
                 self._running = (entry, timer)
-                return
 
     def _finish(self, operation: Operation) -> None:
         self._account_time()
         self._running = None
         assert operation.callback is not None
         operation.callback(*operation.arguments)
-        if self._waiting and self._running is None:
-            self._start_next()
+        self._start_next()
 
     def _account_time(self) -> None:
         elapsed_s = self._clock.time - self._accounted_time

@@ -2,9 +2,9 @@
 
 from collections.abc import Callable
 from heapq import heappop, heappush
-from typing import Any
+from typing import Any, Final
 
-ROUNDING_MARGIN_S = 1e-9
+ROUNDING_MARGIN_S: Final = 1e-9
 """Added to a computed boundary time, so that rounding cannot put it before the boundary."""
 
 

@@ -1,15 +1,14 @@
 """The Environment of both drivers: a clock, a board, links and the terrestrial network."""
 
 from random import Random
-from typing import Any, Protocol
-
-import msgspec
+from typing import Protocol
 
 from orbitmesh.emulation.board import Board
 from orbitmesh.emulation.clock import NodeClock, TimerQueue
 from orbitmesh.emulation.failure_draw import FailureDraw
 from orbitmesh.emulation.faults import LinkFaults
 from orbitmesh.emulation.links import Links
+from orbitmesh.emulation.node_report import NodeReport
 from orbitmesh.emulation.terrestrial import TerrestrialNetwork
 from orbitmesh.protocol.context import NodeContext
 from orbitmesh.protocol.environment import Disk, Node
@@ -32,15 +31,6 @@ class Driver(Protocol):
     ) -> None: ...
 
     def get_wall_time(self, clock: NodeClock) -> float: ...
-
-
-class NodeReport(msgspec.Struct, frozen=True):
-    """What a node tells the admin API. Counters start from zero in each incarnation."""
-
-    utilization: float = 0.0
-    busy_s: float = 0.0
-    frame_count: int = 0
-    details: dict[str, Any] = {}
 
 
 class EmulatedEnvironment(NodeClock):

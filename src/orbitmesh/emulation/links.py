@@ -4,6 +4,7 @@ import math
 from collections.abc import Callable
 from dataclasses import dataclass
 from random import Random
+from typing import Final
 
 from orbitmesh.emulation.clock import ROUNDING_MARGIN_S, NodeClock, Timer
 from orbitmesh.emulation.failure_draw import FailureDraw
@@ -12,7 +13,7 @@ from orbitmesh.protocol.context import NodeContext
 from orbitmesh.protocol.environment import Node
 from orbitmesh.scenario.costs import FRAME_HEADER_BYTES
 
-DELAY_CACHE_S = 1.0
+DELAY_CACHE_S: Final = 1.0
 """A link's delay is the larger of its values at the two ends of a window of this length."""
 
 DeliverPayload = Callable[[int, int, float, bytes], None]

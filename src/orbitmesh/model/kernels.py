@@ -6,6 +6,7 @@ all partial sums, for any split into head groups and expert slices. Arrays must 
 
 import hashlib
 from collections.abc import Sequence
+from dataclasses import asdict
 from decimal import Decimal
 from functools import cache
 from typing import Any
@@ -32,7 +33,7 @@ class Kernels:
     def __init__(self, config: ModelConfig) -> None:
         shape = self._shape = config.shape
         self._row_shape = (2 * config.head_size, shape.head_group_count)
-        values = vars(shape) | vars(config) | {"group_count": shape.head_group_count}
+        values = asdict(shape) | asdict(config) | {"group_count": shape.head_group_count}
         self.parameters = np.array(
             [tuple(values[name] for name in PARAMETER_DTYPE.names or ())], PARAMETER_DTYPE
         )

@@ -1,6 +1,7 @@
 """The scheduled links that every node knows in advance. t is seconds into the orbit."""
 
 import math
+from typing import Final
 
 import numpy as np
 from scipy.sparse import csr_array
@@ -12,7 +13,7 @@ from orbitmesh.orbit.satellite_links import SatelliteLinks
 from orbitmesh.scenario.nodes import NodeDirectory
 from orbitmesh.scenario.settings import Scenario
 
-CHANGE_MARGIN_S = 1e-7
+CHANGE_MARGIN_S: Final = 1e-7
 """Added to the time of a change, so that rounding never reports the earlier state at that time."""
 
 

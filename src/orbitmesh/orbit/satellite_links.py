@@ -7,6 +7,7 @@ half period. A link has three: line of sight, and the latitude limit at each end
 """
 
 import math
+from typing import Final
 
 import numpy as np
 from numpy.typing import NDArray
@@ -15,7 +16,7 @@ from orbitmesh.errors import UsageError
 from orbitmesh.orbit.geometry import EARTH_RADIUS_KM, LIGHT_SPEED_KM_S, FloatArray, Geometry
 from orbitmesh.scenario.settings import ConstellationSettings, Scenario
 
-MIN_SEPARATION = 1e-12
+MIN_SEPARATION: Final = 1e-12
 """Lower bound of 1 - cosine. Satellites may coincide, and a sparse graph treats weight 0 as no edge."""
 
 

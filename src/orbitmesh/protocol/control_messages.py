@@ -3,7 +3,7 @@
 import msgspec
 
 from orbitmesh.placement.plan import LanePlan
-from orbitmesh.protocol.message import Message
+from orbitmesh.protocol.message import LazyMessage, Message
 from orbitmesh.scenario.costs import CostModel
 
 REPORT_INTERVAL_S = 15.0
@@ -21,7 +21,7 @@ class HeldLane(msgspec.Struct, frozen=True, array_like=True):
     plans: tuple[HeldPlan, ...]
 
 
-class SatelliteReport(Message):
+class SatelliteReport(LazyMessage):
     """From a satellite to a station, which corrects its plans and forwards it to every controller."""
 
     satellite: int

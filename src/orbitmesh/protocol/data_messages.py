@@ -6,7 +6,7 @@ prefill chunk, through all stages of the lane.
 
 import msgspec
 
-from orbitmesh.protocol.message import Message
+from orbitmesh.protocol.message import LazyMessage, Message
 from orbitmesh.protocol.streams import Token, TraceEntry
 from orbitmesh.scenario.costs import CostModel
 
@@ -19,7 +19,7 @@ class RowSource(msgspec.Struct, array_like=True):
     holders: dict[int, tuple[int, ...]]
 
 
-class Credit(Message):
+class Credit(LazyMessage):
     """The station's permission to start passes below end_position."""
 
     run_id: int
@@ -31,7 +31,7 @@ class Credit(Message):
     use_overlap: bool
 
 
-class OpenRun(Message):
+class OpenRun(LazyMessage):
     """Asks a member to reserve KV memory and to copy rows from the source. May be repeated."""
 
     credit: Credit
@@ -48,7 +48,7 @@ class OpenRun(Message):
     """If set, the first stage starts passes from this position, and no member replies."""
 
 
-class RunOpened(Message):
+class RunOpened(LazyMessage):
     run_id: int
     request_number: int
     row_count: int
@@ -63,17 +63,17 @@ class RunRejected(Message):
     epoch: int
 
 
-class CloseRun(Message):
+class CloseRun(LazyMessage):
     run_id: int
 
 
-class PrefillProgress(Message):
+class PrefillProgress(LazyMessage):
     run_id: int
     row_count: int
     """The number of positions that have finished every layer, or 0 if the sender cannot know."""
 
 
-class TokenReport(Message):
+class TokenReport(LazyMessage):
     run_id: int
     token: Token
     """Its sequence_number is the position in the context."""
@@ -95,7 +95,7 @@ class PassHeader(msgspec.Struct, array_like=True, gc=False):
     """Whether a stage had to do without one of its members."""
 
 
-class Handoff(Message):
+class Handoff(LazyMessage):
     """The hidden states of a pass, sent to a member of the next stage."""
 
     header: PassHeader
@@ -136,7 +136,7 @@ class Partial(Message):
         return costs.state_bytes + row_bytes - len(self.value) - len(self.rows)
 
 
-class Mirror(Message):
+class Mirror(LazyMessage):
     """KV rows that a member computed alone, by layer."""
 
     run_id: int
@@ -192,14 +192,20 @@ class ExpertReply(Message):
         return self.row_count * costs.state_bytes - len(self.partial)
 
 
-class RowsRequest(Message):
+class RowRange(msgspec.Struct, array_like=True, gc=False):
     request_id: int
-    stream_id: str
     layer: int
     first_row: int
     end_row: int
     chain_digest: bytes
     """Identifies the model, the scope and the first end_row token ids."""
+
+
+class RowsRequest(LazyMessage):
+    """Asks for one RowsReply per range."""
+
+    stream_id: str
+    ranges: list[RowRange]
 
 
 class RowsReply(Message):

@@ -9,3 +9,7 @@ class Message(msgspec.Struct, tag=True, array_like=True, gc=False):
     def get_extra_bytes(self, costs: CostModel) -> int:
         """Return the full size of the tensors in this message minus their real size."""
         return 0
+
+
+class LazyMessage(Message):
+    """Acknowledged late, so that one acknowledgement covers many. A loss takes longer to repair."""

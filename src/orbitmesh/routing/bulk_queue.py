@@ -1,13 +1,14 @@
 """The low-priority queue of one link."""
 
 from collections import deque
+from typing import Final
 
 from orbitmesh.protocol.environment import Environment
 from orbitmesh.routing.channel import Channel
 from orbitmesh.routing.counters import RoutingCounters
 from orbitmesh.routing.frames import Packet
 
-MAX_QUEUED_PACKETS = 256
+MAX_QUEUED_PACKETS: Final = 256
 
 
 class BulkQueue:

@@ -1,8 +1,8 @@
 """Reliable, unordered transfer of packets to one neighbor."""
 
 from collections.abc import Callable
-from dataclasses import dataclass
 from math import exp, inf
+from typing import Final
 
 from orbitmesh.orbit.contact_plan import ContactPlan
 from orbitmesh.protocol.environment import Cancellable, Environment
@@ -10,29 +10,31 @@ from orbitmesh.routing.counters import RoutingCounters
 from orbitmesh.routing.duplicates import WINDOW_SIZE, DuplicateFilter
 from orbitmesh.routing.frames import Frame, Packet, encode_frame
 
-ACKNOWLEDGEMENT_DELAY_S = 0.015
-TIMER_SLACK_S = 0.003
+ACKNOWLEDGEMENT_DELAY_S: Final = 0.015
+LAZY_DELAY_S: Final = 0.1
+"""Added to the acknowledgement delay and the timeouts of a lazy packet."""
+TIMER_SLACK_S: Final = 0.003
 """The timer may fire this long after a deadline, which saves replacing it for a small difference."""
-RETRANSMISSION_MARGIN_S = 0.010
+RETRANSMISSION_MARGIN_S: Final = 0.010
 """Covers TIMER_SLACK_S, host lateness and a frame ahead of the acknowledgement on the reverse link."""
-SILENCE_TIMEOUT_S = 0.2
-MIN_ATTEMPTS_BEFORE_SILENCE = 3
+SILENCE_TIMEOUT_S: Final = 0.2
+MIN_ATTEMPTS_BEFORE_SILENCE: Final = 3
 """Keeps a pause of this process from being taken for silence of the neighbor."""
-MAX_ATTEMPT_COUNT = 10
-PROBE_INTERVAL_S = 0.25
-MAX_PENDING_ACKNOWLEDGEMENTS = 64
-MAX_EXCESS_DELAY_S = 1.0
-EXCESS_DELAY_DECAY_S = 4.0
+MAX_ATTEMPT_COUNT: Final = 10
+PROBE_INTERVAL_S: Final = 0.25
+MAX_PENDING_ACKNOWLEDGEMENTS: Final = 64
+MAX_EXCESS_DELAY_S: Final = 1.0
+EXCESS_DELAY_DECAY_S: Final = 4.0
 """Timeouts grow by the longest recent wait for an overdue acknowledgement. With fixed timeouts, a slow
 host makes live neighbors look silent, and the rerouted duplicates keep it slow (journal/host-cost.md)."""
 
 
-@dataclass(slots=True)
 class Transmission:
-    packet: Packet
-    first_departure_time: float
-    deadline: float
-    attempt_count: int = 1
+    def __init__(self, packet: Packet, start_time: float, deadline: float) -> None:
+        self.packet = packet
+        self.start_time = start_time
+        self.deadline = deadline
+        self.attempt_count = 1
 
 
 class Channel:
@@ -75,8 +77,9 @@ class Channel:
         self._sequence += 1
         self._counters.sent_frames += 1
         self._transmit_frame(self._sequence, packet)
-        deadline = self.idle_time + self._get_timeout()
-        self._unacknowledged[self._sequence] = Transmission(packet, self.idle_time, deadline)
+        start_time = self.idle_time + (LAZY_DELAY_S if packet.is_lazy else 0.0)
+        deadline = start_time + self._get_timeout()
+        self._unacknowledged[self._sequence] = Transmission(packet, start_time, deadline)
         if deadline < self._retry_deadline:
             self._retry_deadline = deadline
         self._update_timer()
@@ -89,10 +92,13 @@ class Channel:
             self._apply_acknowledgements(frame.acknowledgements)
         if frame.sequence is not None:
             pending = self._pending_acknowledgements
-            if not pending:
-                self._acknowledgement_deadline = self._environment.now + ACKNOWLEDGEMENT_DELAY_S
+            deadline = self._environment.now + ACKNOWLEDGEMENT_DELAY_S
+            is_new = self._duplicates.add_sequence(frame.sequence)
+            if is_new and frame.packet is not None and frame.packet.is_lazy:
+                deadline += LAZY_DELAY_S
+            self._acknowledgement_deadline = min(self._acknowledgement_deadline, deadline)
             pending.append(frame.sequence)
-            if self._duplicates.add_sequence(frame.sequence):
+            if is_new:
                 packet = frame.packet
             else:
                 self._counters.duplicate_frames += 1
@@ -158,7 +164,7 @@ class Channel:
         for sequence in sequences:
             transmission = self._unacknowledged.pop(sequence, None)
             if transmission and transmission.attempt_count > 1:
-                self._record_overdue_wait(transmission.first_departure_time)
+                self._record_overdue_wait(transmission.start_time)
         if self.is_silent:
             self._record_overdue_wait(self._silence_start_time)
         self._last_acknowledged_time = self._environment.now
@@ -203,7 +209,7 @@ class Channel:
         for sequence, transmission in list(self._unacknowledged.items()):
             if transmission.deadline > now:
                 continue
-            wait_start_time = max(transmission.first_departure_time, self._last_acknowledged_time)
+            wait_start_time = max(transmission.start_time, self._last_acknowledged_time)
             silence_time = wait_start_time + SILENCE_TIMEOUT_S + 2 * self._get_excess_delay()
             if now >= silence_time and transmission.attempt_count >= MIN_ATTEMPTS_BEFORE_SILENCE:
                 self.is_silent = True

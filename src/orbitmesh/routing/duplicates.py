@@ -1,7 +1,9 @@
 """Detection of repeated sequence numbers."""
 
-WINDOW_SIZE = 1024
-WINDOW_MASK = (1 << WINDOW_SIZE) - 1
+from typing import Final
+
+WINDOW_SIZE: Final = 1024
+WINDOW_MASK: Final = (1 << WINDOW_SIZE) - 1
 
 
 class DuplicateFilter:

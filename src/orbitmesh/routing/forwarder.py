@@ -2,6 +2,7 @@
 
 from collections import deque
 from collections.abc import Mapping
+from typing import Final
 
 from orbitmesh.protocol.context import NodeContext
 from orbitmesh.protocol.environment import Environment
@@ -10,9 +11,9 @@ from orbitmesh.routing.frames import Packet, get_link_key
 from orbitmesh.routing.link import Link
 from orbitmesh.routing.routes import RouteTable
 
-MAX_FAILED_LINKS = 48
-MAX_HELD_PACKETS = 256
-HOLD_TIMEOUT_S = 0.5
+MAX_FAILED_LINKS: Final = 48
+MAX_HELD_PACKETS: Final = 256
+HOLD_TIMEOUT_S: Final = 0.5
 
 
 class Forwarder:

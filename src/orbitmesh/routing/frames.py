@@ -16,6 +16,7 @@ class Packet(msgspec.Struct, array_like=True, omit_defaults=True, gc=False):
     """An encoded message. Only the destination decodes it."""
     extra_bytes: int
     is_bulk: bool = False
+    is_lazy: bool = False
     route: tuple[NodeId, ...] = ()
     """The nodes after the receiver of this frame, ending with the destination."""
     hop_count: NonNegative = 0

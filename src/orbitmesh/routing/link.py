@@ -2,6 +2,7 @@
 
 from collections.abc import Callable
 from math import inf
+from typing import Final
 
 from orbitmesh.protocol.context import NodeContext
 from orbitmesh.protocol.environment import Cancellable, Environment
@@ -10,9 +11,9 @@ from orbitmesh.routing.channel import Channel
 from orbitmesh.routing.counters import RoutingCounters
 from orbitmesh.routing.frames import Packet
 
-CLOSING_MARGIN_S = 0.1
+CLOSING_MARGIN_S: Final = 0.1
 """No new packet enters a link this long before its scheduled end, so those in flight are acknowledged."""
-SCHEDULE_RECHECK_S = 1.0
+SCHEDULE_RECHECK_S: Final = 1.0
 
 
 class Link:

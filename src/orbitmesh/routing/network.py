@@ -7,7 +7,7 @@ from typing import Any, TypeVar
 from orbitmesh.protocol.codec import decode_message, encode_message
 from orbitmesh.protocol.context import NodeContext
 from orbitmesh.protocol.environment import Environment
-from orbitmesh.protocol.message import Message
+from orbitmesh.protocol.message import LazyMessage, Message
 from orbitmesh.routing.counters import RoutingCounters
 from orbitmesh.routing.forwarder import Forwarder
 from orbitmesh.routing.frames import DECODE_ERRORS, Packet, decode_frame
@@ -44,7 +44,7 @@ class Network:
         self._link_handlers.append(handler)
 
     def send(self, destination: int, message: Message, is_bulk: bool = False) -> None:
-        """Send a message. A bulk message uses only idle link time, and should be at most 256 KiB charged."""
+        """Send a message. A bulk message uses only idle link time, and should be under 512 KiB charged."""
         if destination == self._node_id:
             self._environment.call_at(self._environment.now, self._dispatch_message, destination, message)
             return
@@ -53,7 +53,14 @@ class Network:
             self._environment.send_terrestrial(destination, payload)
             return
         extra_bytes = message.get_extra_bytes(self._context.costs)
-        packet = Packet(self._node_id, destination, payload, extra_bytes, is_bulk)
+        packet = Packet(
+            self._node_id,
+            destination,
+            payload,
+            extra_bytes,
+            is_bulk,
+            is_bulk or isinstance(message, LazyMessage),
+        )
         link = self._usable_links.get(destination)
         if link is None or is_bulk:
             self._forwarder.forward_packet(packet)

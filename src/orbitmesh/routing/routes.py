@@ -2,6 +2,7 @@
 
 from functools import lru_cache
 from math import floor, inf
+from typing import Final
 
 import numpy as np
 
@@ -11,10 +12,10 @@ from orbitmesh.orbit.ground_links import get_node_phase
 from orbitmesh.orbit.link_graph import search_tree
 from orbitmesh.routing.frames import get_link_ends, get_link_key
 
-BUCKET_S = 4.0
-HORIZON_S = BUCKET_S + 1.0
+BUCKET_S: Final = 4.0
+HORIZON_S: Final = BUCKET_S + 1.0
 """A route uses links that stay scheduled for its bucket and for the transit of its last packet."""
-CACHED_TREE_COUNT = 16
+CACHED_TREE_COUNT: Final = 16
 
 
 class RouteTree:

@@ -7,15 +7,16 @@ import socket
 import struct
 from dataclasses import dataclass, field
 from hashlib import blake2b
+from typing import Final
 
 from orbitmesh.runtime.host_clock import HostClock
 
 FRAME_KIND, TERRESTRIAL_KIND, FAULT_NOTICE_KIND = range(3)
-TAG_BYTES = 16
-MAX_FRAGMENT_BYTES = 60_000
-MAX_DATAGRAM_BYTES = 65_536
-MAX_PARTIAL_PAYLOAD_COUNT = 64
-HEADER = struct.Struct(f"<{TAG_BYTES}sBIdIHH")
+TAG_BYTES: Final = 16
+MAX_FRAGMENT_BYTES: Final = 60_000
+MAX_DATAGRAM_BYTES: Final = 65_536
+MAX_PARTIAL_PAYLOAD_COUNT: Final = 64
+HEADER: Final = struct.Struct(f"<{TAG_BYTES}sBIdIHH")
 """(tag, kind, source, time, payload number, fragment index, fragment count)
 
 Within a host, tag is the host's token and time is the arrival time. Between hosts, tag is a keyed hash

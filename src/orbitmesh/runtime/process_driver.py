@@ -6,6 +6,7 @@ import time
 from math import log2
 from random import Random
 from select import select
+from typing import Final
 
 from orbitmesh.emulation.clock import NodeClock, Timer, TimerQueue
 from orbitmesh.emulation.environment import EmulatedEnvironment
@@ -18,11 +19,13 @@ from orbitmesh.runtime.lateness import BIN_COUNT, BINS_PER_OCTAVE, LATENESS_UNIT
 from orbitmesh.runtime.shared_memory import SharedMemory
 from orbitmesh.runtime.status import NodeStatus
 
-PAUSE_THRESHOLD_S = 0.5
+PAUSE_THRESHOLD_S: Final = 0.5
 """After an event that is this late in real time, the node's clock jumps to the present."""
-MAX_RECEIVE_BATCH = 4096
-COALESCING_DELAY_S = 0.0007
+MAX_RECEIVE_BATCH: Final = 4096
+COALESCING_DELAY_S: Final = 0.0007
 """Real time by which a wake-up is postponed, so that nearby events share it. It counts as lateness."""
+READ_DELAY_S: Final = 0.001
+"""Real time by which a frame may be late if that lets it share the wake-up of a timer."""
 
 
 class ProcessDriver:
@@ -78,7 +81,7 @@ class ProcessDriver:
         shorter wait.
         """
         descriptors = [self._endpoint.socket.fileno()]
-        max_sleep_s = min_link_delay_s * self._time_scale
+        max_sleep_s = min_link_delay_s * self._time_scale + (READ_DELAY_S if min_link_delay_s else 0.0)
         while True:
             wait_s = self.get_wait_time()
             if wait_s <= max_sleep_s:

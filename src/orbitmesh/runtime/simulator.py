@@ -7,8 +7,9 @@ from random import Random
 from typing import Any
 
 from orbitmesh.emulation.clock import NodeClock, Timer, TimerQueue
-from orbitmesh.emulation.environment import EmulatedEnvironment, NodeReport
+from orbitmesh.emulation.environment import EmulatedEnvironment
 from orbitmesh.emulation.faults import ActiveFaults, Fault, FaultRecord, create_fault_record
+from orbitmesh.emulation.node_report import NodeReport
 from orbitmesh.errors import UsageError
 from orbitmesh.model.checkpoint import Checkpoint
 from orbitmesh.protocol.environment import Node

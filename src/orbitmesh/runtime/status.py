@@ -5,8 +5,8 @@ from typing import Any, Literal
 
 import msgspec
 
-from orbitmesh.emulation.environment import NodeReport
 from orbitmesh.emulation.faults import ActiveFaults, FaultRecord, NodeState
+from orbitmesh.emulation.node_report import NodeReport
 from orbitmesh.runtime.deployment import Deployment
 from orbitmesh.runtime.plan_history import PlanHistory
 

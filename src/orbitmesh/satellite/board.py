@@ -1,14 +1,14 @@
 """Scheduling policy for the board: decode first, prefill in idle time, with a minimum share."""
 
 from collections.abc import Callable
-from typing import Any
+from typing import Any, Final
 
 from orbitmesh.protocol.context import NodeContext
 from orbitmesh.protocol.environment import Cancellable, Environment
 
-PREFILL_PRIORITY = 1e9
+PREFILL_PRIORITY: Final = 1e9
 """Added to a prefill chunk's fair-queueing tag. A decode pass's priority is its arrival time."""
-STARVATION_TIMEOUT_S = 1.0
+STARVATION_TIMEOUT_S: Final = 1.0
 
 
 class PrefillOperation:

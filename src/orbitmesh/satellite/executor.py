@@ -4,6 +4,8 @@ Each member can compute the whole stage, and every way of computing it gives the
 therefore need no agreement on who works: a wrong guess costs duplicate work or a timeout.
 """
 
+from typing import Final
+
 import numpy as np
 
 from orbitmesh.placement.plan import LanePlan
@@ -16,11 +18,14 @@ from orbitmesh.satellite.sharded_runner import ShardedRunner
 from orbitmesh.satellite.solo_runner import SoloRunner
 from orbitmesh.satellite.state import Role, Run, Visit
 
-FEED_WINDOW_SIZE = 6
+FEED_WINDOW_SIZE: Final = 6
 """The number of a prompt's chunks that the first stage holds at once."""
-DECODE_CHECK_INTERVAL_S = 0.2
-PREFILL_CHECK_INTERVAL_S = 1.0
-COPY_CHECK_COUNT = 3
+MIN_CHUNK_COUNT: Final = 20
+MAX_CHUNK_GROWTH: Final = 4
+"""A prompt that fills the pipeline anyway uses up to this many positions per chunk, which saves frames."""
+DECODE_CHECK_INTERVAL_S: Final = 0.2
+PREFILL_CHECK_INTERVAL_S: Final = 1.0
+COPY_CHECK_COUNT: Final = 3
 """The number of checks for which a blocked visit waits for a row copy in progress."""
 
 
@@ -31,6 +36,7 @@ class Executor:
         self._inventory = services.inventory
         self._board = services.board
         self._can_shard = services.context.model.shape.head_group_count > 1
+        self._frame_row_count = services.context.costs.frame_row_count
         self._runs = runs
         self._turn = 0
         self._is_feeding = False
@@ -50,10 +56,13 @@ class Executor:
         request, credit = run.request, run.request.credit
         plan = self._inventory.get_plan(request.lane, credit.epoch, credit.plan_digest)
         end_position = min(len(request.token_ids), credit.end_position)
+        prefill_count = end_position - (request.start_position or 0)
+        grown_size = min(prefill_count // MIN_CHUNK_COUNT, MAX_CHUNK_GROWTH, self._frame_row_count)
         self._is_feeding = True
         while plan and run.feed_position < end_position and len(run.visits) < FEED_WINDOW_SIZE:
             position = run.feed_position
-            run.feed_position = min(position + plan.prefill_chunk_size, end_position)
+            chunk_size = max(plan.prefill_chunk_size, grown_size)
+            run.feed_position = min(position + chunk_size, end_position)
             produces_token = run.feed_position == len(request.token_ids)
             header = PassHeader(
                 run.run_id,
@@ -61,7 +70,7 @@ class Executor:
                 credit.plan_digest,
                 position,
                 request.token_ids[position : run.feed_position],
-                turn=position // plan.prefill_chunk_size,
+                turn=position // chunk_size,
                 is_prefill=request.start_position != len(request.token_ids) - 1,
                 produces_token=produces_token,
                 use_overlap=credit.use_overlap,

@@ -1,5 +1,7 @@
 """Where a pass goes when it leaves a stage: to the next stage, to the station, and around again."""
 
+from typing import Final
+
 import msgspec
 
 from orbitmesh.model import steps
@@ -9,7 +11,7 @@ from orbitmesh.protocol.streams import Token
 from orbitmesh.satellite.runner import Services
 from orbitmesh.satellite.state import Run, Visit
 
-PROGRESS_INTERVAL_S = 2.0
+PROGRESS_INTERVAL_S: Final = 2.0
 
 
 class Forwarder:

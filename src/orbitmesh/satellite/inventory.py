@@ -1,7 +1,7 @@
 """The plans that name a satellite, and the blocks that they assign to it."""
 
 import hashlib
-from typing import Any
+from typing import Any, Final
 
 from orbitmesh.model.checkpoint import Checkpoint
 from orbitmesh.placement.plan import LanePlan, Plan
@@ -22,9 +22,9 @@ from orbitmesh.satellite.block_store import BLOCK_FILE_PREFIX, BlockStore
 from orbitmesh.satellite.manifest import read_manifest, write_manifest
 from orbitmesh.satellite.reporter import Reporter
 
-PRELOAD_FILE = "preload-v1"
+PRELOAD_FILE: Final = "preload-v1"
 """Holds a digest of the model and the first placement that the disk was preloaded with."""
-UNKNOWN_REVISION = -1
+UNKNOWN_REVISION: Final = -1
 """The revision of a plan from the disk, which any station's record supersedes."""
 
 

@@ -1,20 +1,21 @@
 """Copying of KV rows between streams and between satellites."""
 
-from collections import deque
+from collections import defaultdict, deque
 from collections.abc import Callable
 from dataclasses import dataclass
+from typing import Final
 
 from orbitmesh.protocol.context import NodeContext
-from orbitmesh.protocol.data_messages import RowSource, RowsReply, RowsRequest
+from orbitmesh.protocol.data_messages import RowRange, RowSource, RowsReply, RowsRequest
 from orbitmesh.protocol.environment import Cancellable, Environment
 from orbitmesh.routing.network import Network
 from orbitmesh.satellite.kv_cache import KvCache, StreamRows
 
-CHUNK_BYTES = 256 * 1024
-"""The full size of one reply. It delays a token's frame on the same link by at most 2 ms at 1 Gbit/s."""
-WINDOW_SIZE = 32
-IDLE_TIMEOUT_S = 0.7
-MAX_TIMEOUT_COUNT = 3
+CHUNK_BYTES: Final = 480 * 1024
+"""The full size of one reply. It delays a token's frame on the same link by at most 4 ms at 1 Gbit/s."""
+WINDOW_SIZE: Final = 12
+IDLE_TIMEOUT_S: Final = 1.0
+MAX_TIMEOUT_COUNT: Final = 3
 
 
 @dataclass
@@ -73,14 +74,14 @@ class RowTransfers:
             self._cache.discard_unpinned(source.stream_id)
 
     def _serve_rows(self, requester: int, request: RowsRequest) -> None:
-        reply = RowsReply(request.request_id, 0, b"")
         stream = self._cache.get_stream(request.stream_id)
-        if stream and request.layer in stream.layers:
-            layer = stream.layers[request.layer]
-            if stream.get_chain_digest(request.end_row) == request.chain_digest:
-                rows = layer.rows[request.first_row : min(request.end_row, layer.row_count)]
-                reply = RowsReply(request.request_id, len(rows), rows.tobytes())
-        self.network.send(requester, reply, is_bulk=reply.row_count > 1)
+        for part in request.ranges:
+            reply = RowsReply(part.request_id, 0, b"")
+            layer = stream.layers.get(part.layer) if stream else None
+            if stream and layer and stream.get_chain_digest(part.end_row) == part.chain_digest:
+                rows = layer.rows[part.first_row : min(part.end_row, layer.row_count)]
+                reply = RowsReply(part.request_id, len(rows), rows.tobytes())
+            self.network.send(requester, reply, is_bulk=reply.row_count > 1)
 
     def _handle_reply(self, _holder: int, reply: RowsReply) -> None:
         if copy := self.copies.pop(reply.request_id, None):
@@ -139,17 +140,19 @@ class RowCopy:
 
     def _send_requests(self) -> None:
         environment = self._transfers.environment
-        while self._chunks and len(self._requests) < WINDOW_SIZE:
+        ranges: defaultdict[int, list[RowRange]] = defaultdict(list)
+        free_count = WINDOW_SIZE - len(self._requests)
+        for _ in range(min(free_count, len(self._chunks)) if 2 * free_count >= WINDOW_SIZE else 0):
             chunk = self._chunks.popleft()
             chunk.holders = tuple(sorted(chunk.holders, key=self._unresponsive_holders.__contains__))
             request_id = environment.random.getrandbits(62)
             self._requests[request_id] = chunk
             self._transfers.copies[request_id] = self
             digest = self._stream.get_chain_digest(chunk.end_row)
-            request = RowsRequest(
-                request_id, self._source_id, chunk.layer, chunk.first_row, chunk.end_row, digest
-            )
-            self._transfers.network.send(chunk.holders[0], request)
+            part = RowRange(request_id, chunk.layer, chunk.first_row, chunk.end_row, digest)
+            ranges[chunk.holders[0]].append(part)
+        for holder in ranges:
+            self._transfers.network.send(holder, RowsRequest(self._source_id, ranges[holder]))
         if self._timer:
             self._timer.cancel()
         if self._requests:

@@ -1,7 +1,6 @@
 """Computes one member's share of each step of a decode pass, and joins it with the partner's."""
 
 from collections.abc import Callable
-from dataclasses import dataclass
 from functools import partial as bind
 
 import numpy as np
@@ -18,18 +17,26 @@ from orbitmesh.satellite.sharding import UnitSplit, assign_experts, get_slice_jo
 from orbitmesh.satellite.state import Visit
 
 
-@dataclass(slots=True)
 class Exchange:
     """A sharded step in progress. It changes the visit only at the join, so it can be abandoned."""
 
-    value: Array | HeadResult
-    trace: list[TraceEntry] | None
-    groups: UnitSplit | None = None
-    common_value: Array | None = None
-    common_duration: float = 0.0
-    has_own_share: bool = True
-    has_partner_share: bool = True
-    operation: Cancellable | None = None
+    def __init__(
+        self,
+        value: Array | HeadResult,
+        trace: list[TraceEntry] | None,
+        groups: UnitSplit | None = None,
+        has_own_share: bool = True,
+        has_partner_share: bool = True,
+    ) -> None:
+        self.value = value
+        self.trace = trace
+        self.groups = groups
+        self.has_own_share = has_own_share
+        self.has_partner_share = has_partner_share
+        self.common_value: Array | None = None
+        self.common_duration = 0.0
+        self.is_computed = False
+        self.operation: Cancellable | None = None
 
     def cancel(self) -> None:
         if self.operation:

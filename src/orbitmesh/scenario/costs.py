@@ -1,13 +1,14 @@
 """The full-size costs of operations, tensors and blocks."""
 
 from dataclasses import dataclass
+from typing import Final
 
 from orbitmesh.scenario.settings import Scenario
 
-FRAME_HEADER_BYTES = 64
-FRAME_METADATA_BYTES = 32_768
+FRAME_HEADER_BYTES: Final = 64
+FRAME_METADATA_BYTES: Final = 32_768
 """The part of a frame that is reserved for its header, route, message fields and trace."""
-BYTES_PER_MB = 10**6
+BYTES_PER_MB: Final = 10**6
 
 Work = tuple[float, float]
 """(flops, bytes_read)"""
@@ -30,8 +31,6 @@ class ModelShape:
 
 class CostModel:
     """Costs of the full-size model. `shape` is the served checkpoint's shape, not the charged one."""
-
-    FRAME_HEADER_BYTES = FRAME_HEADER_BYTES
 
     def __init__(self, scenario: Scenario, shape: ModelShape) -> None:
         settings = scenario.cost_model

@@ -23,17 +23,19 @@ OVERSUBSCRIPTION = 1.15
 """A lane admits streams until its bottleneck stage stretches the token time by this factor."""
 STATION_RESERVE = 0.05
 """The share of all stream slots that only stations below an equal share may take."""
-CONTENTION_WEIGHT = 0.15
+CONTENTION_WEIGHT = 0.1
 """The delay that each other stream adds to a token, as a share of the bottleneck."""
-DISTANCE_WEIGHT = 0.05
+DISTANCE_WEIGHT = 0.1
 COPY_PENALTY = 0.02
-"""The share of token time that a lane must gain to be worth copying a cached prefix."""
-MIGRATION_GAIN = 0.06
+COPY_PENALTY_PER_ROW_HOP = 2e-5
+MAX_COPY_PENALTY = 0.12
+"""The share of token time that a lane must gain to be worth copying KV rows to it."""
+MIGRATION_GAIN = 0.02
 MIGRATION_MIN_SAVED_TOKEN_TIMES = 2.0
 DEGRADED_PENALTY = 0.25
 DEGRADED_TIMEOUT_S = 45.0
 FAILED_TIMEOUT_S = 15.0
-PREFILL_TARGET = 0.5
+PREFILL_TARGET = 0.7
 """A prompt is computed on its decode lane if that takes at most this share of its allowance."""
 PREFILL_LIMIT = 2.0
 MIN_SPARE_BOARD_SHARE = 0.08
@@ -88,7 +90,7 @@ class LaneChooser:
     def get_prefill_times(self, position_count: int) -> Costs:
         """Return the time for position_count positions in each lane's idle board time, shared fairly."""
         outlook, loads = self.outlook, self.loads.total
-        decoding_boards = loads[:, STREAMS] * outlook.board_time / outlook.token_time[:, 0]
+        decoding_boards = loads[:, STREAMS] * outlook.decode_board_time / outlook.token_time[:, 0]
         spare_boards = np.maximum(
             outlook.board_count - decoding_boards, MIN_SPARE_BOARD_SHARE * outlook.board_count
         )
@@ -118,12 +120,13 @@ class LaneChooser:
         is_usable = self._get_usable_lanes(demand)
         if not is_usable.any():
             return None
-        is_remote = np.arange(len(is_usable)) != (demand.location.plan.lane if demand.location else -1)
-        decode_costs = self._get_decode_costs(1, SAMPLE_COUNT) * (1 + COPY_PENALTY * is_remote)
+        hop_counts = self._get_hop_counts(demand)
+        decode_costs = self._get_entry_costs(demand)
         decode_lane = int(np.where(is_usable, decode_costs, np.inf).argmin())
         copy_time = self.outlook.row_copy_time / 4
         cached_count = demand.token_count - demand.prefill_count
-        prefill_times = self.get_prefill_times(demand.prefill_count) + is_remote * cached_count * copy_time
+        copy_times = np.sqrt(hop_counts) * cached_count * copy_time
+        prefill_times = self.get_prefill_times(demand.prefill_count) + copy_times
         handover_times = (
             demand.token_count * copy_time + 4 * self.outlook.route_delay + self.outlook.token_time[:, 0]
         )
@@ -136,7 +139,7 @@ class LaneChooser:
 
     def find_better_lane(self, lane: int, demand: Demand) -> int | None:
         """Return a lane that is worth moving to from lane, which already counts the stream."""
-        costs = np.where(self._get_usable_lanes(demand), self._get_decode_costs(1, SAMPLE_COUNT), np.inf)
+        costs = np.where(self._get_usable_lanes(demand), self._get_entry_costs(demand), np.inf)
         costs[lane] = np.inf
         best_lane = int(costs.argmin())
         if lane in self._draining_lanes:
@@ -147,6 +150,20 @@ class LaneChooser:
             best_lane
             if gain > MIGRATION_GAIN and gain * remaining_count > MIGRATION_MIN_SAVED_TOKEN_TIMES
             else None
+        )
+
+    def _get_hop_counts(self, demand: Demand) -> Costs:
+        if demand.location is None:
+            return np.zeros(len(self.loads.own))
+        return self.outlook.get_hop_counts(demand.location.plan.lane)
+
+    def _get_entry_costs(self, demand: Demand) -> Costs:
+        hop_counts = self._get_hop_counts(demand)
+        row_hop_counts = hop_counts * (demand.token_count - demand.prefill_count)
+        penalties = COPY_PENALTY * (hop_counts > 0) + COPY_PENALTY_PER_ROW_HOP * row_hop_counts
+        # tanh bounds the penalty and still prefers the nearer of two distant lanes.
+        return self._get_decode_costs(1, SAMPLE_COUNT) * (
+            1 + MAX_COPY_PENALTY * np.tanh(penalties / MAX_COPY_PENALTY)
         )
 
     def _get_allowance(self, demand: Demand) -> float:

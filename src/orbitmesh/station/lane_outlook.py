@@ -1,6 +1,7 @@
 """Each lane's predicted speed over the next minutes of the contact plan."""
 
 import numpy as np
+from numpy.typing import NDArray
 
 from orbitmesh.placement.forecast import LaneEstimate, LaneForecaster
 from orbitmesh.placement.plan import LanePlan
@@ -37,6 +38,9 @@ class LaneOutlook:
         self.token_time = np.zeros((lane_count, SAMPLE_COUNT))
         self.bottleneck = np.zeros((lane_count, SAMPLE_COUNT))
         self.board_time = np.zeros(lane_count)
+        self.decode_board_time = np.zeros(lane_count)
+        """Includes the redundant work during exchanges."""
+        self._coordinates = np.zeros((lane_count, 2))
         self.board_count = np.zeros(lane_count)
         self.row_capacity = np.zeros(lane_count)
         self.row_copy_time = np.zeros(lane_count)
@@ -47,6 +51,13 @@ class LaneOutlook:
         for _ in range(min(lane_count, len(self._plans))):
             self._refresh_lane(self._plans[self._next_lane])
             self._next_lane = (self._next_lane + 1) % len(self._plans)
+
+    def get_hop_counts(self, lane: int) -> NDArray[np.float64]:
+        """Return the grid distance from lane to every lane."""
+        planes, slots = np.abs(self._coordinates - self._coordinates[lane]).T
+        slot_count = self._context.scenario.constellation.satellites_per_plane
+        hop_counts: NDArray[np.float64] = planes + np.minimum(slots, slot_count - slots)
+        return hop_counts
 
     def _refresh_lane(self, plan: LanePlan) -> None:
         lane, costs, scenario = plan.lane, self._context.costs, self._context.scenario
@@ -63,6 +74,12 @@ class LaneOutlook:
         self.token_time[lane] = [min(estimate.token_time_s, MAX_TOKEN_TIME_S) for estimate in estimates]
         self.bottleneck[lane] = [min(estimate.bottleneck_s, MAX_TOKEN_TIME_S) for estimate in estimates]
         self.board_time[lane] = estimates[0].board_time_s
+        has_overlap = scenario.service.overlap and plan.decode_mode == "sharded"
+        overlap_time = has_overlap * 2 * len(plan.expert_hosts) * plan.exchange_delay_s
+        self.decode_board_time[lane] = estimates[0].board_time_s + overlap_time
+        self._coordinates[lane] = divmod(
+            plan.stages[0].members[0], scenario.constellation.satellites_per_plane
+        )
         self.board_count[lane] = sum(
             len(stage.members) for stage in plan.stages if plan.get_attention_layers(stage)
         )

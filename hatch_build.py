@@ -1,0 +1,50 @@
+"""Compiles the modules that orbitmesh.native lists. Without a C compiler, the package runs from source."""
+
+import os
+import runpy
+import shutil
+import subprocess
+import sys
+import tempfile
+from pathlib import Path
+
+from hatchling.builders.hooks.plugin.interface import BuildHookInterface
+
+SETUP_SCRIPT = """
+from mypyc.build import mypycify
+from setuptools import setup
+
+arguments = ["--follow-imports=silent", "--ignore-missing-imports", "--config-file=", *{paths!r}]
+extensions = mypycify(arguments, opt_level="1", debug_level="0", group_name={library_name!r})
+setup(name="native", packages=[], ext_modules=extensions)
+"""
+
+
+def compile_modules(package_directory):
+    native = runpy.run_path(str(package_directory / "native.py"))
+    output_directory = native["get_build_directory"]()
+    if output_directory.exists():
+        return
+    shutil.rmtree(native["NATIVE_DIRECTORY"], ignore_errors=True)
+    with tempfile.TemporaryDirectory() as name:
+        directory = Path(name)
+        shutil.copytree(package_directory, directory / "orbitmesh")
+        paths = [str(path.relative_to(package_directory.parent)) for path in native["list_source_paths"]()]
+        script = SETUP_SCRIPT.format(paths=paths, library_name=native["LIBRARY_NAME"])
+        options = ["build_ext", "--build-lib", "output", "--parallel", str(os.cpu_count())]
+        subprocess.run([sys.executable, "-c", script, *options], cwd=directory, check=True)
+        (directory / "modules").mkdir()
+        for path in (directory / "output").rglob("*.so"):
+            path.rename(directory / "modules" / ".".join(path.relative_to(directory / "output").parts))
+        shutil.copytree(directory / "modules", output_directory)
+
+
+class NativeBuildHook(BuildHookInterface):
+    def initialize(self, version, build_data):
+        try:
+            compile_modules(Path(self.root) / "src" / "orbitmesh")
+        except subprocess.CalledProcessError:
+            self.app.display_warning("mypyc failed, so orbitmesh will run from source and use more CPU")
+            return
+        build_data.update(pure_python=False, infer_tag=True)
+        build_data["artifacts"].append("src/orbitmesh/_native")

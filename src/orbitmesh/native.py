@@ -1,0 +1,58 @@
+"""Imports the per-frame modules from the machine code that mypyc made of them, if it is current.
+
+A thousand processes share that code in the CPU caches, which private copies of bytecode cannot
+(journal/host-cost.md). The build writes it to NATIVE_DIRECTORY. After an edit of any of these modules,
+or with ORBITMESH_INTERPRETED=1, all of them run from source, with the same results.
+"""
+
+import hashlib
+import os
+import sys
+from importlib.machinery import EXTENSION_SUFFIXES, ModuleSpec
+from importlib.util import spec_from_file_location
+from pathlib import Path
+
+PACKAGE_DIRECTORY = Path(__file__).parent
+NATIVE_DIRECTORY = PACKAGE_DIRECTORY / "_native"
+LIBRARY_NAME = "orbitmesh_native"
+COMPILED_MODULES = {
+    "emulation": "board clock environment links",
+    "model": "kernels steps",
+    "orbit": "contact_plan satellite_links",
+    "routing": "bulk_queue channel counters duplicates forwarder link network routes",
+    "runtime": "datagrams ground_driver host_clock process_driver",
+    "satellite": "activations board compute executor expert_step forwarding inventory kv_cache partners "
+    "remote_experts row_transfer runner sharded_runner sharding solo_runner state",
+    "scenario": "costs",
+}
+
+
+def list_source_paths() -> list[Path]:
+    return [
+        PACKAGE_DIRECTORY / package / f"{name}.py"
+        for package, names in COMPILED_MODULES.items()
+        for name in names.split()
+    ]
+
+
+def get_build_directory() -> Path:
+    """Return the directory for the machine code of the present sources and this interpreter."""
+    sources = b"".join(path.read_bytes() for path in list_source_paths())
+    return NATIVE_DIRECTORY / hashlib.sha256(sources + EXTENSION_SUFFIXES[0].encode()).hexdigest()[:16]
+
+
+class NativeFinder:
+    def __init__(self, directory: Path) -> None:
+        self.paths = {path.name.removesuffix(EXTENSION_SUFFIXES[0]): path for path in directory.glob("*")}
+
+    def find_spec(self, name: str, path: object = None, target: object = None) -> ModuleSpec | None:
+        return spec_from_file_location(name, self.paths[name]) if name in self.paths else None
+
+
+def install_finder() -> bool:
+    """Return whether the compiled modules will be used."""
+    finder = NativeFinder(get_build_directory())
+    if not finder.paths or os.environ.get("ORBITMESH_INTERPRETED") == "1":
+        return False
+    sys.meta_path.insert(0, finder)
+    return True
