@@ -13,3 +13,9 @@ class Message(msgspec.Struct, tag=True, array_like=True, gc=False):
 
 class LazyMessage(Message):
     """Acknowledged late, so that one acknowledgement covers many. A loss takes longer to repair."""
+
+
+class Bundle(LazyMessage):
+    """Encoded messages without tensors, by destination. The receiver sends them on for the source."""
+
+    payloads: dict[int, bytes]

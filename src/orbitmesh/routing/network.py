@@ -1,13 +1,13 @@
 """A node's message interface to all other nodes."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from dataclasses import asdict
 from typing import Any, TypeVar
 
 from orbitmesh.protocol.codec import decode_message, encode_message
 from orbitmesh.protocol.context import NodeContext
 from orbitmesh.protocol.environment import Environment
-from orbitmesh.protocol.message import LazyMessage, Message
+from orbitmesh.protocol.message import Bundle, LazyMessage, Message
 from orbitmesh.routing.counters import RoutingCounters
 from orbitmesh.routing.forwarder import Forwarder
 from orbitmesh.routing.frames import DECODE_ERRORS, Packet, decode_frame
@@ -34,6 +34,7 @@ class Network:
         self._forwarder = Forwarder(environment, context, self._usable_links, self._counters)
         self._message_handlers: dict[type[Message], list[Callable[[int, Any], None]]] = {}
         self._link_handlers: list[Callable[[int, bool], None]] = []
+        self.subscribe(Bundle, self._unpack_bundle)
 
     def subscribe(self, message_type: type[MessageType], handler: Callable[[int, MessageType], None]) -> None:
         """Call handler(source, message) for each received message of exactly this type."""
@@ -66,6 +67,18 @@ class Network:
             self._forwarder.forward_packet(packet)
         else:
             link.channel.send_packet(packet)
+
+    def send_bundle(self, messages: Mapping[int, Message]) -> None:
+        """Send messages without tensors to a group of nearby satellites, with one packet for the long route.
+
+        All are lost if the nearest satellite has failed, so a retry should use send.
+        """
+        payloads = {destination: encode_message(message) for destination, message in messages.items()}
+        if sum(map(len, payloads.values())) <= self._context.costs.frame_payload_bytes:
+            self.send(min(payloads, key=self.get_route_delay), Bundle(payloads))
+        else:
+            for destination, message in messages.items():
+                self.send(destination, message)
 
     @property
     def has_usable_link(self) -> bool:
@@ -120,6 +133,13 @@ class Network:
 
     def handle_link_change(self, neighbor: int, is_up: bool) -> None:
         self._get_link(neighbor).set_up(is_up)
+
+    def _unpack_bundle(self, source: int, bundle: Bundle) -> None:
+        for destination, payload in bundle.payloads.items():
+            if destination == self._node_id:
+                self._deliver_payload(source, payload)
+            else:
+                self._forwarder.forward_packet(Packet(source, destination, payload, 0, is_lazy=True))
 
     def _is_terrestrial(self, destination: int) -> bool:
         return self._node_id >= self._satellite_count and destination >= self._satellite_count

@@ -21,7 +21,7 @@ from orbitmesh.station.plan_directory import PlanDirectory
 from orbitmesh.station.prefix_index import PrefixIndex
 
 RUN_AHEAD_TOKEN_COUNT = 24
-CREDIT_STEP = 8
+CREDIT_STEP = 10
 DECODE_STALL_FACTOR = 2.0
 DECODE_STALL_MARGIN_S = 0.6
 MAX_STALL_BACKOFF = 4.0

@@ -30,13 +30,15 @@ COPY_PENALTY = 0.02
 COPY_PENALTY_PER_ROW_HOP = 2e-5
 MAX_COPY_PENALTY = 0.12
 """The share of token time that a lane must gain to be worth copying KV rows to it."""
-MIGRATION_GAIN = 0.02
+MIGRATION_GAIN = 0.03
 MIGRATION_MIN_SAVED_TOKEN_TIMES = 2.0
 DEGRADED_PENALTY = 0.25
 DEGRADED_TIMEOUT_S = 45.0
 FAILED_TIMEOUT_S = 15.0
-PREFILL_TARGET = 0.7
+PREFILL_TARGET = 0.8
 """A prompt is computed on its decode lane if that takes at most this share of its allowance."""
+HANDOVER_GAIN = 0.05
+"""The share of token time that a lane without room for the prompt must gain to be worth a handover."""
 PREFILL_LIMIT = 2.0
 MIN_SPARE_BOARD_SHARE = 0.08
 
@@ -94,7 +96,7 @@ class LaneChooser:
         spare_boards = np.maximum(
             outlook.board_count - decoding_boards, MIN_SPARE_BOARD_SHARE * outlook.board_count
         )
-        competing_count = np.minimum(loads[:, PREFILL_POSITIONS], 3 * position_count)
+        competing_count = np.minimum(loads[:, PREFILL_POSITIONS], 1.5 * position_count)
         times: Costs = (
             outlook.board_time * (position_count + competing_count + outlook.board_count) / spare_boards
         )
@@ -120,22 +122,22 @@ class LaneChooser:
         is_usable = self._get_usable_lanes(demand)
         if not is_usable.any():
             return None
-        hop_counts = self._get_hop_counts(demand)
-        decode_costs = self._get_entry_costs(demand)
-        decode_lane = int(np.where(is_usable, decode_costs, np.inf).argmin())
-        copy_time = self.outlook.row_copy_time / 4
+        outlook = self.outlook
+        copy_time = outlook.row_copy_time / 4
         cached_count = demand.token_count - demand.prefill_count
-        copy_times = np.sqrt(hop_counts) * cached_count * copy_time
+        copy_times = np.sqrt(self._get_hop_counts(demand)) * cached_count * copy_time
         prefill_times = self.get_prefill_times(demand.prefill_count) + copy_times
-        handover_times = (
-            demand.token_count * copy_time + 4 * self.outlook.route_delay + self.outlook.token_time[:, 0]
-        )
+        handover_times = demand.token_count * copy_time + 4 * outlook.route_delay + outlook.token_time[:, 0]
         separate_times = np.where(is_usable, prefill_times + handover_times, np.inf)
         prefill_lane = int(separate_times.argmin())
         acceptable_time = max(PREFILL_TARGET * self._get_allowance(demand), separate_times[prefill_lane])
-        if demand.prefill_count > 1 and prefill_times[decode_lane] > acceptable_time:
+        decode_costs = np.where(is_usable, self._get_entry_costs(demand), np.inf)
+        if demand.prefill_count == 1:
+            return LaneChoice(int(decode_costs.argmin()), is_prefill_only=False)
+        direct_costs = np.where(prefill_times <= acceptable_time, decode_costs, np.inf)
+        if direct_costs.min() > (1 + HANDOVER_GAIN) * decode_costs.min():
             return LaneChoice(prefill_lane, is_prefill_only=True)
-        return LaneChoice(decode_lane, is_prefill_only=False)
+        return LaneChoice(int(direct_costs.argmin()), is_prefill_only=False)
 
     def find_better_lane(self, lane: int, demand: Demand) -> int | None:
         """Return a lane that is worth moving to from lane, which already counts the stream."""

@@ -1,5 +1,6 @@
 """A station's side of one run: opening it on a lane's members, starting it and granting credit."""
 
+import math
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 from typing import Protocol, get_args
@@ -111,7 +112,8 @@ class LaneRun:
         self._is_opening = True
         self._open_time = self._environment.now
         self._request_number += 1
-        self._check_replies()
+        self._registry.network.send_bundle(self._create_requests(self.plan.stages, location, None))
+        self._timer = self._environment.call_at(self._open_time + RESEND_INTERVAL_S, self._check_replies)
 
     def start(self, position: int, location: RowLocation | None = None) -> None:
         """Start passes at position. With a location, members copy the newest rows meanwhile."""
@@ -139,8 +141,9 @@ class LaneRun:
     def close(self) -> None:
         self._stop_timer()
         del self._registry.runs[self.credit.run_id]
-        for member in get_members(self.plan.stages):
-            self._registry.network.send(member, CloseRun(self.credit.run_id))
+        self._registry.network.send_bundle(
+            dict.fromkeys(self.plan.stage_indexes, CloseRun(self.credit.run_id))
+        )
 
     def handle_reply(self, satellite: int, reply: RunReply) -> None:
         if isinstance(reply, TokenReport):
@@ -167,14 +170,24 @@ class LaneRun:
     def _send_requests(
         self, stages: Sequence[Stage], location: RowLocation | None, position: int | None
     ) -> None:
+        for member, message in self._create_requests(stages, location, position).items():
+            if not self._is_opening or self._is_reply_overdue(member):
+                self._registry.network.send(member, message)
+
+    def _is_reply_overdue(self, member: int) -> bool:
+        reply_time = self._reply_times.get(member, -math.inf)
+        return member not in self._row_counts and self._environment.now - reply_time > RESEND_INTERVAL_S
+
+    def _create_requests(
+        self, stages: Sequence[Stage], location: RowLocation | None, position: int | None
+    ) -> dict[int, OpenRun]:
         listener, request = self._listener, self._listener.request
+        requests = {}
         token_ids = tuple(listener.token_ids)
         for stage in stages:
             layers = self.plan.get_attention_layers(stage)
             for index, member in enumerate(stage.members):
-                if self._is_opening and member in self._row_counts:
-                    continue
-                message = OpenRun(
+                requests[member] = OpenRun(
                     self.credit,
                     self.plan.lane,
                     self._request_number,
@@ -187,7 +200,7 @@ class LaneRun:
                     location.get_source(layers, index) if location else None,
                     position,
                 )
-                self._registry.network.send(member, message)
+        return requests
 
     def _check_replies(self) -> None:
         now = self._environment.now
