@@ -26,14 +26,15 @@ def iterate_imported_modules(path):
             yield node.module
 
 
-def test_wheel_contains_every_source_and_data_file(tmp_path):
+def test_wheel_contains_every_source_and_data_file(tmp_path, monkeypatch):
+    monkeypatch.setenv("HATCH_BUILD_NO_HOOKS", "1")  # The hook compiles modules into the source tree.
     (wheel_path,) = WheelBuilder(str(PROJECT_DIRECTORY)).build(directory=str(tmp_path), versions=["standard"])
     with ZipFile(wheel_path) as wheel:
         names = {name for name in wheel.namelist() if ".dist-info/" not in name}
     assert names == {
         path.relative_to(SOURCE_DIRECTORY).as_posix()
         for path in SOURCE_DIRECTORY.rglob("*")
-        if path.is_file() and "__pycache__" not in path.parts
+        if path.is_file() and {"__pycache__", "_native"}.isdisjoint(path.parts)
     }
     assert names >= {
         "orbitmesh/bench/templates/report.html",
