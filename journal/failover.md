@@ -43,6 +43,7 @@ A paused station can send nothing, so no change to the station closes this windo
 make the seeds pass, and neither was made. A client that gives up 9.8 s after its last token would also
 hide a station that never sends its error. A checker that stops the clock while the station is paused
 agrees with the API's contract, but it is a weaker test and needs a second reader first.
+[The promise check](promise-check.md) later changed the client, and added a rule that keeps a missing error visible.
 
 ## Defects
 

@@ -3,8 +3,8 @@
 import msgspec
 import pytest
 
-from orbitmesh.bench.checkers import check_history, check_slowdown
-from orbitmesh.bench.history import ConnectionRecord
+from orbitmesh.bench.checkers import check_history, check_resume_or_refuse, check_slowdown
+from orbitmesh.bench.history import ConnectionRecord, FaultRecord
 from orbitmesh.errors import UsageError
 from tests.support.histories import create_request, create_test_history
 
@@ -115,6 +115,35 @@ def test_prefill_after_a_resume_may_exceed_the_limit_but_decoding_may_not(tiny_m
     ]
     request = create_request(tiny_model, [1, 2.1, 30, last_time_s], connections=connections)
     assert get_violated_promises(tiny_model, request) == expected
+
+
+@pytest.mark.parametrize(("last_time_s", "expected"), [(31, set()), (41, {"resume_or_refuse"})])
+def test_first_connection_of_a_replay_is_a_resume(tiny_model, last_time_s, expected):
+    connection = ConnectionRecord(
+        station=0, opened_s=0, started_s=0.1, ended_s=last_time_s, token_count=3, ending="done"
+    )
+    request = create_request(tiny_model, [0.1, 30, last_time_s], connections=[connection], is_replay=True)
+    assert get_violated_promises(tiny_model, request) == expected
+
+
+@pytest.mark.parametrize(
+    ("action", "node", "time_s", "violation_count"),
+    [
+        ("pause", "station-00", 10.0, 0),
+        ("pause", "station-01", 10.0, 1),
+        ("pause", "station-00", 5.0, 1),
+        ("pause", "station-00", 11.0, 1),
+        ("isolate", "station-00", 10.0, 1),
+    ],
+)
+def test_gap_timeout_is_a_violation_unless_the_station_is_paused(
+    tiny_model, action, node, time_s, violation_count
+):
+    request = create_request(tiny_model, [1], outcome="unfinished", ending="stalled", ended_s=10.8)
+    history = create_test_history(tiny_model, [request])
+    fault = {"action": action, "nodes": [node], "duration_s": 2}
+    history.faults.append(FaultRecord(time_s=time_s, fault=fault))
+    assert len(list(check_resume_or_refuse(history))) == violation_count
 
 
 @pytest.mark.parametrize(("gap_s", "violation_count"), [(1.49, 0), (1.51, 1)])

@@ -58,6 +58,21 @@ def test_client_repeats_the_request_after_five_seconds_without_a_keep_alive():
     assert first.is_cancelled and (second.time_s, second.request) == (8, first.request)
 
 
+def test_client_leaves_a_stalled_connection_within_ten_seconds_but_waits_for_a_prefill():
+    transport = FakeTransport()
+    client = start_client(transport)
+    client.handle_start()
+    transport.connections[0].send_token(0)
+    for time_s in range(2, 30, 2):
+        transport.call_at(time_s, client.handle_keep_alive)
+    transport.run_until(9.9)
+    assert [item.ending for item in client.record.connections] == ["stalled", "open"]
+    client.handle_start()
+    transport.connections[1].send_token(1)
+    transport.run_until(30)
+    assert len(transport.connections) == 2
+
+
 def test_client_fails_after_a_bounded_number_of_connections():
     transport = FakeTransport(lambda connection: connection.listener.handle_end(Ending("broken")))
     client = start_client(transport)

@@ -9,7 +9,7 @@ from random import Random
 import msgspec
 
 from orbitmesh.bench.checkers import check_history
-from orbitmesh.bench.history import History
+from orbitmesh.bench.history import FaultRecord, History
 from orbitmesh.bench.simulated_run import simulate_workload
 from orbitmesh.bench.simulated_transport import SimulatedTransport
 from orbitmesh.bench.stream_client import StreamClient
@@ -61,6 +61,7 @@ class FaultInjector:
         self._random = random
         self._nodes = cluster.context.nodes
         self.heal_time = cluster.now
+        self._faults: list[tuple[float, Fault]] = []
         for _ in range(random.randint(2, 6)):
             time = cluster.now + random.uniform(1, LAST_FAULT_TIME_S)
             cluster.call_at(time, self._inject_fault)
@@ -68,6 +69,13 @@ class FaultInjector:
                 cluster.call_at(time + random.uniform(0.05, 2), self._inject_fault)
         for _ in range(random.randint(0, 4)):
             cluster.call_at(cluster.now + random.uniform(1, LAST_FAULT_TIME_S), self._change_epoch)
+
+    def create_fault_records(self, start_time: float) -> list[FaultRecord]:
+        """Return the injected faults, with times relative to start_time."""
+        return [
+            FaultRecord(time_s=time - start_time, fault=fault.model_dump(mode="json"))
+            for time, fault in self._faults
+        ]
 
     def _change_epoch(self) -> None:
         """Propose the plan that replaces a busy satellite, or the same roles in a new epoch."""
@@ -84,7 +92,9 @@ class FaultInjector:
         )[0]
         duration_s = random.choice([0.05, 0.5, 2, 6, 20])
         self.heal_time = max(self.heal_time, self._cluster.now + duration_s)
-        self._cluster.inject_fault(Fault(**create_fault(), duration_s=duration_s))
+        fault = Fault(**create_fault(), duration_s=duration_s)
+        self._faults.append((self._cluster.now, fault))
+        self._cluster.inject_fault(fault)
 
     def _choose_satellite(self) -> int:
         key = self._random.choice(["pass_count", "pass_count", "run_count"])
@@ -172,7 +182,8 @@ class FaultRun:
         )
         injector = FaultInjector(cluster, random)
         self.history = history = simulate_workload(cluster, self._checkpoint, workload)
-        yield from self._check_promises(history)
+        faults = injector.create_fault_records(history.header.orbit_time_s)
+        yield from self._check_promises(replace(history, faults=faults))
 
         cluster.run_until(injector.heal_time)
         cluster.impairments = None

@@ -1,15 +1,18 @@
 """One checker per promise. Each takes a history and yields the violations that it finds."""
 
+import math
 from collections.abc import Iterator
 from dataclasses import dataclass
 from itertools import islice, pairwise
 
 from orbitmesh.bench.gaps import collect_gaps, compute_percentile
 from orbitmesh.bench.history import ConnectionRecord, History, RequestRecord
+from orbitmesh.bench.stream_client import REPLAY_WINDOW_S
 from orbitmesh.bench.traces import TraceValidator
 from orbitmesh.errors import UsageError
 from orbitmesh.model.checkpoint import Checkpoint
 from orbitmesh.model.reference import decode_requests
+from orbitmesh.scenario.nodes import NodeDirectory
 
 PROMISES = {
     "reference_output": "Tokens equal the reference",
@@ -20,8 +23,6 @@ PROMISES = {
 }
 MAX_GAP_S = 10.0
 MAX_SLOWDOWN = 1.5
-REPLAY_WINDOW_S = 1.0
-"""Tokens that arrive this soon after a resumed connection starts may be saved ones, not new ones."""
 
 
 @dataclass(frozen=True)
@@ -105,6 +106,9 @@ def check_resume_or_refuse(history: History) -> Iterator[Violation]:
             times_s = list(islice(arrival_times_s, connection.token_count))
             if error := _find_connection_error(connection, times_s, index > 0 or request.is_replay):
                 yield Violation(request.request_id, f"connection {index} {error}")
+            elif connection.ending == "stalled" and not _is_station_paused(history, connection):
+                message = f"connection {index} stalled, and its running station sent no error"
+                yield Violation(request.request_id, message)
 
 
 def check_slowdown(history: History, baseline: History) -> Iterator[Violation]:
@@ -125,6 +129,17 @@ def check_slowdown(history: History, baseline: History) -> Iterator[Violation]:
 
 def _list_tokens(request: RequestRecord) -> list[tuple[int, str, int]]:
     return list(zip(request.token_ids, request.state_digests, request.epochs, strict=True))
+
+
+def _is_station_paused(history: History, connection: ConnectionRecord) -> bool:
+    """Return whether a recorded pause of the connection's station was in effect at connection.ended_s."""
+    nodes = NodeDirectory(history.scenario)
+    name = nodes.get_name(nodes.stations[connection.station])
+    return any(
+        0 <= connection.ended_s - record.time_s <= (record.fault["duration_s"] or math.inf)
+        for record in history.faults
+        if record.error is None and record.fault["action"] == "pause" and name in record.fault["nodes"]
+    )
 
 
 def _find_connection_error(

@@ -1,5 +1,6 @@
 """One request's client: it reads a stream and resumes it at another station after a failure."""
 
+import math
 from collections.abc import Callable
 
 import msgspec
@@ -10,6 +11,11 @@ from orbitmesh.protocol.environment import Cancellable
 from orbitmesh.protocol.streams import Token
 
 SILENCE_TIMEOUT_S = 5.0
+GAP_TIMEOUT_S = 9.8
+"""A station sends an error 9 s into a gap. If it is paused before that, the silence timeout alone would
+expire up to 13 s into the gap, later than the 10 s promise allows."""
+REPLAY_WINDOW_S = 1.0
+"""Tokens that arrive this soon after a resumed connection starts may be saved ones, not new ones."""
 ADMISSION_TIMEOUT_S = 12.0
 """A station may queue a new request for 10 s before it sends the first byte."""
 MAX_BACKOFF_S = 2.0
@@ -48,6 +54,7 @@ class StreamClient:
         self._max_failure_count = max_failure_count
         self._failure_count = 0
         self._silence_deadline_s = 0.0
+        self._gap_deadline_s = math.inf
         self._connection: Cancellable | None = None
         self._timer: Cancellable
         self._open_connection()
@@ -61,7 +68,7 @@ class StreamClient:
         self.record.connections[-1].started_s = self._transport.get_time()
         self.handle_keep_alive()
         self._timer.cancel()
-        self._check_silence()
+        self._check_deadlines()
 
     def handle_keep_alive(self) -> None:
         self._silence_deadline_s = self._transport.get_time() + SILENCE_TIMEOUT_S
@@ -72,7 +79,12 @@ class StreamClient:
         self._failure_count = 0
         record = self.record
         record.stream_id = stream_id
-        record.connections[-1].token_count += 1
+        connection = record.connections[-1]
+        is_resumed = record.is_replay or len(record.connections) > 1
+        started_s = now if connection.started_s is None else connection.started_s
+        if not is_resumed or now > started_s + REPLAY_WINDOW_S:
+            self._gap_deadline_s = now + GAP_TIMEOUT_S
+        connection.token_count += 1
         record.arrival_times_s.append(round(now, 6))
         record.sequence_numbers.append(token.sequence_number)
         record.token_ids.append(token.token_id)
@@ -104,6 +116,7 @@ class StreamClient:
         transport, record = self._transport, self.record
         now = transport.get_time()
         record.connections.append(ConnectionRecord(station=self.station, opened_s=now))
+        self._gap_deadline_s = math.inf
         if record.stream_id is None:
             self._silence_deadline_s = now + ADMISSION_TIMEOUT_S
             self._connection = transport.create_stream(self.station, self.request, self)
@@ -111,14 +124,17 @@ class StreamClient:
             self._silence_deadline_s = now + SILENCE_TIMEOUT_S
             starting_after = record.sequence_numbers[-1] if record.sequence_numbers else -1
             self._connection = transport.resume_stream(self.station, record.stream_id, starting_after, self)
-        self._check_silence()
+        self._check_deadlines()
 
-    def _check_silence(self, expired_deadline_s: float | None = None) -> None:
+    def _check_deadlines(self, expired_deadline_s: float | None = None) -> None:
         if expired_deadline_s == self._silence_deadline_s:
             self.handle_end(Ending("silent", message=f"station {self.station} did not respond"))
+        elif expired_deadline_s == self._gap_deadline_s:
+            message = f"station {self.station} sent no token or error for {GAP_TIMEOUT_S} s"
+            self.handle_end(Ending("stalled", message=message))
         else:
-            deadline_s = self._silence_deadline_s
-            self._timer = self._transport.call_at(deadline_s, self._check_silence, deadline_s)
+            deadline_s = min(self._silence_deadline_s, self._gap_deadline_s)
+            self._timer = self._transport.call_at(deadline_s, self._check_deadlines, deadline_s)
 
     def _close_connection(self, ending: Ending) -> None:
         self._timer.cancel()

@@ -7,12 +7,15 @@ from typing import Any, Literal, Protocol
 from orbitmesh.protocol.environment import Cancellable
 from orbitmesh.protocol.streams import Token
 
-EndingKind = Literal["done", "refused", "error", "rejected", "broken", "truncated", "silent", "open"]
+EndingKind = Literal[
+    "done", "refused", "error", "rejected", "broken", "truncated", "silent", "stalled", "open"
+]
 """How a connection ended.
 
 done: [DONE]. refused: a retryable status before the stream. error: an error object in the stream.
 rejected: a permanent status. broken: a transport failure. truncated: a well-formed response with
-neither [DONE] nor an error. silent: the client's timeout. open: the client stopped at the end of the run.
+neither [DONE] nor an error. silent: the client's silence timeout. stalled: the client's gap timeout.
+open: the client stopped at the end of the run.
 """
 
 
