@@ -1,5 +1,6 @@
 PYTHON ?= python3
 BIN := .venv/bin
+PYTEST = $(BIN)/pytest --numprocesses $$(nproc) --maxprocesses 8
 # Installing compiles the modules that src/orbitmesh/native.py lists, if they have changed.
 INSTALL_INPUTS := pyproject.toml constraints.txt $(shell find src -name "*.py")
 export PATH := $(CURDIR)/$(BIN):$(PATH)
@@ -11,7 +12,8 @@ demo: .venv/installed
 
 # Unlike "auto", nproc counts only the cores that this process may use.
 test: lint system-packages
-	$(BIN)/pytest --numprocesses $$(nproc) --maxprocesses 8
+	$(PYTEST)
+	ORBITMESH_INTERPRETED=0 $(PYTEST) tests/faults/test_seeds.py
 
 lint: .venv/installed-test
 	$(BIN)/ruff check .

@@ -103,7 +103,12 @@ def filter_messages(
         if should_send(network, destination, message):
             send(network, destination, message, is_bulk)
 
+    def send_separately(network: Network, messages: dict[int, Message]) -> None:
+        for destination, message in messages.items():
+            send_filtered(network, destination, message)
+
     monkeypatch.setattr(Network, "send", send_filtered)
+    monkeypatch.setattr(Network, "send_bundle", send_separately)
     return send
 
 

@@ -24,8 +24,14 @@ OVERSUBSCRIPTION = 1.15
 STATION_RESERVE = 0.05
 """The share of all stream slots that only stations below an equal share may take."""
 CONTENTION_WEIGHT = 0.1
-"""The delay that each other stream adds to a token, as a share of the bottleneck."""
-DISTANCE_WEIGHT = 0.1
+"""The delay that each other stream adds to a token, as a share of the stage time."""
+BACKLOG_PER_STREAM_S = 60.0
+MAX_BACKLOG_STREAM_COUNT = 4
+"""Pending prefill counts like more streams, so that new streams leave it some idle board time."""
+DISTANCE_WEIGHT = 0.15
+"""The share of token time that is worth one second of route delay, which adds to the first token."""
+PREFILL_WEIGHT = 0.04
+"""The share of token time that is worth a prompt's whole allowance."""
 COPY_PENALTY = 0.02
 COPY_PENALTY_PER_ROW_HOP = 2e-5
 MAX_COPY_PENALTY = 0.12
@@ -97,8 +103,9 @@ class LaneChooser:
             outlook.board_count - decoding_boards, MIN_SPARE_BOARD_SHARE * outlook.board_count
         )
         competing_count = np.minimum(loads[:, PREFILL_POSITIONS], 1.5 * position_count)
+        fill_count = outlook.board_count / 2 * np.minimum(outlook.prefill_chunk_size, position_count)
         times: Costs = (
-            outlook.board_time * (position_count + competing_count + outlook.board_count) / spare_boards
+            outlook.prefill_board_time * (position_count + competing_count + fill_count) / spare_boards
         )
         return times
 
@@ -137,6 +144,7 @@ class LaneChooser:
         direct_costs = np.where(prefill_times <= acceptable_time, decode_costs, np.inf)
         if direct_costs.min() > (1 + HANDOVER_GAIN) * decode_costs.min():
             return LaneChoice(prefill_lane, is_prefill_only=True)
+        direct_costs *= 1 + PREFILL_WEIGHT * prefill_times / acceptable_time
         return LaneChoice(int(direct_costs.argmin()), is_prefill_only=False)
 
     def find_better_lane(self, lane: int, demand: Demand) -> int | None:
@@ -192,10 +200,10 @@ class LaneChooser:
             self.outlook.token_time[:, :sample_count],
             self.outlook.bottleneck[:, :sample_count],
         )
-        times = (
-            np.maximum(token_time, stream_counts * bottleneck)
-            + CONTENTION_WEIGHT * stream_counts * bottleneck
-        )
+        backlog_s = self.loads.total[:, PREFILL_POSITIONS] * self.outlook.prefill_board_time
+        prompt_counts = np.minimum(backlog_s / BACKLOG_PER_STREAM_S, MAX_BACKLOG_STREAM_COUNT)[:, None]
+        contention = CONTENTION_WEIGHT * (stream_counts + prompt_counts) * self.outlook.stage_time[:, None]
+        times = np.maximum(token_time, stream_counts * bottleneck) + contention
         penalty = 1 + DEGRADED_PENALTY * (self._degraded_until > self._environment.now)
-        costs: Costs = times.max(axis=1) * penalty + DISTANCE_WEIGHT * self.outlook.route_delay
+        costs: Costs = times.max(axis=1) * (penalty + DISTANCE_WEIGHT * self.outlook.route_delay)
         return costs

@@ -5,6 +5,7 @@ from numpy.typing import NDArray
 
 from orbitmesh.placement.forecast import LaneEstimate, LaneForecaster
 from orbitmesh.placement.plan import LanePlan
+from orbitmesh.placement.step_times import get_chunk_time
 from orbitmesh.protocol.context import NodeContext
 from orbitmesh.protocol.environment import Environment
 from orbitmesh.routing.network import Network
@@ -37,10 +38,14 @@ class LaneOutlook:
         lane_count = len(plans)
         self.token_time = np.zeros((lane_count, SAMPLE_COUNT))
         self.bottleneck = np.zeros((lane_count, SAMPLE_COUNT))
-        self.board_time = np.zeros(lane_count)
+        self.prefill_board_time = np.zeros(lane_count)
+        """Per position."""
+        self.prefill_chunk_size = np.zeros(lane_count)
         self.decode_board_time = np.zeros(lane_count)
         """Includes the redundant work during exchanges."""
         self._coordinates = np.zeros((lane_count, 2))
+        self.stage_time = np.zeros(lane_count)
+        """How long a pass can delay the next one in a stage."""
         self.board_count = np.zeros(lane_count)
         self.row_capacity = np.zeros(lane_count)
         self.row_copy_time = np.zeros(lane_count)
@@ -73,7 +78,9 @@ class LaneOutlook:
         estimates = list(self._estimates[lane].values())
         self.token_time[lane] = [min(estimate.token_time_s, MAX_TOKEN_TIME_S) for estimate in estimates]
         self.bottleneck[lane] = [min(estimate.bottleneck_s, MAX_TOKEN_TIME_S) for estimate in estimates]
-        self.board_time[lane] = estimates[0].board_time_s
+        self.prefill_chunk_size[lane] = chunk_size = plan.prefill_chunk_size
+        self.prefill_board_time[lane] = get_chunk_time(costs, chunk_size) / chunk_size
+        self.stage_time[lane] = estimates[0].bottleneck_s * (2 if plan.decode_mode == "alternate" else 1)
         has_overlap = scenario.service.overlap and plan.decode_mode == "sharded"
         overlap_time = has_overlap * 2 * len(plan.expert_hosts) * plan.exchange_delay_s
         self.decode_board_time[lane] = estimates[0].board_time_s + overlap_time
