@@ -29,7 +29,7 @@ def create_plan(expert_host: int):
 @pytest.mark.parametrize("stage_index", range(5))
 def test_token_has_one_epoch_when_the_epoch_changes(tiny_model, monkeypatch, stage_index, stale_node):
     """Stale members are paused from the commit, and then continue with the old epoch's pass."""
-    monkeypatch.setattr("orbitmesh.station.generation.DECODE_STALL_MARGIN_S", HOLD_TIMEOUT_S)
+    monkeypatch.setattr("orbitmesh.station.stall_detector.DECODE_STALL_MARGIN_S", HOLD_TIMEOUT_S)
     cluster = start_mesh(tiny_model, (create_plan(OLD_HOST),), *OVERRIDES)
     members = cluster.initial_plan[0].stages[stage_index].members
     held_handoffs, is_released = [], False

@@ -7,31 +7,20 @@ were last computed, then start it at the first position that some stage lacks.
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 
-import msgspec
-
 from orbitmesh.placement.plan import LanePlan
 from orbitmesh.protocol.context import NodeContext
 from orbitmesh.protocol.data_messages import TokenReport
 from orbitmesh.protocol.environment import Environment
-from orbitmesh.protocol.streams import ErrorCode, GenerationListener, StreamError, StreamRequest, Token
+from orbitmesh.protocol.streams import ErrorCode, GenerationListener, StreamError, StreamRequest
 from orbitmesh.station.lane_chooser import Demand, LaneChooser
-from orbitmesh.station.lane_loads import Load
 from orbitmesh.station.lane_run import LaneRun, RowLocation, RunRegistry, get_row_capacity
 from orbitmesh.station.plan_directory import PlanDirectory
 from orbitmesh.station.prefix_index import PrefixIndex
+from orbitmesh.station.stall_detector import PROGRESS_TIMEOUT_S, StallDetector
+from orbitmesh.station.token_sequence import TokenSequence
 
 RUN_AHEAD_TOKEN_COUNT = 24
 CREDIT_STEP = 10
-DECODE_STALL_FACTOR = 2.0
-DECODE_STALL_MARGIN_S = 0.6
-MAX_STALL_BACKOFF = 4.0
-STALL_BACKOFF_DECAY = 0.9
-"""A restart doubles the decode timeout and each token shortens it, so a slow lane cannot livelock."""
-REORDER_TIMEOUT_S = 0.3
-PREFILL_STALL_S = 5.0
-PROGRESS_TIMEOUT_S = 9.5
-REBUILD_TIMEOUT_S = 8.0
-"""Lost rows are recomputed only if the next token is then expected within this time of the last one."""
 LEASE_RENEWAL_S = 10.0
 DEGRADED_TOKEN_COUNT = 3
 REPAIR_INTERVAL_S = 5.0
@@ -40,8 +29,8 @@ RETRY_INTERVAL_S = 0.4
 
 
 @dataclass(frozen=True)
-class Fleet:
-    """A station's view of the lanes, shared by its generations."""
+class GenerationServices:
+    """What the generations of one station share."""
 
     environment: Environment
     context: NodeContext
@@ -62,46 +51,42 @@ class Generation:
     ) -> None:
         self.stream_id = stream_id
         self.request = request
-        self.token_ids = [*request.prompt_token_ids, *generated_token_ids]
+        self._sequence = TokenSequence(request, generated_token_ids)
+        self.token_ids = self._sequence.token_ids
         self.is_stopped = False
         self._listener = listener
-        self._saved_length = len(self.token_ids)
+        self._stalls = StallDetector()
         self._run: LaneRun | None = None
         self._next_run: LaneRun | None = None
         """A run on another lane that copies rows while the current one continues."""
         self._is_next_run_ready = False
-        self._loads: dict[LaneRun, Load] = {}
         self._location: RowLocation | None = None
         self._is_prefill_only = False
         self._is_decoding = False
-        self._early_tokens: dict[int, Token] = {}
-        self._token_time: float | None = None
-        self._stall_backoff = 1.0
         self._degraded_count = 0
         self._best_row_count = -1
-        self._stall_time = self._progress_time = self._repair_time = self._migration_time = (
-            self._open_time
-        ) = 0.0
+        self._repair_time = self._migration_time = self._open_time = 0.0
 
-    def locate_rows(self, fleet: Fleet) -> Demand:
+    def locate_rows(self, services: GenerationServices) -> Demand:
         """Look up the stream's own rows, or else the longest cached prefix."""
-        lane = fleet.prefixes.get_stream_lane(self.stream_id)
+        lane = services.prefixes.get_stream_lane(self.stream_id)
         if lane is None:
-            self._location = fleet.prefixes.find_prefix(self.request.scope, self.token_ids)
+            self._location = services.prefixes.find_prefix(self.request.scope, self.token_ids)
         else:
-            self._location = self._get_own_location(fleet.directory.lanes[lane])
+            self._location = self._get_own_location(services.directory.lanes[lane])
         return self._get_demand()
 
-    def begin(self, fleet: Fleet) -> None:
-        self._fleet = fleet
-        self._environment = fleet.environment
-        self._progress_time = self._migration_time = fleet.environment.now
+    def start(self, services: GenerationServices) -> None:
+        self._services = services
+        self._environment = services.environment
+        self._migration_time = services.environment.now
+        self._stalls.record_progress(services.environment.now)
         self._listener.handle_admitted()
         if not self.is_stopped:
             self._open_run()
 
     def confirm_saved(self, token_count: int) -> None:
-        self._saved_length = max(self._saved_length, len(self.request.prompt_token_ids) + token_count)
+        self._sequence.confirm_saved(token_count)
         run = self._run
         if run and run.is_started and not self._is_prefill_only:
             end_position = self._get_end_position()
@@ -114,9 +99,9 @@ class Generation:
         if self.is_stopped:
             return
         self.is_stopped = True
-        if self._run and self._token_time is not None:
+        if self._run and self._stalls.has_token:
             location = self._get_own_location(self._run.plan)
-            self._fleet.prefixes.add_prefix(self.request.scope, self.token_ids, location)
+            self._services.prefixes.add_prefix(self.request.scope, self.token_ids, location)
         self._close_runs()
 
     def fail(self, code: ErrorCode, message: str) -> None:
@@ -125,14 +110,14 @@ class Generation:
 
     def check_deadlines(self) -> None:
         now, run = self._environment.now, self._run
-        if self._token_time is None and now - self._progress_time > PROGRESS_TIMEOUT_S:
+        if self._stalls.has_prefill_timed_out(now):
             self.fail("generation_stalled", f"Prefill made no progress for {PROGRESS_TIMEOUT_S} s.")
         elif run is None:
             if now - self._open_time > RETRY_INTERVAL_S:
                 self._open_run()
-        elif run.is_started and now > self._stall_time and not self._is_out_of_credit(run):
-            self._fleet.count_event("restart_total", 1)
-            self._stall_backoff = min(2 * self._stall_backoff, MAX_STALL_BACKOFF)
+        elif run.is_started and self._stalls.is_run_stalled(now) and not self._is_out_of_credit(run):
+            self._services.count_event("restart_total", 1)
+            self._stalls.record_restart()
             self._close_runs()
             self._open_run(run.plan.lane)
         elif not self._is_decoding and now - self._repair_time > LEASE_RENEWAL_S:
@@ -144,15 +129,15 @@ class Generation:
         run, now = self._run, self._environment.now
         if run is None or not self._is_decoding or self._next_run:
             return False
-        plans = self._fleet.directory.lanes
+        plans = self._services.directory.lanes
         plan = plans[run.plan.lane]
         if plan.epoch != run.plan.epoch and plan.stages == run.plan.stages:
             run.switch_epoch(plan)
         has_new_members = plan.epoch != run.plan.epoch
-        is_urgent = has_new_members or plan.lane in self._fleet.directory.draining_lanes
+        is_urgent = has_new_members or plan.lane in self._services.directory.draining_lanes
         if now - self._migration_time < (RETRY_INTERVAL_S if is_urgent else MIGRATION_INTERVAL_S):
             return False
-        lane = self._fleet.chooser.find_better_lane(plan.lane, self._get_demand())
+        lane = self._services.chooser.find_better_lane(plan.lane, self._get_demand())
         if lane is None and not has_new_members:
             return False
         self._migration_time = now
@@ -163,7 +148,7 @@ class Generation:
 
     def handle_opened(self, run: LaneRun, row_count: int, has_all_members: bool) -> None:
         if not has_all_members:
-            self._fleet.chooser.mark_degraded(run.plan.lane)
+            self._services.chooser.mark_degraded(run.plan.lane)
         if run is self._run:
             self._start_run(run, min(row_count, len(self.token_ids) - 1))
         elif has_all_members and len(self.token_ids) - row_count <= RUN_AHEAD_TOKEN_COUNT * 4:
@@ -174,8 +159,8 @@ class Generation:
     def handle_progress(self, run: LaneRun, row_count: int) -> None:
         if run is not self._run or self._is_decoding:
             return
-        self._progress_time = now = self._environment.now
-        self._stall_time = now + PREFILL_STALL_S
+        self._stalls.record_progress(self._environment.now)
+        self._stalls.expect_progress(self._environment.now)
         if self._is_prefill_only and row_count >= run.credit.end_position:
             self._close_runs()
             self._open_run()
@@ -186,15 +171,16 @@ class Generation:
         position, now = report.token.sequence_number, self._environment.now
         if run is not self._run or position < len(self.token_ids):
             return
-        self._early_tokens[position] = report.token
+        self._sequence.buffer_token(report.token)
         if position > len(self.token_ids):
-            self._stall_time = min(self._stall_time, now + REORDER_TIMEOUT_S)
+            self._stalls.expect_missing_token(now)
             return
-        self._token_time = now
-        self._stall_backoff = max(STALL_BACKOFF_DECAY * self._stall_backoff, 1.0)
+        self._stalls.record_token(now)
         self._begin_decoding(run)
-        while not self.is_stopped and len(self.token_ids) in self._early_tokens:
-            self._accept_token(self._early_tokens.pop(len(self.token_ids)))
+        while not self.is_stopped and (token := self._sequence.append_next_token()):
+            if self._sequence.is_last_token(token, self._services.context.model.eos_token_ids):
+                self.stop()
+            self._listener.handle_generated(token)
         if self.is_stopped:
             return
         self._location = self._get_own_location(run.plan)
@@ -204,9 +190,9 @@ class Generation:
             self._track_degradation(run, report.is_degraded)
 
     def handle_run_failure(self, run: LaneRun) -> None:
-        self._fleet.directory.refresh()
-        if self._fleet.directory.lanes[run.plan.lane].epoch == run.plan.epoch:
-            self._fleet.chooser.mark_failed(run.plan.lane)
+        self._services.directory.refresh()
+        if self._services.directory.lanes[run.plan.lane].epoch == run.plan.epoch:
+            self._services.chooser.mark_failed(run.plan.lane)
         if run is self._run:
             self._close_runs()
         else:
@@ -224,31 +210,31 @@ class Generation:
     def _get_end_position(self) -> int:
         if self._is_prefill_only:
             return len(self.token_ids) - 1
-        return min(self._saved_length + RUN_AHEAD_TOKEN_COUNT, get_row_capacity(self.request))
+        return min(self._sequence.saved_length + RUN_AHEAD_TOKEN_COUNT, get_row_capacity(self.request))
 
     def _open_run(self, lane: int | None = None) -> None:
         self._open_time = self._repair_time = self._environment.now
         demand = self._get_demand()
-        if lane is None or lane in self._fleet.directory.draining_lanes:
-            choice = self._fleet.chooser.choose_lane(demand)
+        if lane is None or lane in self._services.directory.draining_lanes:
+            choice = self._services.chooser.choose_lane(demand)
             if choice is None:
                 return
             lane, self._is_prefill_only = choice.lane, choice.is_prefill_only
-        self._run = self._create_run(self._fleet.directory.lanes[lane], demand.prefill_count)
+        self._run = self._create_run(self._services.directory.lanes[lane], demand.prefill_count)
         self._run.open(self._location)
 
     def _create_run(self, plan: LanePlan, prefill_count: int) -> LaneRun:
-        use_overlap = self._fleet.context.scenario.service.overlap
-        run = LaneRun(self._fleet.registry, self, plan, self._get_end_position(), use_overlap)
+        use_overlap = self._services.context.scenario.service.overlap
+        run = LaneRun(self._services.registry, self, plan, self._get_end_position(), use_overlap)
         self._set_load(run, prefill_count)
         return run
 
     def _start_run(self, run: LaneRun, position: int) -> None:
-        now, fleet = self._environment.now, self._fleet
+        now, services = self._environment.now, self._services
         prefill_count = len(self.token_ids) - position
-        if self._token_time is not None and prefill_count > 1:
-            rebuild_time = fleet.chooser.get_prefill_times(prefill_count)[run.plan.lane]
-            if now + rebuild_time - self._token_time > REBUILD_TIMEOUT_S:
+        if prefill_count > 1:
+            rebuild_time = services.chooser.get_prefill_times(prefill_count)[run.plan.lane]
+            if self._stalls.is_rebuild_too_late(now + rebuild_time):
                 self._close_runs()
                 self.fail(
                     "context_lost",
@@ -256,44 +242,35 @@ class Generation:
                 )
                 return
         if self._best_row_count < 0:
-            fleet.count_event("prefix_query_tokens", len(self.token_ids))
-            fleet.count_event("prefix_hit_tokens", position)
+            services.count_event("prefix_query_tokens", len(self.token_ids))
+            services.count_event("prefix_hit_tokens", position)
         if position > self._best_row_count:
-            self._best_row_count, self._progress_time = position, now
+            self._best_row_count = position
+            self._stalls.record_progress(now)
         self._location = self._get_own_location(run.plan)
-        fleet.prefixes.announce_stream(self.stream_id, run.plan.lane)
+        services.prefixes.announce_stream(self.stream_id, run.plan.lane)
         if position >= run.credit.end_position and self._is_prefill_only:
             self.handle_progress(run, position)
             return
         self._set_load(run, prefill_count)
-        self._stall_time = now + PREFILL_STALL_S
+        self._stalls.expect_progress(now)
         if prefill_count == 1:
             self._begin_decoding(run)
         run.start(position)
 
     def _begin_decoding(self, run: LaneRun) -> None:
-        token_time = self._fleet.chooser.get_token_time(run.plan.lane)
-        timeout = DECODE_STALL_FACTOR * token_time + DECODE_STALL_MARGIN_S
-        self._stall_time = self._environment.now + self._stall_backoff * timeout
+        self._stalls.expect_token(self._environment.now, self._services.chooser.get_token_time(run.plan.lane))
         self._is_decoding = True
         self._set_load(run, 0)
 
-    def _accept_token(self, token: Token) -> None:
-        sequence_number = len(self.token_ids) - len(self.request.prompt_token_ids)
-        self.token_ids.append(token.token_id)
-        is_eos = not self.request.ignore_eos and token.token_id in self._fleet.context.model.eos_token_ids
-        if is_eos or sequence_number + 1 == self.request.max_tokens:
-            self.stop()
-        self._listener.handle_generated(msgspec.structs.replace(token, sequence_number=sequence_number))
-
     def _switch_runs(self, run: LaneRun, next_run: LaneRun) -> None:
-        self._fleet.count_event("stream_migration_total", 1)
+        self._services.count_event("stream_migration_total", 1)
         self._close_run(run)
         self._run, self._next_run = next_run, None
         self._begin_decoding(next_run)
         next_run.credit.end_position = self._get_end_position()
         next_run.start(len(self.token_ids) - 1, self._location)
-        self._fleet.prefixes.announce_stream(self.stream_id, next_run.plan.lane)
+        self._services.prefixes.announce_stream(self.stream_id, next_run.plan.lane)
 
     def _track_degradation(self, run: LaneRun, is_degraded: bool) -> None:
         self._degraded_count = self._degraded_count + 1 if is_degraded else 0
@@ -302,28 +279,21 @@ class Generation:
             self._repair_time = now
             run.repair(self._get_own_location(run.plan))
             if self._degraded_count > DEGRADED_TOKEN_COUNT:
-                self._fleet.chooser.mark_degraded(run.plan.lane)
+                self._services.chooser.mark_degraded(run.plan.lane)
 
     def _set_load(self, run: LaneRun, prefill_count: int) -> None:
         stream_counts = (0, 1) if self._is_prefill_only else (1, 0)
         load = (run.plan.lane, *stream_counts, prefill_count, get_row_capacity(self.request))
-        if self._loads.get(run) != load:
-            self._remove_load(run)
-            self._loads[run] = load
-            self._fleet.chooser.loads.change_load(load, 1)
-
-    def _remove_load(self, run: LaneRun) -> None:
-        if load := self._loads.pop(run, None):
-            self._fleet.chooser.loads.change_load(load, -1)
+        self._services.chooser.loads.set_load(run.credit.run_id, load)
 
     def _close_run(self, run: LaneRun) -> None:
         run.close()
-        self._remove_load(run)
+        self._services.chooser.loads.remove_load(run.credit.run_id)
         if run is self._next_run:
             self._next_run = None
 
     def _close_runs(self) -> None:
-        for run in list(self._loads):
+        for run in filter(None, (self._run, self._next_run)):
             self._close_run(run)
         self._run = None
         self._is_decoding = False

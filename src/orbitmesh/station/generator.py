@@ -9,7 +9,7 @@ from orbitmesh.protocol.context import NodeContext
 from orbitmesh.protocol.environment import Environment
 from orbitmesh.protocol.streams import GenerationListener, StreamRequest
 from orbitmesh.routing.network import Network
-from orbitmesh.station.generation import Fleet, Generation
+from orbitmesh.station.generation import Generation, GenerationServices
 from orbitmesh.station.lane_chooser import LaneChooser
 from orbitmesh.station.lane_loads import RESERVED_ROWS, LoadTable
 from orbitmesh.station.lane_outlook import LaneOutlook
@@ -33,7 +33,7 @@ class Generator:
         self._registry = RunRegistry(environment, network)
         self._prefixes = PrefixIndex(environment, context, network)
         self._directory = PlanDirectory(environment, context, network, checkpoint, self)
-        self._fleet: Fleet | None = None
+        self._services: GenerationServices | None = None
         self._queue: deque[tuple[float, Generation]] = deque()
         self._running: deque[Generation] = deque()
         self._counters = Counter(prefix_query_tokens=0, prefix_hit_tokens=0)
@@ -41,7 +41,7 @@ class Generator:
 
     @property
     def is_ready(self) -> bool:
-        return self._fleet is not None and self._network.has_usable_link
+        return self._services is not None and self._network.has_usable_link
 
     def start_generation(
         self,
@@ -59,8 +59,8 @@ class Generator:
 
     def get_status(self) -> dict[str, Any]:
         kv_usage = 0.0
-        if self._fleet:
-            chooser = self._fleet.chooser
+        if self._services:
+            chooser = self._services.chooser
             kv_usage = float(chooser.loads.total[:, RESERVED_ROWS].sum() / chooser.outlook.row_capacity.sum())
         return {
             "running_count": sum(not generation.is_stopped for generation in self._running),
@@ -82,11 +82,15 @@ class Generator:
             self._refuse_generation(generation)
 
     def _try_admission(self, generation: Generation) -> bool:
-        fleet = self._fleet
-        if fleet is None or not self.is_ready or not fleet.chooser.can_admit(generation.locate_rows(fleet)):
+        services = self._services
+        if (
+            services is None
+            or not self.is_ready
+            or not services.chooser.can_admit(generation.locate_rows(services))
+        ):
             return False
         self._running.append(generation)
-        generation.begin(fleet)
+        generation.start(services)
         return True
 
     def _refuse_generation(self, generation: Generation) -> None:
@@ -97,10 +101,10 @@ class Generator:
 
     def _run_tick(self) -> None:
         self._environment.call_at(self._environment.now + TICK_INTERVAL_S, self._run_tick)
-        if self._fleet:
-            self._fleet.chooser.outlook.refresh_lanes()
+        if self._services:
+            self._services.chooser.outlook.refresh_lanes()
         elif self._directory.lanes:
-            self._fleet = self._create_fleet()
+            self._services = self._create_services()
         for generation in list(self._running):
             if not generation.is_stopped:
                 generation.check_deadlines()
@@ -120,11 +124,11 @@ class Generator:
                 self._refuse_generation(generation)
             self._queue.popleft()
 
-    def _create_fleet(self) -> Fleet:
+    def _create_services(self) -> GenerationServices:
         environment, context, directory = self._environment, self._context, self._directory
         outlook = LaneOutlook(environment, context, self._network, directory.lanes)
         loads = LoadTable(environment, context, self._network, len(directory.lanes))
         chooser = LaneChooser(environment, context, outlook, loads, directory.draining_lanes)
-        return Fleet(
+        return GenerationServices(
             environment, context, directory, chooser, self._prefixes, self._registry, self._count_event
         )

@@ -28,12 +28,23 @@ class LoadTable:
         self._peers = [station for station in context.nodes.stations if station != environment.node_id]
         self.own: NDArray[np.int64] = np.zeros((lane_count, 4), np.int64)
         self.total = self.own.copy()
+        self._run_loads: dict[int, Load] = {}
         self._peer_loads: dict[int, tuple[float, NDArray[np.int64]]] = {}
         self._is_broadcast_pending = False
         network.subscribe(LaneLoads, self._handle_loads)
         self._send_heartbeat()
 
-    def change_load(self, load: Load, sign: int) -> None:
+    def set_load(self, run_id: int, load: Load) -> None:
+        if self._run_loads.get(run_id) != load:
+            self.remove_load(run_id)
+            self._run_loads[run_id] = load
+            self._change_load(load, 1)
+
+    def remove_load(self, run_id: int) -> None:
+        if load := self._run_loads.pop(run_id, None):
+            self._change_load(load, -1)
+
+    def _change_load(self, load: Load, sign: int) -> None:
         change = sign * np.array(load[1:])
         self.own[load[0]] += change
         self.total[load[0]] += change

@@ -1,0 +1,55 @@
+"""When a generation's run counts as stalled, and when the generation must fail."""
+
+DECODE_STALL_FACTOR = 2.0
+DECODE_STALL_MARGIN_S = 0.6
+MAX_STALL_BACKOFF = 4.0
+STALL_BACKOFF_DECAY = 0.9
+"""A restart doubles the decode timeout and each token shortens it, so a slow lane cannot livelock."""
+REORDER_TIMEOUT_S = 0.3
+PREFILL_STALL_S = 5.0
+PROGRESS_TIMEOUT_S = 9.5
+REBUILD_TIMEOUT_S = 8.0
+"""Lost rows are recomputed only if the next token is then expected within this time of the last one."""
+
+
+class StallDetector:
+    def __init__(self) -> None:
+        self._last_token_time: float | None = None
+        self._progress_time = 0.0
+        self._deadline = 0.0
+        self._backoff = 1.0
+
+    @property
+    def has_token(self) -> bool:
+        return self._last_token_time is not None
+
+    def record_progress(self, now: float) -> None:
+        self._progress_time = now
+
+    def record_token(self, now: float) -> None:
+        self._last_token_time = now
+        self._backoff = max(STALL_BACKOFF_DECAY * self._backoff, 1.0)
+
+    def record_restart(self) -> None:
+        self._backoff = min(2 * self._backoff, MAX_STALL_BACKOFF)
+
+    def expect_progress(self, now: float) -> None:
+        self._deadline = now + PREFILL_STALL_S
+
+    def expect_token(self, now: float, token_time_s: float) -> None:
+        """Set the deadline of the next token from token_time_s, the lane's forecast."""
+        self._deadline = now + self._backoff * (DECODE_STALL_FACTOR * token_time_s + DECODE_STALL_MARGIN_S)
+
+    def expect_missing_token(self, now: float) -> None:
+        """Shorten the deadline, because a later token has arrived first."""
+        self._deadline = min(self._deadline, now + REORDER_TIMEOUT_S)
+
+    def is_run_stalled(self, now: float) -> bool:
+        return now > self._deadline
+
+    def has_prefill_timed_out(self, now: float) -> bool:
+        return not self.has_token and now - self._progress_time > PROGRESS_TIMEOUT_S
+
+    def is_rebuild_too_late(self, end_time: float) -> bool:
+        """Return whether recomputing rows until end_time would delay the next token too long."""
+        return self._last_token_time is not None and end_time - self._last_token_time > REBUILD_TIMEOUT_S
