@@ -18,7 +18,7 @@ from orbitmesh.runtime.admin import serve_admin_api
 from orbitmesh.runtime.capacity import check_disk, check_memory
 from orbitmesh.runtime.cluster import Cluster
 from orbitmesh.runtime.deployment import create_deployment
-from orbitmesh.runtime.forking import freeze_heap
+from orbitmesh.runtime.heap import freeze_heap
 from orbitmesh.runtime.layout import Layout, create_layout
 from orbitmesh.runtime.local_host import LocalHost
 from orbitmesh.runtime.logs import configure_logging
