@@ -1,16 +1,15 @@
 """The HTTP server of a station, with the limits that apply below the application."""
 
 import asyncio
-import contextlib
 import socket
-from collections.abc import Iterator, Sequence
+from collections.abc import Sequence
 
-import uvicorn
 from uvicorn.protocols.http.httptools_impl import HttpToolsProtocol
 
 from orbitmesh.api import limits
 from orbitmesh.api.app import create_app
 from orbitmesh.api.connection import EnterNode
+from orbitmesh.api.embedded_server import serve_app
 from orbitmesh.api.station_interface import StationInterface
 
 
@@ -72,14 +71,6 @@ def _cancel_timer(timer: asyncio.TimerHandle | None) -> None:
         timer.cancel()
 
 
-class EmbeddedServer(uvicorn.Server):
-    """Leaves signal handling to the process that hosts the server."""
-
-    @contextlib.contextmanager
-    def capture_signals(self) -> Iterator[None]:
-        yield
-
-
 async def serve_api(
     station: StationInterface,
     listening_socket: socket.socket,
@@ -88,16 +79,10 @@ async def serve_api(
     time_scale: float,
 ) -> None:
     """Serve until canceled."""
-    config = uvicorn.Config(
+    await serve_app(
         create_app(station, api_keys, enter_node, time_scale),
+        listening_socket,
         http=LimitedHttpProtocol,
-        ws="none",
-        lifespan="off",
-        log_config=None,
-        log_level="warning",
-        access_log=False,
-        proxy_headers=False,
         server_header=False,
         timeout_keep_alive=limits.IDLE_TIMEOUT_S,
     )
-    await EmbeddedServer(config).serve([listening_socket])

@@ -5,11 +5,10 @@ import socket
 from typing import Any
 
 import msgspec
-import uvicorn
 from fastapi import Depends, FastAPI, HTTPException, Request, Response
 from pydantic import ValidationError
 
-from orbitmesh.api.server import EmbeddedServer
+from orbitmesh.api.embedded_server import serve_app
 from orbitmesh.dashboard.routes import create_dashboard_router
 from orbitmesh.emulation.faults import Fault
 from orbitmesh.errors import UsageError
@@ -88,14 +87,6 @@ def create_admin_app(cluster: Cluster, api_key: str | None) -> FastAPI:
 
 async def serve_admin_api(cluster: Cluster, listening_socket: socket.socket, api_key: str | None) -> None:
     """Serve until canceled."""
-    config = uvicorn.Config(
-        create_admin_app(cluster, api_key),
-        ws="none",
-        lifespan="off",
-        log_config=None,
-        log_level="warning",
-        access_log=False,
-        proxy_headers=False,
-        limit_concurrency=MAX_CONNECTION_COUNT,
+    await serve_app(
+        create_admin_app(cluster, api_key), listening_socket, limit_concurrency=MAX_CONNECTION_COUNT
     )
-    await EmbeddedServer(config).serve([listening_socket])
