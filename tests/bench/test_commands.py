@@ -8,10 +8,10 @@ import psutil
 import pytest
 from typer.testing import CliRunner
 
-from orbitmesh.bench.cluster import find_free_ports
 from orbitmesh.bench.history import read_history, write_history
 from orbitmesh.cli.main import create_app
 from orbitmesh.errors import UsageError
+from orbitmesh.runtime.ports import find_free_ports
 
 COMMAND = [sys.executable, "-m", "orbitmesh"]
 WORKLOAD = """
@@ -69,14 +69,14 @@ def test_bench_records_a_history_that_verify_accepts_until_it_is_modified(run_wo
 
 
 def test_demo_keeps_serving_the_terminal_client_and_stops_its_cluster(tiny_model_directory, tmp_path):
-    ports = find_free_ports(4)
-    options = [f"--port={ports[0]}", f"--admin-port={ports[-1]}", f"--output-directory={tmp_path}"]
+    admin_port = find_free_ports(4)
+    options = [f"--port={admin_port + 1}", f"--admin-port={admin_port}", f"--output-directory={tmp_path}"]
     options += ["--sessions=2", "--duration=2", f"--model={tiny_model_directory}"]
     with subprocess.Popen([*COMMAND, "demo", "small", *options], stdout=subprocess.PIPE, text=True) as demo:
         try:
             assert any(line.startswith("Serving") for line in demo.stdout)
             processes = psutil.Process(demo.pid).children(recursive=True)
-            admin_url = f"http://127.0.0.1:{ports[-1]}"
+            admin_url = f"http://127.0.0.1:{admin_port}"
             chat = invoke_command(
                 "chat", "--admin-url", admin_url, "--max-tokens=4", input_text="Hello\nAgain\n"
             )

@@ -1,24 +1,19 @@
 """Starts `orbitmesh up` as a child process, and stops it again."""
 
 import os
-import random
 import select
 import signal
-import socket
 import subprocess
 import sys
 import tempfile
 from collections.abc import Iterator, Sequence
-from contextlib import ExitStack, contextmanager, suppress
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
 
 from orbitmesh.errors import UsageError
 from orbitmesh.runtime.forking import set_parent_death_signal
 
-PORT_RANGE = range(12000, 30000)
-"""Below the range from which the kernel assigns ephemeral ports."""
-PORT_ATTEMPT_COUNT = 100
 READY_TIMEOUT_S = 900.0
 STOP_TIMEOUT_S = 30.0
 
@@ -27,16 +22,6 @@ STOP_TIMEOUT_S = 30.0
 class Cluster:
     process: subprocess.Popen[bytes]
     admin_url: str
-
-
-def find_free_ports(count: int) -> range:
-    for first_port in random.sample(PORT_RANGE, PORT_ATTEMPT_COUNT):
-        ports = range(first_port, first_port + count)
-        with suppress(OSError), ExitStack() as sockets:
-            for port in ports:
-                sockets.enter_context(socket.create_server(("127.0.0.1", port)))
-            return ports
-    raise UsageError(f"ports: no {count} consecutive ones are free in {PORT_RANGE}; stop other servers")
 
 
 @contextmanager

@@ -18,6 +18,7 @@ from orbitmesh.store.tls import write_host_credentials
 RECEIVE_BUFFER_BYTES = 4 * 2**20
 SPARE_DESCRIPTOR_COUNT = 128
 NON_EPHEMERAL_PORTS = range(20_000, 32_000)
+PORT_ATTEMPT_COUNT = 100
 
 
 class HostPorts:
@@ -126,13 +127,13 @@ def bind_socket(key: str, kind: socket.SocketKind, address: Address) -> socket.s
 
 def find_free_ports(count: int, candidates: range = NON_EPHEMERAL_PORTS) -> int:
     """Return the first of count consecutive TCP ports that are free on loopback."""
-    while True:
-        first_port = random.SystemRandom().choice(candidates)
+    for first_port in random.SystemRandom().sample(candidates, PORT_ATTEMPT_COUNT):
         with contextlib.suppress(OSError):
             for port in range(first_port, first_port + count):
                 with socket.socket() as probe:
                     probe.bind((LOOPBACK_ADDRESS, port))
             return first_port
+    raise UsageError(f"ports: no {count} consecutive ones are free in {candidates}; stop other servers")
 
 
 def raise_descriptor_limit(required_count: int) -> None:

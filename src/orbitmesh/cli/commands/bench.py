@@ -34,12 +34,13 @@ def run_benchmark(
     as_json: options.JsonOption = False,
 ) -> None:
     """Start a cluster, run a workload, verify every token, and write a report and the client history."""
-    from orbitmesh.bench.cluster import find_free_ports, start_cluster
+    from orbitmesh.bench.cluster import start_cluster
     from orbitmesh.bench.fault_targets import validate_fault_targets
     from orbitmesh.bench.http_run import run_http_workload
     from orbitmesh.bench.progress import show_progress
     from orbitmesh.bench.results import Results
     from orbitmesh.bench.workload import load_workload, override_workload
+    from orbitmesh.runtime.ports import find_free_ports
     from orbitmesh.scenario.loading import load_scenario
 
     for option, value in {"--set": overrides, "--placement": placements, "--store": store}.items():
@@ -65,10 +66,10 @@ def run_benchmark(
         with ExitStack() as stack:
             admin_url = url
             if admin_url is None:
-                ports = find_free_ports(len(scenario.ground.stations) + 1)
+                admin_port = find_free_ports(len(scenario.ground.stations) + 1)
                 log_path = results.directory / f"cluster-{placement}.log"
                 cluster = start_cluster(
-                    [*arguments, f"--placement={placement}"], ports[0], ports[-1], log_path, api_key
+                    [*arguments, f"--placement={placement}"], admin_port + 1, admin_port, log_path, api_key
                 )
                 admin_url = stack.enter_context(cluster).admin_url
             report_progress = stack.enter_context(show_progress(workload.duration_s))
