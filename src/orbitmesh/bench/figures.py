@@ -70,7 +70,7 @@ def is_on_time(request: RequestRecord, history: History) -> bool:
     if is_refused(request) or request.outcome == "failed":
         return False
     service = history.scenario.service
-    allowance_s = service.on_time_base_s + service.on_time_per_prompt_token_s * len(request.prompt_token_ids)
+    allowance_s = service.get_allowance(len(request.prompt_token_ids))
     times_s = request.arrival_times_s
     if request.outcome == "unfinished" and len(times_s) != request.max_tokens:
         times_s = [*times_s, request.ended_s]

@@ -18,8 +18,7 @@ class FailureDraw:
         self._key = blake2b(str(seed).encode(), digest_size=16).digest()
         self._snapshot_s = scenario.links.snapshot_s
         self._threshold = int(scenario.links.failure_probability * 2**64)
-        constellation = scenario.constellation
-        self._satellite_count = constellation.plane_count * constellation.satellites_per_plane
+        self._satellite_count = scenario.constellation.satellite_count
 
     def is_failed(self, a: int, b: int, start_time: float, end_time: float) -> bool:
         """Return whether the link is down at any time from start_time to end_time."""

@@ -17,7 +17,7 @@ class ShellGrid:
     def __init__(self, scenario: Scenario, contact_plan: ContactPlan) -> None:
         self.plane_count = scenario.constellation.plane_count
         self.slot_count = scenario.constellation.satellites_per_plane
-        self.satellite_count = self.plane_count * self.slot_count
+        self.satellite_count = scenario.constellation.satellite_count
         self.member_count = min(2, self.plane_count)
         """Satellites per stage. A shell of one plane has no pairs."""
         self.column_count = self.plane_count // self.member_count

@@ -126,7 +126,7 @@ class ShapeEvaluator:
         chunk_size = self._service.prefill_chunk_size or choose_chunk_size(self._costs, board_count)
         token_count = self._service.context_limit // 2
         prefill_s = _get_prefill_time(self._costs, token_count, chunk_size, board_count) / idle_share
-        allowance_s = self._service.on_time_base_s + token_count * self._service.on_time_per_prompt_token_s
+        allowance_s = self._service.get_allowance(token_count)
         return LaneShape(
             template, band_width, tiling.is_regular, chunk_size, median_s, tail_s, prefill_s / allowance_s
         )

@@ -63,7 +63,7 @@ def summarize_plan(
 ) -> PlanSummary:
     """Describe plan at emulation.start_time_s."""
     start_s = scenario.emulation.start_time_s
-    satellite_count = scenario.constellation.plane_count * scenario.constellation.satellites_per_plane
+    satellite_count = scenario.constellation.satellite_count
     forecaster = LaneForecaster(contact_plan, costs, activations, scenario.service.overlap)
     used_bytes = MemoryLedger(costs, satellite_count, plan).used_bytes
     lanes = [

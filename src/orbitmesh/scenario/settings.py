@@ -100,6 +100,10 @@ class ServiceSettings(Section):
     decode_mode: Literal["sharded", "alternate"] | None = None
     prefill_chunk_size: int | None = Field(default=None, ge=1, le=32)
 
+    def get_allowance(self, prompt_length: int) -> float:
+        """Return the seconds within which the first token of a reply is on time."""
+        return self.on_time_base_s + self.on_time_per_prompt_token_s * prompt_length
+
 
 class Scenario(Section):
     name: str
