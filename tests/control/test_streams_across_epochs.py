@@ -7,7 +7,7 @@ import msgspec
 import pytest
 
 from orbitmesh.model.reference import ReferenceDecoder
-from orbitmesh.model.stand_in import create_prompt
+from orbitmesh.model.vocabulary import create_prompt
 from orbitmesh.placement.plan import LanePlan
 from orbitmesh.protocol.streams import StreamRequest, TraceEntry
 from orbitmesh.runtime.deployment import Deployment

@@ -10,7 +10,8 @@ from orbitmesh.model.checkpoint import load_checkpoint
 from orbitmesh.model.kernels import HEAD_SHARD_COUNT
 from orbitmesh.model.profile import measure_activations
 from orbitmesh.model.reference import ReferenceDecoder, decode_requests
-from orbitmesh.model.stand_in import STAND_IN_VERSION, TOPIC_COUNT, create_stand_in
+from orbitmesh.model.stand_in import STAND_IN_VERSION, create_stand_in
+from orbitmesh.model.vocabulary import TOPIC_COUNT
 from tests.support.models import ForwardPass, create_chat_prompt
 
 

@@ -8,8 +8,8 @@ import numpy as np
 
 from orbitmesh.model.checkpoint import Checkpoint
 from orbitmesh.model.kernels import EXPERT_SLICE_COUNT, Kernels
-from orbitmesh.model.stand_in import create_prompt
 from orbitmesh.model.steps import get_expert_block_id
+from orbitmesh.model.vocabulary import create_prompt
 
 
 def create_chat_prompt(checkpoint: Checkpoint, topic: int, token_count: int = 30, seed: int = 0) -> list[int]:

@@ -4,8 +4,8 @@ from random import Random
 
 from orbitmesh.bench.transport import ChatRequest
 from orbitmesh.bench.workload import Workload
-from orbitmesh.model.stand_in import TOPIC_COUNT, create_prompt
 from orbitmesh.model.tokenizer import Tokenizer
+from orbitmesh.model.vocabulary import TOPIC_COUNT, create_prompt
 
 
 def draw_zipf_rank(count: int, exponent: float, random: Random) -> int:

@@ -32,12 +32,9 @@ from orbitmesh.model.vocabulary import (
     COMMON_WORD_COUNT,
     REPLY_WORD_COUNT,
     TOPIC_COUNT,
-    create_prompt,
     draw_word_ranks,
     get_topic_ranks,
 )
-
-__all__ = ["STAND_IN_VERSION", "TOPIC_COUNT", "create_prompt", "create_stand_in"]
 
 # Names the cached copy. Increment it when a change alters the files that a seed produces.
 STAND_IN_VERSION = 1

@@ -50,7 +50,6 @@ class OpenRun(LazyMessage):
 
 class RunOpened(LazyMessage):
     run_id: int
-    request_number: int
     row_count: int
     """The number of leading positions whose rows the member holds in all its layers."""
     is_copying: bool

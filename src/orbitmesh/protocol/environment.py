@@ -65,9 +65,6 @@ class Environment(Protocol):
         The lowest priority value runs and preempts the others. Equal values run in submission order.
         """
 
-    def get_utilization(self) -> float:
-        """Return the board's recent busy share, from 0 to 1."""
-
     def request_store(self, transactions: list[Transaction], callback: StoreCallback) -> None:
         """Run the transactions from a station or controller. The callback runs exactly once."""
 

@@ -16,7 +16,7 @@ class Impairments:
     max_clock_skew_s: float = 0.0
     """Each node's clock is ahead of true time by a constant of up to this much."""
 
-    def apply(self, time: float, payload: bytes, random: Random) -> list[tuple[float, bytes]]:
+    def impair_payload(self, time: float, payload: bytes, random: Random) -> list[tuple[float, bytes]]:
         """Return (arrival time, payload) for each copy that arrives."""
         copies = []
         if random.random() < self.duplication_probability:

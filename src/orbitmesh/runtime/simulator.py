@@ -154,7 +154,9 @@ class Simulation:
         if len(self._paused_events.get(receiver, ())) >= MAX_PAUSED_EVENT_COUNT:
             return
         copies = (
-            self.impairments.apply(time, payload, self._random) if self.impairments else [(time, payload)]
+            self.impairments.impair_payload(time, payload, self._random)
+            if self.impairments
+            else [(time, payload)]
         )
         for arrival_time, data in copies:
             receiver.add_timer(arrival_time, handler, (source, data))

@@ -41,7 +41,7 @@ class LinkSettings(Section):
     detection_delay_ms: NonNegativeFloat
     frame_loss_probability: Probability
     max_frame_bytes: int = Field(ge=524_288)
-    """Messages are not fragmented, and bulk chunks are 256 KiB plus metadata."""
+    """Messages are not fragmented, and a chunk of KV rows is 480 KiB plus metadata."""
 
 
 class BoardSettings(Section):

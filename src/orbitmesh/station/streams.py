@@ -56,7 +56,7 @@ class StreamManager:
         self._streams: dict[str, ActiveStream] = {}
         self._creation_times: dict[ActiveStream, float] = {}
         """The wall times of the saved requests that this station would roll back if it refused them."""
-        self._sweeper = RetentionSweeper(environment, context.scenario.service.retention_s)
+        RetentionSweeper(environment, context.scenario.service.retention_s)
         environment.call_at(environment.now, self._check_timeouts)
 
     @property
