@@ -1,0 +1,215 @@
+"""One check per promise. Each yields a description of every violation in a record."""
+
+from collections.abc import Callable, Iterator
+from itertools import pairwise
+
+from audit.client import HEADER_TIMEOUT_S, SILENCE_TIMEOUT_S
+from audit.cluster import EXIT_TIMEOUT_S
+from audit.records import Connection, Record, Stream, Token
+from audit.traces import TraceChecker
+
+MAX_GAP_S = 10.0
+MAX_PREFILL_ERROR_DELAY_S = 12.0
+"""10 s without progress, and 2 s for the isolation to take effect and the error to arrive."""
+MAX_LEADERLESS_S = 15.0
+MAX_RESTART_S = 10.0
+
+Check = Callable[[Record], Iterator[str]]
+
+
+def check_reference_output(record: Record) -> Iterator[str]:
+    """Every token id and state digest equals that of `orbitmesh reference`."""
+    for stream, connection in record.iterate_connections():
+        for token in connection.tokens:
+            if stream.expected[token.index : token.index + 1] != [(token.token_id, token.state_digest)]:
+                yield f"{stream.key}: token {token.index} differs from the reference"
+
+
+def check_order(record: Record) -> Iterator[str]:
+    """A connection's tokens begin at the requested index, and have no gap or duplicate."""
+    for stream, connection in record.iterate_connections():
+        indexes = [token.index for token in connection.tokens]
+        if indexes != list(range(connection.first_index, connection.end_index)):
+            yield f"{stream.key}: expected indexes from {connection.first_index}, received {indexes}"
+
+
+def check_immutability(record: Record) -> Iterator[str]:
+    """Every reading of a token has the same id, digest, epoch, text and trace."""
+    for stream in record.streams:
+        first_readings: dict[int, Token] = {}
+        for token in (token for connection in stream.connections for token in connection.tokens):
+            first = first_readings.setdefault(token.index, token)
+            for field in ("token_id", "state_digest", "epoch", "text", "trace"):
+                if getattr(token, field) != getattr(first, field):
+                    yield f"{stream.key}: the {field} of token {token.index} changed"
+
+
+def check_durability(record: Record) -> Iterator[str]:
+    """After SIGKILL and a restart, the store alone returns every acknowledged token and finish reason."""
+    for stream in record.streams:
+        reads = [item for item in stream.list_connections("read") if item.opened_s < record.killed_s]
+        count = max((connection.end_index for connection in reads if connection.tokens), default=0)
+        if (replayed_count := stream.count_tokens("replay")) < count:
+            yield f"{stream.key}: {count} tokens were acknowledged, and {replayed_count} were replayed"
+        elif count and _has_done(reads) and not _has_done(stream.list_connections("replay")):
+            yield f"{stream.key}: it had finished, and its replay did not"
+
+
+def check_single_epoch(record: Record) -> Iterator[str]:
+    """Each token has a committed epoch, and its trace is complete and follows one plan of that epoch."""
+    checker = TraceChecker(record)
+    for stream in record.streams:
+        tokens = {token.index: token for item in reversed(stream.connections) for token in item.tokens}
+        for token in tokens.values():
+            if error := checker.find_error(token, stream.body["return_trace"]):
+                yield f"{stream.key}: token {token.index}: {error}"
+
+
+def check_no_truncation(record: Record) -> Iterator[str]:
+    """A response ends with an error, or with [DONE] after max_tokens tokens or a DELETE."""
+    for stream, connection in record.iterate_connections():
+        is_deleted = connection.finish_reason == "cancelled" and stream.list_connections("delete")
+        is_complete = is_deleted or connection.end_index == stream.body["max_tokens"]
+        if connection.ending == "truncated" or (connection.ending == "done" and not is_complete):
+            yield f"{_describe(record, stream, connection)} ended after {connection.end_index} tokens"
+
+
+def check_gaps(record: Record) -> Iterator[str]:
+    """From a connection's first new token, no gap exceeds 10 s, unless the station is paused by then."""
+    for stream, connection in record.iterate_connections():
+        times_s = [token.time_s for token in stream.list_new_tokens(connection)]
+        for start_s, end_s in pairwise([*times_s, connection.ended_s]):
+            due_s = start_s + MAX_GAP_S
+            if end_s > due_s and not _has_station_fault(record, connection, "pause", due_s, due_s):
+                yield f"{_describe(record, stream, connection)} had a gap of {end_s - start_s:.2f} s"
+
+
+def check_responsiveness(record: Record) -> Iterator[str]:
+    """Only a paused station is silent, and only a killed one breaks a connection."""
+    for stream, connection in record.iterate_connections():
+        end_s = connection.ended_s
+        if connection.ending == "silent":
+            start_s = end_s - (SILENCE_TIMEOUT_S if connection.accepted_s else HEADER_TIMEOUT_S)
+            is_explained = _has_station_fault(record, connection, "pause", start_s, end_s)
+        elif connection.ending == "broken" and not record.killed_s < end_s < record.killed_s + EXIT_TIMEOUT_S:
+            is_explained = _has_station_fault(record, connection, "kill", end_s - MAX_RESTART_S, end_s)
+        else:
+            continue
+        if not is_explained:
+            yield f"{_describe(record, stream, connection)} had no fault at its station"
+
+
+def check_prefill_timeout(record: Record) -> Iterator[str]:
+    """A connection that is open when all satellites are lost ends in an error after about 10 s."""
+    assert record.outage
+    for stream, connection in record.iterate_connections():
+        if connection.accepted_s and connection.accepted_s < record.outage.start_s < connection.ended_s:
+            delay_s = connection.ended_s - record.outage.start_s
+            if connection.ending not in ("error", "done") or delay_s > MAX_PREFILL_ERROR_DELAY_S:
+                yield f"{_describe(record, stream, connection)} waited {delay_s:.1f} s without satellites"
+
+
+def check_errors(record: Record) -> Iterator[str]:
+    """A refusal is a 429 or 503 with Retry-After. Errors are complete, and none reports a defect."""
+    for stream, connection in record.iterate_connections():
+        expected_status = {"conflict": 422, "delete": 200}.get(connection.purpose)
+        if connection.ending == "status" and connection.status != expected_status:
+            if connection.status not in (429, 503) or not connection.retry_after:
+                yield f"{_describe(record, stream, connection)} is not a retryable refusal"
+        elif connection.ending != "error":
+            continue
+        is_complete = all(connection.error.get(key) for key in ("message", "type", "code"))
+        if not is_complete or connection.error["code"] in ("token_conflict", "internal_error"):
+            yield f"{_describe(record, stream, connection)} received {connection.error}"
+
+
+def check_idempotency(record: Record) -> Iterator[str]:
+    """One Idempotency-Key gives one stream, and is never accepted with another body."""
+    for stream in record.streams:
+        if len(stream_ids := {item.stream_id for item in stream.connections if item.stream_id}) > 1:
+            yield f"{stream.key}: it has the ids {sorted(stream_ids)}"
+        if any(connection.status == 200 for connection in stream.list_connections("conflict")):
+            yield f"{stream.key}: it was accepted with another body"
+
+
+def check_deletion(record: Record) -> Iterator[str]:
+    """After a successful DELETE, every reading ends at the same token."""
+    for stream in record.streams:
+        deleted_s = [item.ended_s for item in stream.list_connections("delete") if item.status == 200]
+        if not deleted_s:
+            continue
+        counts = {item.end_index for item in stream.connections if item.ending == "done"}
+        if len(counts) > 1 or (counts and stream.count_tokens("read", "replay") > max(counts)):
+            yield f"{stream.key}: its readings end after {sorted(counts)} tokens, or continue beyond them"
+        for connection in stream.list_connections("read", "replay"):
+            if any(token.time_s > deleted_s[0] + MAX_GAP_S for token in stream.list_new_tokens(connection)):
+                yield f"{_describe(record, stream, connection)} generated tokens after the DELETE"
+
+
+def check_continuation(record: Record) -> Iterator[str]:
+    """After the restart, an unfinished stream generates again."""
+    for stream in record.streams:
+        connections = stream.list_connections("continue")
+        if connections and not (_has_done(connections) or stream.list_new_tokens(connections[-1])):
+            yield f"{stream.key}: it has no new token after {len(connections)} connections"
+
+
+def check_recovery(record: Record) -> Iterator[str]:
+    """A standby controller takes over, nodes return after their faults, and committed epochs persist."""
+    samples = [sample for sample in record.samples if sample.time_s < record.killed_s]
+    leader_times_s = [record.started_s, *(sample.time_s for sample in samples if sample.leaders)]
+    for start_s, end_s in pairwise([*leader_times_s, record.killed_s]):
+        if end_s - start_s > MAX_LEADERLESS_S:
+            yield f"no controller led for {end_s - start_s:.0f} s from {start_s - record.started_s:.0f} s"
+    for sample in samples:
+        faults = [fault for fault in record.faults if sample.time_s < fault.end_s + MAX_RESTART_S]
+        if names := set(sample.stopped_nodes).difference(*(item.body.get("nodes", ()) for item in faults)):
+            yield f"{sorted(names)} did not run at {sample.time_s - record.started_s:.0f} s"
+    if record.samples[-1].epoch < samples[-1].epoch:
+        yield f"the epoch fell from {samples[-1].epoch} to {record.samples[-1].epoch} in the restart"
+
+
+def check_process_exit(record: Record) -> Iterator[str]:
+    """No process outlives the launcher, after SIGKILL or SIGTERM."""
+    return (f"process {pid} outlived the launcher" for pid in record.surviving_pids)
+
+
+CHECKS: list[Check] = [
+    check_reference_output,
+    check_order,
+    check_immutability,
+    check_durability,
+    check_single_epoch,
+    check_no_truncation,
+    check_gaps,
+    check_responsiveness,
+    check_prefill_timeout,
+    check_errors,
+    check_idempotency,
+    check_deletion,
+    check_continuation,
+    check_recovery,
+    check_process_exit,
+]
+
+
+def _has_done(connections: list[Connection]) -> bool:
+    return any(connection.ending == "done" for connection in connections)
+
+
+def _has_station_fault(
+    record: Record, connection: Connection, action: str, start_s: float, end_s: float
+) -> bool:
+    """Return whether a fault with action on the connection's station overlaps start_s to end_s."""
+    return any(
+        fault.start_s <= end_s and start_s <= fault.end_s
+        for fault in record.faults
+        if fault.body["action"] == action and f"station-{connection.station:02d}" in fault.body["nodes"]
+    )
+
+
+def _describe(record: Record, stream: Stream, connection: Connection) -> str:
+    start_s, end_s = connection.opened_s - record.started_s, connection.ended_s - record.started_s
+    ending = f"{connection.ending} {connection.status} {connection.error.get('code', '')}".strip()
+    interval = f"at station {connection.station}, {start_s:.1f} to {end_s:.1f} s"
+    return f"{stream.key}: {connection.purpose} {interval} ({ending})"

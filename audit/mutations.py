@@ -1,0 +1,134 @@
+"""Defects that are planted in a copy of a real record, to show that each check can fail on that record."""
+
+from collections.abc import Callable, Iterator
+from copy import copy
+
+import msgspec
+
+from audit import checks
+from audit.records import Connection, Record, Stream, Token
+
+Mutation = Callable[[Record, Stream], None]
+"""Modifies a record and its only stream."""
+Selector = Callable[[Stream], object]
+
+
+def is_plain(stream: Stream) -> bool:
+    """Return whether stream is traced, and was read whole in one connection and replayed in another."""
+    endings = [(connection.purpose, connection.ending) for connection in stream.connections]
+    is_long = len(stream.list_new_tokens(stream.connections[0])) > 3
+    return endings == [("read", "done"), ("replay", "done")] and is_long and stream.body["return_trace"]
+
+
+def is_deleted(stream: Stream) -> bool:
+    return any(item.finish_reason == "cancelled" for item in stream.list_connections("replay"))
+
+
+def is_prefill(stream: Stream) -> bool:
+    return stream.key.startswith("prefill") and stream.connections[0].accepted_s is not None
+
+
+def is_continued(stream: Stream) -> bool:
+    return any(stream.list_new_tokens(item) for item in stream.list_connections("continue"))
+
+
+def set_token(connection_index: int, **fields: object) -> Mutation:
+    def mutate_token(_record: Record, stream: Stream) -> None:
+        tokens = stream.connections[connection_index].tokens
+        tokens[1] = msgspec.structs.replace(tokens[1], **fields)
+
+    return mutate_token
+
+
+def set_connection(connection_index: int, **fields: object) -> Mutation:
+    def mutate_connection(_record: Record, stream: Stream) -> None:
+        connections = stream.connections
+        connections[connection_index] = msgspec.structs.replace(connections[connection_index], **fields)
+
+    return mutate_connection
+
+
+def set_trace_entry(**fields: object) -> Mutation:
+    def mutate_trace(_record: Record, stream: Stream) -> None:
+        token: Token = stream.connections[0].tokens[1]
+        first, *others = msgspec.json.decode(token.trace)
+        token.trace = msgspec.Raw(msgspec.json.encode([first | fields, *others]))
+
+    return mutate_trace
+
+
+def remove_token(connection_index: int, token_index: int) -> Mutation:
+    def mutate_tokens(_record: Record, stream: Stream) -> None:
+        del stream.connections[connection_index].tokens[token_index]
+
+    return mutate_tokens
+
+
+def delay_ending(_record: Record, stream: Stream) -> None:
+    stream.connections[0].ended_s += 13
+
+
+def accept_other_body(_record: Record, stream: Stream) -> None:
+    stream.connections.append(Connection("conflict", 0, 0, 0.0, status=200))
+
+
+def set_samples(**fields: object) -> Mutation:
+    def mutate_samples(record: Record, _stream: Stream) -> None:
+        record.samples = [msgspec.structs.replace(sample, **fields) for sample in record.samples]
+
+    return mutate_samples
+
+
+def add_surviving_process(record: Record, _stream: Stream) -> None:
+    record.surviving_pids = [*record.surviving_pids, 0]
+
+
+ERROR = {"message": "m", "type": "t", "code": "overloaded"}
+MUTATIONS: list[tuple[checks.Check, Selector, Mutation]] = [
+    (checks.check_reference_output, is_plain, set_token(0, token_id=-1)),
+    (checks.check_reference_output, is_plain, set_token(1, state_digest="00")),
+    (checks.check_order, is_plain, remove_token(0, 1)),
+    (checks.check_order, is_plain, set_token(0, index=0)),
+    (checks.check_immutability, is_plain, set_token(1, epoch=0)),
+    (checks.check_immutability, is_plain, set_token(1, trace=msgspec.Raw(b"[]"))),
+    (checks.check_durability, is_plain, remove_token(1, -1)),
+    (checks.check_durability, is_plain, set_connection(1, ending="error")),
+    (checks.check_single_epoch, is_plain, set_token(0, epoch=0)),
+    (checks.check_single_epoch, is_plain, set_trace_entry(epoch=0)),
+    (checks.check_single_epoch, is_plain, set_trace_entry(block="expert-9")),
+    (checks.check_single_epoch, is_plain, set_trace_entry(satellite="sat-99-99")),
+    (checks.check_no_truncation, is_plain, remove_token(0, -1)),
+    (checks.check_no_truncation, is_plain, set_connection(0, ending="truncated")),
+    (checks.check_gaps, is_plain, delay_ending),
+    (checks.check_responsiveness, is_plain, set_connection(1, ending="silent")),
+    (checks.check_responsiveness, is_plain, set_connection(1, ending="broken", ended_s=0.0)),
+    (checks.check_prefill_timeout, is_prefill, delay_ending),
+    (checks.check_errors, is_plain, set_connection(0, ending="status", status=503, error=ERROR)),
+    (
+        checks.check_errors,
+        is_plain,
+        set_connection(0, ending="error", error=ERROR | {"code": "token_conflict"}),
+    ),
+    (checks.check_idempotency, is_plain, set_connection(1, stream_id="other")),
+    (checks.check_idempotency, is_plain, accept_other_body),
+    (checks.check_deletion, is_deleted, remove_token(-1, -1)),
+    (checks.check_continuation, is_continued, set_connection(-1, ending="disconnected", tokens=[])),
+    (checks.check_recovery, is_plain, set_samples(leaders=[])),
+    (checks.check_recovery, is_plain, set_samples(stopped_nodes=["sat-99-99"])),
+    (checks.check_process_exit, is_plain, add_surviving_process),
+]
+
+
+def find_undetected_mutations(record: Record) -> Iterator[str]:
+    """Also yield a mutation for which the record has no suitable stream, since its check proved nothing."""
+    for index, (check, is_suitable, mutate) in enumerate(MUTATIONS):
+        stream = next((stream for stream in record.streams if is_suitable(stream)), None)
+        if stream is None:
+            yield f"mutation {index} of {check.__name__}: no stream satisfies {is_suitable.__name__}"
+            continue
+        mutated = copy(record)
+        mutated.streams = [msgspec.json.decode(msgspec.json.encode(stream), type=Stream)]
+        violations = set(check(mutated))
+        mutate(mutated, mutated.streams[0])
+        if set(check(mutated)) <= violations:
+            yield f"mutation {index} was not detected by {check.__name__}"

@@ -1,0 +1,110 @@
+"""What the clients sent and received. Times are values of time.monotonic, in seconds."""
+
+from collections.abc import Iterator
+from typing import Any, Literal
+
+import msgspec
+
+Ending = Literal["done", "error", "status", "broken", "truncated", "silent", "disconnected"]
+"""done: [DONE]. error: an error event. status: a response that is no event stream. broken: a transport
+error. truncated: an event stream without a final event. silent: a timeout. disconnected: by the client."""
+
+Purpose = Literal["read", "replay", "continue", "conflict", "delete"]
+"""read: during the load. replay: after the restart, without satellites. continue: after that, with them.
+conflict: a POST with the stream's Idempotency-Key and another body."""
+
+REPLAY_WINDOW_S = 1.0
+"""Tokens that arrive this soon after the headers of a resumed connection may be saved ones."""
+
+
+class Token(msgspec.Struct, array_like=True):
+    time_s: float
+    index: int
+    token_id: int
+    state_digest: str
+    epoch: int
+    text: str
+    trace: msgspec.Raw
+
+
+class Connection(msgspec.Struct):
+    purpose: Purpose
+    station: int
+    first_index: int
+    opened_s: float
+    accepted_s: float | None = None
+    ended_s: float = 0.0
+    status: int = 0
+    retry_after: str = ""
+    stream_id: str = ""
+    tokens: list[Token] = []
+    finish_reason: str = ""
+    error: dict[str, Any] = {}
+    ending: Ending = "disconnected"
+
+    @property
+    def end_index(self) -> int:
+        return self.first_index + len(self.tokens)
+
+
+class Stream(msgspec.Struct):
+    key: str
+    path: str
+    body: dict[str, Any]
+    prompt_token_ids: list[int] = []
+    connections: list[Connection] = []
+    expected: list[tuple[int, str]] = []
+    """The token ids and state digests of `orbitmesh reference`."""
+
+    @property
+    def stream_id(self) -> str:
+        return next((connection.stream_id for connection in self.connections if connection.stream_id), "")
+
+    def list_connections(self, *purposes: Purpose) -> list[Connection]:
+        return [connection for connection in self.connections if connection.purpose in purposes]
+
+    def count_tokens(self, *purposes: Purpose) -> int:
+        return max((item.end_index for item in self.list_connections(*purposes) if item.tokens), default=0)
+
+    def list_new_tokens(self, connection: Connection) -> list[Token]:
+        """Return the tokens of connection that cannot be a replay of saved ones."""
+        if connection.accepted_s is None or connection is self.connections[0]:
+            return connection.tokens
+        start_s = connection.accepted_s + REPLAY_WINDOW_S
+        return [token for token in connection.tokens if token.time_s > start_s]
+
+
+class Fault(msgspec.Struct):
+    name: str
+    start_s: float
+    end_s: float
+    body: dict[str, Any]
+
+
+class Sample(msgspec.Struct):
+    time_s: float
+    leaders: list[str]
+    stopped_nodes: list[str]
+    epoch: int
+    migrated_bytes: float
+    lateness_p99_ms: float | None
+    load_average: float
+
+
+class Record(msgspec.Struct):
+    started_s: float = 0.0
+    killed_s: float = 0.0
+    """When the first launcher received SIGKILL."""
+    satellites_per_plane: int = 0
+    layer_count: int = 0
+    top_k: int = 0
+    streams: list[Stream] = []
+    faults: list[Fault] = []
+    outage: Fault | None = None
+    """The isolation of all satellites after the restart."""
+    samples: list[Sample] = []
+    plans: list[dict[str, Any]] = []
+    surviving_pids: list[int] = []
+
+    def iterate_connections(self) -> Iterator[tuple[Stream, Connection]]:
+        return ((stream, connection) for stream in self.streams for connection in stream.connections)

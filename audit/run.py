@@ -1,0 +1,148 @@
+"""The phases of a run: load under faults, SIGKILL and restart, replay without satellites, continuation."""
+
+import asyncio
+import json
+import os
+import signal
+import time
+from collections.abc import AsyncIterator, Coroutine, Iterable
+from contextlib import asynccontextmanager
+from pathlib import Path
+from random import Random
+from typing import Any
+
+import aiohttp
+
+from audit.client import Client
+from audit.cluster import Cluster, add_reference_output
+from audit.faults import inject_fault, run_schedule
+from audit.records import Record, Sample, Stream
+from audit.sessions import ORDINARY_TOKEN_IDS, Session, create_stream
+
+RAMP_S = 30.0
+SAMPLE_INTERVAL_S = 3.0
+OUTAGE_S = 30.0
+REPLAY_CONCURRENCY = 48
+PREFILL_TOKEN_COUNT = 1500
+CONTINUED_STREAM_COUNT = 40
+CONTINUATION_TIMEOUT_S = 60.0
+
+Job = Coroutine[Any, Any, Any]
+
+
+@asynccontextmanager
+async def run_in_background(jobs: Iterable[Job]) -> AsyncIterator[list[asyncio.Task[Any]]]:
+    """Cancel the jobs on exit. An exception in a job propagates."""
+    async with asyncio.TaskGroup() as group:
+        tasks = [group.create_task(job) for job in jobs]
+        yield tasks
+        for task in tasks:
+            task.cancel()
+
+
+class AuditRun:
+    def __init__(self, session: aiohttp.ClientSession, cluster: Cluster, seed: int) -> None:
+        self.record = Record()
+        self._client = Client(session, [])
+        self._cluster = cluster
+        self._seed = seed
+        self._random = Random(seed)
+
+    async def run_phases(self, session_count: int) -> None:
+        record, cluster = self.record, self._cluster
+        try:
+            await cluster.start_launcher()
+            status, scenario = await cluster.call_admin("/status"), await cluster.call_admin("/scenario")
+            config = json.loads(Path(status["model"], "config.json").read_text())
+            record.layer_count, record.top_k = config["num_hidden_layers"], config["num_experts_per_tok"]
+            record.satellites_per_plane = scenario["constellation"]["satellites_per_plane"]
+            self._client.station_urls = status["station_urls"]
+            await self._run_load(session_count)
+            await cluster.start_launcher()
+            print(f"restarted in {time.monotonic() - record.killed_s:.0f} s", flush=True)
+            satellites = [node["name"] for node in status["nodes"] if node["role"] == "satellite"]
+            async with run_in_background([self._record_samples()]):
+                await self._replay_streams(satellites)
+                await self._continue_streams()
+            await self._record_sample()
+        finally:
+            record.surviving_pids += await cluster.stop_launcher(signal.SIGTERM)
+        await add_reference_output(status["model"], record.streams)
+
+    async def _run_load(self, session_count: int) -> None:
+        record = self.record
+        record.started_s = time.monotonic()
+        async with run_in_background(
+            Session(self._client, record.streams, index, self._seed).run_turns(RAMP_S * index / session_count)
+            for index in range(session_count)
+        ):
+            async with run_in_background([self._record_samples()]):
+                await run_schedule(self._cluster, record, self._random)
+            await self._record_sample()
+            record.killed_s = time.monotonic()
+            record.surviving_pids += await self._cluster.stop_launcher(signal.SIGKILL)
+
+    async def _record_samples(self) -> None:
+        while True:
+            await self._record_sample()
+            await asyncio.sleep(SAMPLE_INTERVAL_S)
+
+    async def _record_sample(self) -> None:
+        time_s, status = time.monotonic(), await self._cluster.call_admin("/status")
+        leaders = [n["name"] for n in status["nodes"] if n.get("leader") and n["state"] == "running"]
+        stopped_nodes = [node["name"] for node in status["nodes"] if node["state"] != "running"]
+        figures = [status[key] for key in ("epoch", "migrated_bytes", "lateness_p99_ms")]
+        samples = self.record.samples
+        if not samples or samples[-1].epoch != status["epoch"] or len(samples) % 5 == 0:
+            known = {(plan["lane"], plan["epoch"]) for plan in self.record.plans}
+            plans = await self._cluster.call_admin("/plans")
+            self.record.plans += [plan for plan in plans if (plan["lane"], plan["epoch"]) not in known]
+        samples.append(Sample(time_s, leaders, stopped_nodes, *figures, os.getloadavg()[0]))
+
+    async def _replay_streams(self, satellites: list[str]) -> None:
+        """Replay with every satellite isolated, because a lost token would otherwise be computed again.
+
+        Each station has a long prefill in progress when the outage begins.
+        """
+        record, client = self.record, self._client
+        streams = [stream for stream in record.streams if stream.count_tokens("read")]
+        semaphore = asyncio.Semaphore(REPLAY_CONCURRENCY)
+
+        async def replay_stream(stream: Stream, station: int) -> None:
+            count = stream.count_tokens("read")
+            is_finished = any(connection.ending == "done" for connection in stream.connections)
+            async with semaphore:
+                await client.read_stream(
+                    stream, station, "replay", 0, lambda item: not is_finished and item.end_index >= count
+                )
+
+        prefills = []
+        for station in range(len(client.station_urls)):
+            prompt = self._random.choices(ORDINARY_TOKEN_IDS, k=PREFILL_TOKEN_COUNT)
+            record.streams.append(create_stream(f"prefill-{station}", 100, False, prompt=prompt))
+            prefills.append(client.send_request(record.streams[-1], station, "read"))
+        async with run_in_background(prefills):
+            await asyncio.sleep(2)
+            body = {"action": "isolate", "nodes": satellites, "duration_s": OUTAGE_S}
+            record.outage = await inject_fault(self._cluster, "isolate all satellites", body)
+            async with run_in_background(map(replay_stream, streams, range(len(streams)))):
+                await asyncio.sleep(record.outage.end_s - time.monotonic())
+
+    async def _continue_streams(self) -> None:
+        """Wait for one newly generated token of each of the shortest unfinished streams."""
+        streams = [
+            stream
+            for stream in self.record.streams
+            if stream.count_tokens("replay") and not any(item.finish_reason for item in stream.connections)
+        ]
+        streams.sort(key=lambda stream: len(stream.prompt_token_ids) + stream.count_tokens("read"))
+
+        async def continue_stream(stream: Stream, station: int) -> None:
+            count = stream.count_tokens("read")
+            await self._client.read_stream(
+                stream, station, "continue", count, lambda item: bool(stream.list_new_tokens(item))
+            )
+
+        async with run_in_background(map(continue_stream, streams, range(CONTINUED_STREAM_COUNT))) as tasks:
+            if tasks:
+                await asyncio.wait(tasks, timeout=CONTINUATION_TIMEOUT_S)
