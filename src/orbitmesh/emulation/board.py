@@ -12,13 +12,21 @@ UTILIZATION_TIME_CONSTANT_S: Final = 5.0
 
 
 class Operation:
-    __slots__ = ("arguments", "board", "callback", "remaining_s")
+    __slots__ = ("arguments", "board", "callback", "priority", "remaining_s", "sequence_number")
 
     def __init__(
-        self, board: "Board", remaining_s: float, callback: Callable[..., None], arguments: tuple[Any, ...]
+        self,
+        board: "Board",
+        remaining_s: float,
+        priority: float,
+        sequence_number: int,
+        callback: Callable[..., None],
+        arguments: tuple[Any, ...],
     ) -> None:
         self.board = board
         self.remaining_s = remaining_s
+        self.priority = priority
+        self.sequence_number = sequence_number
         self.callback: Callable[..., None] | None = callback
         self.arguments = arguments
 
@@ -33,9 +41,10 @@ QueueEntry = tuple[float, int, Operation]
 class Board:
     def __init__(self, clock: NodeClock, costs: CostModel) -> None:
         self._clock = clock
-        self._get_duration = costs.get_duration
+        self._costs = costs
         self._waiting: list[QueueEntry] = []
-        self._running: tuple[QueueEntry, Timer] | None = None
+        self._running: Operation | None = None
+        self._timer: Timer | None = None
         self._accounted_time = clock.time
         self._sequence_number = 0
         self._utilization = 0.0
@@ -44,23 +53,24 @@ class Board:
     def run_operation(
         self, work: Work, priority: float, callback: Callable[..., None], *arguments: Any
     ) -> Operation:
-        operation = Operation(self, self._get_duration(work), callback, arguments)
         self._sequence_number += 1
-        heappush(self._waiting, (priority, self._sequence_number, operation))
-        if self._running is not None:
-            entry, timer = self._running
-            if priority >= entry[0]:
-                return operation
-            entry[2].remaining_s = timer.time - self._clock.time
-            heappush(self._waiting, entry)
-            self._stop_running(timer)
+        duration_s = self._costs.get_duration(work)
+        operation = Operation(self, duration_s, priority, self._sequence_number, callback, arguments)
+        running = self._running
+        if running is None and not self._waiting:
+            self._start_operation(operation)
+            return operation
+        self._enqueue_operation(operation)
+        if running is not None and priority < running.priority:
+            self._stop_running(running)
+            self._enqueue_operation(running)
         self._start_next()
         return operation
 
     def cancel_operation(self, operation: Operation) -> None:
         operation.callback = None
-        if self._running is not None and self._running[0][2] is operation:
-            self._stop_running(self._running[1])
+        if self._running is operation:
+            self._stop_running(operation)
             self._start_next()
 
     def get_utilization(self) -> float:
@@ -73,26 +83,34 @@ class Board:
         self._account_time()
         return self._busy_s
 
-    def _stop_running(self, timer: Timer) -> None:
-        timer.cancel()
+    def _enqueue_operation(self, operation: Operation) -> None:
+        heappush(self._waiting, (operation.priority, operation.sequence_number, operation))
+
+    def _stop_running(self, operation: Operation) -> None:
+        assert self._timer is not None
+        operation.remaining_s = self._timer.time - self._clock.time
+        self._timer.cancel()
         self._account_time()
         self._running = None
 
     def _start_next(self) -> None:
-        clock = self._clock
         while self._running is None and self._waiting:
-            entry = heappop(self._waiting)
-            operation = entry[2]
+            operation = heappop(self._waiting)[2]
             if operation.callback is not None:
-                if clock.time != self._accounted_time:
-                    self._account_time()
-                timer = clock.add_timer(clock.time + operation.remaining_s, self._finish, (operation,))
-                self._running = (entry, timer)
+                self._start_operation(operation)
 
-    def _finish(self, operation: Operation) -> None:
+    def _start_operation(self, operation: Operation) -> None:
+        clock = self._clock
+        if clock.time != self._accounted_time:
+            self._account_time()
+        self._timer = clock.add_timer(clock.time + operation.remaining_s, self._finish)
+        self._running = operation
+
+    def _finish(self) -> None:
+        operation = self._running
+        assert operation is not None and operation.callback is not None
         self._account_time()
         self._running = None
-        assert operation.callback is not None
         operation.callback(*operation.arguments)
         self._start_next()
 

@@ -1,7 +1,6 @@
 """Timers, and the clock of one node."""
 
 from collections.abc import Callable
-from heapq import heappop, heappush
 from typing import Any, Final
 
 ROUNDING_MARGIN_S: Final = 1e-9
@@ -9,7 +8,7 @@ ROUNDING_MARGIN_S: Final = 1e-9
 
 
 class Timer:
-    __slots__ = ("arguments", "callback", "clock", "is_cancelled", "time")
+    __slots__ = ("arguments", "callback", "clock", "is_cancelled", "sequence_number", "time")
 
     def __init__(
         self, time: float, clock: "NodeClock", callback: Callable[..., Any], arguments: tuple[Any, ...]
@@ -19,37 +18,72 @@ class Timer:
         self.callback = callback
         self.arguments = arguments
         self.is_cancelled = False
+        self.sequence_number = 0
 
     def cancel(self) -> None:
         self.is_cancelled = True
 
 
+def _is_earlier(first: Timer, second: Timer) -> bool:
+    if first.time == second.time:
+        return first.sequence_number < second.sequence_number
+    return first.time < second.time
+
+
 class TimerQueue:
-    """Timers by time, and in order of insertion for equal times. Cancelled ones are skipped."""
+    """Timers by time, and in order of insertion for equal times. Cancelled ones are skipped.
+
+    It is a binary heap that mypyc compiles. heapq would need a tuple, a float and an int per timer.
+    """
 
     def __init__(self) -> None:
-        self._heap: list[Any] = []
+        self._heap: list[Timer] = []
         self._sequence_number = 0
 
     def add_timer(self, timer: Timer) -> None:
         self._sequence_number += 1
-        heappush(self._heap, (timer.time, self._sequence_number, timer))
+        timer.sequence_number = self._sequence_number
+        self._heap.append(timer)
+        self._sift_up(timer, len(self._heap) - 1)
 
     def get_next_timer(self) -> Timer | None:
-        heap = self._heap
-        while heap:
-            timer: Timer = heap[0][2]
+        while self._heap:
+            timer = self._heap[0]
             if not timer.is_cancelled:
                 return timer
-            heappop(heap)
+            self._remove_root()
         return None
 
     def pop_due_timer(self, time: float) -> Timer | None:
         timer = self.get_next_timer()
         if timer is None or timer.time > time:
             return None
-        heappop(self._heap)
+        self._remove_root()
         return timer
+
+    def _sift_up(self, timer: Timer, index: int) -> None:
+        """Store timer at the vacant index, or at the ancestor of it that keeps the heap ordered."""
+        heap = self._heap
+        while index:
+            parent_index = (index - 1) >> 1
+            parent = heap[parent_index]
+            if not _is_earlier(timer, parent):
+                break
+            heap[index] = parent
+            index = parent_index
+        heap[index] = timer
+
+    def _remove_root(self) -> None:
+        heap = self._heap
+        last_timer = heap.pop()
+        size, index, child_index = len(heap), 0, 1
+        while child_index < size:
+            if child_index + 1 < size and _is_earlier(heap[child_index + 1], heap[child_index]):
+                child_index += 1
+            heap[index] = heap[child_index]
+            index, child_index = child_index, 2 * child_index + 1
+        if size:
+            self._sift_up(last_timer, index)
 
 
 class NodeClock:

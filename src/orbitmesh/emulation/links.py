@@ -88,7 +88,8 @@ class Links:
         else:
             is_live = self._is_live_during(neighbor, start_time, arrival_time)
         self.frame_count += 1
-        if is_live and self._draw_uniform() >= self._loss_probability and not self.faults.is_isolated:
+        is_isolated = self._has_faults and self.faults.is_isolated
+        if is_live and self._draw_uniform() >= self._loss_probability and not is_isolated:
             self._deliver_frame(self._node_id, neighbor, arrival_time, frame)
         return end_time + clock.skew_s
 

@@ -1,7 +1,8 @@
 """The steps of a pass for one model configuration.
 
 States and partial sums are int64 fixed point, [count, hidden_size]. The next state is the state plus
-all partial sums, for any split into head groups and expert slices. Arrays must be C-contiguous.
+all partial sums, for any split into head groups and expert slices. Arrays must be C-contiguous and
+have the documented dtype and dimension count, which the compiled code does not check.
 """
 
 import hashlib
@@ -9,7 +10,7 @@ from collections.abc import Sequence
 from dataclasses import asdict
 from decimal import Decimal
 from functools import cache
-from typing import Any
+from typing import Any, Final
 
 import numba
 import numpy as np
@@ -21,17 +22,25 @@ from orbitmesh.model.operations import EXPERT_SLICE_COUNT, HEAD_SHARD_COUNT, PAR
 
 __all__ = ["EXPERT_SLICE_COUNT", "HEAD_SHARD_COUNT", "Kernels"]
 
+# mypyc reads a Final from a C variable, and any other global from the module's dictionary.
+FIXED_DTYPE: Final = np.dtype(np.int64)
+FLOAT_DTYPE: Final = np.dtype(np.float32)
+FLOAT_BYTES: Final = 4
+_allocate_zeros: Final = np.zeros
+_allocate_empty: Final = np.empty
+
 
 @cache
-def _specialize_operation(operation: Any, *argument_types: Any) -> Any:
-    """Compile exactly one signature, now. A read-only array type in it also accepts a writable array."""
-    signature = (numba.from_dtype(PARAMETER_DTYPE)[::1], *argument_types)
-    return numba.njit(signature, cache=True, error_model="numpy")(operation.py_func)
+def _specialize_operation(operation: Any, *signature: Any) -> Any:
+    """Compile exactly one signature, now, and return its entry point, which skips Numba's type dispatch."""
+    return numba.njit(signature, cache=True, error_model="numpy")(operation.py_func).get_overload(signature)
 
 
 class Kernels:
     def __init__(self, config: ModelConfig) -> None:
-        shape = self._shape = config.shape
+        shape = config.shape
+        self._hidden_size: int = shape.hidden_size
+        self._expert_count: int = shape.expert_count
         self._row_shape = (2 * config.head_size, shape.head_group_count)
         values = asdict(shape) | asdict(config) | {"group_count": shape.head_group_count}
         self.parameters = np.array(
@@ -46,15 +55,22 @@ class Kernels:
         block = numba.from_dtype(config.block_dtype)[::1].copy(readonly=True)
         state, inputs = fixed.copy(readonly=True), floats.copy(readonly=True)
         frequencies, rows = numba.float32[::1], numba.float32[:, :, ::1]
-        self._embed_tokens = _specialize_operation(operations.embed_tokens, block, index[::1])
+        parameters = numba.from_dtype(PARAMETER_DTYPE)[::1]
+        self._embed_tokens = _specialize_operation(operations.embed_tokens, parameters, block, index[::1])
         self._run_attention = _specialize_operation(
-            operations.run_attention, frequencies, block, state, index, rows, index, index, fixed
+            operations.run_attention, parameters, frequencies, block, state, index, rows, index, index, fixed
         )
-        self._run_router = _specialize_operation(operations.run_router, block, state, floats, floats)
+        self._run_router = _specialize_operation(
+            operations.run_router, parameters, block, state, floats, floats
+        )
         self._run_expert = _specialize_operation(
-            operations.run_expert, block, inputs, inputs, index, index, index, fixed
+            operations.run_expert, parameters, block, inputs, inputs, index, index, index, fixed
         )
-        self._run_head = _specialize_operation(operations.run_head, block, state, index, index)
+        self._run_head = _specialize_operation(operations.run_head, parameters, block, state, index, index)
+        data, buffer = numba.typeof(b""), numba.typeof(bytearray())  # type: ignore[no-untyped-call]
+        self._add_share = _specialize_operation(operations.add_share, fixed, state, data)
+        self._read_groups = _specialize_operation(operations.read_groups, rows, index, index, index, buffer)
+        self._write_groups = _specialize_operation(operations.write_groups, rows, index, index, index, data)
 
     def embed_tokens(self, block: Block, token_ids: Sequence[int]) -> FixedArray:
         state: FixedArray = self._embed_tokens(self.parameters, block, np.array(token_ids, np.int64))
@@ -64,6 +80,25 @@ class Kernels:
         """Return uninitialized KV rows of one layer: [capacity, key then value, head group]."""
         return np.empty((capacity, *self._row_shape), np.float32)
 
+    def allocate_partial(self, count: int) -> FixedArray:
+        return _allocate_zeros((count, self._hidden_size), FIXED_DTYPE)
+
+    def add_share(self, total: FixedArray, state: FixedArray, data: bytes) -> None:
+        """Add state to total, and also the partial sum that data encodes unless it is empty."""
+        self._add_share(total, state, data)
+
+    def read_groups(self, rows: FloatArray, position: int, first_group: int, end_group: int) -> bytes:
+        """Return the bytes of rows[position, :, first_group:end_group]."""
+        data = bytearray(self._row_shape[0] * (end_group - first_group) * FLOAT_BYTES)
+        self._read_groups(rows, position, first_group, end_group, data)
+        return bytes(data)
+
+    def write_groups(
+        self, rows: FloatArray, position: int, first_group: int, end_group: int, data: bytes
+    ) -> None:
+        """Store data, a result of read_groups, in rows[position, :, first_group:end_group]."""
+        self._write_groups(rows, position, first_group, end_group, data)
+
     def run_attention(
         self,
         block: Block,
@@ -72,9 +107,11 @@ class Kernels:
         rows: FloatArray,
         first_group: int,
         end_group: int,
+        partial: FixedArray | None = None,
     ) -> FixedArray:
-        """Write the groups' rows from position onward, and return their partial sum."""
-        partial = np.zeros(state.shape, np.int64)
+        """Write the groups' rows from position onward, and return their sum, added to partial if given."""
+        if partial is None:
+            partial = self.allocate_partial(len(state))
         self._run_attention(
             self.parameters, self.frequencies, block, state, position, rows, first_group, end_group, partial
         )
@@ -82,8 +119,9 @@ class Kernels:
 
     def run_router(self, block: Block, state: FixedArray) -> tuple[FloatArray, FloatArray]:
         """Return the experts' input and gates [count, expert_count], positive for the top_k experts only."""
-        normalized = np.empty(state.shape, np.float32)
-        gates = np.empty((len(state), self._shape.expert_count), np.float32)
+        count = len(state)
+        normalized = _allocate_empty((count, self._hidden_size), FLOAT_DTYPE)
+        gates = _allocate_empty((count, self._expert_count), FLOAT_DTYPE)
         self._run_router(self.parameters, block, state, normalized, gates)
         return normalized, gates
 

@@ -1,10 +1,10 @@
 """The compiled steps of a pass. They read the block layouts that packing.py writes.
 
-`parameters` is an array of one PARAMETER_DTYPE record, which Numba dispatches faster than a tuple.
+`parameters` is an array of one PARAMETER_DTYPE record, which Numba unboxes faster than a tuple.
 Every row of a batch is computed by itself, so batching cannot change a result.
 """
 
-from typing import Any
+from typing import Any, Final
 
 import numpy as np
 from numpy.typing import NDArray
@@ -26,8 +26,8 @@ from orbitmesh.model.arithmetic import (
 )
 from orbitmesh.model.simd import LANE_COUNT, broadcast_scalar, load_lanes, load_vector, store_vector
 
-EXPERT_SLICE_COUNT = 4
-HEAD_SHARD_COUNT = 16
+EXPERT_SLICE_COUNT: Final = 4
+HEAD_SHARD_COUNT: Final = 16
 
 Parameters = NDArray[Any]
 PARAMETER_DTYPE = np.dtype(
@@ -251,3 +251,41 @@ def run_head(
         if logits[token_id] > best_logit:
             best_id, best_logit = token_id, logits[token_id]
     return best_logit / model.logit_divisor, best_id
+
+
+@compile_kernel
+def add_share(total: FixedArray, state: FixedArray, data: bytes) -> None:
+    if total.shape != state.shape or len(data) not in (0, total.size * total.itemsize):
+        raise ValueError("the sizes of total, state and data do not match")
+    totals, states, share = total.ravel(), state.ravel(), np.frombuffer(data, np.int64)
+    for index in range(len(totals)):
+        totals[index] += states[index] + (share[index] if len(share) else 0)
+
+
+@compile_inline
+def get_groups(rows: FloatArray, position: int, first_group: int, end_group: int, size: int) -> FloatArray:
+    """Return a view of the groups of one row, after checking that it has size values."""
+    if not 0 <= position < len(rows):
+        raise ValueError("position exceeds the capacity of rows")
+    groups = rows[position, :, first_group:end_group]
+    if groups.size != size:
+        raise ValueError("the size of data does not match the range first_group:end_group")
+    return groups
+
+
+@compile_kernel
+def read_groups(rows: FloatArray, position: int, first_group: int, end_group: int, data: bytearray) -> None:
+    values = np.frombuffer(data, np.float32)
+    groups = get_groups(rows, position, first_group, end_group, len(values))
+    for index in range(len(groups)):
+        for group in range(groups.shape[1]):
+            values[index * groups.shape[1] + group] = groups[index, group]
+
+
+@compile_kernel
+def write_groups(rows: FloatArray, position: int, first_group: int, end_group: int, data: bytes) -> None:
+    values = np.frombuffer(data, np.float32)
+    groups = get_groups(rows, position, first_group, end_group, len(values))
+    for index in range(len(groups)):
+        for group in range(groups.shape[1]):
+            groups[index, group] = values[index * groups.shape[1] + group]

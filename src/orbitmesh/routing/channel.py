@@ -17,6 +17,8 @@ TIMER_SLACK_S: Final = 0.003
 """The timer may fire this long after a deadline, which saves replacing it for a small difference."""
 RETRANSMISSION_MARGIN_S: Final = 0.010
 """Covers TIMER_SLACK_S, host lateness and a frame ahead of the acknowledgement on the reverse link."""
+DELAY_CACHE_S: Final = 1.0
+"""A link's delay changes by at most tens of microseconds in this time."""
 SILENCE_TIMEOUT_S: Final = 0.2
 MIN_ATTEMPTS_BEFORE_SILENCE: Final = 3
 """Keeps a pause of this process from being taken for silence of the neighbor."""
@@ -67,6 +69,8 @@ class Channel:
         self._excess_delay_s = 0.0
         self._excess_time = environment.now
         self._silence_start_time = 0.0
+        self._delay_s = 0.0
+        self._delay_expiry_time = -inf
         self._timer: Cancellable | None = None
         self._timer_time = inf
 
@@ -88,20 +92,20 @@ class Channel:
         """Return the frame's packet unless it has none or is a duplicate."""
         packet = None
         was_silent = self.is_silent
-        if frame.acknowledgements:
-            self._apply_acknowledgements(frame.acknowledgements)
-        if frame.sequence is not None:
+        acknowledgements, sequence, now = frame.acknowledgements, frame.sequence, self._environment.now
+        if acknowledgements:
+            self._apply_acknowledgements(acknowledgements, now)
+        if sequence is not None:
             pending = self._pending_acknowledgements
-            deadline = self._environment.now + ACKNOWLEDGEMENT_DELAY_S
-            is_new = self._duplicates.add_sequence(frame.sequence)
-            if is_new and frame.packet is not None and frame.packet.is_lazy:
-                deadline += LAZY_DELAY_S
-            self._acknowledgement_deadline = min(self._acknowledgement_deadline, deadline)
-            pending.append(frame.sequence)
-            if is_new:
+            deadline = now + ACKNOWLEDGEMENT_DELAY_S
+            if self._duplicates.add_sequence(sequence):
                 packet = frame.packet
             else:
                 self._counters.duplicate_frames += 1
+            if packet is not None and packet.is_lazy:
+                deadline += LAZY_DELAY_S
+            self._acknowledgement_deadline = min(self._acknowledgement_deadline, deadline)
+            pending.append(sequence)
             if self.is_silent:
                 # The frame proves only the inbound direction, so test the outbound one.
                 self._transmit_probe()
@@ -127,9 +131,11 @@ class Channel:
         self._update_timer()
 
     def _get_timeout(self) -> float:
-        environment = self._environment
-        delay_s = self._contact_plan.get_delay(environment.node_id, self._neighbor, environment.now)
-        timeout_s = 2 * delay_s + ACKNOWLEDGEMENT_DELAY_S + RETRANSMISSION_MARGIN_S
+        if self.idle_time >= self._delay_expiry_time:
+            now = self._environment.now
+            self._delay_s = self._contact_plan.get_delay(self._environment.node_id, self._neighbor, now)
+            self._delay_expiry_time = now + DELAY_CACHE_S
+        timeout_s = 2 * self._delay_s + ACKNOWLEDGEMENT_DELAY_S + RETRANSMISSION_MARGIN_S
         return timeout_s + self._get_excess_delay() if self._excess_delay_s else timeout_s
 
     def _get_excess_delay(self) -> float:
@@ -160,14 +166,14 @@ class Channel:
         self._sequence += 1
         self._transmit_frame(self._sequence, None)
 
-    def _apply_acknowledgements(self, sequences: list[int]) -> None:
+    def _apply_acknowledgements(self, sequences: list[int], now: float) -> None:
         for sequence in sequences:
             transmission = self._unacknowledged.pop(sequence, None)
             if transmission and transmission.attempt_count > 1:
                 self._record_overdue_wait(transmission.start_time)
         if self.is_silent:
             self._record_overdue_wait(self._silence_start_time)
-        self._last_acknowledged_time = self._environment.now
+        self._last_acknowledged_time = now
         self.is_silent = False
         self._update_retry_deadline()
 

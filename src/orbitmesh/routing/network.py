@@ -25,6 +25,7 @@ class Network:
     def __init__(self, environment: Environment, context: NodeContext) -> None:
         self._environment = environment
         self._context = context
+        self._costs = context.costs
         self._node_id = environment.node_id
         self._node_count = context.nodes.stores.stop
         self._satellite_count = len(context.nodes.satellites)
@@ -53,7 +54,7 @@ class Network:
         if self._is_terrestrial(destination):
             self._environment.send_terrestrial(destination, payload)
             return
-        extra_bytes = message.get_extra_bytes(self._context.costs)
+        extra_bytes = message.get_extra_bytes(self._costs)
         packet = Packet(
             self._node_id,
             destination,
@@ -74,7 +75,7 @@ class Network:
         All are lost if the nearest satellite has failed, so a retry should use send.
         """
         payloads = {destination: encode_message(message) for destination, message in messages.items()}
-        if sum(map(len, payloads.values())) <= self._context.costs.frame_payload_bytes:
+        if sum(map(len, payloads.values())) <= self._costs.frame_payload_bytes:
             self.send(min(payloads, key=self.get_route_delay), Bundle(payloads))
         else:
             for destination, message in messages.items():
@@ -118,10 +119,11 @@ class Network:
         packet = self._get_link(neighbor).channel.receive_frame(decoded_frame)
         if packet is None:
             return
-        if packet.source >= self._node_count or packet.destination >= self._node_count:
+        source, destination = packet.source, packet.destination
+        if source >= self._node_count or destination >= self._node_count:
             self._counters.malformed_frames += 1
-        elif packet.destination == self._node_id:
-            self._deliver_payload(packet.source, packet.payload)
+        elif destination == self._node_id:
+            self._deliver_payload(source, packet.payload)
         elif self._node_id < self._satellite_count:
             self._counters.relayed_packets += 1
             self._forwarder.forward_packet(packet)
@@ -174,5 +176,7 @@ class Network:
         self._dispatch_message(source, message)
 
     def _dispatch_message(self, source: int, message: Message) -> None:
-        for handler in self._message_handlers.get(type(message), ()):
-            handler(source, message)
+        handlers = self._message_handlers.get(type(message))
+        if handlers is not None:
+            for handler in handlers:
+                handler(source, message)

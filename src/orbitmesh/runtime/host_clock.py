@@ -3,8 +3,11 @@
 import math
 import mmap
 import time
+from typing import Final
 
 from orbitmesh.scenario.settings import Scenario
+
+_read_monotonic_clock: Final = time.monotonic
 
 
 class HostClock:
@@ -21,7 +24,7 @@ class HostClock:
 
     def get_time(self) -> float:
         """Return the emulated time, which is -inf before the start."""
-        return (time.monotonic() - self._origin[0]) / self.time_scale
+        return (_read_monotonic_clock() - self._origin[0]) / self.time_scale
 
     def advance_time(self, emulated_time: float) -> None:
-        self._origin[0] = min(self._origin[0], time.monotonic() - emulated_time * self.time_scale)
+        self._origin[0] = min(self._origin[0], _read_monotonic_clock() - emulated_time * self.time_scale)

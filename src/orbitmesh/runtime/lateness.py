@@ -1,13 +1,14 @@
 """How long after its emulated time each event ran, as a logarithmic histogram."""
 
 from collections import deque
+from typing import Final
 
 import numpy as np
 from numpy.typing import NDArray
 
-LATENESS_UNIT_S = 50e-6
-BINS_PER_OCTAVE = 16
-BIN_COUNT = 256
+LATENESS_UNIT_S: Final = 50e-6
+BINS_PER_OCTAVE: Final = 16
+BIN_COUNT: Final = 256
 """Lateness x goes to bin floor(BINS_PER_OCTAVE * log2(1 + x / LATENESS_UNIT_S)), or to the last bin."""
 MAX_SAMPLE_COUNT = 4 * 3600
 

@@ -2,10 +2,9 @@
 
 import math
 import os
+import select
 import time
-from math import log2
 from random import Random
-from select import select
 from typing import Final
 
 from orbitmesh.emulation.clock import NodeClock, Timer, TimerQueue
@@ -26,6 +25,9 @@ COALESCING_DELAY_S: Final = 0.0007
 """Real time by which a wake-up is postponed, so that nearby events share it. It counts as lateness."""
 READ_DELAY_S: Final = 0.001
 """Real time by which a frame may be late if that lets it share the wake-up of a timer."""
+BINS_PER_NATURAL_LOG: Final = BINS_PER_OCTAVE / math.log(2)
+_sleep: Final = time.sleep
+_select: Final = select.select
 
 
 class ProcessDriver:
@@ -86,10 +88,10 @@ class ProcessDriver:
             wait_s = self.get_wait_time()
             if wait_s <= max_sleep_s:
                 if wait_s > 0:
-                    time.sleep(wait_s + COALESCING_DELAY_S)
+                    _sleep(wait_s + COALESCING_DELAY_S)
                 self.receive_datagrams()
-            elif select(descriptors, (), (), wait_s + COALESCING_DELAY_S)[0]:
-                self.receive_datagrams()
+            elif _select(descriptors, (), (), wait_s + COALESCING_DELAY_S)[0]:
+                self.receive_datagrams(is_readable=True)
             self.run_due_timers()
 
     def get_next_time(self) -> float:
@@ -101,10 +103,13 @@ class ProcessDriver:
         """Return the real seconds until the next timer."""
         return (self.get_next_time() - self._clock.get_time()) * self._time_scale
 
-    def receive_datagrams(self) -> None:
-        """Turn waiting datagrams into timers."""
+    def receive_datagrams(self, is_readable: bool = False) -> None:
+        """Turn waiting datagrams into timers. is_readable saves the test for the first one."""
         environment = self.environment
         for _ in range(MAX_RECEIVE_BATCH):
+            if not (is_readable or self._endpoint.has_datagram()):
+                return
+            is_readable = False
             try:
                 arrival = self._endpoint.receive_datagram()
             except BlockingIOError:
@@ -121,11 +126,13 @@ class ProcessDriver:
     def run_due_timers(self) -> float:
         """Run the timers that are due on entry, and return the time of entry."""
         end_time = self._clock.get_time()
+        is_first_event = True
         while timer := self.timers.pop_due_timer(end_time):
             event_time = max(timer.time, self._resume_time)
-            present = self._clock.get_time()
+            present = end_time if is_first_event else self._clock.get_time()
+            is_first_event = False
             lateness_s = present - event_time
-            index = int(BINS_PER_OCTAVE * log2(1.0 + lateness_s / LATENESS_UNIT_S))
+            index = int(BINS_PER_NATURAL_LOG * math.log(1.0 + lateness_s / LATENESS_UNIT_S))
             self._lateness_counts[index if index < BIN_COUNT else -1] += 1
             if lateness_s * self._time_scale > PAUSE_THRESHOLD_S:
                 event_time = self._resume_time = present

@@ -39,6 +39,7 @@ class BoardScheduler:
 
     def __init__(self, environment: Environment, context: NodeContext) -> None:
         self._environment = environment
+        self._run_operation = environment.run_operation
         self._flops_per_s = context.scenario.board.gflops * 1e9
         self._virtual_time = 0.0
         self._pending: dict[PrefillOperation, None] = {}
@@ -54,7 +55,7 @@ class BoardScheduler:
         """Occupy the board for duration, the summed cost of consecutive operations, then call back."""
         if priority < PREFILL_PRIORITY:
             work = (duration * self._flops_per_s, 0.0)
-            return self._environment.run_operation(work, priority, callback, *arguments)
+            return self._run_operation(work, priority, callback, *arguments)
         operation = PrefillOperation(self._pending, duration, priority, callback, arguments)
         self._start_prefill(operation, priority)
         if not self._is_check_armed:
@@ -62,9 +63,15 @@ class BoardScheduler:
             self._arm_check()
         return operation
 
+    def submit_decode(
+        self, duration: float, priority: float, callback: Callable[..., None], argument: object
+    ) -> Cancellable:
+        """Like submit for a decode pass's priority, without the cost of packing a variable argument list."""
+        return self._run_operation((duration * self._flops_per_s, 0.0), priority, callback, argument)
+
     def _start_prefill(self, operation: PrefillOperation, priority: float) -> None:
         work = (operation.duration * self._flops_per_s, 0.0)
-        operation.handle = self._environment.run_operation(work, priority, self._finish_prefill, operation)
+        operation.handle = self._run_operation(work, priority, self._finish_prefill, operation)
         self._pending[operation] = None
 
     def _finish_prefill(self, operation: PrefillOperation) -> None:

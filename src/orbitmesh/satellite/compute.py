@@ -3,7 +3,7 @@
 Results are computed at once and must stay private until the board has spent that time.
 """
 
-from collections.abc import Iterable
+from functools import cache
 from typing import Any
 
 import numpy as np
@@ -24,28 +24,45 @@ class MissingBlockError(Exception):
     """The block was retired, or has not been fetched and verified."""
 
 
+@cache
+def _list_expert_block_ids(layer_count: int, expert_count: int) -> list[str]:
+    return [
+        steps.get_expert_block_id(layer, expert)
+        for layer in range(layer_count)
+        for expert in range(expert_count)
+    ]
+
+
 class StepComputer:
     def __init__(self, context: NodeContext, inventory: Inventory) -> None:
         self._kernels = context.kernels
         self._costs = context.costs
-        self._inventory = inventory
-        self._shape = shape = context.model.shape
+        self._find_block = inventory.get_block
+        shape = context.model.shape
+        self._group_count: int = shape.head_group_count
+        self._expert_count: int = shape.expert_count
         step_range = range(steps.get_step_count(shape.layer_count))
         self.step_kinds = [steps.get_step_kind(step, shape.layer_count) for step in step_range]
         self._block_ids = [steps.get_step_block_id(step, shape.layer_count) for step in step_range]
+        self._expert_block_ids = _list_expert_block_ids(shape.layer_count, shape.expert_count)
 
     def run_embedding(self, visit: Visit) -> float:
         token_ids = visit.header.token_ids
         visit.state = self._kernels.embed_tokens(self._get_block(self._block_ids[0]), token_ids)
         return self._costs.get_duration(self._costs.get_embedding_work(len(token_ids)))
 
-    def run_attention(self, visit: Visit, groups: range) -> tuple[Array, float]:
+    def run_attention(
+        self, visit: Visit, first_group: int, end_group: int, partial: Array | None = None
+    ) -> tuple[Array, float]:
+        """Return the groups' sum, added to partial if given, and the cost."""
         block = self._get_block(self._block_ids[visit.step])
         rows = visit.run.stream.layers[steps.get_step_layer(visit.step)].rows
         position = visit.header.position
-        partial = self._kernels.run_attention(block, visit.state, position, rows, groups.start, groups.stop)
+        partial = self._kernels.run_attention(
+            block, visit.state, position, rows, first_group, end_group, partial
+        )
         work = self._costs.get_attention_work(
-            position, len(partial), len(groups) / self._shape.head_group_count
+            position, len(partial), (end_group - first_group) / self._group_count
         )
         return partial, self._costs.get_duration(work)
 
@@ -54,31 +71,36 @@ class StepComputer:
         normalized, gates = self._kernels.run_router(
             self._get_block(self._block_ids[visit.step]), visit.state
         )
-        experts = (gates[0] if len(gates) == 1 else gates.max(axis=0)).nonzero()[0].tolist()
-        return normalized, gates, experts, self._costs.get_duration(self._costs.get_router_work(len(gates)))
+        count = len(gates)
+        max_gates: list[float] = gates.tolist()[0] if count == 1 else gates.max(axis=0).tolist()
+        experts = [expert for expert, gate in enumerate(max_gates) if gate]
+        return normalized, gates, experts, self._costs.get_duration(self._costs.get_router_work(count))
 
     def run_experts(
-        self, layer: int, normalized: Array, gates: Array, jobs: Iterable[ExpertJob]
+        self, layer: int, normalized: Array, gates: Array, jobs: list[ExpertJob], partial: Array | None = None
     ) -> tuple[Array, float]:
-        partial = np.zeros(normalized.shape, np.int64)
+        """Return the jobs' sum, added to partial if given, and the cost."""
+        count = len(gates)
+        if partial is None:
+            partial = self._kernels.allocate_partial(count)
         duration = 0.0
         for expert, first_slice, end_slice in jobs:
-            block = self._get_block(steps.get_expert_block_id(layer, expert))
+            block = self._get_block(self._expert_block_ids[layer * self._expert_count + expert])
             self._kernels.run_expert(block, normalized, gates, expert, first_slice, end_slice, partial)
-            row_count = 1 if len(gates) == 1 else int(np.count_nonzero(gates[:, expert]))
+            row_count = 1 if count == 1 else int(np.count_nonzero(gates[:, expert]))
             work = self._costs.get_expert_work(row_count, (end_slice - first_slice) / EXPERT_SLICE_COUNT)
             duration += self._costs.get_duration(work)
         return partial, duration
 
-    def run_head(self, visit: Visit, shards: range) -> tuple[float, int, float]:
-        """Return the best logit and token id in shards, and the cost."""
+    def run_head(self, visit: Visit, first_shard: int, end_shard: int) -> tuple[float, int, float]:
+        """Return the best logit and token id in the shards, and the cost."""
         block = self._get_block(self._block_ids[-1])
-        logit, token_id = self._kernels.run_head(block, visit.state, shards.start, shards.stop)
-        work = self._costs.get_head_work(len(shards) / HEAD_SHARD_COUNT)
+        logit, token_id = self._kernels.run_head(block, visit.state, first_shard, end_shard)
+        work = self._costs.get_head_work((end_shard - first_shard) / HEAD_SHARD_COUNT)
         return float(logit), int(token_id), self._costs.get_duration(work)
 
     def _get_block(self, block_id: str) -> Array:
-        block = self._inventory.get_block(block_id)
+        block = self._find_block(block_id)
         if block is None:
             raise MissingBlockError(block_id)
         return block

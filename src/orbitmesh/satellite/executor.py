@@ -161,11 +161,11 @@ class Executor:
                 self._start_role(visit, Role.SOLO)
 
     def _handle_partial(self, partner: int, partial: Partial) -> None:
-        run = self._partners.record_work(partner, partial.run_id)
-        if run is None or run.is_finished[partial.position]:
+        run, position = self._partners.record_work(partner, partial.run_id), partial.position
+        if run is None or run.is_finished[position]:
             return
-        run.partials.setdefault(partial.position, {})[partial.step] = partial
-        visit = run.visits.get(partial.position)
+        run.partials.setdefault(position, {})[partial.step] = partial
+        visit = run.visits.get(position)
         if visit and visit.role is Role.STANDBY:
             self._start_role(visit, Role.SHARDED)
         elif visit:

@@ -3,8 +3,6 @@
 from collections.abc import Callable
 from functools import partial as bind
 
-import numpy as np
-
 from orbitmesh.model import steps
 from orbitmesh.model.kernels import EXPERT_SLICE_COUNT, HEAD_SHARD_COUNT
 from orbitmesh.protocol.data_messages import HeadResult, Partial
@@ -13,7 +11,7 @@ from orbitmesh.protocol.streams import TraceEntry
 from orbitmesh.satellite.compute import Array, ExpertJob
 from orbitmesh.satellite.expert_step import ExpertStep
 from orbitmesh.satellite.runner import Runner, Services
-from orbitmesh.satellite.sharding import UnitSplit, assign_experts, get_slice_jobs, split_units
+from orbitmesh.satellite.sharding import UnitSplit, assign_experts, get_slice_jobs
 from orbitmesh.satellite.state import Visit
 
 
@@ -22,20 +20,20 @@ class Exchange:
 
     def __init__(
         self,
-        value: Array | HeadResult,
+        visit: Visit,
+        share: bytes | HeadResult | None,
+        total: Array | None,
         trace: list[TraceEntry] | None,
-        groups: UnitSplit | None = None,
-        has_own_share: bool = True,
-        has_partner_share: bool = True,
     ) -> None:
-        self.value = value
+        self.visit = visit
+        self.share = share
+        """What the partner is sent, if anything."""
+        self.total = total
+        """The sum of the own and the common units. The head step has none."""
         self.trace = trace
-        self.groups = groups
-        self.has_own_share = has_own_share
-        self.has_partner_share = has_partner_share
-        self.common_value: Array | None = None
+        self.groups: UnitSplit | None = None
+        self.has_partner_share = True
         self.common_duration = 0.0
-        self.is_computed = False
         self.operation: Cancellable | None = None
 
     def cancel(self) -> None:
@@ -49,9 +47,11 @@ class ShardedRunner(Runner):
     ) -> None:
         super().__init__(services, finish_visit, reject_visit)
         costs = services.context.costs
-        self._shape = services.context.model.shape
+        shape = services.context.model.shape
+        self._kernels = services.context.kernels
+        self._group_count: int = shape.head_group_count
         self._attention_duration = costs.get_duration(costs.get_attention_work(0, 1))
-        self._experts_duration = costs.get_duration(costs.get_expert_work(1)) * self._shape.top_k
+        self._experts_duration = costs.get_duration(costs.get_expert_work(1)) * shape.top_k
 
     def join_step(self, visit: Visit) -> None:
         """Complete the current step if the own work is done and the partner's share has arrived."""
@@ -60,34 +60,34 @@ class ShardedRunner(Runner):
             return
         partial = None
         if exchange.has_partner_share:
-            partial = run.partials.get(header.position, {}).pop(visit.step, None)
-            if partial is None or (partial.epoch, partial.use_overlap) != (header.epoch, header.use_overlap):
+            partials = run.partials.get(header.position)
+            partial = partials.pop(visit.step, None) if partials else None
+            if partial is None or partial.epoch != header.epoch or partial.use_overlap != header.use_overlap:
                 return
         visit.is_awaiting_share = False
         if visit.trace is not None:
             visit.trace += (exchange.trace or []) + (partial.trace or [] if partial else [])
-        if isinstance(exchange.value, HeadResult):
-            assert partial is not None
-            self._join_head(visit, exchange.value, partial)
+        if exchange.total is None:
+            assert partial is not None and isinstance(exchange.share, HeadResult)
+            self._join_head(visit, exchange.share, partial)
         else:
-            self._join_sum(visit, exchange, exchange.value, partial)
+            self._join_sum(visit, exchange.groups, exchange.total, partial)
         visit.step += 1
         self.advance_visit(visit)
 
-    def _join_sum(self, visit: Visit, exchange: Exchange, value: Array, partial: Partial | None) -> None:
-        state = visit.state + value
-        if exchange.common_value is not None:
-            state += exchange.common_value
-        if partial is not None:
-            assert isinstance(partial.value, bytes)
-            state += np.frombuffer(partial.value, np.int64)
-            if exchange.groups:
-                groups = exchange.groups.partner
-                layer = visit.run.stream.layers[steps.get_step_layer(visit.step)]
-                row = np.frombuffer(partial.rows, np.float32).reshape(-1, len(groups))
-                layer.rows[partial.position, :, groups.start : groups.stop] = row
-                layer.mark_present(partial.position, 1)
-        visit.state = state
+    def _join_sum(
+        self, visit: Visit, groups: UnitSplit | None, total: Array, partial: Partial | None
+    ) -> None:
+        share = b"" if partial is None else partial.value
+        assert isinstance(share, bytes)
+        self._kernels.add_share(total, visit.state, share)
+        if partial is not None and groups is not None:
+            layer, position = visit.run.stream.layers[steps.get_step_layer(visit.step)], partial.position
+            self._kernels.write_groups(
+                layer.rows, position, groups.first_partner, groups.end_partner, partial.rows
+            )
+            layer.mark_present(position, 1)
+        visit.state = total
 
     def _join_head(self, visit: Visit, own_result: HeadResult, partial: Partial) -> None:
         assert isinstance(partial.value, HeadResult)
@@ -113,21 +113,22 @@ class ShardedRunner(Runner):
 
     def _split_step(self, visit: Visit, unit_count: int, step_duration: float) -> UnitSplit:
         delay = visit.plan.exchange_delay_s if visit.header.use_overlap else 0.0
-        return split_units(unit_count, visit.run.member_index, step_duration, delay)
+        return UnitSplit(unit_count, visit.run.member_index, step_duration, delay)
 
     def _start_attention(self, visit: Visit) -> None:
         if not self._has_earlier_rows(visit):
             self._block_visit(visit)
             return
-        groups = self._split_step(visit, self._shape.head_group_count, self._attention_duration)
-        value, duration = self._computer.run_attention(visit, groups.own)
+        groups = self._split_step(visit, self._group_count, self._attention_duration)
+        total, duration = self._computer.run_attention(visit, groups.first_own, groups.end_own)
         trace = None if visit.trace is None else self._create_entries(visit, ["attention"])
-        exchange = Exchange(value, trace, groups)
-        if groups.common:
-            exchange.common_value, exchange.common_duration = self._computer.run_attention(
-                visit, groups.common
+        exchange = Exchange(visit, total.tobytes(), total, trace)
+        exchange.groups = groups
+        if groups.first_common < groups.end_common:
+            _, exchange.common_duration = self._computer.run_attention(
+                visit, groups.first_common, groups.end_common, total
             )
-        self._submit_share(visit, exchange, duration)
+        self._submit_share(exchange, duration)
 
     def _start_experts(self, visit: Visit) -> None:
         run, layer = visit.run, steps.get_step_layer(visit.step)
@@ -140,54 +141,60 @@ class ShardedRunner(Runner):
         has_partner_share = True
         if all(self._node_id in hosts[expert] and run.partner in hosts[expert] for expert in experts):
             units = self._split_step(visit, len(experts) * EXPERT_SLICE_COUNT, self._experts_duration)
-            jobs, common_jobs = get_slice_jobs(experts, units.own), get_slice_jobs(experts, units.common)
+            jobs = get_slice_jobs(experts, units.first_own, units.end_own)
+            common_jobs = get_slice_jobs(experts, units.first_common, units.end_common)
         else:
             shares = assign_experts(experts, hosts, run.stage.members)
             jobs, remote_experts = self._partition_experts(visit, shares[run.member_index])
             has_partner_share = bool(shares[1 - run.member_index])
-        value, duration = self._computer.run_experts(layer, normalized, gates, jobs)
+        total, duration = self._computer.run_experts(layer, normalized, gates, jobs)
         trace = (
             None if visit.trace is None else self._create_entries(visit, (f"expert-{job[0]}" for job in jobs))
         )
-        exchange = Exchange(
-            value, trace, has_own_share=bool(jobs or remote_experts), has_partner_share=has_partner_share
-        )
+        exchange = Exchange(visit, total.tobytes() if jobs else None, total, trace)
+        exchange.has_partner_share = has_partner_share
         if common_jobs:
-            common_result = self._computer.run_experts(layer, normalized, gates, common_jobs)
-            exchange.common_value, exchange.common_duration = common_result
+            _, exchange.common_duration = self._computer.run_experts(
+                layer, normalized, gates, common_jobs, total
+            )
         if remote_experts:
-            step = ExpertStep(self._board, self._dispatcher, visit, normalized, gates, value, trace)
-            handle_done = bind(self._send_share, visit, exchange)
+            step = ExpertStep(self._board, self._dispatcher, visit, normalized, gates, total, trace)
+            handle_done = bind(self._finish_remote_experts, exchange, total)
             exchange.operation = step.start(
                 router_duration, duration, remote_experts, handle_done, self._reject_visit
             )
             visit.activity = exchange
         else:
-            self._submit_share(visit, exchange, router_duration + duration)
+            self._submit_share(exchange, router_duration + duration)
+
+    def _finish_remote_experts(self, exchange: Exchange, total: Array) -> None:
+        exchange.share = total.tobytes()
+        self._send_share(exchange)
 
     def _start_head(self, visit: Visit) -> None:
-        shards = split_units(HEAD_SHARD_COUNT, visit.run.member_index, 1.0, 0.0).own
-        logit, token_id, duration = self._computer.run_head(visit, shards)
+        shards = UnitSplit(HEAD_SHARD_COUNT, visit.run.member_index, 1.0, 0.0)
+        logit, token_id, duration = self._computer.run_head(visit, shards.first_own, shards.end_own)
         result = HeadResult(logit, token_id, visit.next_turn, visit.run.credit.use_overlap)
         trace = None if visit.trace is None else self._create_entries(visit, ["head"])
-        self._submit_share(visit, Exchange(result, trace), duration)
+        self._submit_share(Exchange(visit, result, None, trace), duration)
 
-    def _submit_share(self, visit: Visit, exchange: Exchange, duration: float) -> None:
-        exchange.operation = self._board.submit(duration, visit.priority, self._send_share, visit, exchange)
+    def _submit_share(self, exchange: Exchange, duration: float) -> None:
+        visit = exchange.visit
+        exchange.operation = self._board.submit_decode(duration, visit.priority, self._send_share, exchange)
         visit.activity = exchange
 
-    def _send_share(self, visit: Visit, exchange: Exchange) -> None:
+    def _send_share(self, exchange: Exchange) -> None:
+        visit, groups = exchange.visit, exchange.groups
         run, header = visit.run, visit.header
-        if exchange.has_own_share:
+        exchange.operation = None  # It refers to exchange, and a cycle would wait for the garbage collector.
+        if exchange.share is not None:
             rows, group_count = b"", 0
-            if exchange.groups:
-                groups = exchange.groups.own
+            if groups is not None:
                 layer = run.stream.layers[steps.get_step_layer(visit.step)]
-                rows, group_count = (
-                    layer.rows[header.position, :, groups.start : groups.stop].tobytes(),
-                    len(groups),
+                rows = self._kernels.read_groups(
+                    layer.rows, header.position, groups.first_own, groups.end_own
                 )
-            value = exchange.value if isinstance(exchange.value, HeadResult) else exchange.value.tobytes()
+                group_count = groups.end_own - groups.first_own
             assert run.partner is not None
             self._network.send(
                 run.partner,
@@ -197,14 +204,14 @@ class ShardedRunner(Runner):
                     header.epoch,
                     header.use_overlap,
                     visit.step,
-                    value,
+                    exchange.share,
                     rows,
                     group_count,
                     exchange.trace,
                 ),
             )
         if exchange.common_duration:
-            exchange.operation = self._board.submit(
+            exchange.operation = self._board.submit_decode(
                 exchange.common_duration, visit.priority, self._finish_computing, visit
             )
         else:

@@ -56,9 +56,7 @@ class SoloRunner(Runner):
             self._block_visit(visit)
 
     def _run_attention(self, visit: Visit) -> float:
-        partial, duration = self._computer.run_attention(
-            visit, range(self._context.model.shape.head_group_count)
-        )
+        partial, duration = self._computer.run_attention(visit, 0, self._context.model.shape.head_group_count)
         visit.state = visit.state + partial
         if visit.trace is not None:
             visit.trace += self._create_entries(visit, ["attention"])
@@ -91,7 +89,7 @@ class SoloRunner(Runner):
         self._publish_rows(visit, layers)
 
     def _run_head(self, visit: Visit) -> float:
-        logit, token_id, duration = self._computer.run_head(visit, range(HEAD_SHARD_COUNT))
+        logit, token_id, duration = self._computer.run_head(visit, 0, HEAD_SHARD_COUNT)
         visit.head_result = HeadResult(logit, token_id, visit.next_turn, visit.run.credit.use_overlap)
         if visit.trace is not None:
             visit.trace += self._create_entries(visit, ["head"])
