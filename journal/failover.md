@@ -42,7 +42,7 @@ is due at 9 s.
 A paused station can send nothing, so no change to the station closes this window. Two changes would
 make the seeds pass, and neither was made. A client that gives up 9.8 s after its last token would also
 hide a station that never sends its error. A checker that stops the clock while the station is paused
-agrees with the API's contract, but it is a weaker test and needs a second reader first.
+agrees with the API's contract, but it is a weaker test.
 [The promise check](promise-check.md) later changed the client, and added a rule that keeps a missing error visible.
 
 ## Defects
