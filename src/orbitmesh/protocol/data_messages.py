@@ -64,6 +64,8 @@ class RunRejected(Message):
 
 class CloseRun(LazyMessage):
     run_id: int
+    is_handover: bool = False
+    """Whether another run is taking the KV rows over, so that they need not stay cached."""
 
 
 class PrefillProgress(LazyMessage):

@@ -48,7 +48,7 @@ class StreamRows:
         self.token_ids = np.full(capacity, -1, np.int32)
         self.layers: dict[int, LayerRows] = {}
         self.run_count = 0
-        self.release_time = 0.0
+        self.expiry_time = 0.0
 
     def record_tokens(self, position: int, token_ids: Sequence[int]) -> None:
         self.token_ids[position : position + len(token_ids)] = token_ids
@@ -89,18 +89,17 @@ class KvCache:
         self._streams[stream_id] = stream
         return stream
 
-    def release_stream(self, stream: StreamRows, now: float) -> None:
+    def release_stream(self, stream: StreamRows, expiry_time: float) -> None:
         stream.run_count -= 1
-        stream.release_time = now
+        stream.expiry_time = expiry_time
 
     def discard_unpinned(self, stream_id: str) -> None:
         if not self._streams[stream_id].run_count:
             del self._streams[stream_id]
 
     def expire_streams(self, now: float) -> None:
-        expiry_time = now - self._context.scenario.service.prefix_cache_s
         for stream_id, stream in list(self._streams.items()):
-            if stream.release_time < expiry_time:
+            if stream.expiry_time < now:
                 self.discard_unpinned(stream_id)
 
     def get_status(self) -> dict[str, int]:
@@ -123,7 +122,7 @@ class KvCache:
         }
         if excess_bytes > self._count_bytes(evictable.values()):
             return False
-        for key in sorted(evictable, key=lambda key: (key == source_id, evictable[key].release_time)):
+        for key in sorted(evictable, key=lambda key: (key == source_id, evictable[key].expiry_time)):
             if excess_bytes <= 0:
                 break
             excess_bytes -= self._count_bytes([self._streams.pop(key)])

@@ -11,6 +11,7 @@ from orbitmesh.satellite.state import Run
 
 RUN_LEASE_S = 30.0
 """A run without traffic for this time is closed, so a lost station pins no memory."""
+HANDOVER_CACHE_S = 15.0
 SWEEP_INTERVAL_S = 5.0
 COPY_REPORT_INTERVAL_S = 0.5
 
@@ -23,6 +24,7 @@ class RunTable:
         self._runs: dict[int, Run] = {}
         self._close_times: dict[int, float] = {}
         """By run id, for RUN_LEASE_S after a CloseRun, so that a late OpenRun does not reopen the run."""
+        self._cache_s = services.context.scenario.service.prefix_cache_s
         self._cache = KvCache(services.context)
         self._transfers = RowTransfers(environment, services.context, network, self._cache)
         self._executor = Executor(services, self._runs)
@@ -125,21 +127,23 @@ class RunTable:
     def _handle_close(self, _station: int, request: CloseRun) -> None:
         self._close_times[request.run_id] = self._environment.now
         if run := self._runs.get(request.run_id):
-            self._close_run(run)
+            self._close_run(
+                run, min(HANDOVER_CACHE_S, self._cache_s) if request.is_handover else self._cache_s
+            )
 
-    def _close_run(self, run: Run) -> None:
+    def _close_run(self, run: Run, cache_s: float) -> None:
         del self._runs[run.run_id]
         if run.row_copy:
             run.row_copy.cancel()
         run.row_copy = run.feed_position = None
         self._executor.drop_visits(run)
-        self._cache.release_stream(run.stream, self._environment.now)
+        self._cache.release_stream(run.stream, self._environment.now + cache_s)
 
     def _sweep_runs(self) -> None:
         now = self._environment.now
         for run in list(self._runs.values()):
             if now - run.activity_time > RUN_LEASE_S:
-                self._close_run(run)
+                self._close_run(run, self._cache_s)
         self._close_times = {key: time for key, time in self._close_times.items() if now - time < RUN_LEASE_S}
         self._cache.expire_streams(now)
         self._environment.call_at(now + SWEEP_INTERVAL_S, self._sweep_runs)

@@ -162,7 +162,8 @@ class Generation:
         self._stalls.record_progress(self._environment.now)
         self._stalls.expect_progress(self._environment.now)
         if self._is_prefill_only and row_count >= run.credit.end_position:
-            self._close_runs()
+            self._close_run(run, is_handover=True)
+            self._run = None
             self._open_run()
         elif row_count:
             self._set_load(run, len(self.token_ids) - row_count)
@@ -265,7 +266,7 @@ class Generation:
 
     def _switch_runs(self, run: LaneRun, next_run: LaneRun) -> None:
         self._services.count_event("stream_migration_total", 1)
-        self._close_run(run)
+        self._close_run(run, is_handover=True)
         self._run, self._next_run = next_run, None
         self._begin_decoding(next_run)
         next_run.credit.end_position = self._get_end_position()
@@ -286,8 +287,8 @@ class Generation:
         load = (run.plan.lane, *stream_counts, prefill_count, get_row_capacity(self.request))
         self._services.chooser.loads.set_load(run.credit.run_id, load)
 
-    def _close_run(self, run: LaneRun) -> None:
-        run.close()
+    def _close_run(self, run: LaneRun, is_handover: bool = False) -> None:
+        run.close(is_handover)
         self._services.chooser.loads.remove_load(run.credit.run_id)
         if run is self._next_run:
             self._next_run = None

@@ -41,8 +41,10 @@ MIGRATION_MIN_SAVED_TOKEN_TIMES = 2.0
 DEGRADED_PENALTY = 0.25
 DEGRADED_TIMEOUT_S = 45.0
 FAILED_TIMEOUT_S = 15.0
-PREFILL_TARGET = 0.8
-"""A prompt is computed on its decode lane if that takes at most this share of its allowance."""
+BASE_ALLOWANCE_SHARE = 1.2
+TOKEN_ALLOWANCE_SHARE = 0.45
+"""A prompt is computed on its decode lane if that is predicted to take at most these shares of the two parts
+of its allowance. The second is low because streams that arrive during a long prefill take its idle time."""
 HANDOVER_GAIN = 0.05
 """The share of token time that a lane without room for the prompt must gain to be worth a handover."""
 PREFILL_LIMIT = 2.0
@@ -122,7 +124,9 @@ class LaneChooser:
             return False
         prefill_times = self.get_prefill_times(demand.prefill_count)[is_usable]
         is_idle = (self.loads.total[is_usable, PREFILL_POSITIONS] == 0).any()
-        return bool(is_idle or prefill_times.min() <= PREFILL_LIMIT * self._get_allowance(demand))
+        return bool(
+            is_idle or prefill_times.min() <= self._get_allowance(demand, PREFILL_LIMIT, PREFILL_LIMIT)
+        )
 
     def choose_lane(self, demand: Demand) -> LaneChoice | None:
         """Return the best decode lane, or first another lane for a prompt that would wait too long there."""
@@ -137,7 +141,8 @@ class LaneChooser:
         handover_times = demand.token_count * copy_time + 4 * outlook.route_delay + outlook.token_time[:, 0]
         separate_times = np.where(is_usable, prefill_times + handover_times, np.inf)
         prefill_lane = int(separate_times.argmin())
-        acceptable_time = max(PREFILL_TARGET * self._get_allowance(demand), separate_times[prefill_lane])
+        target_time = self._get_allowance(demand, BASE_ALLOWANCE_SHARE, TOKEN_ALLOWANCE_SHARE)
+        acceptable_time = max(target_time, separate_times[prefill_lane])
         decode_costs = np.where(is_usable, self._get_entry_costs(demand), np.inf)
         if demand.prefill_count == 1:
             return LaneChoice(int(decode_costs.argmin()), is_prefill_only=False)
@@ -176,8 +181,9 @@ class LaneChooser:
             1 + MAX_COPY_PENALTY * np.tanh(penalties / MAX_COPY_PENALTY)
         )
 
-    def _get_allowance(self, demand: Demand) -> float:
-        return self._service.on_time_base_s + self._service.on_time_per_prompt_token_s * demand.token_count
+    def _get_allowance(self, demand: Demand, base_share: float, token_share: float) -> float:
+        token_time = self._service.on_time_per_prompt_token_s * demand.token_count
+        return base_share * self._service.on_time_base_s + token_share * token_time
 
     def _get_stream_limits(self) -> Costs:
         limits: Costs = np.floor(

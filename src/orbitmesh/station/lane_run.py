@@ -138,11 +138,11 @@ class LaneRun:
         for member in get_members(stages):
             self._registry.network.send(member, self.credit)
 
-    def close(self) -> None:
+    def close(self, is_handover: bool) -> None:
         self._stop_timer()
         del self._registry.runs[self.credit.run_id]
         self._registry.network.send_bundle(
-            dict.fromkeys(self.plan.stage_indexes, CloseRun(self.credit.run_id))
+            dict.fromkeys(self.plan.stage_indexes, CloseRun(self.credit.run_id, is_handover))
         )
 
     def handle_reply(self, satellite: int, reply: RunReply) -> None:
