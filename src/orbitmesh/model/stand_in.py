@@ -37,7 +37,7 @@ from orbitmesh.model.vocabulary import (
 )
 
 # Names the cached copy. Increment it when a change alters the files that a seed produces.
-STAND_IN_VERSION = 1
+STAND_IN_VERSION = 2
 
 HIDDEN_SIZE, HEAD_COUNT, HEAD_SIZE = 64, 16, 2
 EXPERT_COUNT, TOP_K, EXPERT_SIZE = 8, 2, 32

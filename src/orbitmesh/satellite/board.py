@@ -13,7 +13,6 @@ STARVATION_TIMEOUT_S: Final = 1.0
 
 class PrefillOperation:
     __slots__ = ("arguments", "callback", "duration", "handle", "pending", "priority")
-    handle: Cancellable
 
     def __init__(
         self,
@@ -28,9 +27,13 @@ class PrefillOperation:
         self.priority = priority
         self.callback = callback
         self.arguments = arguments
+        self.handle: Cancellable | None = None
 
     def cancel(self) -> None:
-        self.handle.cancel()
+        """Also drop the handle, whose reference cycle would keep the stream's KV rows in memory."""
+        if self.handle:
+            self.handle.cancel()
+        self.handle = None
         self.pending.pop(self, None)
 
 
@@ -75,7 +78,7 @@ class BoardScheduler:
         self._pending[operation] = None
 
     def _finish_prefill(self, operation: PrefillOperation) -> None:
-        del self._pending[operation]
+        operation.cancel()
         self._virtual_time = max(self._virtual_time, operation.priority - PREFILL_PRIORITY)
         self._progress_time = self._environment.now
         operation.callback(*operation.arguments)
@@ -91,7 +94,7 @@ class BoardScheduler:
         now = self._environment.now
         operation = min(self._pending, key=lambda operation: operation.priority)
         if now - self._progress_time >= STARVATION_TIMEOUT_S + 4 * operation.duration:
-            operation.handle.cancel()
+            operation.cancel()
             self._start_prefill(operation, now)
             self._progress_time = now
         self._arm_check()

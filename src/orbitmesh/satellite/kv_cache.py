@@ -81,7 +81,7 @@ class KvCache:
             stream = StreamRows(root, capacity)
         new_layers = [layer for layer in layers if layer not in stream.layers]
         required_bytes = len(new_layers) * capacity * self._context.costs.kv_row_bytes
-        if not self._make_room(required_bytes, stream_id, source_id):
+        if not self._evict_streams(required_bytes, stream_id, source_id):
             return None
         for layer in new_layers:
             stream.layers[layer] = LayerRows(self._context.kernels.allocate_rows(capacity))
@@ -113,7 +113,7 @@ class KvCache:
         row_count = sum(len(stream.layers) * len(stream.token_ids) for stream in streams)
         return row_count * self._context.costs.kv_row_bytes
 
-    def _make_room(self, required_bytes: int, stream_id: str, source_id: str | None) -> bool:
+    def _evict_streams(self, required_bytes: int, stream_id: str, source_id: str | None) -> bool:
         excess_bytes = (
             self._count_bytes(self._streams.values()) + required_bytes - self._context.costs.kv_capacity_bytes
         )

@@ -90,7 +90,7 @@ class ServiceSettings(Section):
     on_time_budget_s: PositiveFloat = 0.8
     controller_count: int = Field(default=2, ge=0, le=9)
     replacement: bool = True
-    """Move streams and roles ahead of the contact plan."""
+    """Move streams off lanes that the contact plan is about to slow. Off, forecasts stay as at the start."""
     frequency_placement: bool = True
     """Assign and replicate experts by activation frequency."""
     overlap: bool = True
