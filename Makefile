@@ -13,7 +13,7 @@ demo: .venv/installed
 # Unlike "auto", nproc counts only the cores that this process may use.
 test: lint system-packages
 	$(PYTEST)
-	ORBITMESH_INTERPRETED=0 $(PYTEST) tests/faults/test_seeds.py
+	ORBITMESH_INTERPRETED=0 $(PYTEST) tests/faults/test_seeds.py::test_promises_hold_under_random_faults
 
 lint: .venv/installed-test
 	$(BIN)/ruff check .

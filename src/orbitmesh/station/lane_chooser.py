@@ -28,8 +28,8 @@ CONTENTION_WEIGHT = 0.1
 BACKLOG_PER_STREAM_S = 60.0
 MAX_BACKLOG_STREAM_COUNT = 4
 """Pending prefill counts like more streams, so that new streams leave it some idle board time."""
-DISTANCE_WEIGHT = 0.15
-"""The share of token time that is worth one second of route delay, which adds to the first token."""
+DISTANCE_WEIGHT = 0.08
+"""The share of the route delay to the station that counts as token time. A long route changes often."""
 PREFILL_WEIGHT = 0.04
 """The share of token time that is worth a prompt's whole allowance."""
 COPY_PENALTY = 0.02
@@ -211,5 +211,5 @@ class LaneChooser:
         contention = CONTENTION_WEIGHT * (stream_counts + prompt_counts) * self.outlook.stage_time[:, None]
         times = np.maximum(token_time, stream_counts * bottleneck) + contention
         penalty = 1 + DEGRADED_PENALTY * (self._degraded_until > self._environment.now)
-        costs: Costs = times.max(axis=1) * (penalty + DISTANCE_WEIGHT * self.outlook.route_delay)
+        costs: Costs = times.max(axis=1) * penalty + DISTANCE_WEIGHT * self.outlook.route_delay
         return costs
