@@ -22,7 +22,7 @@ def test_stalled_generation_gives_an_error_before_ten_seconds(cluster, station):
     client = station.create_stream(create_request())
     cluster.run_for(20)
     assert client.ending == "generation_stalled"
-    assert 8.9 < client.ended_at - client.token_times[-1] < 9.5
+    assert 7.9 < client.ended_at - client.token_times[-1] < 8.5
     assert station.generations[0].is_stopped
 
 

@@ -4,15 +4,16 @@ from collections.abc import Callable
 from math import exp, inf
 from typing import Final
 
-from orbitmesh.orbit.contact_plan import ContactPlan
+from orbitmesh.protocol.context import NodeContext
 from orbitmesh.protocol.environment import Cancellable, Environment
 from orbitmesh.routing.counters import RoutingCounters
 from orbitmesh.routing.duplicates import WINDOW_SIZE, DuplicateFilter
 from orbitmesh.routing.frames import Frame, Packet, encode_frame
 
 ACKNOWLEDGEMENT_DELAY_S: Final = 0.015
-LAZY_DELAY_S: Final = 0.1
-"""Added to the acknowledgement delay and the timeouts of a lazy packet."""
+MAX_LAZY_DELAY_S: Final = 0.1
+LAZY_BUDGET_SHARE: Final = 0.125
+"""A lazy packet's acknowledgement and timeouts wait this share of a token's time budget longer."""
 TIMER_SLACK_S: Final = 0.003
 """The timer may fire this long after a deadline, which saves replacing it for a small difference."""
 RETRANSMISSION_MARGIN_S: Final = 0.010
@@ -45,7 +46,7 @@ class Channel:
     def __init__(
         self,
         environment: Environment,
-        contact_plan: ContactPlan,
+        context: NodeContext,
         neighbor: int,
         counters: RoutingCounters,
         handle_silence_change: Callable[[], None],
@@ -54,7 +55,9 @@ class Channel:
         self.idle_time = -inf
         """The time at which the last queued frame has left."""
         self._environment = environment
-        self._contact_plan = contact_plan
+        self._contact_plan = context.contact_plan
+        budget_s = context.scenario.service.on_time_budget_s
+        self._lazy_delay_s = min(MAX_LAZY_DELAY_S, LAZY_BUDGET_SHARE * budget_s)
         self._neighbor = neighbor
         self._counters = counters
         self._handle_silence_change = handle_silence_change
@@ -81,7 +84,7 @@ class Channel:
         self._sequence += 1
         self._counters.sent_frames += 1
         self._transmit_frame(self._sequence, packet)
-        start_time = self.idle_time + (LAZY_DELAY_S if packet.is_lazy else 0.0)
+        start_time = self.idle_time + (self._lazy_delay_s if packet.is_lazy else 0.0)
         deadline = start_time + self._get_timeout()
         self._unacknowledged[self._sequence] = Transmission(packet, start_time, deadline)
         if deadline < self._retry_deadline:
@@ -103,7 +106,7 @@ class Channel:
             else:
                 self._counters.duplicate_frames += 1
             if packet is not None and packet.is_lazy:
-                deadline += LAZY_DELAY_S
+                deadline += self._lazy_delay_s
             self._acknowledgement_deadline = min(self._acknowledgement_deadline, deadline)
             pending.append(sequence)
             if self.is_silent:

@@ -30,9 +30,7 @@ class Link:
         """handle_change receives the link, and the packets that it can no longer deliver."""
         self.neighbor = neighbor
         self.is_up = False
-        self.channel = Channel(
-            environment, context.contact_plan, neighbor, counters, self._handle_state_change
-        )
+        self.channel = Channel(environment, context, neighbor, counters, self._handle_state_change)
         self.bulk_queue = BulkQueue(environment, self.channel, counters)
         self._environment = environment
         self._context = context

@@ -17,7 +17,7 @@ from orbitmesh.station.retention import ACTIVITY_INTERVAL_S
 from orbitmesh.station.stream_connection import DecodedToken, StreamConnection
 from orbitmesh.station.stream_records import SavedStream, StreamEntries, StreamFormatError
 
-GAP_TIMEOUT_S = 9.0
+GAP_TIMEOUT_S = 8.0
 """Leaves a margin for the error to reach the client within the promised 10 s."""
 STATUS_POLL_INTERVAL_S = 2.0
 """A stream that is saving no tokens checks this often for a DELETE at another station."""

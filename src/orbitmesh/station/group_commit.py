@@ -13,7 +13,7 @@ COALESCING_INTERVAL_S = 0.002
 """The least time between requests. A transaction after a longer idle time is sent at once."""
 MAX_GROUP_SIZE = 64
 RETRY_DELAY_S = 0.2
-OPERATION_TIMEOUT_S = 9.0
+OPERATION_TIMEOUT_S = 8.0
 PROBE_INTERVAL_S = 2.0
 REACHABILITY_TIMEOUT_S = PROBE_INTERVAL_S + STORE_TIMEOUT_S
 

@@ -41,7 +41,7 @@ MIGRATION_MIN_SAVED_TOKEN_TIMES = 2.0
 DEGRADED_PENALTY = 0.25
 DEGRADED_TIMEOUT_S = 45.0
 FAILED_TIMEOUT_S = 15.0
-BASE_ALLOWANCE_SHARE = 1.2
+BASE_ALLOWANCE_SHARE = 0.7
 TOKEN_ALLOWANCE_SHARE = 0.45
 """A prompt is computed on its decode lane if that is predicted to take at most these shares of the two parts
 of its allowance. The second is low because streams that arrive during a long prefill take its idle time."""

@@ -7,8 +7,8 @@ STALL_BACKOFF_DECAY = 0.9
 """A restart doubles the decode timeout and each token shortens it, so a slow lane cannot livelock."""
 REORDER_TIMEOUT_S = 0.3
 PREFILL_STALL_S = 5.0
-PROGRESS_TIMEOUT_S = 9.5
-REBUILD_TIMEOUT_S = 8.0
+PROGRESS_TIMEOUT_S = 8.5
+REBUILD_TIMEOUT_S = 7.0
 """Lost rows are recomputed only if the next token is then expected within this time of the last one."""
 
 
