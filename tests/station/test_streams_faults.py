@@ -36,6 +36,20 @@ def test_prefill_after_a_replay_may_exceed_ten_seconds(cluster, station):
     assert second.ending == ("length", 10)
 
 
+def test_token_that_another_station_generates_during_a_prefill_starts_the_gap_timeout(cluster, station):
+    first = station.create_stream(create_request(max_tokens=200))
+    cluster.run_for(1)
+    other_station = FakeStation(cluster, node_id=2)
+    other_station.prefill_s = 60
+    second = other_station.resume_stream(first.stream_id)
+    cluster.run_for(3)
+    third = other_station.resume_stream(first.stream_id)
+    cluster.run_for(20)
+    assert second.token_times[-1] > second.token_times[0] + 2
+    assert second.ending == "generation_stalled" and second.ended_at - second.token_times[-1] < 10
+    assert third.ending is None
+
+
 def test_store_outage_gives_errors_before_ten_seconds(cluster, station):
     decoding = station.create_stream(create_request(max_tokens=200))
     cluster.run_for(1)

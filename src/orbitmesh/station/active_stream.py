@@ -181,8 +181,10 @@ class ActiveStream:
         for connection in list(self.connections):
             if can_start or connection.is_resume:
                 self.has_started_connection = True
+                # A token after the first replay is new to the client, whichever station generated it.
+                is_new = is_newly_generated or connection.is_started
                 connection.send_start(self.stream_id, self.request)
-                connection.send_tokens(self.saved_tokens, self._environment.now, is_newly_generated)
+                connection.send_tokens(self.saved_tokens, self._environment.now, is_new)
                 if self._finish_reason is not None:
                     connection.send_finish(self._finish_reason, len(self.saved_tokens))
 
