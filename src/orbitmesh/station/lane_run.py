@@ -112,7 +112,14 @@ class LaneRun:
         self._is_opening = True
         self._open_time = self._environment.now
         self._request_number += 1
-        self._registry.network.send_bundle(self._create_requests(self.plan.stages, location, None))
+        if location and (location.stream_id, location.plan.lane) == (
+            self._listener.stream_id,
+            self.plan.lane,
+        ):
+            # This is a recovery, so the satellite that would distribute a bundle may have failed.
+            self._send_requests(self.plan.stages, location, None)
+        else:
+            self._registry.network.send_bundle(self._create_requests(self.plan.stages, location, None))
         self._timer = self._environment.call_at(self._open_time + RESEND_INTERVAL_S, self._check_replies)
 
     def start(self, position: int, location: RowLocation | None = None) -> None:
