@@ -1,0 +1,117 @@
+# An independent check of the promises
+
+`bench` was written together with the system, so a misreading of a promise could be in both. `audit/` is a
+second client and checker, written from the brief and the documents. It imports nothing from `orbitmesh`,
+and uses only `orbitmesh up`, the HTTP API, the admin API and `orbitmesh reference`. All figures are
+measured on real processes on one host with 32 cores, unless they say otherwise.
+
+    python -m audit run lumara --sessions 120 --seed 23 --output-directory DIR
+    python -m audit check DIR
+
+## The promises
+
+| Promise | Source | Check in `audit/checks.py` |
+| --- | --- | --- |
+| Token ids and state digests equal the reference | Brief | `reference_output` |
+| In order, with no gap or duplicate | Brief | `order` |
+| An acknowledged token never changes, nor do its epoch, text and trace | Brief, `store.md` | `immutability` |
+| Acknowledged tokens are saved, and survive a restart | Brief, `operations.md` | `durability` |
+| One committed epoch per token | Brief, `epochs.md` | `single_epoch` |
+| No silent truncation | Brief | `no_truncation` |
+| No gap over 10 s without an error, from a connection's first new token | Brief, interface | `gaps` |
+| A running station sends keep-alives, and answers within 12 s | `api.md` | `responsiveness` |
+| A prefill without progress ends in an error after 10 s (2 s of tolerance) | Interface | `prefill_timeout` |
+| Refusals are 429 or 503 with `Retry-After`; no `token_conflict` or `internal_error` | `api.md` | `errors` |
+| One stream per `Idempotency-Key`, also in a race; 422 for another body | `store.md` | `idempotency`, `errors` |
+| `DELETE` ends a stream for good | `store.md` | `deletion` |
+| An unfinished stream continues after a restart (the 40 shortest) | `api.md` | `continuation` |
+| A standby controller takes over, nodes return, epochs persist | `epochs.md` | `recovery` |
+| No process outlives the launcher | Interface | `process_exit` |
+
+Not checked here: the 1.5x bound on p99 ITL, which needs a pair of runs without node faults
+(`orbitmesh verify --baseline`); retention; API keys; several hosts; power loss. A chat's prompt token ids
+are the station's own; half of the sessions send token ids instead. A trace is what the satellites report.
+
+## The run
+
+Sessions start over 30 s and run until 180 s. Of the turns, 15% are traced, 10% disconnect and resume at an
+earlier index, 10% race at two stations with one key, and 5% are deleted. The store is etcd.
+
+| Time, s | Faults |
+| --- | --- |
+| 20 to 58 | Wipe the five busiest satellites for 80 s, which forces new epochs. Then kill, pause, wipe and isolate the five busiest |
+| 54, 88, 144 | Kill, wipe and pause an etcd member, each time another |
+| 67, 104 | Kill, then pause, the leading controller |
+| 72, 122 | Kill, then pause, both members of the busiest pair |
+| 80, 96 | Cut 15% of the links, then every link between the planes of the busiest pair |
+| 114, 130, 154 | Kill, pause and isolate the busiest station |
+| 178, 180 | Pause two etcd members, then send SIGKILL to the launcher |
+
+After the restart, every stream is replayed **with all satellites isolated**. Decoding is deterministic, so
+with satellites a lost token would be computed again and look saved.
+
+## Each check can fail
+
+Every run plants 27 defects in copies of its own record (`audit/mutations.py`), and fails unless each is
+reported. In addition, `small` ran with a station that sends tokens before they are saved and has no gap or
+prefill timeout. The audit reported 11 violations of `durability`, 356 of `immutability`, 3 of `gaps`, 3 of
+`prefill_timeout`, 11 of `errors` and 9 of `continuation`.
+
+## Results
+
+Every run is listed. Other work shared the host during most of them, and all exceed the 5 ms of lateness at
+which latency figures are valid. They are evidence about correctness only.
+
+| Run | Commit | Sessions, seed | Tokens (traced) | Epochs of tokens | Lateness p99 | Result |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1, `small` | abcb610 | 14, 11 | 5,764 (915) | 3 | 11 ms; 487 ms after the restart | `responsiveness` and `continuation` fail |
+| 2, `small` | abcb610 | 14, 11 | 5,547 (658) | 3 | 172 ms; 2 ms after the restart | All pass |
+| 3, `lumara` | c9b6744 | 300, 23 | 10,762 (1,884) | 1 | 509 ms | **`gaps` fails 3 times** |
+| 4, `lumara` | 3a41d6e | 120, 23 | 21,633 (3,339) | 2 | 266 ms | All pass |
+
+No run had a wrong, changed, lost or reordered token, a mixed epoch or a silent truncation.
+
+**Run 1** failed only in its last minute, when a full-size cluster saturated the same cores: stations fell
+silent and the store timed out. Run 2 repeated it to test that explanation, and agrees with it.
+
+**Run 3 found a defect.** A resumed connection was rebuilding KV rows when a second connection to the same
+stream arrived at its station. The station loaded the stream for the second, and passed the first the tokens
+that another station had generated meanwhile. It treated them as a replay, so they started no timeout, and
+gaps of 17, 24 and 30 s followed without an error. Since 3a41d6e any token after a connection's first replay
+starts the timeout. A test in virtual time fails without that change.
+
+**Run 3 also collapsed.** The sessions start three times as fast as those of `chat` and pause less, which
+saturated the host at about 30 s. Output fell from 280 tokens/s at 45 s to zero at 120 s and stayed there,
+while the load average climbed to 860 and clients resumed after 2,965 `generation_stalled` errors. Every
+error was explicit and nothing was lost, but the later faults hit no flowing tokens. That is why run 4 has
+fewer sessions. The likely cause, not confirmed, is that nodes take late neighbors for failed ones, and that
+each retry adds prefill work.
+
+**Resuming is not always quick.** In run 4 the longest gap within a connection was 8.3 s. Across connections,
+45 of 313 streams had a gap over 10 s, the longest 54 s. The interface counts the wait on a resumed connection
+as prefill, and allows it.
+
+## Two changes to the checker of `bench`
+
+**A replay's first connection is a resume (c536770): correct.** It is the same GET as any resume, and its
+saved tokens are not newly generated. The change had no test, and now has one. The heuristic behind it has a
+blind spot in both checkers: a stall that follows a new token within the first second of a resume is missed.
+
+**Stopping the clock while a station is paused: rejected.** In fault seeds 428 and 575 a station is paused
+during a stall, before its error is due. The interface excuses the station, and makes the client responsible
+instead. With only the 5 s silence timeout, the client waited for up to 13 s; the first run above shows 11 to
+13 s on four real connections. The brief allows 10 s, so the client was at fault.
+
+Since abcb610 the client resumes elsewhere 9.8 s after a new token. Alone, that would hide a station that
+never sends its error, so the checker keeps its 10 s limit and gains a rule: that timeout is a violation
+unless a recorded fault pauses the station. Simulated in virtual time:
+
+| Code | Result |
+| --- | --- |
+| Nodes of 310eef6, old client | Seeds 428 and 575 fail |
+| Nodes of 310eef6, new client | Both pass |
+| abcb610 | Seeds 0 to 47 and 575 pass |
+| abcb610 with a station that never sends the gap error | 9 of seeds 0 to 23 fail |
+
+The audit's own client has no such timeout, so that it sees when the station's error arrives. Its `gaps` check
+therefore excuses a gap whose tenth second falls in a pause of that station.
