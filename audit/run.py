@@ -91,7 +91,7 @@ class AuditRun:
         time_s, status = time.monotonic(), await self._cluster.call_admin("/status")
         leaders = [n["name"] for n in status["nodes"] if n.get("leader") and n["state"] == "running"]
         stopped_nodes = [node["name"] for node in status["nodes"] if node["state"] != "running"]
-        figures = [status[key] for key in ("epoch", "migrated_bytes", "lateness_p99_ms")]
+        figures = (status["epoch"], status["migrated_bytes"], status["lateness_p99_ms"])
         samples = self.record.samples
         if not samples or samples[-1].epoch != status["epoch"] or len(samples) % 5 == 0:
             known = {(plan["lane"], plan["epoch"]) for plan in self.record.plans}

@@ -68,8 +68,10 @@ which latency figures are valid. They are evidence about correctness only.
 | 2, `small` | abcb610 | 14, 11 | 5,547 (658) | 3 | 172 ms; 2 ms after the restart | All pass |
 | 3, `lumara` | c9b6744 | 300, 23 | 10,762 (1,884) | 1 | 509 ms | **`gaps` fails 3 times** |
 | 4, `lumara` | 3a41d6e | 120, 23 | 21,633 (3,339) | 2 | 266 ms | All pass |
+| 5, `lumara` | 3a41d6e | 300, 23 | 20,965 (3,379) | 1 | 487 ms | All pass, but output collapses |
 
-No run had a wrong, changed, lost or reordered token, a mixed epoch or a silent truncation.
+No run had a wrong, changed, lost or reordered token, a mixed epoch or a silent truncation. The evidence
+for epoch changes is thin: one traced stream crossed one at full size, and three in each run on `small`.
 
 **Run 1** failed only in its last minute, when a full-size cluster saturated the same cores: stations fell
 silent and the store timed out. Run 2 repeated it to test that explanation, and agrees with it.
@@ -80,12 +82,14 @@ that another station had generated meanwhile. It treated them as a replay, so th
 gaps of 17, 24 and 30 s followed without an error. Since 3a41d6e any token after a connection's first replay
 starts the timeout. A test in virtual time fails without that change.
 
-**Run 3 also collapsed.** The sessions start three times as fast as those of `chat` and pause less, which
-saturated the host at about 30 s. Output fell from 280 tokens/s at 45 s to zero at 120 s and stayed there,
+**Runs 3 and 5 collapsed.** The sessions start three times as fast as those of `chat` and pause less, which
+saturated the host at about 30 s. In run 3, output fell from 280 tokens/s at 45 s to zero at 120 s and stayed there,
 while the load average climbed to 860 and clients resumed after 2,965 `generation_stalled` errors. Every
 error was explicit and nothing was lost, but the later faults hit no flowing tokens. That is why run 4 has
 fewer sessions. The likely cause, not confirmed, is that nodes take late neighbors for failed ones, and that
-each retry adds prefill work.
+each retry adds prefill work. Run 5 repeated run 3 after the fix. Its longest gap within a connection was
+8.5 s, and it collapsed too: it held 320 tokens/s until the link cuts at 80 s, and reached zero at 140 s.
+**This collapse on a saturated host is not fixed.**
 
 **Resuming is not always quick.** In run 4 the longest gap within a connection was 8.3 s. Across connections,
 45 of 313 streams had a gap over 10 s, the longest 54 s. The interface counts the wait on a resumed connection
