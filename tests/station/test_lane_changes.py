@@ -2,7 +2,7 @@
 
 import msgspec
 
-from orbitmesh.protocol.data_messages import Handoff
+from orbitmesh.protocol.data_messages import Handoff, RowsReply
 from tests.support.mesh_client import create_token_ids, filter_messages, open_stream, record_messages
 from tests.support.mesh_cluster import create_lane, start_mesh
 
@@ -58,3 +58,23 @@ def test_lane_that_is_slower_than_its_forecast_does_not_livelock(tiny_model, mon
     send = filter_messages(monkeypatch, delay_handoff)
     stream.check_reply()
     assert stream.get_max_gap() > 1.5
+
+
+def test_migration_with_a_slow_copy_needs_no_restart(tiny_model, monkeypatch):
+    """Both members of the first stage wait for the newest rows for longer than a partner is trusted."""
+    plan = (create_lane(0), create_lane(1, first_slot=2))
+    cluster = start_mesh(tiny_model, plan, "board.gflops=0.4", "emulation.start_time_s=60")
+    stream = open_stream(cluster, create_token_ids(2), 400)
+
+    def delay_rows(network, destination, message) -> bool:
+        if isinstance(message, RowsReply):
+            arguments = (network._node_id, send, network, destination, message)
+            cluster.call_at(cluster.now + 0.85, cluster.call_node, *arguments)
+        return not isinstance(message, RowsReply)
+
+    send = filter_messages(monkeypatch, delay_rows)
+    stream.wait_for_end(1000)
+    stream.check_reply()
+    status = cluster.get_node(stream.station).get_status()
+    assert status["stream_migration_total"] > 0
+    assert "restart_total" not in status

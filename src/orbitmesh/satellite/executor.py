@@ -26,7 +26,7 @@ MAX_CHUNK_GROWTH: Final = 4
 DECODE_CHECK_INTERVAL_S: Final = 0.2
 PREFILL_CHECK_INTERVAL_S: Final = 1.0
 COPY_CHECK_COUNT: Final = 3
-"""The number of checks for which a blocked visit waits for a row copy in progress."""
+"""The number of checks for which a row copy in progress may keep the partner waiting."""
 
 
 class Executor:
@@ -51,9 +51,10 @@ class Executor:
 
     def feed_prompt(self, run: Run) -> None:
         """Admit the next chunks of the run's known tokens to the first stage."""
-        if self._is_feeding or run.feed_position is None:
+        request = run.start_request
+        if self._is_feeding or request is None:
             return
-        request, credit = run.request, run.request.credit
+        credit = request.credit
         plan = self._inventory.get_plan(request.lane, credit.epoch, credit.plan_digest)
         end_position = min(len(request.token_ids), credit.end_position)
         prefill_count = end_position - (request.start_position or 0)
@@ -206,8 +207,12 @@ class Executor:
         if not visit.is_oldest():
             return
         visit.check_count += 1
-        if visit.is_blocked:
-            if visit.check_count > (COPY_CHECK_COUNT if run.row_copy else visit.header.is_prefill):
+        if visit.is_blocked and run.row_copy:
+            # The partner may be copying too, so the visit stays: whoever has the rows first computes it.
+            if visit.check_count > COPY_CHECK_COUNT:
+                self._report_absence(run)
+        elif visit.is_blocked:
+            if visit.check_count > visit.header.is_prefill:
                 run.is_missing_rows = True
                 self._withdraw(run)
         elif visit.role is not Role.SOLO:
@@ -237,6 +242,9 @@ class Executor:
     def _withdraw(self, run: Run) -> None:
         """Leave the run's passes to the partner."""
         self.drop_visits(run)
+        self._report_absence(run)
+
+    def _report_absence(self, run: Run) -> None:
         if run.partner is not None:
             self._network.send(run.partner, Presence(run.run_id, is_present=False))
 

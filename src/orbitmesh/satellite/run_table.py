@@ -61,8 +61,8 @@ class RunTable:
             self._copy_rows(run)
         if request.start_position is None:
             self._report_rows(run)
-        elif run.stage.first_step == 0 and run.feed_position is None:
-            run.feed_position = request.start_position
+        elif run.stage.first_step == 0 and run.start_request is None:
+            run.start_request, run.feed_position = request, request.start_position
             self._executor.feed_prompt(run)
 
     def _create_run(self, station: int, request: OpenRun) -> Run | None:
@@ -135,7 +135,7 @@ class RunTable:
         del self._runs[run.run_id]
         if run.row_copy:
             run.row_copy.cancel()
-        run.row_copy = run.feed_position = None
+        run.row_copy = run.start_request = None
         self._executor.drop_visits(run)
         self._cache.release_stream(run.stream, self._environment.now + cache_s)
 

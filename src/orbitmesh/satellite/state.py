@@ -40,7 +40,9 @@ class Run:
     partials: dict[int, dict[int, Partial]] = field(default_factory=dict)
     """The partner's shares that are not yet joined, by position and step."""
     row_copy: RowCopy | None = None
-    feed_position: int | None = None
+    start_request: OpenRun | None = None
+    """The request whose tokens the first stage admits. A later request also lists generated tokens."""
+    feed_position: int = 0
     """The next prompt position that the first stage admits."""
     next_header: PassHeader | None = None
     """The pass that the head stage starts as soon as the credit allows."""
