@@ -78,3 +78,12 @@ The cluster starts at 7.6 GB (proportional set size). Under load it grew by 2 GB
 between a prefill operation and its board handle kept every stream's rows alive until a garbage collection that
 was configured to be rare. The cycle is broken, rows above 66 KB are mapped so that they return to the kernel, and
 rows that another lane has taken over expire after 15 s.
+
+## Still open
+
+- **A saturated host can still collapse under faults** ([promise-check.md](promise-check.md)), as did `lumara-4x` on
+  192 cores and `lumara-small-memory` on 64. Errors cause resumes, and resumes cause copies and prefill. Admission
+  needs a signal of host delay and a slow start.
+- **The tail on `lumara-fast` is unexplained.** I blamed lazy acknowledgements and cut their delay from 100 to 25 ms
+  there. On four hosts without link failures p99 was 277 ms before and 273 ms after.
+- Memory at the end of `chat` is 15.7 GB, of which KV rows are about 4 GB (calculated).

@@ -53,3 +53,15 @@ and 708 / 807 ms with sharded pairs, before the overlap of [overlap.md](overlap.
 I assumed that both members always have the same pass header. With a per-pass overlap flag they can differ after
 a duplicate, and shares with different unit ranges were joined. The fault simulation found it
 ([failover.md](failover.md)). A share now names its split.
+
+## Gaps of 3 s after a satellite's loss
+
+With contexts of 1,500 tokens and one random satellite killed every 2 s (59 kills, 56 streams, measured on eight
+hosts), 9 gaps exceeded 2 s. Nearly all were close to 3 s.
+
+- **First guess:** during a migration both members wait for the newest rows, both withdraw, and the station
+  restarts the run. A test in virtual time reproduces that, and a member now keeps its visit during a copy. The
+  measured run still had 6 such gaps.
+- **Second cause:** fault seed 772 crashed on shares of different sizes. The first stage fed its prompt from the
+  run's latest request, and a repair request lists generated tokens too. A live position was admitted again as a
+  prefill chunk, at background priority. The first stage now keeps the request that started it.
