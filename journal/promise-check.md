@@ -69,6 +69,7 @@ which latency figures are valid. They are evidence about correctness only.
 | 3, `lumara` | c9b6744 | 300, 23 | 10,762 (1,884) | 1 | 509 ms | **`gaps` fails 3 times** |
 | 4, `lumara` | 3a41d6e | 120, 23 | 21,633 (3,339) | 2 | 266 ms | All pass |
 | 5, `lumara` | 3a41d6e | 300, 23 | 20,965 (3,379) | 1 | 487 ms | All pass, but output collapses |
+| 6, `lumara` | fab8b2b | 120, 24 | (3,849) | 4 | 233 ms | All pass |
 
 No run had a wrong, changed, lost or reordered token, a mixed epoch or a silent truncation. The evidence
 for epoch changes is thin: one traced stream crossed one at full size, and three in each run on `small`.
