@@ -111,6 +111,20 @@ def test_short_lateness_keeps_the_schedule_and_a_long_pause_jumps(tiny_model, so
     assert get_percentile_ms(shared.get_lateness_histogram(), 1.0) > 650
 
 
+def test_lateness_follows_late_events_and_bounds_one_pause(tiny_model, sockets, book):
+    shared, (driver, _) = create_drivers(tiny_model, sockets, book, 1000)
+    environment = driver.environment
+    for _ in range(100):
+        environment.call_at(environment.now, int)
+    shared.clock.advance_time(environment.now + 0.0004)
+    driver.run_due_timers()
+    assert environment.lateness_s > 0.00035
+    environment.call_at(environment.now, int)
+    shared.clock.advance_time(environment.now + 60)
+    driver.run_due_timers()
+    assert 0.01 < environment.lateness_s < 0.05
+
+
 def test_large_frame_between_hosts_carries_its_remaining_delay(sockets, book):
     books = [AddressBook(book.addresses, frozenset((node,)), b"key") for node in range(2)]
     sender = DatagramEndpoint(0, sockets[0], books[0], create_clock(100))

@@ -51,6 +51,7 @@ class EmulatedEnvironment(NodeClock):
         self.node_id = node_id
         self.random = random
         self.disk = disk
+        self.lateness_s = 0.0
         self._driver = driver
         self._has_links = node_id < context.nodes.stations.stop
         self._board = Board(self, context.costs)

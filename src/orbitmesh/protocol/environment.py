@@ -41,6 +41,11 @@ class Environment(Protocol):
     random: Random
     """Seeded in the simulator, unpredictable in a real process. Differs after each restart."""
     disk: Disk
+    lateness_s: float
+    """How long after their emulated times the node's recent events ran, as a moving average over events.
+
+    It is 0.0 in the simulator, unless a test sets it.
+    """
 
     @property
     def wall_time(self) -> float:

@@ -25,6 +25,10 @@ COALESCING_DELAY_S: Final = 0.0007
 """Real time by which a wake-up is postponed, so that nearby events share it. It counts as lateness."""
 READ_DELAY_S: Final = 0.001
 """Real time by which a frame may be late if that lets it share the wake-up of a timer."""
+LATENESS_WEIGHT: Final = 0.05
+"""The weight of each event in Environment.lateness_s."""
+MAX_LATENESS_SAMPLE_S: Final = 0.25
+"""Limits what one paused event adds to Environment.lateness_s."""
 BINS_PER_NATURAL_LOG: Final = BINS_PER_OCTAVE / math.log(2)
 _sleep: Final = time.sleep
 _select: Final = select.select
@@ -126,6 +130,7 @@ class ProcessDriver:
     def run_due_timers(self) -> float:
         """Run the timers that are due on entry, and return the time of entry."""
         end_time = self._clock.get_time()
+        environment = self.environment
         is_first_event = True
         while timer := self.timers.pop_due_timer(end_time):
             event_time = max(timer.time, self._resume_time)
@@ -134,9 +139,11 @@ class ProcessDriver:
             lateness_s = present - event_time
             index = int(BINS_PER_NATURAL_LOG * math.log(1.0 + lateness_s / LATENESS_UNIT_S))
             self._lateness_counts[index if index < BIN_COUNT else -1] += 1
+            sample_s = min(lateness_s, MAX_LATENESS_SAMPLE_S)
+            environment.lateness_s += LATENESS_WEIGHT * (sample_s - environment.lateness_s)
             if lateness_s * self._time_scale > PAUSE_THRESHOLD_S:
                 event_time = self._resume_time = present
-            self.environment.advance_time(event_time)
+            environment.advance_time(event_time)
             timer.callback(*timer.arguments)
         return end_time
 
