@@ -58,3 +58,26 @@ def test_utilization_follows_the_recent_busy_share(simulation):
     assert (entry["utilization"], entry["busy_s"]) == (pytest.approx(0.25, abs=0.02), pytest.approx(15))
     simulation.run_until(120)
     assert simulation.get_status()["nodes"][0]["utilization"] < 0.001
+
+
+def test_committed_work_preempts_but_is_not_preempted_and_is_charged(simulation):
+    environment = simulation.get_node(0).environment
+    submit_operation(simulation, "preempted", 5)
+    simulation.run_until(0.25)
+    environment.advance_time(simulation.now)
+    assert environment.commit_operation(ONE_SECOND_WORK, 3) == pytest.approx(1.25)
+    simulation.run_until(0.5)
+    submit_operation(simulation, "cancelled", 0).cancel()
+    submit_operation(simulation, "urgent", 1)
+    assert get_completions(simulation) == [(2.25, "urgent"), (3.0, "preempted")]
+    environment.advance_time(60)
+    assert environment.commit_operation(ONE_SECOND_WORK, 0) == pytest.approx(61)
+    assert environment.commit_operation(ONE_SECOND_WORK, 0) == pytest.approx(62)
+    environment.advance_time(70)
+    assert environment.get_report().busy_s == pytest.approx(5)
+
+
+def test_commit_is_refused_behind_an_operation_that_would_run_first(simulation):
+    submit_operation(simulation, "running", 2)
+    assert simulation.get_node(0).environment.commit_operation(ONE_SECOND_WORK, 2) is None
+    assert get_completions(simulation) == [(1.0, "running")]

@@ -1,4 +1,5 @@
 import itertools
+from random import Random
 
 import pytest
 
@@ -119,3 +120,43 @@ def test_terrestrial_delay_and_store_round_trip(simulation):
         (0.05, {}),
         (0.05, {"a": b"1"}),
     ]
+
+
+def test_reserved_frame_arrives_with_one_that_is_sent_at_its_ready_time(simulation):
+    simulation.get_node(0).environment.reserve_frame(1, b"a", 20_000, 0.5)
+    simulation.send_frame(0.5, 1, 0, b"a", 20_000)
+    simulation.run_until(1)
+    assert simulation.get_node(1).frames[0][0] == pytest.approx(simulation.get_node(0).frames[0][0], abs=1e-9)
+
+
+def test_frame_goes_before_a_reservation_only_if_it_fits(simulation):
+    simulation.get_node(0).environment.reserve_frame(1, b"r", 124_935, 0.01)
+    simulation.send_frame(0, 0, 1, b"a", 999_935)
+    simulation.send_frame(0, 0, 1, b"b", 999_935)
+    simulation.run_until(1)
+    delay_s = simulation.context.contact_plan.get_delay(0, 1, 0)
+    arrivals = {frame: time - delay_s for time, _, frame in simulation.get_node(1).frames}
+    assert arrivals == pytest.approx({b"a": 0.008, b"r": 0.011, b"b": 0.019}, abs=1e-9)
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_frames_never_overlap_or_leave_early_among_reservations(simulation, seed):
+    random, environment = Random(seed), simulation.get_node(0).environment
+    frames = {}
+    for index in range(500):
+        simulation.run_until(simulation.now + random.uniform(0, 0.012))
+        environment.advance_time(simulation.now)
+        frame, byte_count, ready_time = b"%04d" % index, random.randrange(100, 600_000), simulation.now
+        if random.random() < 0.5:
+            ready_time += random.uniform(0, 0.01)
+            environment.reserve_frame(1, frame, byte_count - 68, ready_time)
+        else:
+            environment.transmit_frame(1, frame, byte_count - 68)
+        frames[frame] = (ready_time, byte_count * 8e-9)
+    simulation.run_until(60)
+    delay_s, previous_end_time = simulation.context.contact_plan.get_delay(0, 1, 0), 0
+    for time, _, frame in simulation.get_node(1).frames:
+        ready_time, duration_s = frames.pop(frame)
+        assert time - delay_s - duration_s >= max(ready_time, previous_end_time) - 1e-9
+        previous_end_time = time - delay_s
+    assert not frames

@@ -2,6 +2,7 @@
 
 import pytest
 
+from orbitmesh.protocol.data_messages import RowsReply
 from orbitmesh.routing.bulk_queue import MAX_QUEUED_PACKETS
 from orbitmesh.routing.duplicates import WINDOW_SIZE, DuplicateFilter
 from orbitmesh.routing.frames import Frame, Packet, encode_frame
@@ -143,3 +144,20 @@ def test_truncated_and_malformed_frames_are_counted_and_dropped(mesh):
     mesh.networks[B].handle_terrestrial(A, b"")
     assert mesh.sum_status("malformed_frames") == len(frames) + 1
     assert not mesh.deliveries
+
+
+def test_reserved_packet_takes_no_detour_before_its_ready_time(mesh):
+    mesh.networks[A].send_at(B, RowsReply(7, 1, b""), 0.05)
+    mesh.set_cut(A, B)
+    mesh.run_for(1)
+    assert mesh.get_delivered_ids() == [7]
+    assert min(time for time, *_, frame, _ in mesh.frames if frame.packet) >= 0.05
+
+
+def test_reservation_does_not_delay_an_acknowledgement(mesh):
+    mesh.send(B, A, 1)
+    mesh.run_for(0.005)
+    mesh.networks[A].send_at(B, RowsReply(2, 1, b""), 0.1)
+    mesh.run_for(1)
+    assert mesh.get_delivered_ids() == [1, 2]
+    assert mesh.sum_status("retransmitted_frames") == 0

@@ -48,6 +48,10 @@ class FakeEnvironment:
     def transmit_frame(self, neighbor, frame, extra_bytes):
         return self.mesh.transmit_frame(self.node_id, neighbor, frame, extra_bytes) + self.skew_s
 
+    def reserve_frame(self, neighbor, frame, extra_bytes, ready_time):
+        self.call_at(ready_time, self.transmit_frame, neighbor, frame, extra_bytes)
+        return ready_time
+
     def send_terrestrial(self, destination, payload):
         self.mesh.call_at(
             self.mesh.now, self.mesh.networks[destination].handle_terrestrial, self.node_id, payload

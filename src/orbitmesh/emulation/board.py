@@ -46,6 +46,8 @@ class Board:
         self._running: Operation | None = None
         self._timer: Timer | None = None
         self._accounted_time = clock.time
+        self._committed_time = clock.time
+        """The end of the committed work. The running operation makes progress only after it."""
         self._sequence_number = 0
         self._utilization = 0.0
         self._busy_s = 0.0
@@ -67,6 +69,19 @@ class Board:
         self._start_next()
         return operation
 
+    def commit_operation(self, work: Work, priority: float) -> float | None:
+        self._start_next()
+        running = self._running
+        if running is not None:
+            if running.priority <= priority:
+                return None
+            self._stop_running(running)
+            self._enqueue_operation(running)
+        self._account_time()
+        self._committed_time = self._get_start_time() + self._costs.get_duration(work)
+        self._start_next()
+        return self._committed_time + self._clock.skew_s
+
     def cancel_operation(self, operation: Operation) -> None:
         operation.callback = None
         if self._running is operation:
@@ -83,12 +98,16 @@ class Board:
         self._account_time()
         return self._busy_s
 
+    def _get_start_time(self) -> float:
+        time = self._clock.time
+        return time if time > self._committed_time else self._committed_time
+
     def _enqueue_operation(self, operation: Operation) -> None:
         heappush(self._waiting, (operation.priority, operation.sequence_number, operation))
 
     def _stop_running(self, operation: Operation) -> None:
         assert self._timer is not None
-        operation.remaining_s = self._timer.time - self._clock.time
+        operation.remaining_s = self._timer.time - self._get_start_time()
         self._timer.cancel()
         self._account_time()
         self._running = None
@@ -100,10 +119,8 @@ class Board:
                 self._start_operation(operation)
 
     def _start_operation(self, operation: Operation) -> None:
-        clock = self._clock
-        if clock.time != self._accounted_time:
-            self._account_time()
-        self._timer = clock.add_timer(clock.time + operation.remaining_s, self._finish)
+        self._account_time()
+        self._timer = self._clock.add_timer(self._get_start_time() + operation.remaining_s, self._finish)
         self._running = operation
 
     def _finish(self) -> None:
@@ -115,11 +132,15 @@ class Board:
         self._start_next()
 
     def _account_time(self) -> None:
-        elapsed_s = self._clock.time - self._accounted_time
-        self._accounted_time = self._clock.time
-        decay = exp(-elapsed_s / UTILIZATION_TIME_CONSTANT_S)
-        if self._running is None:
-            self._utilization *= decay
-        else:
-            self._utilization = 1.0 - (1.0 - self._utilization) * decay
-            self._busy_s += elapsed_s
+        time = self._clock.time
+        busy_end_time = self._committed_time if self._running is None else time
+        if busy_end_time > time:
+            busy_end_time = time
+        if busy_end_time > self._accounted_time:
+            busy_s = busy_end_time - self._accounted_time
+            self._utilization = 1.0 - (1.0 - self._utilization) * exp(-busy_s / UTILIZATION_TIME_CONSTANT_S)
+            self._busy_s += busy_s
+            self._accounted_time = busy_end_time
+        if time > self._accounted_time:
+            self._utilization *= exp((self._accounted_time - time) / UTILIZATION_TIME_CONSTANT_S)
+            self._accounted_time = time

@@ -61,8 +61,10 @@ class EmulatedEnvironment(NodeClock):
             node_id, self, context, driver.deliver_terrestrial, driver.execute_transactions
         )
         self.run_operation = self._board.run_operation
+        self.commit_operation = self._board.commit_operation
         self.get_utilization = self._board.get_utilization
         self.transmit_frame = self._links.transmit_frame
+        self.reserve_frame = self._links.reserve_frame
         self.receive_frame = self._links.receive_frame
         self.receive_terrestrial = self._terrestrial.receive_payload
         self.request_store = self._terrestrial.request_store

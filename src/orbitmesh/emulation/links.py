@@ -26,8 +26,17 @@ class Transmitter:
 
     seconds_per_byte: float
     idle_time: float = -math.inf
+    """The end of the last frame, without the reserved one."""
+    reserved_start_time: float = math.inf
+    reserved_end_time: float = -math.inf
     delay_s: float = 0.0
-    delay_expiry_time: float = -math.inf
+    delay_start_time: float = -math.inf
+
+    def close_gap(self) -> None:
+        """Put all further frames after the reserved one."""
+        if self.reserved_end_time > self.idle_time:
+            self.idle_time = self.reserved_end_time
+        self.reserved_start_time = math.inf
 
 
 class Links:
@@ -73,14 +82,42 @@ class Links:
 
     def transmit_frame(self, neighbor: int, frame: bytes, extra_bytes: int) -> float:
         """Queue frame, decide whether it is lost, and return the node's time when its last bit leaves."""
+        transmitter = self._transmitters.get(neighbor) or self._add_transmitter(neighbor)
+        duration_s = self._count_bytes(frame, extra_bytes) * transmitter.seconds_per_byte
+        if max(transmitter.idle_time, self._clock.time) + duration_s > transmitter.reserved_start_time:
+            transmitter.close_gap()
+        start_time = max(transmitter.idle_time, self._clock.time)
+        transmitter.idle_time = start_time + duration_s
+        return self._propagate_frame(neighbor, transmitter, frame, start_time, transmitter.idle_time)
+
+    def reserve_frame(self, neighbor: int, frame: bytes, extra_bytes: int, ready_time: float) -> float:
+        """Like transmit_frame, but start at the node's time ready_time or later."""
+        transmitter = self._transmitters.get(neighbor) or self._add_transmitter(neighbor)
+        duration_s = self._count_bytes(frame, extra_bytes) * transmitter.seconds_per_byte
+        transmitter.close_gap()
+        start_time = max(max(transmitter.idle_time, self._clock.time), ready_time - self._clock.skew_s)
+        transmitter.reserved_start_time = start_time
+        transmitter.reserved_end_time = start_time + duration_s
+        return self._propagate_frame(neighbor, transmitter, frame, start_time, transmitter.reserved_end_time)
+
+    def receive_frame(self, neighbor: int, frame: bytes) -> None:
+        """Pass frame to the node, unless a fault that the sender could not foresee has lost it."""
+        if self._has_faults:
+            faults = self.faults
+            if faults.is_isolated or neighbor in faults.cut_neighbors or neighbor in faults.dropped_sources:
+                return
+        self._node.handle_frame(neighbor, frame)
+
+    def _count_bytes(self, frame: bytes, extra_bytes: int) -> int:
         byte_count = FRAME_HEADER_BYTES + len(frame) + extra_bytes
         if byte_count > self._max_frame_bytes:
             raise ValueError(f"frame of {byte_count} bytes exceeds max_frame_bytes={self._max_frame_bytes}")
-        transmitter = self._transmitters.get(neighbor) or self._add_transmitter(neighbor)
-        clock = self._clock
-        start_time = transmitter.idle_time if transmitter.idle_time > clock.time else clock.time
-        end_time = transmitter.idle_time = start_time + byte_count * transmitter.seconds_per_byte
-        if end_time > transmitter.delay_expiry_time:
+        return byte_count
+
+    def _propagate_frame(
+        self, neighbor: int, transmitter: Transmitter, frame: bytes, start_time: float, end_time: float
+    ) -> float:
+        if not transmitter.delay_start_time <= end_time <= transmitter.delay_start_time + DELAY_CACHE_S:
             self._update_delay(neighbor, transmitter, end_time)
         arrival_time = end_time + transmitter.delay_s
         if arrival_time < self._next_change_time:
@@ -91,15 +128,7 @@ class Links:
         is_isolated = self._has_faults and self.faults.is_isolated
         if is_live and self._draw_uniform() >= self._loss_probability and not is_isolated:
             self._deliver_frame(self._node_id, neighbor, arrival_time, frame)
-        return end_time + clock.skew_s
-
-    def receive_frame(self, neighbor: int, frame: bytes) -> None:
-        """Pass frame to the node, unless a fault that the sender could not foresee has lost it."""
-        if self._has_faults:
-            faults = self.faults
-            if faults.is_isolated or neighbor in faults.cut_neighbors or neighbor in faults.dropped_sources:
-                return
-        self._node.handle_frame(neighbor, frame)
+        return end_time + self._clock.skew_s
 
     def _add_transmitter(self, neighbor: int) -> Transmitter:
         if not can_link(self._context, self._node_id, neighbor):
@@ -110,10 +139,10 @@ class Links:
         return transmitter
 
     def _update_delay(self, neighbor: int, transmitter: Transmitter, time: float) -> None:
-        transmitter.delay_expiry_time = time + DELAY_CACHE_S
+        transmitter.delay_start_time = time
         transmitter.delay_s = max(
             self._contact_plan.get_delay(self._node_id, neighbor, time),
-            self._contact_plan.get_delay(self._node_id, neighbor, transmitter.delay_expiry_time),
+            self._contact_plan.get_delay(self._node_id, neighbor, time + DELAY_CACHE_S),
         )
 
     def _is_live_during(self, neighbor: int, start_time: float, end_time: float) -> bool:

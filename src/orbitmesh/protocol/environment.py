@@ -59,6 +59,12 @@ class Environment(Protocol):
         The link charges 64 + len(frame) + extra_bytes. The frame may be lost without notice.
         """
 
+    def reserve_frame(self, neighbor: int, frame: bytes, extra_bytes: int, ready_time: float) -> float:
+        """Like transmit_frame, for a frame that starts no earlier than ready_time. It cannot be cancelled.
+
+        A frame that is queued later goes first if it ends before the reserved one starts.
+        """
+
     def send_terrestrial(self, destination: int, payload: bytes) -> None:
         """Send from a station or controller to another one. The payload may be lost without notice."""
 
@@ -68,6 +74,12 @@ class Environment(Protocol):
         """Call back when the board has spent the time that work costs.
 
         The lowest priority value runs and preempts the others. Equal values run in submission order.
+        """
+
+    def commit_operation(self, work: Work, priority: float) -> float | None:
+        """Spend the time that work costs without preemption or cancellation, and return when it ends.
+
+        Do nothing and return None if another operation of this or a lower priority value is pending.
         """
 
     def request_store(self, transactions: list[Transaction], callback: StoreCallback) -> None:

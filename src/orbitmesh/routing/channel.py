@@ -33,8 +33,10 @@ host makes live neighbors look silent, and the rerouted duplicates keep it slow 
 
 
 class Transmission:
-    def __init__(self, packet: Packet, start_time: float, deadline: float) -> None:
+    def __init__(self, packet: Packet, ready_time: float, start_time: float, deadline: float) -> None:
         self.packet = packet
+        self.ready_time = ready_time
+        """The packet must not enter any link before this time."""
         self.start_time = start_time
         self.deadline = deadline
         self.attempt_count = 1
@@ -53,7 +55,7 @@ class Channel:
     ) -> None:
         self.is_silent = False
         self.idle_time = -inf
-        """The time at which the last queued frame has left."""
+        """The time at which the last queued frame has left, not counting a reserved one."""
         self._environment = environment
         self._contact_plan = context.contact_plan
         budget_s = context.scenario.service.on_time_budget_s
@@ -77,16 +79,22 @@ class Channel:
         self._timer: Cancellable | None = None
         self._timer_time = inf
 
-    def send_packet(self, packet: Packet) -> None:
+    def send_packet(self, packet: Packet, ready_time: float = -inf) -> None:
+        """Send the packet now, or reserve the link for it if ready_time is given."""
         if len(self._unacknowledged) >= WINDOW_SIZE:
             self._counters.dropped_packets += 1
             return
         self._sequence += 1
         self._counters.sent_frames += 1
-        self._transmit_frame(self._sequence, packet)
-        start_time = self.idle_time + (self._lazy_delay_s if packet.is_lazy else 0.0)
+        if ready_time > self._environment.now:
+            start_time = self._reserve_frame(packet, ready_time)
+        else:
+            self._transmit_frame(self._sequence, packet)
+            start_time = self.idle_time
+        if packet.is_lazy:
+            start_time += self._lazy_delay_s
         deadline = start_time + self._get_timeout()
-        self._unacknowledged[self._sequence] = Transmission(packet, start_time, deadline)
+        self._unacknowledged[self._sequence] = Transmission(packet, ready_time, start_time, deadline)
         if deadline < self._retry_deadline:
             self._retry_deadline = deadline
         self._update_timer()
@@ -119,13 +127,13 @@ class Channel:
             self._handle_silence_change()
         return packet
 
-    def take_unacknowledged(self) -> list[Packet]:
-        """Stop retransmitting and probing, and return the packets that may not have arrived."""
-        packets = [transmission.packet for transmission in self._unacknowledged.values()]
+    def take_unacknowledged(self) -> list[Transmission]:
+        """Stop retransmitting and probing, and return the transmissions that may not have arrived."""
+        transmissions = list(self._unacknowledged.values())
         self._unacknowledged.clear()
         self._retry_deadline = inf
         self._update_timer()
-        return packets
+        return transmissions
 
     def start_probing(self) -> None:
         """Probe the silent neighbor until it acknowledges or take_unacknowledged is called."""
@@ -134,8 +142,8 @@ class Channel:
         self._update_timer()
 
     def _get_timeout(self) -> float:
-        if self.idle_time >= self._delay_expiry_time:
-            now = self._environment.now
+        now = self._environment.now
+        if now >= self._delay_expiry_time:
             self._delay_s = self._contact_plan.get_delay(self._environment.node_id, self._neighbor, now)
             self._delay_expiry_time = now + DELAY_CACHE_S
         timeout_s = 2 * self._delay_s + ACKNOWLEDGEMENT_DELAY_S + RETRANSMISSION_MARGIN_S
@@ -154,10 +162,20 @@ class Channel:
         self._excess_delay_s = max(self._get_excess_delay(), min(now - start_time, MAX_EXCESS_DELAY_S))
         self._excess_time = now
 
-    def _transmit_frame(self, sequence: int | None, packet: Packet | None) -> None:
+    def _encode_frame(self, sequence: int | None, packet: Packet | None) -> bytes:
         data = encode_frame(Frame(self._pending_acknowledgements, sequence, packet))
         self._pending_acknowledgements.clear()
         self._acknowledgement_deadline = inf
+        return data
+
+    def _reserve_frame(self, packet: Packet, ready_time: float) -> float:
+        if ready_time > self._acknowledgement_deadline:
+            self._transmit_acknowledgements()
+        data = self._encode_frame(self._sequence, packet)
+        return self._environment.reserve_frame(self._neighbor, data, packet.extra_bytes, ready_time)
+
+    def _transmit_frame(self, sequence: int | None, packet: Packet | None) -> None:
+        data = self._encode_frame(sequence, packet)
         extra_bytes = 0 if packet is None else packet.extra_bytes
         self.idle_time = self._environment.transmit_frame(self._neighbor, data, extra_bytes)
 

@@ -78,7 +78,13 @@ class Link:
     def _handle_state_change(self) -> None:
         packets = []
         if not self.is_up or self.channel.is_silent:
-            packets = self.channel.take_unacknowledged()
+            for transmission in self.channel.take_unacknowledged():
+                if transmission.ready_time > self._environment.now:
+                    self._environment.call_at(
+                        transmission.ready_time, self._handle_change, self, [transmission.packet]
+                    )
+                else:
+                    packets.append(transmission.packet)
             if self.is_up:
                 self.channel.start_probing()
         if not self.is_usable:

@@ -50,24 +50,20 @@ class Network:
         if destination == self._node_id:
             self._environment.call_at(self._environment.now, self._dispatch_message, destination, message)
             return
-        payload = encode_message(message)
         if self._is_terrestrial(destination):
-            self._environment.send_terrestrial(destination, payload)
+            self._environment.send_terrestrial(destination, encode_message(message))
             return
-        extra_bytes = message.get_extra_bytes(self._costs)
-        packet = Packet(
-            self._node_id,
-            destination,
-            payload,
-            extra_bytes,
-            is_bulk,
-            is_bulk or isinstance(message, LazyMessage),
-        )
+        packet = self._create_packet(destination, message, is_bulk)
         link = self._usable_links.get(destination)
         if link is None or is_bulk:
             self._forwarder.forward_packet(packet)
         else:
             link.channel.send_packet(packet)
+
+    def send_at(self, neighbor: int, message: Message, ready_time: float) -> None:
+        """Reserve the link to neighbor, which must be usable, for a message that leaves at ready_time."""
+        packet = self._create_packet(neighbor, message, False)
+        self._usable_links[neighbor].channel.send_packet(packet, ready_time)
 
     def send_bundle(self, messages: Mapping[int, Message]) -> None:
         """Send messages without tensors to a group of nearby satellites, with one packet for the long route.
@@ -135,6 +131,11 @@ class Network:
 
     def handle_link_change(self, neighbor: int, is_up: bool) -> None:
         self._get_link(neighbor).set_up(is_up)
+
+    def _create_packet(self, destination: int, message: Message, is_bulk: bool) -> Packet:
+        extra_bytes = message.get_extra_bytes(self._costs)
+        is_lazy = is_bulk or isinstance(message, LazyMessage)
+        return Packet(self._node_id, destination, encode_message(message), extra_bytes, is_bulk, is_lazy)
 
     def _unpack_bundle(self, source: int, bundle: Bundle) -> None:
         for destination, payload in bundle.payloads.items():

@@ -43,6 +43,7 @@ class BoardScheduler:
     def __init__(self, environment: Environment, context: NodeContext) -> None:
         self._environment = environment
         self._run_operation = environment.run_operation
+        self._commit_operation = environment.commit_operation
         self._flops_per_s = context.scenario.board.gflops * 1e9
         self._virtual_time = 0.0
         self._pending: dict[PrefillOperation, None] = {}
@@ -71,6 +72,10 @@ class BoardScheduler:
     ) -> Cancellable:
         """Like submit for a decode pass's priority, without the cost of packing a variable argument list."""
         return self._run_operation((duration * self._flops_per_s, 0.0), priority, callback, argument)
+
+    def commit_decode(self, duration: float, priority: float) -> float | None:
+        """Occupy the board irrevocably and return the end time, or None if an older pass has work ready."""
+        return self._commit_operation((duration * self._flops_per_s, 0.0), priority)
 
     def _start_prefill(self, operation: PrefillOperation, priority: float) -> None:
         work = (operation.duration * self._flops_per_s, 0.0)

@@ -20,11 +20,13 @@ class Exchange:
 
     def __init__(
         self,
+        pending: list["Exchange"],
         visit: Visit,
         share: bytes | HeadResult | None,
         total: Array | None,
         trace: list[TraceEntry] | None,
     ) -> None:
+        self.pending = pending
         self.visit = visit
         self.share = share
         """What the partner is sent, if anything."""
@@ -39,6 +41,8 @@ class Exchange:
     def cancel(self) -> None:
         if self.operation:
             self.operation.cancel()
+        if self in self.pending:
+            self.pending.remove(self)
 
 
 class ShardedRunner(Runner):
@@ -49,6 +53,8 @@ class ShardedRunner(Runner):
         costs = services.context.costs
         shape = services.context.model.shape
         self._kernels = services.context.kernels
+        self._exchanges: list[Exchange] = []
+        """The steps that were submitted to the board and are not yet joined or cancelled."""
         self._group_count: int = shape.head_group_count
         self._attention_duration = costs.get_duration(costs.get_attention_work(0, 1))
         self._experts_duration = costs.get_duration(costs.get_expert_work(1)) * shape.top_k
@@ -65,6 +71,7 @@ class ShardedRunner(Runner):
             if partial is None or partial.epoch != header.epoch or partial.use_overlap != header.use_overlap:
                 return
         visit.is_awaiting_share = False
+        exchange.cancel()
         if visit.trace is not None:
             visit.trace += (exchange.trace or []) + (partial.trace or [] if partial else [])
         if exchange.total is None:
@@ -122,7 +129,7 @@ class ShardedRunner(Runner):
         groups = self._split_step(visit, self._group_count, self._attention_duration)
         total, duration = self._computer.run_attention(visit, groups.first_own, groups.end_own)
         trace = None if visit.trace is None else self._create_entries(visit, ["attention"])
-        exchange = Exchange(visit, total.tobytes(), total, trace)
+        exchange = Exchange(self._exchanges, visit, total.tobytes(), total, trace)
         exchange.groups = groups
         if groups.first_common < groups.end_common:
             _, exchange.common_duration = self._computer.run_attention(
@@ -151,7 +158,7 @@ class ShardedRunner(Runner):
         trace = (
             None if visit.trace is None else self._create_entries(visit, (f"expert-{job[0]}" for job in jobs))
         )
-        exchange = Exchange(visit, total.tobytes() if jobs else None, total, trace)
+        exchange = Exchange(self._exchanges, visit, total.tobytes() if jobs else None, total, trace)
         exchange.has_partner_share = has_partner_share
         if common_jobs:
             _, exchange.common_duration = self._computer.run_experts(
@@ -176,46 +183,66 @@ class ShardedRunner(Runner):
         logit, token_id, duration = self._computer.run_head(visit, shards.first_own, shards.end_own)
         result = HeadResult(logit, token_id, visit.next_turn, visit.run.credit.use_overlap)
         trace = None if visit.trace is None else self._create_entries(visit, ["head"])
-        self._submit_share(Exchange(visit, result, None, trace), duration)
+        self._submit_share(Exchange(self._exchanges, visit, result, None, trace), duration)
 
     def _submit_share(self, exchange: Exchange, duration: float) -> None:
+        """Nothing preempts the oldest pass, so its share's end time is known and needs no event."""
         visit = exchange.visit
-        exchange.operation = self._board.submit_decode(duration, visit.priority, self._send_share, exchange)
+        partner = visit.run.partner
+        assert partner is not None
+        ready_time = None
+        if exchange.share is not None and self._is_oldest(visit) and self._network.is_link_usable(partner):
+            ready_time = self._board.commit_decode(duration, visit.priority)
+        self._exchanges.append(exchange)
         visit.activity = exchange
-
-    def _send_share(self, exchange: Exchange) -> None:
-        visit, groups = exchange.visit, exchange.groups
-        run, header = visit.run, visit.header
-        exchange.operation = None  # It refers to exchange, and a cycle would wait for the garbage collector.
-        if exchange.share is not None:
-            rows, group_count = b"", 0
-            if groups is not None:
-                layer = run.stream.layers[steps.get_step_layer(visit.step)]
-                rows = self._kernels.read_groups(
-                    layer.rows, header.position, groups.first_own, groups.end_own
-                )
-                group_count = groups.end_own - groups.first_own
-            assert run.partner is not None
-            self._network.send(
-                run.partner,
-                Partial(
-                    run.run_id,
-                    header.position,
-                    header.epoch,
-                    header.use_overlap,
-                    visit.step,
-                    exchange.share,
-                    rows,
-                    group_count,
-                    exchange.trace,
-                ),
-            )
-        if exchange.common_duration:
+        if ready_time is None:
             exchange.operation = self._board.submit_decode(
-                exchange.common_duration, visit.priority, self._finish_computing, visit
+                duration, visit.priority, self._send_share, exchange
             )
         else:
+            self._network.send_at(partner, self._create_partial(exchange), ready_time)
+            self._submit_common_units(exchange)
+
+    def _is_oldest(self, visit: Visit) -> bool:
+        return all(exchange.visit.priority > visit.priority for exchange in self._exchanges)
+
+    def _send_share(self, exchange: Exchange) -> None:
+        visit = exchange.visit
+        exchange.operation = None  # It refers to exchange, and a cycle would wait for the garbage collector.
+        if exchange.share is not None:
+            assert visit.run.partner is not None
+            self._network.send(visit.run.partner, self._create_partial(exchange))
+        if exchange.common_duration:
+            self._submit_common_units(exchange)
+        else:
             self._finish_computing(visit)
+
+    def _submit_common_units(self, exchange: Exchange) -> None:
+        visit = exchange.visit
+        exchange.operation = self._board.submit_decode(
+            exchange.common_duration, visit.priority, self._finish_computing, visit
+        )
+
+    def _create_partial(self, exchange: Exchange) -> Partial:
+        visit, groups = exchange.visit, exchange.groups
+        run, header = visit.run, visit.header
+        assert exchange.share is not None
+        rows, group_count = b"", 0
+        if groups is not None:
+            layer = run.stream.layers[steps.get_step_layer(visit.step)]
+            rows = self._kernels.read_groups(layer.rows, header.position, groups.first_own, groups.end_own)
+            group_count = groups.end_own - groups.first_own
+        return Partial(
+            run.run_id,
+            header.position,
+            header.epoch,
+            header.use_overlap,
+            visit.step,
+            exchange.share,
+            rows,
+            group_count,
+            exchange.trace,
+        )
 
     def _finish_computing(self, visit: Visit) -> None:
         visit.is_awaiting_share = True
