@@ -1,17 +1,16 @@
-"""Two real drivers in this process, joined by loopback sockets."""
+"""Two real drivers in this process, joined by inboxes or by loopback sockets."""
 
-import contextlib
-import dataclasses
 import socket
 import time
 from random import Random
-from select import select
+from select import POLLIN, poll, select
 
 import pytest
 
-from orbitmesh.runtime.datagrams import FRAME_KIND, AddressBook, DatagramEndpoint
+from orbitmesh.runtime.datagrams import FRAME_KIND, HEADER, AddressBook, DatagramEndpoint
 from orbitmesh.runtime.disks import DirectoryDisk, MemoryDisk
 from orbitmesh.runtime.host_clock import HostClock
+from orbitmesh.runtime.inbox import Inbox, create_inboxes
 from orbitmesh.runtime.lateness import get_percentile_ms
 from orbitmesh.runtime.process_driver import ProcessDriver
 from orbitmesh.runtime.shared_memory import SharedMemory
@@ -37,8 +36,15 @@ def sockets():
 
 
 @pytest.fixture
-def book(sockets):
-    return AddressBook(dict(enumerate(each.getsockname() for each in sockets)), frozenset((0, 1)), b"key")
+def book():
+    return AddressBook(create_inboxes([0, 1]), {}, None)
+
+
+def create_remote_endpoint(node, sockets, clock, cluster_key=b"key"):
+    """Return the endpoint of a node that is alone on its host."""
+    addresses = dict(enumerate(each.getsockname() for each in sockets))
+    book = AddressBook(create_inboxes([node]), addresses, cluster_key)
+    return DatagramEndpoint(node, sockets[node], book, clock)
 
 
 def create_clock(time):
@@ -47,36 +53,35 @@ def create_clock(time):
     return clock
 
 
-def create_drivers(checkpoint, sockets, book, time_scale):
+def create_drivers(checkpoint, book, time_scale):
     deployment = create_probe_deployment(checkpoint, f"emulation.time_scale={time_scale}")
     shared = SharedMemory(deployment.scenario, 2)
     shared.clock.advance_time(0)
     return shared, [
         ProcessDriver(
-            node, deployment, shared, DatagramEndpoint(node, each, book, shared.clock), MemoryDisk()
+            node, deployment, shared, DatagramEndpoint(node, None, book, shared.clock), MemoryDisk()
         )
-        for node, each in enumerate(sockets)
+        for node in range(2)
     ]
 
 
 def run_driver(driver, end_time):
     driver.environment.call_at(end_time, exit_loop)
     with pytest.raises(LoopExitError):
-        driver.run_event_loop(min_link_delay_s=0.002)
+        driver.run_event_loop()
 
 
 def receive_arrivals(endpoint):
     arrivals = []
-    while select([endpoint.socket], [], [], 0.05)[0]:
-        with contextlib.suppress(BlockingIOError):
-            arrivals.append(endpoint.receive_datagram())
+    while descriptors := select(list(endpoint.sockets), [], [], 0.05)[0]:
+        arrivals += map(endpoint.receive_datagram, descriptors)
     return [arrival for arrival in arrivals if arrival]
 
 
 @pytest.mark.parametrize("time_scale", [1, 3])
-def test_no_frame_operation_or_timer_finishes_before_its_emulated_time(tiny_model, sockets, book, time_scale):
+def test_no_frame_operation_or_timer_finishes_before_its_emulated_time(tiny_model, book, time_scale):
     start_time = time.monotonic()
-    shared, (sender, receiver) = create_drivers(tiny_model, sockets, book, time_scale)
+    shared, (sender, receiver) = create_drivers(tiny_model, book, time_scale)
     origin = time.monotonic() - shared.clock.get_time() * time_scale
     assert origin >= start_time
     environment, observations = receiver.environment, []
@@ -97,8 +102,8 @@ def test_no_frame_operation_or_timer_finishes_before_its_emulated_time(tiny_mode
     assert shared.get_lateness_histogram().sum() >= 120
 
 
-def test_short_lateness_keeps_the_schedule_and_a_long_pause_jumps(tiny_model, sockets, book):
-    shared, (driver, _) = create_drivers(tiny_model, sockets, book, 1)
+def test_short_lateness_keeps_the_schedule_and_a_long_pause_jumps(tiny_model, book):
+    shared, (driver, _) = create_drivers(tiny_model, book, 1)
     environment, node = driver.environment, driver.environment.node
     start_time = environment.now
     environment.call_at(start_time, time.sleep, 0.03)
@@ -111,8 +116,8 @@ def test_short_lateness_keeps_the_schedule_and_a_long_pause_jumps(tiny_model, so
     assert get_percentile_ms(shared.get_lateness_histogram(), 1.0) > 650
 
 
-def test_lateness_follows_late_events_and_bounds_one_pause(tiny_model, sockets, book):
-    shared, (driver, _) = create_drivers(tiny_model, sockets, book, 1000)
+def test_lateness_follows_late_events_and_bounds_one_pause(tiny_model, book):
+    shared, (driver, _) = create_drivers(tiny_model, book, 1000)
     environment = driver.environment
     for _ in range(100):
         environment.call_at(environment.now, int)
@@ -125,29 +130,65 @@ def test_lateness_follows_late_events_and_bounds_one_pause(tiny_model, sockets, 
     assert 0.01 < environment.lateness_s < 0.05
 
 
-def test_large_frame_between_hosts_carries_its_remaining_delay(sockets, book):
-    books = [AddressBook(book.addresses, frozenset((node,)), b"key") for node in range(2)]
-    sender = DatagramEndpoint(0, sockets[0], books[0], create_clock(100))
+def test_large_frame_between_hosts_carries_its_remaining_delay(sockets):
     receiver_clock = create_clock(5000)
     payload = Random(0).randbytes(130_000)
-    sender.send_payload(FRAME_KIND, 1, 130, payload)
-    ((kind, source, arrival_time, data),) = receive_arrivals(
-        DatagramEndpoint(1, sockets[1], books[1], receiver_clock)
-    )
+    create_remote_endpoint(0, sockets, create_clock(100)).send_payload(FRAME_KIND, 1, 130, payload)
+    receiver = create_remote_endpoint(1, sockets, receiver_clock)
+    receiver.wait_for_wake()
+    ((kind, source, arrival_time, data),) = receive_arrivals(receiver)
     assert (kind, source, data) == (FRAME_KIND, 0, payload)
     assert 5030 - 0.01 <= arrival_time <= receiver_clock.get_time() + 30
 
 
-def test_datagrams_without_the_token_or_the_key_are_dropped(sockets, book):
+def test_datagrams_without_the_key_are_dropped(sockets):
     clock = create_clock(0)
-    for foreign_book in (
-        dataclasses.replace(book, host_token=b"t" * 16),
-        dataclasses.replace(book, local_nodes=frozenset(), cluster_key=b"other key"),
-    ):
-        DatagramEndpoint(0, sockets[0], foreign_book, clock).send_payload(FRAME_KIND, 1, 0, b"foreign")
-    sockets[0].sendto(b"short", book.addresses[1])
-    DatagramEndpoint(0, sockets[0], book, clock).send_payload(FRAME_KIND, 1, 0, b"genuine")
-    assert receive_arrivals(DatagramEndpoint(1, sockets[1], book, clock)) == [(FRAME_KIND, 0, 0, b"genuine")]
+    create_remote_endpoint(0, sockets, clock, b"other key").send_payload(FRAME_KIND, 1, 0, b"foreign")
+    sockets[0].sendto(b"short", sockets[1].getsockname())
+    sockets[0].sendto(HEADER.pack(b"", FRAME_KIND, 0, 0, 0, 0, 1) + b"untagged", sockets[1].getsockname())
+    create_remote_endpoint(0, sockets, clock).send_payload(FRAME_KIND, 1, 0, b"genuine")
+    arrivals = receive_arrivals(create_remote_endpoint(1, sockets, clock))
+    assert [payload for *_, payload in arrivals] == [b"genuine"]
+
+
+def is_timer_expired(inbox, timeout_s):
+    poller = poll()
+    poller.register(inbox.timer_descriptor, POLLIN)
+    return bool(poller.poll(1000 * timeout_s))
+
+
+def test_local_frame_wakes_its_receiver_at_its_arrival_time_only(book):
+    clock = create_clock(0)
+    sender, receiver = (DatagramEndpoint(node, None, book, clock) for node in range(2))
+    receiver.set_next_time(3600)
+    sender.send_payload(FRAME_KIND, 1, 1800, b"distant")
+    assert not is_timer_expired(book.inboxes[1], 0.02)
+    arrival_time = clock.get_time() + 0.05
+    sender.send_payload(FRAME_KIND, 1, arrival_time, b"near")
+    sender.send_payload(FRAME_KIND, 1, 900, b"must not postpone the wake time")
+    assert is_timer_expired(book.inboxes[1], 30)
+    assert clock.get_time() >= arrival_time
+    assert len(receive_arrivals(receiver)) == 3
+
+
+def test_fragments_and_a_full_inbox_wake_the_receiver_at_once(book):
+    clock = create_clock(0)
+    sender, receiver = (DatagramEndpoint(node, None, book, clock) for node in range(2))
+    for payloads in ([bytes(130_000)], [bytes(50_000)] * 200):
+        receiver.set_next_time(3600)
+        for payload in payloads:
+            sender.send_payload(FRAME_KIND, 1, 1800, payload)
+        assert is_timer_expired(book.inboxes[1], 30)
+        assert receive_arrivals(receiver)[0] == (FRAME_KIND, 0, 1800, payloads[0])
+
+
+def test_next_sender_sets_the_timer_that_a_killed_sender_only_published():
+    wake_times = memoryview(bytearray(8)).cast("d")
+    inbox = Inbox(wake_times, 0)
+    inbox.set_wake_time(time.monotonic() + 3600)
+    wake_times[0] = time.monotonic()
+    inbox.add_datagram(b"", time.monotonic() + 1800)
+    assert is_timer_expired(inbox, 30)
 
 
 def test_directory_disk_keeps_any_name_inside_its_directory(tmp_path):

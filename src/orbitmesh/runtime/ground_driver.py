@@ -40,7 +40,8 @@ class GroundDriver(ProcessDriver):
         self._is_in_node = False
         self._wake_handle = self._loop.call_later(0, self._handle_wake)
         self._wake_time: float | None = self.get_next_time()
-        self._loop.add_reader(endpoint.socket, self._run_events)
+        for descriptor in endpoint.sockets:
+            self._loop.add_reader(descriptor, self._run_events)
 
     def enter_node(self, function: Callable[..., Result], *arguments: Any) -> Result:
         """Call into the node from the event loop, with its clock at the present."""

@@ -26,5 +26,8 @@ class HostClock:
         """Return the emulated time, which is -inf before the start."""
         return (_read_monotonic_clock() - self._origin[0]) / self.time_scale
 
+    def get_monotonic_time(self, emulated_time: float) -> float:
+        return self._origin[0] + emulated_time * self.time_scale
+
     def advance_time(self, emulated_time: float) -> None:
         self._origin[0] = min(self._origin[0], _read_monotonic_clock() - emulated_time * self.time_scale)

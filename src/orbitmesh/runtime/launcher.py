@@ -9,11 +9,8 @@ import socket
 import time
 from collections.abc import Callable
 
-import numpy as np
-
 from orbitmesh.errors import UsageError
 from orbitmesh.model.checkpoint import load_checkpoint
-from orbitmesh.protocol.context import NodeContext
 from orbitmesh.runtime.admin import serve_admin_api
 from orbitmesh.runtime.capacity import check_disk, check_memory
 from orbitmesh.runtime.cluster import Cluster
@@ -36,7 +33,6 @@ logger = logging.getLogger(__name__)
 POLL_INTERVAL_S = 0.1
 SAMPLE_INTERVAL_S = 1.0
 WAIT_WARNING_INTERVAL_S = 15.0
-ORBIT_SAMPLE_COUNT = 16
 
 
 def run_launcher(scenario: Scenario, options: LaunchOptions) -> None:
@@ -51,24 +47,13 @@ def run_launcher(scenario: Scenario, options: LaunchOptions) -> None:
     if state.manifest.preloaded_digest != deployment.get_digest():
         check_disk(deployment, options.state_directory)
     shared = SharedMemory(scenario, nodes.stores.stop)
-    programs = NodePrograms(deployment, options, ports, state, shared, get_min_link_delay(deployment.context))
+    programs = NodePrograms(deployment, options, ports, state, shared)
     freeze_heap()
     local_host = LocalHost(programs)
     try:
         asyncio.run(Launcher(programs, layout, local_host).run_until_signal())
     finally:
         local_host.stop_nodes()
-
-
-def get_min_link_delay(context: NodeContext) -> float:
-    """Return the shortest delay of any link at some instants of an orbit."""
-    plan = context.contact_plan
-    ground_delays_s = [
-        delay_s for _, _, delay_s in plan.get_ground_links(context.scenario.emulation.start_time_s)
-    ]
-    times = np.linspace(0, plan.period_s, ORBIT_SAMPLE_COUNT).tolist()
-    delays_s = np.concatenate([ground_delays_s, *(plan.get_link_delays(t) for t in times)])
-    return float(min(delays_s[np.isfinite(delays_s)], default=0.0))
 
 
 async def wait_until(

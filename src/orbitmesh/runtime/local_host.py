@@ -12,10 +12,9 @@ import msgspec
 import psutil
 
 from orbitmesh.emulation.faults import ActiveFaults, FaultRecord, NodeState
-from orbitmesh.runtime.datagrams import FAULT_NOTICE_KIND, DatagramEndpoint
+from orbitmesh.runtime.datagrams import send_fault_notice
 from orbitmesh.runtime.forking import fork_process
 from orbitmesh.runtime.node_programs import NodePrograms
-from orbitmesh.runtime.options import LOOPBACK_ADDRESS
 from orbitmesh.runtime.status import NodeStatus
 from orbitmesh.runtime.supervisor import NodeCommand, Supervisor
 
@@ -43,6 +42,7 @@ class LocalHost:
         self._programs = programs
         self._shared = programs.shared
         self._book = programs.ports.address_book
+        self._local_nodes = programs.ports.local_nodes
         self._stores = programs.deployment.context.nodes.stores
         self._cpu_times_s: dict[int, float] = {}
         self._cpu_samples = deque([(time.monotonic(), 0.0)], maxlen=CPU_WINDOW_SAMPLE_COUNT)
@@ -56,9 +56,6 @@ class LocalHost:
         supervisor_connection.close()
         self._connection.setblocking(False)
         self._commands: asyncio.Queue[NodeCommand] = asyncio.Queue()
-        notice_socket = socket.socket(type=socket.SOCK_DGRAM)
-        notice_socket.bind((LOOPBACK_ADDRESS, 0))
-        self._notice_endpoint = DatagramEndpoint(0, notice_socket, self._book, self._shared.clock)
 
     async def send_commands(self) -> None:
         while True:
@@ -71,7 +68,7 @@ class LocalHost:
 
     def start_nodes(self, should_preload: bool) -> None:
         self.has_started_nodes = True
-        for node in sorted(self._book.local_nodes, reverse=True):
+        for node in sorted(self._local_nodes, reverse=True):
             self._commands.put_nowait(NodeCommand(node, "running", should_preload=should_preload))
 
     def stop_nodes(self) -> None:
@@ -103,7 +100,7 @@ class LocalHost:
 
     def have_nodes_prepared(self) -> bool:
         """Return whether every local node except the store has written its disk and awaits the clock."""
-        nodes = self._book.local_nodes.difference(self._stores)
+        nodes = self._local_nodes.difference(self._stores)
         return all(self._shared.statuses.read_value(node) for node in nodes)
 
     def get_station_urls(self) -> dict[int, str]:
@@ -116,7 +113,7 @@ class LocalHost:
     def get_report(self) -> HostReport:
         (first_time, first_cpu_s), (last_time, cpu_s) = self._cpu_samples[0], self._cpu_samples[-1]
         return HostReport(
-            statuses={node: self.get_node_status(node) for node in self._book.local_nodes},
+            statuses={node: self.get_node_status(node) for node in self._local_nodes},
             station_urls=self.get_station_urls(),
             lateness_counts=self._shared.get_lateness_histogram().tolist(),
             cpu_s=cpu_s,
@@ -151,14 +148,12 @@ class LocalHost:
         asyncio.get_running_loop().call_later(2 * FAULT_RETENTION_S, self.recent_faults.pop, record.fault_id)
 
     def _apply_faults(self, record: FaultRecord, should_wipe: bool) -> None:
-        for node in sorted(record.nodes & self._book.local_nodes):
+        for node in sorted(record.nodes & self._local_nodes):
             state: NodeState = self.faults.get_node_state(node)
             link_faults = self.faults.get_link_faults(node)
             if node not in self._stores:
                 self._shared.link_faults.write_value(node, link_faults)
-                self._notice_endpoint.send_payload(
-                    FAULT_NOTICE_KIND, node, self._shared.clock.get_time(), b""
-                )
+                send_fault_notice(self._book.inboxes[node], self._shared.clock.get_time())
             elif link_faults.is_isolated and state == "running":
                 state = "paused"  # A store has no clients of its own, and etcd's traffic cannot be filtered.
             self._commands.put_nowait(NodeCommand(node, state, should_wipe))

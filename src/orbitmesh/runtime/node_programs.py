@@ -38,7 +38,6 @@ class NodePrograms:
     ports: HostPorts
     state: StateDirectory
     shared: SharedMemory
-    min_link_delay_s: float
 
     def get_name(self, node: int) -> str:
         return self.deployment.context.nodes.get_name(node)
@@ -51,16 +50,11 @@ class NodePrograms:
 
     def run_node(self, node: int, should_preload: bool) -> None:
         configure_logging(self.get_name(node), self.options.log_level)
-        for other_node, descriptor in self.ports.udp_descriptors.items():
-            if other_node != node:
-                os.close(descriptor)
         nodes = self.deployment.context.nodes
         if node in nodes.stores:
             self._run_store(node)
             return
-        # select accepts only descriptors below 1,024, and dup returns the lowest free one.
-        udp_socket = socket.socket(fileno=os.dup(self.ports.udp_descriptors[node]))
-        udp_socket.setblocking(False)
+        udp_socket = self.ports.udp_sockets.get(node)
         endpoint = DatagramEndpoint(node, udp_socket, self.ports.address_book, self.shared.clock)
         disk = self._create_disk(node)
         if should_preload and node in nodes.satellites:
@@ -72,7 +66,7 @@ class NodePrograms:
         if node in nodes.satellites:
             os.nice(SATELLITE_NICENESS)
             driver = ProcessDriver(node, self.deployment, self.shared, endpoint, disk)
-            driver.run_event_loop(self._get_min_link_delay(node))
+            driver.run_event_loop()
         else:
             asyncio.run(self._run_ground_node(node, endpoint, disk))
 
@@ -86,11 +80,6 @@ class NodePrograms:
         clock = self.shared.clock
         while (remaining_s := self.deployment.scenario.emulation.start_time_s - clock.get_time()) > 0:
             time.sleep(min(remaining_s * clock.time_scale, START_POLL_INTERVAL_S))
-
-    def _get_min_link_delay(self, satellite: int) -> float:
-        """A frame from another host is timed from its reception, so it must be read at once."""
-        neighbors = self.deployment.context.contact_plan.get_neighbors(satellite)
-        return self.min_link_delay_s if self.ports.address_book.local_nodes.issuperset(neighbors) else 0.0
 
     async def _run_ground_node(self, node: int, endpoint: DatagramEndpoint, disk: DirectoryDisk) -> None:
         driver = GroundDriver(node, self.deployment, self.shared, endpoint, disk, self.create_store_client())

@@ -3,10 +3,12 @@
 import contextlib
 import random
 import resource
+import secrets
 import socket
 
 from orbitmesh.errors import UsageError
 from orbitmesh.runtime.datagrams import Address, AddressBook
+from orbitmesh.runtime.inbox import DESCRIPTORS_PER_INBOX, SOCKET_BUFFER_BYTES, create_inboxes
 from orbitmesh.runtime.layout import STORE_PORT_OFFSET, Layout
 from orbitmesh.runtime.options import EMBEDDED_STORE, LOOPBACK_ADDRESS, MANAGED_ETCD_STORE, LaunchOptions
 from orbitmesh.runtime.state_directory import StateDirectory
@@ -15,7 +17,7 @@ from orbitmesh.store.client import create_store_client
 from orbitmesh.store.etcd_members import EtcdMember, find_etcd_program, get_etcd_url
 from orbitmesh.store.tls import write_host_credentials
 
-RECEIVE_BUFFER_BYTES = 4 * 2**20
+STORE_KEY_BYTES = 16
 SPARE_DESCRIPTOR_COUNT = 128
 NON_EPHEMERAL_PORTS = range(20_000, 32_000)
 PORT_ATTEMPT_COUNT = 100
@@ -30,9 +32,11 @@ class HostPorts:
     def __init__(
         self, nodes: NodeDirectory, layout: Layout, options: LaunchOptions, state: StateDirectory
     ) -> None:
-        raise_descriptor_limit(len(layout.local_nodes) + len(nodes.stations) + SPARE_DESCRIPTOR_COUNT)
+        node_descriptor_count = len(layout.local_nodes) * (DESCRIPTORS_PER_INBOX + bool(layout.cluster_key))
+        raise_descriptor_limit(node_descriptor_count + len(nodes.stations) + SPARE_DESCRIPTOR_COUNT)
         self._nodes = nodes
         self._layout = layout
+        self.local_nodes = layout.local_nodes
         self._reservations: list[socket.socket] = []
         self.admin_address = self._reserve_port("--admin-port", (LOOPBACK_ADDRESS, options.admin_port))
         station_ports = range(options.port, options.port + len(nodes.stations))
@@ -49,9 +53,9 @@ class HostPorts:
         """The TCP address of each local station, and of the embedded store if it is local."""
         self.etcd_members: dict[int, EtcdMember] = {}
         self.store_url = self._reserve_store_ports(options, state)
-        self.udp_descriptors: dict[int, int] = {}
+        self.udp_sockets: dict[int, socket.socket] = {}
         self.address_book = self._bind_node_sockets()
-        self.store_key = layout.cluster_key or self.address_book.host_token
+        self.store_key = layout.cluster_key or secrets.token_bytes(STORE_KEY_BYTES)
         self.store_tls = options.store_tls
         if self.etcd_members:
             self.store_tls = write_host_credentials(
@@ -98,15 +102,15 @@ class HostPorts:
 
     def _bind_node_sockets(self) -> AddressBook:
         layout = self._layout
+        local_nodes = sorted(layout.local_nodes.difference(self._nodes.stores))
         addresses = layout.get_node_addresses() if layout.cluster_key else {}
-        for node in sorted(layout.local_nodes.difference(self._nodes.stores)):
-            address = addresses.get(node, (LOOPBACK_ADDRESS, 0))
-            udp_socket = bind_socket("hosts.base_port", socket.SOCK_DGRAM, address)
-            udp_socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, RECEIVE_BUFFER_BYTES)
-            udp_socket.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, RECEIVE_BUFFER_BYTES)
-            addresses[node] = udp_socket.getsockname()
-            self.udp_descriptors[node] = udp_socket.detach()
-        return AddressBook(addresses, layout.local_nodes, layout.cluster_key)
+        for node in local_nodes if addresses else ():
+            udp_socket = bind_socket("hosts.base_port", socket.SOCK_DGRAM, addresses[node])
+            udp_socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, SOCKET_BUFFER_BYTES)
+            udp_socket.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, SOCKET_BUFFER_BYTES)
+            udp_socket.setblocking(False)
+            self.udp_sockets[node] = udp_socket
+        return AddressBook(create_inboxes(local_nodes), addresses, layout.cluster_key)
 
 
 def bind_socket(key: str, kind: socket.SocketKind, address: Address) -> socket.socket:

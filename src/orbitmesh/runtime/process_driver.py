@@ -1,8 +1,7 @@
-"""The driver of one node in its own process: real time, a UDP socket and a state directory."""
+"""The driver of one node in its own process: real time, datagrams and a state directory."""
 
 import math
 import os
-import select
 import time
 from random import Random
 from typing import Final
@@ -12,7 +11,13 @@ from orbitmesh.emulation.environment import EmulatedEnvironment
 from orbitmesh.emulation.faults import LinkFaults
 from orbitmesh.protocol.environment import Disk
 from orbitmesh.protocol.transactions import StoreCallback, Transaction
-from orbitmesh.runtime.datagrams import FAULT_NOTICE_KIND, FRAME_KIND, TERRESTRIAL_KIND, DatagramEndpoint
+from orbitmesh.runtime.datagrams import (
+    FAULT_NOTICE_KIND,
+    FRAME_KIND,
+    TERRESTRIAL_KIND,
+    Arrival,
+    DatagramEndpoint,
+)
 from orbitmesh.runtime.deployment import Deployment
 from orbitmesh.runtime.lateness import BIN_COUNT, BINS_PER_OCTAVE, LATENESS_UNIT_S
 from orbitmesh.runtime.shared_memory import SharedMemory
@@ -21,17 +26,11 @@ from orbitmesh.runtime.status import NodeStatus
 PAUSE_THRESHOLD_S: Final = 0.5
 """After an event that is this late in real time, the node's clock jumps to the present."""
 MAX_RECEIVE_BATCH: Final = 4096
-COALESCING_DELAY_S: Final = 0.0007
-"""Real time by which a wake-up is postponed, so that nearby events share it. It counts as lateness."""
-READ_DELAY_S: Final = 0.001
-"""Real time by which a frame may be late if that lets it share the wake-up of a timer."""
 LATENESS_WEIGHT: Final = 0.05
 """The weight of each event in Environment.lateness_s."""
 MAX_LATENESS_SAMPLE_S: Final = 0.25
 """Limits what one paused event adds to Environment.lateness_s."""
 BINS_PER_NATURAL_LOG: Final = BINS_PER_OCTAVE / math.log(2)
-_sleep: Final = time.sleep
-_select: Final = select.select
 
 
 class ProcessDriver:
@@ -80,22 +79,16 @@ class ProcessDriver:
     def is_node_ready(self) -> bool:
         return True
 
-    def run_event_loop(self, min_link_delay_s: float) -> None:
-        """Run forever, on select, whose timeout has microsecond resolution and is never early.
-
-        A frame sent from now on arrives at least min_link_delay_s later, so it need not interrupt a
-        shorter wait.
-        """
-        descriptors = [self._endpoint.socket.fileno()]
-        max_sleep_s = min_link_delay_s * self._time_scale + (READ_DELAY_S if min_link_delay_s else 0.0)
+    def run_event_loop(self) -> None:
+        endpoint = self._endpoint
         while True:
-            wait_s = self.get_wait_time()
-            if wait_s <= max_sleep_s:
-                if wait_s > 0:
-                    _sleep(wait_s + COALESCING_DELAY_S)
+            wake_time = math.inf
+            while self.get_next_time() < wake_time:
+                wake_time = self.get_next_time()
+                endpoint.set_next_time(wake_time)
                 self.receive_datagrams()
-            elif _select(descriptors, (), (), wait_s + COALESCING_DELAY_S)[0]:
-                self.receive_datagrams(is_readable=True)
+            endpoint.wait_for_wake()
+            self.receive_datagrams()
             self.run_due_timers()
 
     def get_next_time(self) -> float:
@@ -107,25 +100,16 @@ class ProcessDriver:
         """Return the real seconds until the next timer."""
         return (self.get_next_time() - self._clock.get_time()) * self._time_scale
 
-    def receive_datagrams(self, is_readable: bool = False) -> None:
-        """Turn waiting datagrams into timers. is_readable saves the test for the first one."""
-        environment = self.environment
+    def receive_datagrams(self) -> None:
+        """Turn waiting datagrams into timers."""
         for _ in range(MAX_RECEIVE_BATCH):
-            if not (is_readable or self._endpoint.has_datagram()):
+            events = self._endpoint.list_readable_sockets()
+            if not events:
                 return
-            is_readable = False
-            try:
-                arrival = self._endpoint.receive_datagram()
-            except BlockingIOError:
-                return
-            if arrival is None:
-                continue
-            kind, source, arrival_time, payload = arrival
-            if kind == FAULT_NOTICE_KIND:
-                environment.add_timer(arrival_time, self._read_link_faults)
-            else:
-                handler = environment.receive_frame if kind == FRAME_KIND else environment.receive_terrestrial
-                self.timers.add_timer(Timer(arrival_time, environment, handler, (source, payload)))
+            for descriptor, _events in events:
+                arrival = self._endpoint.receive_datagram(descriptor)
+                if arrival is not None:
+                    self._schedule_arrival(arrival)
 
     def run_due_timers(self) -> float:
         """Run the timers that are due on entry, and return the time of entry."""
@@ -146,6 +130,15 @@ class ProcessDriver:
             environment.advance_time(event_time)
             timer.callback(*timer.arguments)
         return end_time
+
+    def _schedule_arrival(self, arrival: Arrival) -> None:
+        environment = self.environment
+        kind, source, arrival_time, payload = arrival
+        if kind == FAULT_NOTICE_KIND:
+            environment.add_timer(arrival_time, self._read_link_faults)
+        else:
+            handler = environment.receive_frame if kind == FRAME_KIND else environment.receive_terrestrial
+            self.timers.add_timer(Timer(arrival_time, environment, handler, (source, payload)))
 
     def _read_link_faults(self) -> None:
         self.environment.set_link_faults(self._shared.link_faults.read_value(self._node_id) or LinkFaults())
