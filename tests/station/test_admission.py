@@ -47,3 +47,29 @@ def test_station_without_a_link_refuses_within_10_s(tiny_model):
     stream = open_stream(cluster, create_token_ids(4), 5)
     stream.wait_for_end(10)
     assert stream.error.code in ("no_lane_available", "generation_stalled")
+
+
+def set_host_lateness(cluster, lateness_s):
+    for satellite in cluster.nodes.satellites:
+        cluster._environments[satellite].lateness_s = lateness_s
+
+
+def count_admitted_streams(cluster, stream_count):
+    streams = [open_stream(cluster, create_token_ids(2, seed), 400) for seed in range(stream_count)]
+    cluster.run_for(3.5)
+    refused_streams = [stream for stream in streams if stream.stream_id is None]
+    assert all("short of CPU" in stream.error.message for stream in refused_streams)
+    return stream_count - len(refused_streams)
+
+
+def test_late_hosts_close_admission_which_then_reopens_slowly(tiny_model):
+    cluster = start_mesh(tiny_model, None, SLOW_BOARD)
+    assert count_admitted_streams(cluster, 3) == 3
+    set_host_lateness(cluster, 0.1)
+    cluster.run_for(2.5)
+    assert count_admitted_streams(cluster, 2) == 0
+    set_host_lateness(cluster, 0.002)
+    cluster.run_for(2.5)
+    assert 0 < count_admitted_streams(cluster, 6) < 6
+    cluster.run_for(8)
+    assert count_admitted_streams(cluster, 2) == 2

@@ -72,6 +72,7 @@ class PrefillProgress(LazyMessage):
     run_id: int
     row_count: int
     """The number of positions that have finished every layer, or 0 if the sender cannot know."""
+    lateness_s: float
 
 
 class TokenReport(LazyMessage):
@@ -79,6 +80,8 @@ class TokenReport(LazyMessage):
     token: Token
     """Its sequence_number is the position in the context."""
     is_degraded: bool
+    lateness_s: float
+    """The sender's Environment.lateness_s."""
 
 
 class PassHeader(msgspec.Struct, array_like=True, gc=False):

@@ -65,7 +65,8 @@ class Forwarder:
             digest = self._context.kernels.get_state_digest(visit.state)
             trace = None if visit.trace is None else tuple(visit.trace)
             token = Token(position, result.token_id, header.epoch, digest, trace)
-            self._network.send(run.station, TokenReport(run.run_id, token, header.is_degraded))
+            report = TokenReport(run.run_id, token, header.is_degraded, self._environment.lateness_s)
+            self._network.send(run.station, report)
 
     @staticmethod
     def _create_decode_header(previous_header: PassHeader, position: int, visit: Visit) -> PassHeader:
@@ -84,4 +85,5 @@ class Forwarder:
         now = self._environment.now
         if now - run.report_time >= PROGRESS_INTERVAL_S or row_count >= run.credit.end_position:
             run.report_time = now
-            self._network.send(run.station, PrefillProgress(run.run_id, row_count))
+            progress = PrefillProgress(run.run_id, row_count, self._environment.lateness_s)
+            self._network.send(run.station, progress)

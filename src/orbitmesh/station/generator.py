@@ -9,6 +9,7 @@ from orbitmesh.protocol.context import NodeContext
 from orbitmesh.protocol.environment import Environment
 from orbitmesh.protocol.streams import GenerationListener, StreamRequest
 from orbitmesh.routing.network import Network
+from orbitmesh.station.congestion_window import CongestionWindow
 from orbitmesh.station.generation import Generation, GenerationServices
 from orbitmesh.station.lane_chooser import LaneChooser
 from orbitmesh.station.lane_loads import RESERVED_ROWS, LoadTable
@@ -31,6 +32,7 @@ class Generator:
         self._context = context
         self._network = network
         self._registry = RunRegistry(environment, network)
+        self._window = CongestionWindow(environment, network)
         self._prefixes = PrefixIndex(environment, context, network)
         self._directory = PlanDirectory(environment, context, network, checkpoint, self)
         self._services: GenerationServices | None = None
@@ -66,6 +68,7 @@ class Generator:
             "running_count": sum(not generation.is_stopped for generation in self._running),
             "waiting_count": len(self._queue),
             "kv_usage": kv_usage,
+            "is_host_congested": self._window.is_congested,
             **self._counters,
             **self._directory.get_status(),
         }
@@ -86,6 +89,7 @@ class Generator:
         if (
             services is None
             or not self.is_ready
+            or not self._window.has_room(len(self._running))
             or not services.chooser.can_admit(generation.locate_rows(services))
         ):
             return False
@@ -94,10 +98,12 @@ class Generator:
         return True
 
     def _refuse_generation(self, generation: Generation) -> None:
-        if self.is_ready:
+        if not self.is_ready:
+            generation.fail("no_lane_available", "This station has no plan or no link to a satellite.")
+        elif self._window.has_room(len(self._running)):
             generation.fail("overloaded", "Every lane is at capacity. Retry later.")
         else:
-            generation.fail("no_lane_available", "This station has no plan or no link to a satellite.")
+            generation.fail("overloaded", "The satellites' hosts are short of CPU. Retry later.")
 
     def _run_tick(self) -> None:
         self._environment.call_at(self._environment.now + TICK_INTERVAL_S, self._run_tick)
@@ -109,6 +115,7 @@ class Generator:
             if not generation.is_stopped:
                 generation.check_deadlines()
         self._running = deque(generation for generation in self._running if not generation.is_stopped)
+        self._window.update_size(len(self._running))
         self._serve_queue()
         for _ in range(min(MIGRATION_CHECKS_PER_TICK, len(self._running))):
             self._running.rotate()

@@ -21,6 +21,8 @@ Costs = NDArray[np.float64]
 
 OVERSUBSCRIPTION = 1.15
 """A lane admits streams until its bottleneck stage stretches the token time by this factor."""
+MAX_DECODE_BOARD_SHARE = 0.8
+"""Over all lanes, admitted streams leave the rest of the board time to prompts."""
 STATION_RESERVE = 0.05
 """The share of all stream slots that only stations below an equal share may take."""
 CONTENTION_WEIGHT = 0.1
@@ -41,10 +43,10 @@ MIGRATION_MIN_SAVED_TOKEN_TIMES = 2.0
 DEGRADED_PENALTY = 0.25
 DEGRADED_TIMEOUT_S = 45.0
 FAILED_TIMEOUT_S = 15.0
-BASE_ALLOWANCE_SHARE = 0.7
-TOKEN_ALLOWANCE_SHARE = 0.45
-"""A prompt is computed on its decode lane if that is predicted to take at most these shares of the two parts
-of its allowance. The second is low because streams that arrive during a long prefill take its idle time."""
+TARGET_ALLOWANCE_SHARE = 0.7
+TARGET_PROMPT_SHARE = 0.65
+"""A prompt is computed on its decode lane if that is predicted to take at most the first share of the
+allowance for the second share of its length. Streams that arrive during a long prefill take its idle time."""
 HANDOVER_GAIN = 0.05
 """The share of token time that a lane without room for the prompt must gain to be worth a handover."""
 PREFILL_LIMIT = 2.0
@@ -115,18 +117,17 @@ class LaneChooser:
         """Return whether a new stream would be served well, without harming the running ones."""
         is_usable = self._get_usable_lanes(demand)
         stream_limits = self._get_stream_limits()
-        free_count = np.maximum(stream_limits - self.loads.total[:, STREAMS], 0)[is_usable].sum()
-        promised_count = self.loads.total[:, PREFILL_ONLY_STREAMS].sum()
         slot_count = stream_limits.sum()
+        free_count = (stream_limits - self.loads.total[:, STREAMS])[is_usable].sum()
+        promised_count = self.loads.total[:, PREFILL_ONLY_STREAMS].sum()
         own_count = self.loads.own[:, [STREAMS, PREFILL_ONLY_STREAMS]].sum()
         is_below_share = own_count < slot_count / self._station_count
         if free_count - promised_count <= (0 if is_below_share else STATION_RESERVE * slot_count):
             return False
         prefill_times = self.get_prefill_times(demand.prefill_count)[is_usable]
         is_idle = (self.loads.total[is_usable, PREFILL_POSITIONS] == 0).any()
-        return bool(
-            is_idle or prefill_times.min() <= self._get_allowance(demand, PREFILL_LIMIT, PREFILL_LIMIT)
-        )
+        allowance = self._service.get_allowance(demand.token_count)
+        return bool(is_idle or prefill_times.min() <= PREFILL_LIMIT * allowance)
 
     def choose_lane(self, demand: Demand) -> LaneChoice | None:
         """Return the best decode lane, or first another lane for a prompt that would wait too long there."""
@@ -141,7 +142,8 @@ class LaneChooser:
         handover_times = demand.token_count * copy_time + 4 * outlook.route_delay + outlook.token_time[:, 0]
         separate_times = np.where(is_usable, prefill_times + handover_times, np.inf)
         prefill_lane = int(separate_times.argmin())
-        target_time = self._get_allowance(demand, BASE_ALLOWANCE_SHARE, TOKEN_ALLOWANCE_SHARE)
+        allowance = self._service.get_allowance(round(TARGET_PROMPT_SHARE * demand.token_count))
+        target_time = TARGET_ALLOWANCE_SHARE * allowance
         acceptable_time = max(target_time, separate_times[prefill_lane])
         decode_costs = np.where(is_usable, self._get_entry_costs(demand), np.inf)
         if demand.prefill_count == 1:
@@ -181,14 +183,13 @@ class LaneChooser:
             1 + MAX_COPY_PENALTY * np.tanh(penalties / MAX_COPY_PENALTY)
         )
 
-    def _get_allowance(self, demand: Demand, base_share: float, token_share: float) -> float:
-        token_time = self._service.on_time_per_prompt_token_s * demand.token_count
-        return base_share * self._service.on_time_base_s + token_share * token_time
-
     def _get_stream_limits(self) -> Costs:
-        limits: Costs = np.floor(
-            OVERSUBSCRIPTION * self.outlook.token_time[:, 0] / self.outlook.bottleneck[:, 0]
+        outlook = self.outlook
+        token_rates = np.minimum(
+            OVERSUBSCRIPTION / outlook.bottleneck[:, 0],
+            MAX_DECODE_BOARD_SHARE * outlook.board_count / outlook.decode_board_time,
         )
+        limits: Costs = token_rates * outlook.token_time[:, 0]
         return limits
 
     def _get_usable_lanes(self, demand: Demand) -> NDArray[np.bool_]:
