@@ -21,7 +21,7 @@ Costs = NDArray[np.float64]
 
 OVERSUBSCRIPTION = 1.15
 """A lane admits streams until its bottleneck stage stretches the token time by this factor."""
-MAX_DECODE_BOARD_SHARE = 0.8
+MAX_DECODE_BOARD_SHARE = 0.75
 """Over all lanes, admitted streams leave the rest of the board time to prompts."""
 STATION_RESERVE = 0.05
 """The share of all stream slots that only stations below an equal share may take."""
@@ -63,6 +63,10 @@ class Demand:
     @property
     def prefill_count(self) -> int:
         return self.token_count - (self.location.row_count if self.location else 0)
+
+    @property
+    def remaining_count(self) -> int:
+        return self.row_capacity - self.token_count
 
 
 @dataclass(frozen=True)
@@ -161,11 +165,10 @@ class LaneChooser:
         best_lane = int(costs.argmin())
         if lane in self._draining_lanes:
             return best_lane if np.isfinite(costs[best_lane]) else None
-        gain = 1 - costs[best_lane] / self._get_decode_costs(0, NEAR_SAMPLE_COUNT)[lane]
-        remaining_count = demand.row_capacity - demand.token_count
+        gain = 1 - costs[best_lane] / self._get_decode_costs(demand, 0, NEAR_SAMPLE_COUNT)[lane]
         return (
             best_lane
-            if gain > MIGRATION_GAIN and gain * remaining_count > MIGRATION_MIN_SAVED_TOKEN_TIMES
+            if gain > MIGRATION_GAIN and gain * demand.remaining_count > MIGRATION_MIN_SAVED_TOKEN_TIMES
             else None
         )
 
@@ -179,7 +182,7 @@ class LaneChooser:
         row_hop_counts = hop_counts * (demand.token_count - demand.prefill_count)
         penalties = COPY_PENALTY * (hop_counts > 0) + COPY_PENALTY_PER_ROW_HOP * row_hop_counts
         # tanh bounds the penalty and still prefers the nearer of two distant lanes.
-        return self._get_decode_costs(1, SAMPLE_COUNT) * (
+        return self._get_decode_costs(demand, 1, SAMPLE_COUNT) * (
             1 + MAX_COPY_PENALTY * np.tanh(penalties / MAX_COPY_PENALTY)
         )
 
@@ -200,8 +203,11 @@ class LaneChooser:
         is_healthy = is_usable & (self._failed_until <= self._environment.now)
         return is_healthy if is_healthy.any() else is_usable
 
-    def _get_decode_costs(self, added_count: int, sample_count: int) -> Costs:
-        """Return each lane's worst token time over the samples with added_count more streams."""
+    def _get_decode_costs(self, demand: Demand, added_count: int, max_sample_count: int) -> Costs:
+        """Return each lane's worst token time until the reply ends, with added_count more streams."""
+        duration_s = TARGET_ALLOWANCE_SHARE * self._service.get_allowance(demand.prefill_count)
+        duration_s += demand.remaining_count * self.outlook.token_time[:, 0].min()
+        sample_count = min(self.outlook.count_samples(duration_s), max_sample_count)
         stream_counts = (self.loads.total[:, STREAMS] + added_count)[:, None]
         token_time, bottleneck = (
             self.outlook.token_time[:, :sample_count],

@@ -57,6 +57,10 @@ class LaneOutlook:
             self._refresh_lane(self._plans[self._next_lane])
             self._next_lane = (self._next_lane + 1) % len(self._plans)
 
+    def count_samples(self, duration_s: float) -> int:
+        """Return the number of leading samples that cover the next duration_s."""
+        return round((self._environment.now % SAMPLE_INTERVAL_S + duration_s) / SAMPLE_INTERVAL_S) + 1
+
     def get_hop_counts(self, lane: int) -> NDArray[np.float64]:
         """Return the grid distance from lane to every lane."""
         planes, slots = np.abs(self._coordinates - self._coordinates[lane]).T
