@@ -161,3 +161,14 @@ def test_reservation_does_not_delay_an_acknowledgement(mesh):
     mesh.run_for(1)
     assert mesh.get_delivered_ids() == [1, 2]
     assert mesh.sum_status("retransmitted_frames") == 0
+
+
+@pytest.mark.parametrize("lost_count", [0, 1])
+def test_repeated_message_survives_one_loss_and_is_delivered_and_acknowledged_once(mesh, lost_count):
+    draws = iter([0.0] * lost_count + [1.0] * 9)
+    mesh.loss_probability, mesh.random.random = 0.5, lambda: next(draws, 1.0)
+    mesh.networks[A].send(B, RowsReply(7, 0, b""), is_repeated=True)
+    mesh.run_for(1)
+    assert mesh.deliveries == [(pytest.approx(mesh.plan.get_delay(A, B, 0), abs=1e-4), A, B, 7)]
+    assert mesh.sum_status("retransmitted_frames") == 0
+    assert mesh.sum_status("acknowledgement_frames") == 1

@@ -99,9 +99,9 @@ def filter_messages(
     """Pass each message through should_send(network, destination, message). Return the unfiltered send."""
     send = Network.send
 
-    def send_filtered(network: Network, destination: int, message: Message, is_bulk: bool = False) -> None:
+    def send_filtered(network: Network, destination: int, message: Message, **options: bool) -> None:
         if should_send(network, destination, message):
-            send(network, destination, message, is_bulk)
+            send(network, destination, message, **options)
 
     def send_separately(network: Network, messages: dict[int, Message]) -> None:
         for destination, message in messages.items():

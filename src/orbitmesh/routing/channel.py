@@ -90,6 +90,8 @@ class Channel:
             start_time = self._reserve_frame(packet, ready_time)
         else:
             self._transmit_frame(self._sequence, packet)
+            if packet.is_repeated:
+                self._transmit_frame(self._sequence, packet)
             start_time = self.idle_time
         if packet.is_lazy:
             start_time += self._lazy_delay_s
@@ -113,14 +115,15 @@ class Channel:
                 packet = frame.packet
             else:
                 self._counters.duplicate_frames += 1
-            if packet is not None and packet.is_lazy:
+            is_expected = frame.packet is not None and (packet is not None or frame.packet.is_repeated)
+            if frame.packet is not None and frame.packet.is_lazy:
                 deadline += self._lazy_delay_s
             self._acknowledgement_deadline = min(self._acknowledgement_deadline, deadline)
             pending.append(sequence)
             if self.is_silent:
                 # The frame proves only the inbound direction, so test the outbound one.
                 self._transmit_probe()
-            elif packet is None or len(pending) >= MAX_PENDING_ACKNOWLEDGEMENTS:
+            elif not is_expected or len(pending) >= MAX_PENDING_ACKNOWLEDGEMENTS:
                 self._transmit_acknowledgements()
         self._update_timer()
         if was_silent and not self.is_silent:

@@ -17,6 +17,8 @@ class Packet(msgspec.Struct, array_like=True, omit_defaults=True, gc=False):
     extra_bytes: int
     is_bulk: bool = False
     is_lazy: bool = False
+    is_repeated: bool = False
+    """Whether each hop sends the frame twice, so that one loss needs no retransmission timeout."""
     route: tuple[NodeId, ...] = ()
     """The nodes after the receiver of this frame, ending with the destination."""
     hop_count: NonNegative = 0

@@ -45,8 +45,13 @@ class Network:
         """Call handler(neighbor, is_usable) whenever is_link_usable(neighbor) changes."""
         self._link_handlers.append(handler)
 
-    def send(self, destination: int, message: Message, is_bulk: bool = False) -> None:
-        """Send a message. A bulk message uses only idle link time, and should be under 512 KiB charged."""
+    def send(
+        self, destination: int, message: Message, is_bulk: bool = False, is_repeated: bool = False
+    ) -> None:
+        """Send a message. A bulk message uses only idle link time, and should be under 512 KiB charged.
+
+        is_repeated suits a small message that a token waits for (Packet.is_repeated).
+        """
         if destination == self._node_id:
             self._environment.call_at(self._environment.now, self._dispatch_message, destination, message)
             return
@@ -54,6 +59,7 @@ class Network:
             self._environment.send_terrestrial(destination, encode_message(message))
             return
         packet = self._create_packet(destination, message, is_bulk)
+        packet.is_repeated = is_repeated
         link = self._usable_links.get(destination)
         if link is None or is_bulk:
             self._forwarder.forward_packet(packet)

@@ -52,7 +52,7 @@ class Forwarder:
         """After a sharded stage both members have the state, so each serves only its counterpart."""
         members = stage.members
         for member in (members[run.member_index % len(members)],) if is_sharded else members:
-            self._network.send(member, handoff)
+            self._network.send(member, handoff, is_repeated=not handoff.header.is_prefill)
 
     def _emit_token(self, visit: Visit, is_sharded: bool) -> None:
         run, header, result = visit.run, visit.header, visit.head_result
@@ -66,7 +66,7 @@ class Forwarder:
             trace = None if visit.trace is None else tuple(visit.trace)
             token = Token(position, result.token_id, header.epoch, digest, trace)
             report = TokenReport(run.run_id, token, header.is_degraded, self._environment.lateness_s)
-            self._network.send(run.station, report)
+            self._network.send(run.station, report, is_repeated=True)
 
     @staticmethod
     def _create_decode_header(previous_header: PassHeader, position: int, visit: Visit) -> PassHeader:
