@@ -55,8 +55,8 @@ def dashboard(tiny_model, monkeypatch):
     monkeypatch.setattr(routes, "STATE_LIFETIME_S", 0.0)
     scenario = load_scenario("lumara")
     contact_plan = ContactPlan(scenario)
-    stages = [{"members": [slot, 32 + slot]} for slot in range(4)]
-    plans = [{"lane": 0, "epoch": epoch, "stages": stages, "current": epoch == 3} for epoch in (1, 3)]
+    stages = [SimpleNamespace(members=(slot, 32 + slot)) for slot in range(4)]
+    plans = [SimpleNamespace(lane=0, epoch=3, stages=stages)]
     faults = []
     app = FastAPI()
 

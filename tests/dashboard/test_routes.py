@@ -16,7 +16,7 @@ def client(dashboard):
         yield client
 
 
-def test_only_current_lanes_are_listed(client):
+def test_lanes_list_their_stage_members(client):
     assert client.get("/lanes").json() == [
         {"lane": 0, "epoch": 3, "stages": [[0, 32], [1, 33], [2, 34], [3, 35]]}
     ]

@@ -33,6 +33,8 @@ logger = logging.getLogger(__name__)
 SAMPLES_PER_MEMORY_SAMPLE = 12
 """Reading the proportional set size walks the page tables of every process."""
 TICK_INTERVAL_S = 0.25
+FOOTER_RETRY_COUNT = 3
+FOOTER_RETRY_DELAY_S = 2.0
 
 
 @contextmanager
@@ -106,15 +108,25 @@ class HttpRun:
                 task.cancel()
         ended_s = transport.get_time()
         since = str(self._orbit_time_s + workload.warmup_s)
-        status = await self._admin.request_json("/status", lateness_since=since, memory="true")
+        status = await self._request_with_retries("/status", lateness_since=since, memory="true")
         self._recorder.record_sample(ended_s, status)
         runner.start_replays()
         deadline_s = transport.get_time() + REPLAY_TIMEOUT_S
         while runner.clients and transport.get_time() < deadline_s:
             await asyncio.sleep(TICK_INTERVAL_S)
         runner.stop_clients()
-        plans = await self._admin.request_json("/plans")
+        plans = await self._request_with_retries("/plans")
         self._recorder.record_footer(ended_s, plans, status["lateness_p99_ms"], client_lateness_ms)
+
+    async def _request_with_retries(self, path: str, **query: str) -> Any:
+        """For the requests that the footer needs. A history without a footer cannot be verified."""
+        for _ in range(FOOTER_RETRY_COUNT):
+            try:
+                return await self._admin.request_json(path, **query)
+            except UsageError as error:
+                logger.warning("retrying in %g s: %s", FOOTER_RETRY_DELAY_S, error)
+                await asyncio.sleep(FOOTER_RETRY_DELAY_S)
+        return await self._admin.request_json(path, **query)
 
     async def _wait_for_end(self, report_progress: ProgressCallback) -> float | None:
         """Return the p99 lateness of this process's own timers, which bounds the error of its timestamps."""

@@ -3,6 +3,7 @@
 from typing import Any
 
 from orbitmesh.orbit.contact_plan import ContactPlan
+from orbitmesh.placement.plan import LanePlan
 from orbitmesh.scenario.nodes import NodeDirectory
 from orbitmesh.scenario.settings import Scenario
 
@@ -43,13 +44,8 @@ class ClusterView:
         }
 
 
-def describe_lanes(plans: list[dict[str, Any]]) -> list[dict[str, Any]]:
+def describe_lanes(plans: list[LanePlan]) -> list[dict[str, Any]]:
     return [
-        {
-            "lane": plan["lane"],
-            "epoch": plan["epoch"],
-            "stages": [stage["members"] for stage in plan["stages"]],
-        }
+        {"lane": plan.lane, "epoch": plan.epoch, "stages": [stage.members for stage in plan.stages]}
         for plan in plans
-        if plan["current"]
     ]

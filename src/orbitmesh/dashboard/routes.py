@@ -14,6 +14,7 @@ from orbitmesh.dashboard.chat_proxy import ChatRequest, relay_chat
 from orbitmesh.dashboard.cluster_view import ClusterView, describe_lanes
 from orbitmesh.dashboard.traffic import TrafficWindow, scrape_stations
 from orbitmesh.orbit.contact_plan import ContactPlan
+from orbitmesh.placement.plan import LanePlan
 from orbitmesh.scenario.settings import Scenario
 
 STATE_LIFETIME_S = 1.0
@@ -48,10 +49,10 @@ def create_dashboard_router(
     scenario: Scenario,
     contact_plan: ContactPlan,
     get_status: Callable[[], dict[str, Any]],
-    get_plans: Callable[[], list[dict[str, Any]]],
+    get_current_plans: Callable[[], list[LanePlan]],
     api_key: str | None,
 ) -> APIRouter:
-    """get_status and get_plans return the bodies of GET /status and GET /plans, on the event loop."""
+    """get_status returns the body of GET /status. Both callbacks run on the event loop."""
     router = APIRouter(include_in_schema=False)
     static_files = {path.name: path for path in STATIC_DIRECTORY.iterdir()}
     view = ClusterView(scenario, contact_plan)
@@ -63,7 +64,7 @@ def create_dashboard_router(
         return {**view.describe_state(status), "traffic": traffic}
 
     async def create_lanes() -> list[dict[str, Any]]:
-        return describe_lanes(get_plans())
+        return describe_lanes(get_current_plans())
 
     router.get("/dashboard/layout")(view.describe_layout)
     router.get("/dashboard/state")(CachedResponse(create_state, STATE_LIFETIME_S).get_response)

@@ -67,7 +67,7 @@ def create_admin_app(cluster: Cluster, api_key: str | None) -> FastAPI:
 
     @app.get("/plans")
     async def get_plans() -> Response:
-        return create_json_response(cluster.plans.describe_plans())
+        return Response(cluster.plans.encode_plans(), media_type="application/json")
 
     @app.post("/faults")
     async def post_fault(request: Request) -> Response:
@@ -79,7 +79,7 @@ def create_admin_app(cluster: Cluster, api_key: str | None) -> FastAPI:
     contact_plan = cluster.deployment.context.contact_plan
     app.include_router(
         create_dashboard_router(
-            scenario, contact_plan, cluster.get_status, cluster.plans.describe_plans, api_key
+            scenario, contact_plan, cluster.get_status, cluster.plans.get_current_plans, api_key
         )
     )
     return app

@@ -17,7 +17,8 @@ class PlanHistory:
         self._keys = get_deployment_keys(deployment.initial_plan, deployment.context, deployment.placement)
         self._values: dict[str, bytes] = {}
         self._current_plans: dict[int, LanePlan] = {}
-        self._superseded_plans: dict[tuple[int, int], LanePlan] = {}
+        self._superseded_plans: dict[tuple[int, int], msgspec.Raw] = {}
+        """Entries of GET /plans by lane and epoch. A decoded plan takes about ten times the memory."""
 
     def create_read_transaction(self) -> Transaction:
         return Transaction(read_prefixes=(self._keys.prefix,))
@@ -39,13 +40,16 @@ class PlanHistory:
     def get_latest_epoch(self) -> int:
         return max((plan.epoch for plan in self._current_plans.values()), default=0)
 
-    def describe_plans(self) -> list[dict[str, Any]]:
+    def get_current_plans(self) -> list[LanePlan]:
+        return list(self._current_plans.values())
+
+    def encode_plans(self) -> bytes:
         """Return the body of GET /plans."""
-        return [
-            {**msgspec.json.decode(msgspec.json.encode(plan)), "current": plans is self._current_plans}
-            for plans in (self._superseded_plans, self._current_plans)
-            for plan in plans.values()
-        ]
+        current_entries = [_encode_entry(plan, is_current=True) for plan in self._current_plans.values()]
+        return msgspec.json.encode([*self._superseded_plans.values(), *current_entries])
+
+    def describe_plans(self) -> list[dict[str, Any]]:
+        return msgspec.json.decode(self.encode_plans(), type=list[dict[str, Any]])
 
     def _add_plan(self, plan: LanePlan) -> bool:
         current = self._current_plans.setdefault(plan.lane, plan)
@@ -53,7 +57,11 @@ class PlanHistory:
             return current is plan
         older, newer = (current, plan) if current.epoch < plan.epoch else (plan, current)
         self._current_plans[plan.lane] = newer
-        self._superseded_plans[older.lane, older.epoch] = older
+        self._superseded_plans[older.lane, older.epoch] = _encode_entry(older, is_current=False)
         if len(self._superseded_plans) > MAX_SUPERSEDED_PLAN_COUNT:
             del self._superseded_plans[next(iter(self._superseded_plans))]
         return newer is plan
+
+
+def _encode_entry(plan: LanePlan, is_current: bool) -> msgspec.Raw:
+    return msgspec.Raw(msgspec.json.encode(msgspec.structs.asdict(plan) | {"current": is_current}))
