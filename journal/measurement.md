@@ -44,6 +44,20 @@ structural checkers, the figures and the chart data took 5.1 s, at a peak of 1.6
 took 61 CPU seconds for 67,759 output tokens of `chat` turns with their prompts, so an orbit needs about
 2,400 CPU seconds, or 2 minutes at the observed 19 busy cores (calculated). Every token is checked.
 
+A second check used a history of 2.69 million tokens with 26,000 traces and 8,192 plans (347 MB). Reading took
+4.5 s, the structural checkers 11.5 s, and figures and charts 2.8 s, at a peak of 2.3 GB (measured, CPU time).
+The reference decoder took 0.98 ms of CPU per output token without shared prefixes, which is at most 6 minutes
+on 8 cores (calculated).
+
+The client itself read 3.1 million tokens of `chat` from a mock cluster at 25 times the real rate (measured). Its
+memory rose from 259 to 294 MB, and neither its CPU time per token (70 µs) nor its pauses grew. The pauses came
+from an unexpected source: every 5 s it decoded the 900 kB body of `GET /status`.
+
+| Status sample | Decoding (ms) | Collections per 580 s | Longest collection (ms) |
+| --- | --- | --- | --- |
+| All fields | 7 to 10 | 1,200 | 16 to 24 |
+| Only the sampled fields (chosen) | 1.7 | 170 to 230 | 16 to 19 |
+
 ## Where a definition was open
 
 - An error in the middle of a stream makes the request a miss in the on-time share, even if it resumes in

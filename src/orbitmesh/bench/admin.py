@@ -1,5 +1,7 @@
 """An asynchronous client of the admin API."""
 
+import asyncio
+import logging
 from typing import Any
 
 import aiohttp
@@ -7,7 +9,11 @@ import msgspec
 
 from orbitmesh.errors import UsageError
 
+logger = logging.getLogger(__name__)
+
 ADMIN_TIMEOUT = aiohttp.ClientTimeout(total=60)
+RETRY_COUNT = 3
+RETRY_DELAY_S = 2.0
 
 
 class AdminClient:
@@ -15,18 +21,27 @@ class AdminClient:
         self._session = session
         self._url = url.rstrip("/")
 
-    async def request_json(self, path: str, body: dict[str, Any] | None = None, **query: str) -> Any:
+    async def request_json(
+        self, path: str, body: dict[str, Any] | None = None, result_type: Any = Any
+    ) -> Any:
         """GET path, or POST body to it. Raises UsageError if the admin API is unreachable or declines."""
         method, url = "GET" if body is None else "POST", self._url + path
         try:
-            async with self._session.request(
-                method, url, json=body, params=query, timeout=ADMIN_TIMEOUT
-            ) as response:
+            async with self._session.request(method, url, json=body, timeout=ADMIN_TIMEOUT) as response:
                 if not response.ok:
                     raise UsageError(f"{method} {url}: {response.status} {(await response.text())[:300]}")
-                return msgspec.json.decode(await response.read())
+                return msgspec.json.decode(await response.read(), type=result_type)
         except (aiohttp.ClientError, TimeoutError, msgspec.DecodeError) as error:
             raise UsageError(
                 f"{method} {url}: {type(error).__name__} {error}; "
                 "give the admin URL that `orbitmesh up` printed"
             ) from error
+
+    async def get_with_retries(self, path: str) -> Any:
+        for _ in range(RETRY_COUNT):
+            try:
+                return await self.request_json(path)
+            except UsageError as error:
+                logger.warning("retrying in %g s: %s", RETRY_DELAY_S, error)
+                await asyncio.sleep(RETRY_DELAY_S)
+        return await self.request_json(path)

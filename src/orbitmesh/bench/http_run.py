@@ -20,7 +20,7 @@ from orbitmesh.bench.gaps import compute_percentile
 from orbitmesh.bench.history import FaultRecord, Record, encode_record
 from orbitmesh.bench.http_transport import HttpTransport, create_http_session
 from orbitmesh.bench.progress import ProgressCallback
-from orbitmesh.bench.recorder import SAMPLE_INTERVAL_S, ClusterRecorder
+from orbitmesh.bench.recorder import SAMPLE_INTERVAL_S, ClusterRecorder, SampledStatus
 from orbitmesh.bench.sessions import REPLAY_TIMEOUT_S, SessionRunner
 from orbitmesh.bench.workload import Workload
 from orbitmesh.errors import UsageError
@@ -33,8 +33,6 @@ logger = logging.getLogger(__name__)
 SAMPLES_PER_MEMORY_SAMPLE = 12
 """Reading the proportional set size walks the page tables of every process."""
 TICK_INTERVAL_S = 0.25
-FOOTER_RETRY_COUNT = 3
-FOOTER_RETRY_DELAY_S = 2.0
 
 
 @contextmanager
@@ -107,26 +105,17 @@ class HttpRun:
             for task in tasks:
                 task.cancel()
         ended_s = transport.get_time()
-        since = str(self._orbit_time_s + workload.warmup_s)
-        status = await self._request_with_retries("/status", lateness_since=since, memory="true")
+        since = self._orbit_time_s + workload.warmup_s
+        # Without these two responses there is no footer, and the history cannot be verified.
+        status = await self._admin.get_with_retries(f"/status?memory=true&lateness_since={since:f}")
         self._recorder.record_sample(ended_s, status)
         runner.start_replays()
         deadline_s = transport.get_time() + REPLAY_TIMEOUT_S
         while runner.clients and transport.get_time() < deadline_s:
             await asyncio.sleep(TICK_INTERVAL_S)
         runner.stop_clients()
-        plans = await self._request_with_retries("/plans")
+        plans = await self._admin.get_with_retries("/plans")
         self._recorder.record_footer(ended_s, plans, status["lateness_p99_ms"], client_lateness_ms)
-
-    async def _request_with_retries(self, path: str, **query: str) -> Any:
-        """For the requests that the footer needs. A history without a footer cannot be verified."""
-        for _ in range(FOOTER_RETRY_COUNT):
-            try:
-                return await self._admin.request_json(path, **query)
-            except UsageError as error:
-                logger.warning("retrying in %g s: %s", FOOTER_RETRY_DELAY_S, error)
-                await asyncio.sleep(FOOTER_RETRY_DELAY_S)
-        return await self._admin.request_json(path, **query)
 
     async def _wait_for_end(self, report_progress: ProgressCallback) -> float | None:
         """Return the p99 lateness of this process's own timers, which bounds the error of its timestamps."""
@@ -142,9 +131,9 @@ class HttpRun:
     async def _sample_status(self) -> None:
         for index in range(math.ceil(self._workload.duration_s / SAMPLE_INTERVAL_S)):
             await self._transport.sleep_until(index * SAMPLE_INTERVAL_S)
-            include_memory = "false" if index % SAMPLES_PER_MEMORY_SAMPLE else "true"
+            path = "/status" if index % SAMPLES_PER_MEMORY_SAMPLE else "/status?memory=true"
             try:
-                status = await self._admin.request_json("/status", memory=include_memory)
+                status = await self._admin.request_json(path, result_type=SampledStatus)
                 self._recorder.record_sample(status["time"] - self._orbit_time_s, status)
             except UsageError as error:
                 logger.warning("status sample %d is missing: %s", index, error)

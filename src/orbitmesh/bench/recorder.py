@@ -1,8 +1,8 @@
 """Turns the admin API's JSON into the header, samples and footer of a history."""
 
 from collections import Counter
-from collections.abc import Callable
-from typing import Any, Literal
+from collections.abc import Callable, Mapping
+from typing import Any, Literal, NotRequired, TypedDict
 
 import msgspec
 
@@ -13,6 +13,24 @@ from orbitmesh.placement.plan import LanePlan
 from orbitmesh.scenario.settings import Scenario
 
 SAMPLE_INTERVAL_S = 5.0
+
+
+class SampledNode(TypedDict):
+    name: str
+    role: str
+    utilization: float
+
+
+class SampledStatus(TypedDict):
+    """The fields of GET /status that a run samples. Decoding all of them delays the client's timestamps."""
+
+    time: float
+    epoch: int
+    migrated_bytes: float
+    lateness_p99_ms: float | None
+    host_cpu_s: float
+    memory_pss_bytes: NotRequired[int]
+    nodes: list[SampledNode]
 
 
 class ClusterRecorder:
@@ -41,7 +59,7 @@ class ClusterRecorder:
             )
         )
 
-    def record_sample(self, time_s: float, status: dict[str, Any]) -> None:
+    def record_sample(self, time_s: float, status: Mapping[str, Any]) -> None:
         self._add_record(
             StatusSample(
                 time_s=time_s,
