@@ -56,7 +56,7 @@ def test_shorter_duration_limits_ramp_and_warmup():
     ("text", "message"),
     [
         ("sessions = 0\nduration_s = 5", "sessions = 0"),
-        ("sessions = 1", "duration_s: Field required"),
+        ("sessions = 1", "duration_s is missing"),
         ("sessions = ", "TOML syntax"),
         (VALID_TEXT + "session = 2", "session = 2: unknown key"),
         (VALID_TEXT + "warmup_s = 5", "warmup_s = 5.0 must be less"),

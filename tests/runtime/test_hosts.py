@@ -1,5 +1,6 @@
 """Clusters of several hosts, each on its own loopback address."""
 
+import select
 import shutil
 import signal
 from collections import Counter
@@ -16,7 +17,7 @@ from orbitmesh.runtime.layout import assign_nodes, create_layout
 from orbitmesh.runtime.options import LaunchOptions
 from orbitmesh.runtime.ports import find_free_ports
 from orbitmesh.scenario.loading import load_scenario
-from tests.support.cluster import RunningCluster, wait_until
+from tests.support.cluster import READY_TIMEOUT_S, RunningCluster, wait_until
 
 CLUSTER_KEY = "a shared secret for tests"
 HOST_NAMES = ("a", "b", "c")
@@ -53,7 +54,7 @@ def test_hosts_get_whole_planes_whole_pairs_and_a_share_of_the_ground_nodes():
         ({"host_name": "z"}, "use one of a, b, c"),
         ({"bind_address": "0.0.0.0"}, "set --api-key"),
         ({"cluster_file": None}, "add --cluster"),
-        ({"cluster_file": Path(__file__)}, "give a TOML file"),
+        ({"cluster_file": Path(__file__)}, "correct the TOML syntax"),
     ],
 )
 def test_unsafe_or_incomplete_options_are_refused(tmp_path, changes, message):
@@ -81,8 +82,10 @@ def test_cluster_survives_the_replacement_of_a_host(tmp_path, tiny_model_directo
             return response.json().get("state_digests")
 
         first, second, third = (start_host(name) for name in HOST_NAMES)
-        for host in (first, second, third):
-            host.wait_until_ready()
+        hosts = {host.process.stdout: host for host in (first, second, third)}
+        # If one host exits, the others wait for it. Its log has the cause.
+        for stdout in dict.fromkeys([*select.select(list(hosts), [], [], READY_TIMEOUT_S)[0], *hosts]):
+            hosts[stdout].wait_until_ready()
         assert get_state_counts(second) == {"running": 56}
         times = [host.get_status()["time"] for host in (first, second, third, first)]
         assert times[0] - 0.1 < times[1] < times[2] + 0.1 < times[3] + 0.2

@@ -1,7 +1,6 @@
 """The workload file format, and the bundled workloads."""
 
 import math
-import tomllib
 from pathlib import Path
 from random import Random
 from typing import Any, Literal, Self
@@ -9,6 +8,7 @@ from typing import Any, Literal, Self
 from pydantic import BaseModel, ConfigDict, Field, ValidationError, model_validator
 
 from orbitmesh.errors import UsageError
+from orbitmesh.validation import describe_validation_error, read_toml_file
 
 BUNDLED_DIRECTORY = Path(__file__).parent / "workloads"
 
@@ -101,15 +101,8 @@ class Workload(Section):
 def load_workload(name_or_path: str) -> Workload:
     bundled_paths = {path.stem: path for path in sorted(BUNDLED_DIRECTORY.glob("*.toml"))}
     path = bundled_paths.get(name_or_path, Path(name_or_path))
-    try:
-        values = {"name": path.stem} | tomllib.loads(path.read_text(encoding="utf-8"))
-    except OSError as error:
-        raise UsageError(
-            f"--workload {name_or_path}: {error.strerror}; "
-            f"give a TOML file or one of {', '.join(bundled_paths)}"
-        ) from error
-    except ValueError as error:
-        raise UsageError(f"--workload {name_or_path}: {error}; correct the TOML syntax") from error
+    fix = f"give a TOML file or one of {', '.join(bundled_paths)}"
+    values = {"name": path.stem} | read_toml_file(path, f"--workload {name_or_path}", fix)
     return _validate_workload(values, name_or_path)
 
 
@@ -135,9 +128,4 @@ def _validate_workload(values: dict[str, Any], source: str) -> Workload:
     try:
         return Workload.model_validate(values)
     except ValidationError as error:
-        detail = error.errors()[0]
-        key = ".".join(map(str, detail["loc"]))
-        subject = key if isinstance(detail["input"], dict) else f"{key} = {detail['input']!r}"
-        fix = "unknown key; remove or rename it" if detail["type"] == "extra_forbidden" else detail["msg"]
-        parts = (f"workload {source}", subject, fix.removeprefix("Value error, "))
-        raise UsageError(": ".join(filter(None, parts))) from error
+        raise UsageError(f"workload {source}: {describe_validation_error(error)}") from error

@@ -1,12 +1,9 @@
 """Options of the commands that run a workload."""
 
 from pathlib import Path
-from typing import Annotated, get_args
+from typing import Annotated
 
 import typer
-
-from orbitmesh.cli.options import PlacementOption
-from orbitmesh.errors import UsageError
 
 WorkloadOption = Annotated[
     str,
@@ -46,12 +43,3 @@ OutputDirectoryOption = Annotated[
 ApiKeyOption = Annotated[
     str | None, typer.Option("--api-key", envvar="ORBITMESH_API_KEY", help="The key for the station API.")
 ]
-
-
-def validate_placements(placements: list[str] | None) -> list[str]:
-    """Return the distinct placements in order. Typer cannot validate a repeated Literal."""
-    names = get_args(get_args(PlacementOption)[0])
-    for placement in placements or ():
-        if placement not in names:
-            raise UsageError(f"--placement {placement}: use one of {', '.join(names)}")
-    return list(dict.fromkeys(placements or ["mesh"]))

@@ -18,8 +18,9 @@ from pydantic import (
 )
 
 from orbitmesh.errors import UsageError
-from orbitmesh.model.files import describe_validation_error, read_json_object
+from orbitmesh.model.files import read_json_object
 from orbitmesh.scenario.costs import ModelShape
+from orbitmesh.validation import describe_validation_error
 
 Architecture = Literal["mixtral", "granitemoe"]
 TiledSize = Annotated[int, Field(gt=0, multiple_of=16)]

@@ -6,7 +6,7 @@ from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
 
-from pydantic import TypeAdapter, ValidationError
+from pydantic import TypeAdapter
 
 from orbitmesh.errors import UsageError
 
@@ -29,12 +29,3 @@ def read_json_object(path: Path, is_required: bool = True) -> dict[str, Any]:
         return {}
     with report_file_errors(path, ValueError):
         return _JSON_OBJECT.validate_python(json.loads(path.read_bytes()))
-
-
-def describe_validation_error(error: ValidationError) -> str:
-    """Return the key, the value and the expectation of the first problem."""
-    problem = error.errors()[0]
-    key = ".".join(str(part) for part in problem["loc"])
-    if problem["type"] == "missing":
-        return f"{key} is missing; add it"
-    return f"{key} = {problem['input']!r:.80}: {problem['msg']}" if key else problem["msg"]

@@ -13,7 +13,7 @@ from orbitmesh.dashboard.routes import create_dashboard_router
 from orbitmesh.emulation.faults import Fault
 from orbitmesh.errors import UsageError
 from orbitmesh.runtime.cluster import Cluster
-from orbitmesh.runtime.cluster_file import describe_validation_error
+from orbitmesh.validation import describe_validation_error
 
 LOOPBACK_HOST_NAMES = ("127.0.0.1", "localhost", "[::1]")
 MAX_BODY_BYTES = 2**20

@@ -1,6 +1,5 @@
 """The TOML file that lists the hosts of a cluster."""
 
-import tomllib
 from ipaddress import IPv4Address
 from pathlib import Path
 from typing import Literal
@@ -8,6 +7,7 @@ from typing import Literal
 from pydantic import BaseModel, ConfigDict, Field, ValidationError
 
 from orbitmesh.errors import UsageError
+from orbitmesh.validation import describe_validation_error, read_toml_file
 
 DEFAULT_BASE_PORT = 10_000
 MAX_FIXED_PORT = 16_383
@@ -35,21 +35,10 @@ def is_loopback(address: str) -> bool:
 
 def load_hosts(path: Path) -> tuple[Host, ...]:
     try:
-        hosts = ClusterFile.model_validate(tomllib.loads(path.read_text())).hosts
+        hosts = ClusterFile.model_validate(read_toml_file(path, f"--cluster {path}")).hosts
     except ValidationError as error:
         raise UsageError(f"--cluster {path}: {describe_validation_error(error)}") from error
-    except (OSError, ValueError) as error:
-        raise UsageError(f"--cluster {path}: {error}; give a TOML file with [[hosts]] tables") from error
     names = [host.name for host in hosts]
     if len(set(names)) < len(names):
         raise UsageError(f"--cluster {path}: hosts.name is {names}; give each host a different name")
     return hosts
-
-
-def describe_validation_error(error: ValidationError) -> str:
-    """Return one line with the key, the value and the constraint of the first error."""
-    detail = error.errors()[0]
-    key = ".".join(str(part) for part in detail["loc"])
-    if not key or detail["type"] == "missing":
-        return f"{key} {detail['msg']}".strip()
-    return f"{key} is {detail['input']!r:.100}: {detail['msg']}"

@@ -10,6 +10,7 @@ from pydantic import ValidationError
 
 from orbitmesh.errors import UsageError
 from orbitmesh.scenario.settings import Scenario
+from orbitmesh.validation import get_first_error, read_toml_file
 
 BUNDLED_DIRECTORY = Path(__file__).parent / "bundled"
 TOML_REQUIREMENTS = {
@@ -35,9 +36,7 @@ def load_scenario(name_or_path: str, overrides: Sequence[str] = ()) -> Scenario:
     try:
         return Scenario.model_validate(table)
     except ValidationError as error:
-        # A misspelled key is both unknown and missing. The unknown key is the more useful report.
-        first_error = min(error.errors(), key=lambda details: details["type"] != "extra_forbidden")
-        raise UsageError(f"scenario {name_or_path}: {_describe_error(first_error)}") from None
+        raise UsageError(f"scenario {name_or_path}: {_describe_error(get_first_error(error))}") from None
 
 
 def _resolve_path(name_or_path: str, base_directory: Path) -> Path:
@@ -56,14 +55,7 @@ def _resolve_path(name_or_path: str, base_directory: Path) -> Path:
 def _read_table(path: Path, descendant_paths: tuple[Path, ...]) -> Table:
     if path in descendant_paths:
         raise UsageError(f"scenario {path}: extends leads back to this file; remove the cycle")
-    try:
-        table = tomllib.loads(path.read_text(encoding="utf-8-sig"))
-    except OSError as error:
-        raise UsageError(f"scenario {path}: {error.strerror}; give a readable TOML file") from None
-    except UnicodeDecodeError:
-        raise UsageError(f"scenario {path}: the encoding is not UTF-8; save the file as UTF-8") from None
-    except tomllib.TOMLDecodeError as error:
-        raise UsageError(f"scenario {path}: {error}; correct the TOML syntax") from None
+    table = read_toml_file(path, f"scenario {path}")
     if "extends" not in table:
         return table
     parent = table.pop("extends")

@@ -1,6 +1,7 @@
 """`orbitmesh demo`: start a cluster, show that it works, and keep serving."""
 
 import os
+import sys
 from typing import Annotated
 
 import typer
@@ -58,7 +59,7 @@ def run_demo(
             f"Dashboard: {cluster.admin_url}/\n"
             f"OpenAI-compatible API: http://127.0.0.1:{port}/v1 "
             f"(ports {port} to {port + len(scenario.ground.stations) - 1}, one per station)\n"
-            f"Terminal client: orbitmesh chat --admin-url {cluster.admin_url}\n"
+            f"Terminal client: {sys.executable} -m orbitmesh chat --admin-url {cluster.admin_url}\n"
             "Serving until Ctrl-C",
             flush=True,
         )
