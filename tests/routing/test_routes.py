@@ -167,3 +167,28 @@ def test_route_trees_are_cached_and_expire_at_different_times(mesh):
         assert len({id(tree) for tree in trees}) == 2
         expiry_steps.add(sum(tree is trees[0] for tree in trees))
     assert len(expiry_steps) == 4
+
+
+def test_packet_returns_to_its_station_from_a_gateway_that_is_cut_off(mesh):
+    mesh.send(STATION, 20)
+    mesh.run_for(1)
+    gateway = mesh.get_hops()[0][1]
+    for neighbor in mesh.plan.get_neighbors(gateway):
+        mesh.set_cut(gateway, neighbor)
+    mesh.run_for(0.1)
+    mesh.send(STATION, 20, 1)
+    mesh.run_for(0.3)
+    assert (gateway, STATION) in mesh.get_hops()
+    assert mesh.get_delivered_ids() == [0, 1]
+
+
+def test_detour_avoids_every_link_of_a_silent_relay(mesh):
+    relay = B + 16
+    mesh.muted_directions = {(neighbor, relay) for neighbor in mesh.plan.get_neighbors(relay)}
+    for neighbor in (relay - 32, relay + 32):
+        mesh.set_cut(neighbor, neighbor + 1)
+    mesh.run_for(0.1)
+    mesh.send(relay - 1, relay + 1)
+    mesh.run_for(2)
+    assert mesh.get_delivered_ids() == [0]
+    assert len({sender for sender, receiver in mesh.get_hops() if receiver == relay}) == 1

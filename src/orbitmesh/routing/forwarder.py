@@ -1,7 +1,7 @@
 """The choice of each packet's next link."""
 
 from collections import deque
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from typing import Final
 
 from orbitmesh.protocol.context import NodeContext
@@ -12,6 +12,7 @@ from orbitmesh.routing.link import Link
 from orbitmesh.routing.routes import RouteTable
 
 MAX_FAILED_LINKS: Final = 48
+MAX_RETURN_HOP_COUNT: Final = 8
 MAX_HELD_PACKETS: Final = 256
 HOLD_TIMEOUT_S: Final = 0.5
 
@@ -24,11 +25,14 @@ class Forwarder:
         environment: Environment,
         context: NodeContext,
         usable_links: Mapping[int, Link],
+        is_neighbor_silent: Callable[[int], bool],
         counters: RoutingCounters,
     ) -> None:
         self._environment = environment
         self._usable_links = usable_links
+        self._is_neighbor_silent = is_neighbor_silent
         self._counters = counters
+        self._stations = context.nodes.stations
         self._routes = RouteTable(environment.node_id, context.contact_plan)
         shell = context.scenario.constellation
         self._max_hop_count = 2 * (shell.plane_count + shell.satellites_per_plane) + 16
@@ -86,6 +90,10 @@ class Forwarder:
         self._counters.rerouted_packets += 1
         packet.route = ()
         _add_failed_links(packet, (get_link_key(self._environment.node_id, failed_neighbor),))
+        is_relay = failed_neighbor != packet.destination
+        if is_relay and not packet.is_second_attempt and self._is_neighbor_silent(failed_neighbor):
+            # It has probably failed, and a detour through another of its links would time out too.
+            _add_failed_links(packet, (get_link_key(failed_neighbor, failed_neighbor),))
 
     def _assign_route(self, packet: Packet, first_hops: tuple[int, ...]) -> Link | None:
         """Give the packet the shortest route through one of first_hops, and return its first link."""
@@ -93,6 +101,10 @@ class Forwarder:
             return None
         tree = self._routes.get_tree(self._environment.now, first_hops, packet.failed_links)
         route = tree.get_route(packet.destination)
+        if not route and packet.source in self._stations and packet.source != self._environment.node_id:
+            # This satellite is cut off from the destination, but another link of the station may not be.
+            route = tree.get_route(packet.source)
+            route = route if len(route) <= MAX_RETURN_HOP_COUNT else ()
         if not route:
             return None
         packet.route = route

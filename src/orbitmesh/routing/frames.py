@@ -23,7 +23,8 @@ class Packet(msgspec.Struct, array_like=True, omit_defaults=True, gc=False):
     """The nodes after the receiver of this frame, ending with the destination."""
     hop_count: NonNegative = 0
     failed_links: tuple[LinkKey, ...] = ()
-    """The unusable links of the nodes that have chosen a route for this packet."""
+    """The unusable links of the nodes that have chosen a route for this packet.
+    The key of a link from a node to itself stands for all links of that node."""
     is_second_attempt: bool = False
 
     def get_charged_bytes(self) -> int:

@@ -32,7 +32,9 @@ class Network:
         self._counters = RoutingCounters()
         self._links: dict[int, Link] = {}
         self._usable_links: dict[int, Link] = {}
-        self._forwarder = Forwarder(environment, context, self._usable_links, self._counters)
+        self._forwarder = Forwarder(
+            environment, context, self._usable_links, self.is_neighbor_silent, self._counters
+        )
         self._message_handlers: dict[type[Message], list[Callable[[int, Any], None]]] = {}
         self._link_handlers: list[Callable[[int, bool], None]] = []
         self.subscribe(Bundle, self._unpack_bundle)
@@ -126,7 +128,7 @@ class Network:
             self._counters.malformed_frames += 1
         elif destination == self._node_id:
             self._deliver_payload(source, packet.payload)
-        elif self._node_id < self._satellite_count:
+        elif self._node_id < self._satellite_count or source == self._node_id:
             self._counters.relayed_packets += 1
             self._forwarder.forward_packet(packet)
         else:

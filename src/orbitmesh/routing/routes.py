@@ -38,8 +38,9 @@ class RouteTree:
             hop: (plan.get_delay(source, hop, start_time), (hop,)) for hop in first_hops
         }
         link_delays = link_delays.copy()
-        own_links = [(source, neighbor) for neighbor in plan.get_neighbors(source)]
-        for a, b in own_links + [get_link_ends(key) for key in failed_links]:
+        ends = [get_link_ends(key) for key in failed_links]
+        nodes = [source] + [a for a, b in ends if a == b]
+        for a, b in ends + [(node, neighbor) for node in nodes for neighbor in plan.get_neighbors(node)]:
             if b < count and a in plan.get_neighbors(b):
                 link_delays[plan.get_link_index(a, b)] = inf
         roots = [hop for hop in first_hops if hop < count]
