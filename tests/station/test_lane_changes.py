@@ -1,10 +1,23 @@
 """Streams leave draining and polar lanes without recomputation, and endure a lane that is slow."""
 
-import msgspec
+from itertools import pairwise
+from statistics import median
 
-from orbitmesh.protocol.data_messages import Handoff, RowsReply
+import msgspec
+import pytest
+
+from orbitmesh.protocol.data_messages import Credit, Handoff, OpenRun, RowsReply
 from tests.support.mesh_client import create_token_ids, filter_messages, open_stream, record_messages
 from tests.support.mesh_cluster import create_lane, start_mesh
+
+
+def start_polar_stream(checkpoint):
+    """Return a cluster, and a stream that will move from lane 0 to lane 1."""
+    plan = (create_lane(0), create_lane(1, first_slot=2))
+    cluster = start_mesh(checkpoint, plan, "board.gflops=0.4", "emulation.start_time_s=60")
+    stream = open_stream(cluster, create_token_ids(2), 400)
+    stream.wait_for_tokens(1)
+    return cluster, stream
 
 
 def test_stream_leaves_a_draining_lane_at_once(tiny_model, monkeypatch):
@@ -29,10 +42,8 @@ def test_stream_leaves_a_draining_lane_at_once(tiny_model, monkeypatch):
 
 def test_stream_leaves_a_lane_before_it_crosses_the_pole(tiny_model, monkeypatch):
     """Lane 1 is polar when the stream starts, and lane 0 when it ends."""
-    plan = (create_lane(0), create_lane(1, first_slot=2))
-    cluster = start_mesh(tiny_model, plan, "board.gflops=0.4", "emulation.start_time_s=60")
-    stream = open_stream(cluster, create_token_ids(2), 400)
-    stream.wait_for_tokens(1)
+    cluster, stream = start_polar_stream(tiny_model)
+    plan = cluster.initial_plan
     handoffs = record_messages(monkeypatch, Handoff)
     stream.wait_for_end(1000)
     stream.check_reply()
@@ -62,9 +73,7 @@ def test_lane_that_is_slower_than_its_forecast_does_not_livelock(tiny_model, mon
 
 def test_migration_with_a_slow_copy_needs_no_restart(tiny_model, monkeypatch):
     """Both members of the first stage wait for the newest rows for longer than a partner is trusted."""
-    plan = (create_lane(0), create_lane(1, first_slot=2))
-    cluster = start_mesh(tiny_model, plan, "board.gflops=0.4", "emulation.start_time_s=60")
-    stream = open_stream(cluster, create_token_ids(2), 400)
+    cluster, stream = start_polar_stream(tiny_model)
 
     def delay_rows(network, destination, message) -> bool:
         if isinstance(message, RowsReply):
@@ -78,3 +87,50 @@ def test_migration_with_a_slow_copy_needs_no_restart(tiny_model, monkeypatch):
     status = cluster.get_node(stream.station).get_status()
     assert status["stream_migration_total"] > 0
     assert "restart_total" not in status
+
+
+def test_handover_does_not_wait_for_the_station(tiny_model, monkeypatch):
+    cluster, stream = start_polar_stream(tiny_model)
+    requests = record_messages(monkeypatch, OpenRun)
+    stream.wait_for_end(1000)
+    stream.check_reply()
+    assert cluster.get_node(stream.station).get_status()["stream_migration_total"] == 1
+    assert all(request.start_position is None for request in requests)
+    assert stream.get_max_gap() < median(b - a for a, b in pairwise(stream.times)) + 0.1
+
+
+@pytest.mark.parametrize("uninformed_members", [(1, 9), (1,), (9,)])
+def test_head_members_that_miss_the_handover_cost_no_restart(tiny_model, monkeypatch, uninformed_members):
+    cluster, stream = start_polar_stream(tiny_model)
+    successor_ids = []
+
+    def drop_first_successor(_network, destination, message) -> bool:
+        if not (isinstance(message, Credit) and message.successor):
+            return True
+        successor_ids.append(message.successor.run_id)
+        return destination not in uninformed_members or message.successor.run_id != successor_ids[0]
+
+    filter_messages(monkeypatch, drop_first_successor)
+    stream.wait_for_end(1000)
+    stream.check_reply()
+    status = cluster.get_node(stream.station).get_status()
+    assert status["stream_migration_total"] == 1
+    assert "restart_total" not in status
+
+
+def test_lost_handover_restarts_on_the_old_lane(tiny_model, monkeypatch):
+    cluster, stream = start_polar_stream(tiny_model)
+    lost_handoffs = []
+
+    def drop_first_handover(network, destination, message) -> bool:
+        is_handover = isinstance(message, Handoff) and network._node_id < 16 <= destination
+        if is_handover and len(lost_handoffs) < 2:
+            lost_handoffs.append(message)
+            return False
+        return True
+
+    filter_messages(monkeypatch, drop_first_handover)
+    stream.wait_for_end(1000)
+    stream.check_reply()
+    status = cluster.get_node(stream.station).get_status()
+    assert (status["restart_total"], status["stream_migration_total"]) == (1, 1)

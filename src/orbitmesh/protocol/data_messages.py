@@ -10,6 +10,9 @@ from orbitmesh.protocol.message import LazyMessage, Message
 from orbitmesh.protocol.streams import Token, TraceEntry
 from orbitmesh.scenario.costs import CostModel
 
+MAX_PRIORITY_ROW_COUNT = 4
+"""A RowsReply with more rows is a bulk message, and may wait behind other copies."""
+
 
 class RowSource(msgspec.Struct, array_like=True):
     """The satellites that should hold a stream's first row_count KV rows, by layer."""
@@ -17,6 +20,20 @@ class RowSource(msgspec.Struct, array_like=True):
     stream_id: str
     row_count: int
     holders: dict[int, tuple[int, ...]]
+    pending_count: int = 0
+    """The number of trailing rows that are not computed yet, and whose token ids are not known."""
+    pending_s: float = 0.0
+    """The time in which those rows are expected."""
+
+
+class Successor(msgspec.Struct, array_like=True, gc=False):
+    """The run that computes a stream's passes from position on."""
+
+    position: int
+    run_id: int
+    epoch: int
+    plan_digest: bytes
+    first_members: tuple[int, ...]
 
 
 class Credit(LazyMessage):
@@ -29,6 +46,7 @@ class Credit(LazyMessage):
     epoch_position: int
     """The first position that uses this epoch. Naming it keeps the head stage's members in agreement."""
     use_overlap: bool
+    successor: Successor | None = None
 
 
 class OpenRun(LazyMessage):
@@ -46,6 +64,8 @@ class OpenRun(LazyMessage):
     source: RowSource | None
     start_position: int | None
     """If set, the first stage starts passes from this position, and no member replies."""
+    is_urgent: bool = False
+    """Whether those passes recompute a decoding stream's last rows, and so have decode priority."""
 
 
 class RunOpened(LazyMessage):
@@ -97,6 +117,7 @@ class PassHeader(msgspec.Struct, array_like=True, gc=False):
     use_overlap: bool
     is_degraded: bool = False
     """Whether a stage had to do without one of its members."""
+    is_urgent: bool = False
 
 
 class Handoff(LazyMessage):
@@ -201,8 +222,10 @@ class RowRange(msgspec.Struct, array_like=True, gc=False):
     layer: int
     first_row: int
     end_row: int
+    digest_row_count: int
+    """If it is below end_row, the rows are pending and the holder replies once it has all of them."""
     chain_digest: bytes
-    """Identifies the model, the scope and the first end_row token ids."""
+    """Identifies the model, the scope and the first digest_row_count token ids."""
 
 
 class RowsRequest(LazyMessage):
@@ -218,6 +241,8 @@ class RowsReply(Message):
     request_id: int
     row_count: int
     rows: bytes
+    token_ids: tuple[int, ...] = ()
+    """The token ids of pending rows."""
 
     def get_extra_bytes(self, costs: CostModel) -> int:
         return self.row_count * costs.kv_row_bytes - len(self.rows)

@@ -25,8 +25,6 @@ MAX_CHUNK_GROWTH: Final = 4
 """A prompt that fills the pipeline anyway uses up to this many positions per chunk, which saves frames."""
 DECODE_CHECK_INTERVAL_S: Final = 0.2
 PREFILL_CHECK_INTERVAL_S: Final = 1.0
-COPY_CHECK_COUNT: Final = 3
-"""The number of checks for which a row copy in progress may keep the partner waiting."""
 
 
 class Executor:
@@ -62,7 +60,7 @@ class Executor:
         self._is_feeding = True
         while plan and run.feed_position < end_position and len(run.visits) < FEED_WINDOW_SIZE:
             position = run.feed_position
-            chunk_size = max(plan.prefill_chunk_size, grown_size)
+            chunk_size = 1 if request.is_urgent else max(plan.prefill_chunk_size, grown_size)
             run.feed_position = min(position + chunk_size, end_position)
             produces_token = run.feed_position == len(request.token_ids)
             header = PassHeader(
@@ -75,6 +73,7 @@ class Executor:
                 is_prefill=request.start_position != len(request.token_ids) - 1,
                 produces_token=produces_token,
                 use_overlap=credit.use_overlap,
+                is_urgent=request.is_urgent,
             )
             self._admit_pass(
                 run, Handoff(header, b"", [] if request.return_trace and produces_token else None)
@@ -100,7 +99,7 @@ class Executor:
             self._reject_pass(run, header)
             return
         priority = now
-        if header.is_prefill:
+        if header.is_prefill and not header.is_urgent:
             run.fair_queue_tag = self._board.get_next_tag(run.fair_queue_tag, len(header.token_ids))
             priority = PREFILL_PRIORITY + run.fair_queue_tag
         self._turn += header.produces_token
@@ -209,8 +208,7 @@ class Executor:
         visit.check_count += 1
         if visit.is_blocked and run.row_copy:
             # The partner may be copying too, so the visit stays: whoever has the rows first computes it.
-            if visit.check_count > COPY_CHECK_COUNT:
-                self._report_absence(run)
+            self._report_absence(run)
         elif visit.is_blocked:
             if visit.check_count > visit.header.is_prefill:
                 run.is_missing_rows = True

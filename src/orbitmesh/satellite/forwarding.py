@@ -5,7 +5,6 @@ from typing import Final
 import msgspec
 
 from orbitmesh.model import steps
-from orbitmesh.placement.plan import Stage
 from orbitmesh.protocol.data_messages import Handoff, PassHeader, PrefillProgress, TokenReport
 from orbitmesh.protocol.streams import Token
 from orbitmesh.satellite.runner import Services
@@ -29,7 +28,7 @@ class Forwarder:
         elif visit.step < self.head_step or header.produces_token:
             next_stage = visit.plan.stages[visit.plan.stage_indexes[self._environment.node_id] + 1]
             self._send_handoff(
-                run, next_stage, Handoff(header, visit.state.tobytes(), visit.trace), is_sharded
+                run, next_stage.members, Handoff(header, visit.state.tobytes(), visit.trace), is_sharded
             )
             if header.is_prefill:
                 self._report_progress(run, 0)
@@ -42,15 +41,20 @@ class Forwarder:
         if header is None or header.position >= credit.end_position:
             return
         run.next_header = None
+        handoff = Handoff(header, b"", [] if run.request.return_trace else None)
+        successor = credit.successor
+        if successor is not None and successor.position == header.position:
+            header.run_id = successor.run_id
+            header.epoch, header.plan_digest = successor.epoch, successor.plan_digest
+            self._send_handoff(run, successor.first_members, handoff, is_sharded)
+            return
         if header.position >= credit.epoch_position:
             header.epoch, header.plan_digest = credit.epoch, credit.plan_digest
         if plan := self._inventory.get_plan(run.request.lane, header.epoch, header.plan_digest):
-            handoff = Handoff(header, b"", [] if run.request.return_trace else None)
-            self._send_handoff(run, plan.stages[0], handoff, is_sharded)
+            self._send_handoff(run, plan.stages[0].members, handoff, is_sharded)
 
-    def _send_handoff(self, run: Run, stage: Stage, handoff: Handoff, is_sharded: bool) -> None:
+    def _send_handoff(self, run: Run, members: tuple[int, ...], handoff: Handoff, is_sharded: bool) -> None:
         """After a sharded stage both members have the state, so each serves only its counterpart."""
-        members = stage.members
         for member in (members[run.member_index % len(members)],) if is_sharded else members:
             self._network.send(member, handoff, is_repeated=not handoff.header.is_prefill)
 

@@ -3,10 +3,18 @@
 from collections import defaultdict, deque
 from collections.abc import Callable
 from dataclasses import dataclass
+from functools import partial
+from math import inf
 from typing import Final
 
 from orbitmesh.protocol.context import NodeContext
-from orbitmesh.protocol.data_messages import RowRange, RowSource, RowsReply, RowsRequest
+from orbitmesh.protocol.data_messages import (
+    MAX_PRIORITY_ROW_COUNT,
+    RowRange,
+    RowSource,
+    RowsReply,
+    RowsRequest,
+)
 from orbitmesh.protocol.environment import Cancellable, Environment
 from orbitmesh.routing.network import Network
 from orbitmesh.satellite.kv_cache import KvCache, StreamRows
@@ -16,6 +24,8 @@ CHUNK_BYTES: Final = 480 * 1024
 WINDOW_SIZE: Final = 12
 IDLE_TIMEOUT_S: Final = 1.0
 MAX_TIMEOUT_COUNT: Final = 3
+UNRESPONSIVE_S: Final = 10.0
+"""A holder that let a request time out is asked last for this time."""
 
 
 @dataclass
@@ -38,6 +48,8 @@ class RowTransfers:
         self.chunk_row_count = max(1, CHUNK_BYTES // context.costs.kv_row_bytes)
         self.copies: dict[int, RowCopy] = {}
         self.copied_row_count = 0
+        self.timeout_times: dict[int, float] = {}
+        """By holder, when a request to it last timed out."""
         self._cache = cache
         network.subscribe(RowsRequest, self._serve_rows)
         network.subscribe(RowsReply, self._handle_reply)
@@ -50,13 +62,20 @@ class RowTransfers:
         handle_progress(is_finished) runs after each reply that brings rows, and at the end.
         """
         self._copy_local_rows(stream, source)
+        known_count, size = source.row_count - source.pending_count, self.chunk_row_count
         chunks = deque(
-            Chunk(layer, first_row, min(first_row + self.chunk_row_count, source.row_count), remote_holders)
+            Chunk(layer, first_row, min(first_row + size, end_row), remote_holders)
+            for start_row, end_row in ((0, known_count), (known_count, source.row_count))
             for layer, holders in source.holders.items()
             if (remote_holders := tuple(holder for holder in holders if holder != self.environment.node_id))
-            for first_row in range(stream.layers[layer].row_count, source.row_count, self.chunk_row_count)
+            for first_row in range(max(start_row, stream.layers[layer].row_count), end_row, size)
         )
-        return RowCopy(self, stream, source.stream_id, chunks, handle_progress) if chunks else None
+        return RowCopy(self, stream, source, chunks, handle_progress) if chunks else None
+
+    def get_holder_rank(self, holder: int) -> float:
+        """Return a sort key that is equal for responsive holders, and highest for the latest timeout."""
+        time = self.timeout_times.get(holder, -inf)
+        return time if self.environment.now - time < UNRESPONSIVE_S else -inf
 
     def _copy_local_rows(self, stream: StreamRows, source: RowSource) -> None:
         origin = self._cache.get_stream(source.stream_id)
@@ -76,12 +95,28 @@ class RowTransfers:
     def _serve_rows(self, requester: int, request: RowsRequest) -> None:
         stream = self._cache.get_stream(request.stream_id)
         for part in request.ranges:
-            reply = RowsReply(part.request_id, 0, b"")
-            layer = stream.layers.get(part.layer) if stream else None
-            if stream and layer and stream.get_chain_digest(part.end_row) == part.chain_digest:
-                rows = layer.rows[part.first_row : min(part.end_row, layer.row_count)]
-                reply = RowsReply(part.request_id, len(rows), rows.tobytes())
-            self.network.send(requester, reply, is_bulk=reply.row_count > 1)
+            if not (
+                stream
+                and part.layer in stream.layers
+                and stream.get_chain_digest(part.digest_row_count) == part.chain_digest
+            ):
+                self.network.send(requester, RowsReply(part.request_id, 0, b""))
+            elif part.digest_row_count <= stream.layers[part.layer].row_count < part.end_row:
+                send_rows = partial(self._send_rows, requester, request.stream_id, part)
+                stream.layers[part.layer].wait_for_rows(part.end_row, send_rows)
+            else:
+                self._send_rows(requester, request.stream_id, part)
+
+    def _send_rows(self, requester: int, stream_id: str, part: RowRange) -> None:
+        stream = self._cache.get_stream(stream_id)
+        assert stream is not None
+        layer = stream.layers[part.layer]
+        positions = slice(part.first_row, min(part.end_row, layer.row_count))
+        rows = layer.rows[positions]
+        is_pending = part.digest_row_count < part.end_row
+        token_ids = tuple(stream.token_ids[positions].tolist()) if is_pending else ()
+        reply = RowsReply(part.request_id, len(rows), rows.tobytes(), token_ids)
+        self.network.send(requester, reply, is_bulk=len(rows) > MAX_PRIORITY_ROW_COUNT)
 
     def _handle_reply(self, _holder: int, reply: RowsReply) -> None:
         if copy := self.copies.pop(reply.request_id, None):
@@ -96,17 +131,17 @@ class RowCopy:
         self,
         transfers: RowTransfers,
         stream: StreamRows,
-        source_id: str,
+        source: RowSource,
         chunks: deque[Chunk],
         handle_progress: Callable[[bool], None],
     ) -> None:
         self._transfers = transfers
         self._stream = stream
-        self._source_id = source_id
+        self._source = source
+        self._due_time = transfers.environment.now + source.pending_s
         self._chunks = chunks
         self._handle_progress = handle_progress
         self._requests: dict[int, Chunk] = {}
-        self._unresponsive_holders: set[int] = set()
         self._timeout_count = 0
         self._timer: Cancellable | None = None
         self._send_requests()
@@ -122,6 +157,7 @@ class RowCopy:
         chunk = self._requests.pop(reply.request_id)
         self._timeout_count = 0
         if reply.row_count:
+            self._stream.record_tokens(chunk.first_row, reply.token_ids)
             self._stream.layers[chunk.layer].write_rows(chunk.first_row, reply.rows)
             self._handle_progress(False)
         first_missing_row = chunk.first_row + reply.row_count
@@ -131,7 +167,8 @@ class RowCopy:
 
     def _handle_timeout(self) -> None:
         self._timeout_count += 1
-        self._unresponsive_holders = {chunk.holders[0] for chunk in self._requests.values()}
+        for chunk in self._requests.values():
+            self._transfers.timeout_times[chunk.holders[0]] = self._transfers.environment.now
         self._chunks.extendleft(self._requests.values())
         self.cancel()
         if self._timeout_count == MAX_TIMEOUT_COUNT:
@@ -144,18 +181,20 @@ class RowCopy:
         free_count = WINDOW_SIZE - len(self._requests)
         for _ in range(min(free_count, len(self._chunks)) if 2 * free_count >= WINDOW_SIZE else 0):
             chunk = self._chunks.popleft()
-            chunk.holders = tuple(sorted(chunk.holders, key=self._unresponsive_holders.__contains__))
+            chunk.holders = tuple(sorted(chunk.holders, key=self._transfers.get_holder_rank))
             request_id = environment.random.getrandbits(62)
             self._requests[request_id] = chunk
             self._transfers.copies[request_id] = self
-            digest = self._stream.get_chain_digest(chunk.end_row)
-            part = RowRange(request_id, chunk.layer, chunk.first_row, chunk.end_row, digest)
+            known_count = min(chunk.end_row, self._source.row_count - self._source.pending_count)
+            digest = self._stream.get_chain_digest(known_count)
+            part = RowRange(request_id, chunk.layer, chunk.first_row, chunk.end_row, known_count, digest)
             ranges[chunk.holders[0]].append(part)
         for holder in ranges:
-            self._transfers.network.send(holder, RowsRequest(self._source_id, ranges[holder]))
+            self._transfers.network.send(holder, RowsRequest(self._source.stream_id, ranges[holder]))
         if self._timer:
             self._timer.cancel()
         if self._requests:
-            self._timer = environment.call_at(environment.now + IDLE_TIMEOUT_S, self._handle_timeout)
+            deadline = max(environment.now, self._due_time) + IDLE_TIMEOUT_S
+            self._timer = environment.call_at(deadline, self._handle_timeout)
         else:
             self._handle_progress(True)

@@ -1,9 +1,11 @@
 """Drives one stream's generation across lanes: prefill, decoding, migration and recovery.
 
 Every change of lane is the same operation: open a run whose members copy the KV rows from where they
-were last computed, then start it at the first position that some stage lacks.
+were last computed, then start it at the first position that some stage lacks. A migration differs only in
+that the old lane's head stage starts the new run.
 """
 
+import logging
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 
@@ -13,7 +15,14 @@ from orbitmesh.protocol.data_messages import TokenReport
 from orbitmesh.protocol.environment import Environment
 from orbitmesh.protocol.streams import ErrorCode, GenerationListener, StreamError, StreamRequest
 from orbitmesh.station.lane_chooser import Demand, LaneChooser
-from orbitmesh.station.lane_run import LaneRun, RowLocation, RunRegistry, get_row_capacity
+from orbitmesh.station.lane_run import (
+    MAX_URGENT_ROW_COUNT,
+    LaneRun,
+    RowLocation,
+    RunRegistry,
+    get_row_capacity,
+)
+from orbitmesh.station.migration import Migration
 from orbitmesh.station.plan_directory import PlanDirectory
 from orbitmesh.station.prefix_index import PrefixIndex
 from orbitmesh.station.stall_detector import PROGRESS_TIMEOUT_S, StallDetector
@@ -26,6 +35,9 @@ DEGRADED_TOKEN_COUNT = 3
 REPAIR_INTERVAL_S = 2.0
 MIGRATION_INTERVAL_S = 10.0
 RETRY_INTERVAL_S = 0.4
+COPY_RETRY_INTERVAL_S = 2.0
+
+_logger = logging.getLogger(__name__)
 
 
 @dataclass(frozen=True)
@@ -57,9 +69,9 @@ class Generation:
         self._listener = listener
         self._stalls = StallDetector()
         self._run: LaneRun | None = None
-        self._next_run: LaneRun | None = None
-        """A run on another lane that copies rows while the current one continues."""
-        self._is_next_run_ready = False
+        self._migration: Migration | None = None
+        self._lost_row_count = 0
+        """The rows that the last attempt could not copy, if there was no time to recompute them."""
         self._location: RowLocation | None = None
         self._is_prefill_only = False
         self._is_decoding = False
@@ -105,6 +117,8 @@ class Generation:
         self._close_runs()
 
     def fail(self, code: ErrorCode, message: str) -> None:
+        if self._run:
+            self._log_run(self._run, f"failed with {code}")
         self.stop()
         self._listener.handle_failed(StreamError(code, message))
 
@@ -112,11 +126,15 @@ class Generation:
         now, run = self._environment.now, self._run
         if self._stalls.has_prefill_timed_out(now):
             self.fail("generation_stalled", f"Prefill made no progress for {PROGRESS_TIMEOUT_S} s.")
+        elif self._lost_row_count and self._stalls.has_copy_timed_out(now):
+            message = f"Every copy of {self._lost_row_count} KV rows is unreachable. Resume the stream."
+            self.fail("context_lost", message)
         elif run is None:
-            if now - self._open_time > RETRY_INTERVAL_S:
+            if now - self._open_time > (COPY_RETRY_INTERVAL_S if self._lost_row_count else RETRY_INTERVAL_S):
                 self._open_run()
         elif run.is_started and self._stalls.is_run_stalled(now) and not self._is_out_of_credit(run):
             self._services.count_event("restart_total", 1)
+            self._log_run(run, "restarts after a timeout")
             self._stalls.record_restart()
             self._close_runs()
             self._open_run(run.plan.lane)
@@ -127,7 +145,7 @@ class Generation:
     def consider_migration(self) -> bool:
         """Follow the lane's new epoch, or begin a move to a better lane. Return whether a move began."""
         run, now = self._run, self._environment.now
-        if run is None or not self._is_decoding or self._next_run:
+        if run is None or not self._is_decoding or self._migration:
             return False
         plans = self._services.directory.lanes
         plan = plans[run.plan.lane]
@@ -141,18 +159,18 @@ class Generation:
         if lane is None and not has_new_members:
             return False
         self._migration_time = now
-        self._is_next_run_ready = False
-        self._next_run = self._create_run(plan if lane is None else plans[lane], 0)
-        self._next_run.open(self._location)
+        next_run = self._create_run(plan if lane is None else plans[lane], 0)
+        self._migration = Migration(self._services.chooser, next_run, self._get_own_location(run.plan))
         return True
 
-    def handle_opened(self, run: LaneRun, row_count: int, has_all_members: bool) -> None:
-        if not has_all_members:
+    def handle_opened(self, run: LaneRun) -> None:
+        opening = run.opening
+        if not opening.has_all_replies:
             self._services.chooser.mark_degraded(run.plan.lane)
         if run is self._run:
-            self._start_run(run, min(row_count, len(self.token_ids) - 1))
-        elif has_all_members and len(self.token_ids) - row_count <= RUN_AHEAD_TOKEN_COUNT * 4:
-            self._is_next_run_ready = True
+            self._start_run(run, min(opening.row_count, len(self.token_ids) - 1))
+        elif self._migration and opening.has_all_members:
+            self._migration.is_copied = True
         else:
             self._close_run(run)
 
@@ -170,27 +188,26 @@ class Generation:
 
     def handle_report(self, run: LaneRun, report: TokenReport) -> None:
         position, now = report.token.sequence_number, self._environment.now
-        if run is not self._run or position < len(self.token_ids):
+        if self._run is None or position < len(self.token_ids):
             return
         self._sequence.buffer_token(report.token)
         if position > len(self.token_ids):
             self._stalls.expect_missing_token(now)
             return
         self._stalls.record_token(now)
-        self._begin_decoding(run)
         while not self.is_stopped and (token := self._sequence.append_next_token()):
             if self._sequence.is_last_token(token, self._services.context.model.eos_token_ids):
                 self.stop()
             self._listener.handle_generated(token)
         if self.is_stopped:
             return
+        self._advance_migration(self._run, run, position)
+        self._begin_decoding(run)
         self._location = self._get_own_location(run.plan)
-        if self._next_run and self._is_next_run_ready:
-            self._switch_runs(run, self._next_run)
-        else:
-            self._track_degradation(run, report.is_degraded)
+        self._track_degradation(run, report.is_degraded)
 
     def handle_run_failure(self, run: LaneRun) -> None:
+        self._log_run(run, "lost a stage")
         self._services.directory.refresh()
         if self._services.directory.lanes[run.plan.lane].epoch == run.plan.epoch:
             self._services.chooser.mark_failed(run.plan.lane)
@@ -198,6 +215,12 @@ class Generation:
             self._close_runs()
         else:
             self._close_run(run)
+
+    def _log_run(self, run: LaneRun, event: str) -> None:
+        _logger.warning(
+            "stream %.8s %s on lane %d at position %d; rows by member when the run opened: %s",
+            *(self.stream_id, event, run.plan.lane, len(self.token_ids) - 1, run.opening.describe_stages()),
+        )
 
     def _is_out_of_credit(self, run: LaneRun) -> bool:
         return self._is_decoding and len(self.token_ids) > run.credit.end_position
@@ -233,15 +256,16 @@ class Generation:
     def _start_run(self, run: LaneRun, position: int) -> None:
         now, services = self._environment.now, self._services
         prefill_count = len(self.token_ids) - position
-        if prefill_count > 1:
+        has_output = len(self.token_ids) > len(self.request.prompt_token_ids)
+        is_urgent = has_output and prefill_count <= MAX_URGENT_ROW_COUNT + 1 and not self._is_prefill_only
+        if not is_urgent:
             rebuild_time = services.chooser.get_prefill_times(prefill_count)[run.plan.lane]
             if self._stalls.is_rebuild_too_late(now + rebuild_time):
+                self._log_run(run, f"has no time to recompute {prefill_count - 1} rows")
+                self._lost_row_count = prefill_count - 1
                 self._close_runs()
-                self.fail(
-                    "context_lost",
-                    f"Every copy of {prefill_count} KV rows is unreachable. Resume the stream.",
-                )
                 return
+        self._lost_row_count = 0
         if self._best_row_count < 0:
             services.count_event("prefix_query_tokens", len(self.token_ids))
             services.count_event("prefix_hit_tokens", position)
@@ -255,30 +279,39 @@ class Generation:
             return
         self._set_load(run, prefill_count)
         self._stalls.expect_progress(now)
-        if prefill_count == 1:
-            self._begin_decoding(run)
-        run.start(position)
+        if is_urgent or prefill_count == 1:
+            self._begin_decoding(run, min(prefill_count, 2))
+        run.start(position, is_urgent)
 
-    def _begin_decoding(self, run: LaneRun) -> None:
-        self._stalls.expect_token(self._environment.now, self._services.chooser.get_token_time(run.plan.lane))
+    def _begin_decoding(self, run: LaneRun, pass_count: int = 1) -> None:
+        """Expect the next token after the time of pass_count passes."""
+        token_time = self._services.chooser.get_token_time(run.plan.lane)
+        self._stalls.expect_token(self._environment.now, pass_count * token_time)
         self._is_decoding = True
         self._set_load(run, 0)
 
-    def _switch_runs(self, run: LaneRun, next_run: LaneRun) -> None:
-        self._services.count_event("stream_migration_total", 1)
-        self._close_run(run, is_handover=True)
-        self._run, self._next_run = next_run, None
-        self._begin_decoding(next_run)
-        next_run.credit.end_position = self._get_end_position()
-        next_run.start(len(self.token_ids) - 1, self._location)
-        self._services.prefixes.announce_stream(self.stream_id, next_run.plan.lane)
+    def _advance_migration(self, run: LaneRun, reporting_run: LaneRun, position: int) -> None:
+        """Handle reporting_run's token at position. Afterwards reporting_run is the current run."""
+        migration = self._migration
+        if migration is None:
+            return
+        if reporting_run is migration.next_run:
+            self._services.count_event("stream_migration_total", 1)
+            self._services.prefixes.announce_stream(self.stream_id, reporting_run.plan.lane)
+            self._close_run(run, is_handover=True)
+            self._run, self._migration = reporting_run, None
+        elif migration.position is not None and position > migration.position:
+            self._services.count_event("missed_handover_total", 1)
+            self._close_run(migration.next_run)
+        else:
+            migration.advance_handover(run, self._get_own_location(run.plan))
 
     def _track_degradation(self, run: LaneRun, is_degraded: bool) -> None:
         self._degraded_count = self._degraded_count + 1 if is_degraded else 0
         now = self._environment.now
         if self._degraded_count >= DEGRADED_TOKEN_COUNT and now - self._repair_time > REPAIR_INTERVAL_S:
             self._repair_time = now
-            run.repair(self._get_own_location(run.plan))
+            run.copy_rows(self._get_own_location(run.plan))
             if self._degraded_count > DEGRADED_TOKEN_COUNT:
                 self._services.chooser.mark_degraded(run.plan.lane)
 
@@ -290,11 +323,13 @@ class Generation:
     def _close_run(self, run: LaneRun, is_handover: bool = False) -> None:
         run.close(is_handover)
         self._services.chooser.loads.remove_load(run.credit.run_id)
-        if run is self._next_run:
-            self._next_run = None
+        if self._migration and run is self._migration.next_run:
+            self._migration = None
 
     def _close_runs(self) -> None:
-        for run in filter(None, (self._run, self._next_run)):
-            self._close_run(run)
+        if self._migration:
+            self._close_run(self._migration.next_run)
+        if self._run:
+            self._close_run(self._run)
         self._run = None
         self._is_decoding = False

@@ -1,6 +1,5 @@
 """A station's side of one run: opening it on a lane's members, starting it and granting credit."""
 
-import math
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 from typing import Protocol, get_args
@@ -14,17 +13,18 @@ from orbitmesh.protocol.data_messages import (
     RowSource,
     RunOpened,
     RunRejected,
+    Successor,
     TokenReport,
 )
 from orbitmesh.protocol.environment import Cancellable, Environment
 from orbitmesh.protocol.streams import StreamRequest
 from orbitmesh.routing.network import Network
+from orbitmesh.station.run_opening import RESEND_INTERVAL_S, RunOpening
 
 RunReply = RunOpened | RunRejected | PrefillProgress | TokenReport
 
-RESEND_INTERVAL_S = 0.6
-STAGE_TIMEOUT_S = 1.7
-"""A lane has failed if no member of one stage replies for this time."""
+MAX_URGENT_ROW_COUNT = 8
+"""A decoding stream recomputes up to this many lost rows at decode priority, without a copy."""
 STRAGGLER_TIMEOUT_S = 0.3
 """How long to wait for the second members once every stage has one that is ready."""
 EPOCH_LEAD_POSITIONS = 4
@@ -37,6 +37,9 @@ class RowLocation:
     stream_id: str
     plan: LanePlan
     row_count: int
+    pending_count: int = 0
+    pending_s: float = 0.0
+    """See RowSource."""
 
     def get_source(self, layers: range, member_index: int) -> RowSource:
         """Return the holders of layers, ordered so that a stage's two members ask different ones."""
@@ -46,7 +49,7 @@ class RowLocation:
             for layer in self.plan.get_attention_layers(stage)
             if layer in layers
         }
-        return RowSource(self.stream_id, self.row_count, holders)
+        return RowSource(self.stream_id, self.row_count, holders, self.pending_count, self.pending_s)
 
 
 class RunListener(Protocol):
@@ -54,7 +57,7 @@ class RunListener(Protocol):
     request: StreamRequest
     token_ids: list[int]
 
-    def handle_opened(self, run: "LaneRun", row_count: int, has_all_members: bool) -> None: ...
+    def handle_opened(self, run: "LaneRun") -> None: ...
 
     def handle_progress(self, run: "LaneRun", row_count: int) -> None: ...
 
@@ -98,40 +101,50 @@ class LaneRun:
         self.credit = Credit(run_id, end_position, plan.epoch, plan.digest, 0, use_overlap)
         self._request_number = 0
         self._location: RowLocation | None = None
-        self._row_counts: dict[int, int] = {}
-        self._reply_times: dict[int, float] = {}
-        self._rejections: set[int] = set()
         self._timer: Cancellable | None = None
         self._is_opening = False
-        self._has_quorum = False
+        self._has_quorum = self._has_straggler_timeout_expired = False
         registry.runs[run_id] = self
 
-    def open(self, location: RowLocation | None) -> None:
+    def open(self, location: RowLocation | None, needs_all_members: bool = False) -> None:
         """Have every member reserve memory and copy rows, then call handle_opened."""
+        now = self._environment.now
         self._location = location
+        self._needs_all_members = needs_all_members
         self._is_opening = True
-        self._open_time = self._environment.now
         self._request_number += 1
-        if location and (location.stream_id, location.plan.lane) == (
-            self._listener.stream_id,
-            self.plan.lane,
-        ):
-            # This is a recovery, so the satellite that would distribute a bundle may have failed.
-            self._send_requests(self.plan.stages, location, None)
+        row_count = location.row_count if location else 0
+        own_rows = (self._listener.stream_id, self.plan.lane)
+        is_recovery = location is not None and (location.stream_id, location.plan.lane) == own_rows
+        self.opening = RunOpening(self.plan, row_count - is_recovery * MAX_URGENT_ROW_COUNT, now)
+        if is_recovery:
+            # The satellite that would distribute a bundle may have failed.
+            self._send_requests(location)
         else:
             self._registry.network.send_bundle(self._create_requests(self.plan.stages, location, None))
-        self._timer = self._environment.call_at(self._open_time + RESEND_INTERVAL_S, self._check_replies)
+        self._timer = self._environment.call_at(now + RESEND_INTERVAL_S, self._check_replies)
 
-    def start(self, position: int, location: RowLocation | None = None) -> None:
-        """Start passes at position. With a location, members copy the newest rows meanwhile."""
+    def start(self, position: int, is_urgent: bool) -> None:
         self.is_started = True
         self._request_number += 1
-        self._send_requests(self.plan.stages if location else self.plan.stages[:1], location, position)
+        for member, request in self._create_requests(self.plan.stages[:1], None, position).items():
+            request.is_urgent = is_urgent
+            self._registry.network.send(member, request)
 
-    def repair(self, location: RowLocation) -> None:
-        """Have members that restarted or missed rows copy them from their partners."""
+    def hand_over(self, next_run: "LaneRun", location: RowLocation) -> None:
+        """Have the head stage pass the position after the rows of location to next_run, which copies them."""
+        plan = next_run.plan
+        self.credit.successor = Successor(
+            location.row_count, next_run.credit.run_id, plan.epoch, plan.digest, plan.stages[0].members
+        )
+        self.send_credit(self.plan.stages[-1:])
+        next_run.is_started, next_run.credit.end_position = True, self.credit.end_position
+        next_run.copy_rows(location)
+
+    def copy_rows(self, location: RowLocation) -> None:
+        """Have every member copy the rows that it lacks."""
         self._request_number += 1
-        self._send_requests(self.plan.stages, location, None)
+        self._send_requests(location)
 
     def switch_epoch(self, plan: LanePlan) -> None:
         """Use plan, which has the same stages, from a position that the head has not reached yet."""
@@ -154,36 +167,29 @@ class LaneRun:
 
     def handle_reply(self, satellite: int, reply: RunReply) -> None:
         if isinstance(reply, TokenReport):
-            self._rejections.clear()
+            self.opening.rejections.clear()
             if reply.token.epoch == self.plan.epoch:
                 self.epochs = {self.plan.epoch}
             self._listener.handle_report(self, reply)
         elif isinstance(reply, PrefillProgress):
             self._listener.handle_progress(self, reply.row_count)
         elif isinstance(reply, RunRejected):
-            self._rejections.add(satellite)
-            if self._rejections.issuperset(self.plan.stages[self.plan.stage_indexes[satellite]].members):
+            rejections = self.opening.rejections
+            rejections.add(satellite)
+            if rejections.issuperset(self.plan.stages[self.plan.stage_indexes[satellite]].members):
                 self._listener.handle_run_failure(self)
             elif self._is_opening:
                 self._check_quorum()
         elif self._is_opening:
-            self._reply_times[satellite] = self._environment.now
+            self.opening.record_reply(satellite, reply, self._environment.now)
             if reply.is_copying:
                 self._listener.handle_progress(self, 0)
-            else:
-                self._row_counts[satellite] = reply.row_count
-                self._check_quorum()
+            self._check_quorum()
 
-    def _send_requests(
-        self, stages: Sequence[Stage], location: RowLocation | None, position: int | None
-    ) -> None:
-        for member, message in self._create_requests(stages, location, position).items():
-            if not self._is_opening or self._is_reply_overdue(member):
+    def _send_requests(self, location: RowLocation | None) -> None:
+        for member, message in self._create_requests(self.plan.stages, location, None).items():
+            if not self._is_opening or self.opening.is_reply_overdue(member, self._environment.now):
                 self._registry.network.send(member, message)
-
-    def _is_reply_overdue(self, member: int) -> bool:
-        reply_time = self._reply_times.get(member, -math.inf)
-        return member not in self._row_counts and self._environment.now - reply_time > RESEND_INTERVAL_S
 
     def _create_requests(
         self, stages: Sequence[Stage], location: RowLocation | None, position: int | None
@@ -211,35 +217,30 @@ class LaneRun:
 
     def _check_replies(self) -> None:
         now = self._environment.now
-        for stage in self.plan.stages:
-            reply_time = max(self._reply_times.get(member, self._open_time) for member in stage.members)
-            if self._row_counts.keys().isdisjoint(stage.members) and now - reply_time > STAGE_TIMEOUT_S:
-                self._listener.handle_run_failure(self)
-                return
-        self._send_requests(self.plan.stages, self._location, None)
+        if self.opening.has_failed_stage(now):
+            self._listener.handle_run_failure(self)
+            return
         self._timer = self._environment.call_at(now + RESEND_INTERVAL_S, self._check_replies)
+        self._check_quorum()
+        if self._is_opening:
+            self._send_requests(self._location)
 
     def _check_quorum(self) -> None:
-        if any(self._row_counts.keys().isdisjoint(stage.members) for stage in self.plan.stages):
+        now, opening = self._environment.now, self.opening
+        if not opening.has_quorum(now):
             return
-        if self._rejections.union(self._row_counts) == self.plan.stage_indexes.keys():
-            self._finish_opening()
-        elif not self._has_quorum:
+        if not opening.has_pending_member(now) or self._has_straggler_timeout_expired:
+            self._stop_timer()
+            self._is_opening = False
+            self._listener.handle_opened(self)
+        elif not (self._needs_all_members or self._has_quorum):
             self._has_quorum = True
             self._stop_timer()
-            self._timer = self._environment.call_at(
-                self._environment.now + STRAGGLER_TIMEOUT_S, self._finish_opening
-            )
+            self._timer = self._environment.call_at(now + STRAGGLER_TIMEOUT_S, self._end_straggler_timeout)
 
-    def _finish_opening(self) -> None:
-        self._stop_timer()
-        self._is_opening = False
-        row_count = min(
-            max(self._row_counts.get(member, 0) for member in stage.members) for stage in self.plan.stages
-        )
-        self._listener.handle_opened(
-            self, row_count, self._reply_times.keys() == self.plan.stage_indexes.keys()
-        )
+    def _end_straggler_timeout(self) -> None:
+        self._has_straggler_timeout_expired = True
+        self._check_replies()
 
     def _stop_timer(self) -> None:
         if self._timer:

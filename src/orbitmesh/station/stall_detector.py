@@ -10,6 +10,8 @@ PREFILL_STALL_S = 5.0
 PROGRESS_TIMEOUT_S = 8.5
 REBUILD_TIMEOUT_S = 7.0
 """Lost rows are recomputed only if the next token is then expected within this time of the last one."""
+COPY_TIMEOUT_S = 7.8
+"""Otherwise their copy is retried for this time after the last token, within the stream's gap timeout."""
 
 
 class StallDetector:
@@ -49,6 +51,9 @@ class StallDetector:
 
     def has_prefill_timed_out(self, now: float) -> bool:
         return not self.has_token and now - self._progress_time > PROGRESS_TIMEOUT_S
+
+    def has_copy_timed_out(self, now: float) -> bool:
+        return self._last_token_time is not None and now - self._last_token_time > COPY_TIMEOUT_S
 
     def is_rebuild_too_late(self, end_time: float) -> bool:
         """Return whether recomputing rows until end_time would delay the next token too long."""
