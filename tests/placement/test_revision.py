@@ -6,6 +6,7 @@ from random import Random
 import msgspec
 import pytest
 
+from orbitmesh.placement.forecast import LaneForecaster
 from orbitmesh.placement.plan import LanePlan, Plan
 from orbitmesh.placement.planner import PLACEMENTS, fits_during_move
 from tests.support.planning import (
@@ -94,12 +95,20 @@ def test_sampling_noise_moves_nothing(small_memory: PlannedShell, token_count: i
 def test_experts_follow_a_changed_distribution_and_backups_follow_them(small_memory: PlannedShell) -> None:
     inputs, initial = small_memory
     drifted = replace(inputs, activations=create_activations(MIXTRAL_SHAPE, routing_seed=1))
-    plan = replace_lane(initial, drifted.revise_lane(initial, 0))
-    assert not fits_during_move(initial, plan[0], inputs.costs)
-    old_share, new_share = (get_collision_share(lanes[0], drifted.activations) for lanes in (initial, plan))
-    assert new_share < 0.7 * old_share
-    for lane in list(range(len(plan))) * 2:
-        plan = replace_lane(plan, drifted.revise_lane(plan, lane) or plan[lane])
+    plan = initial
+    while revised_lanes := [lane for lane in range(len(plan)) if drifted.revise_lane(plan, lane)]:
+        for lane in revised_lanes:
+            revised = drifted.revise_lane(plan, lane) or plan[lane]
+            assert fits_during_move(plan, revised, inputs.costs)
+            assert revised.stages == initial[lane].stages
+            plan = replace_lane(plan, revised)
+            assert sum(item.home is not None for item in plan) <= 2
+    for old_lane, new_lane in zip(initial, plan, strict=True):
+        assert new_lane.satellite_blocks.keys() == old_lane.satellite_blocks.keys()
+        old_share, new_share = (
+            get_collision_share(lane, drifted.activations) for lane in (old_lane, new_lane)
+        )
+        assert new_share < 0.7 * old_share
     drifted.check_plan(plan)
     for lane in plan:
         assert drifted.revise_lane(plan, lane.lane) is None
@@ -109,8 +118,34 @@ def test_experts_follow_a_changed_distribution_and_backups_follow_them(small_mem
                 assert len(holders.intersection(hosts + lane.backup_hosts[layer][expert])) >= 2
 
 
-def test_small_gain_does_not_pay_for_a_drain(small_memory: PlannedShell) -> None:
+def test_small_gain_moves_nothing(small_memory: PlannedShell) -> None:
     inputs, plan = small_memory
-    activations = inputs.activations.copy()
-    activations[:2] = create_activations(MIXTRAL_SHAPE, routing_seed=1)[:2]
-    assert replace(inputs, activations=activations).revise_lane(plan, 0) is None
+    activations = 100 * inputs.activations + 15 * create_activations(MIXTRAL_SHAPE, routing_seed=1)
+    drifted = replace(inputs, activations=activations)
+    best_share = get_collision_share(drifted.create_plan()[0], activations)
+    assert best_share < get_collision_share(plan[0], activations)
+    assert drifted.revise_lane(plan, 0) is None
+
+
+def test_interim_hosts_slow_a_lane_by_little(small_memory: PlannedShell) -> None:
+    inputs, plan = small_memory
+    drifted = replace(inputs, activations=create_activations(MIXTRAL_SHAPE, routing_seed=1))
+    interim = drifted.revise_lane(plan, 0)
+    assert interim is not None and interim.home is not None
+    forecaster = LaneForecaster(inputs.contact_plan, inputs.costs, drifted.activations)
+    old_s, interim_s = (forecaster.estimate_lane(lane, 0.0).token_time_s for lane in (plan[0], interim))
+    assert old_s < interim_s < 1.08 * old_s
+
+
+def test_failure_of_an_interim_host_or_a_member_completes_the_move(small_memory: PlannedShell) -> None:
+    inputs, initial = small_memory
+    drifted = replace(inputs, activations=create_activations(MIXTRAL_SHAPE, routing_seed=1))
+    plan = replace_lane(initial, drifted.revise_lane(initial, 0))
+    home = plan[0].home
+    interim_host = min(plan[0].satellite_blocks.keys() - initial[0].satellite_blocks.keys())
+    completed = drifted.revise_lane(plan, 0, interim_host)
+    assert home is not None and completed is not None
+    assert (completed.expert_hosts, completed.home) == (home.expert_hosts, None)
+    repaired = replace_lane(plan, drifted.revise_lane(plan, 0, plan[0].stages[9].members[0]))
+    inputs.check_plan(repaired)
+    assert repaired[0].home == home

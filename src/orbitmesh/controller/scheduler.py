@@ -7,6 +7,7 @@ from orbitmesh.controller.activations import ActivationHistory
 from orbitmesh.controller.fleet import Fleet
 from orbitmesh.placement.plan import LanePlan, Plan
 from orbitmesh.placement.planner import fits_during_move, revise_lane
+from orbitmesh.placement.rebalance import is_returning_home
 from orbitmesh.protocol.context import NodeContext
 from orbitmesh.protocol.lane_records import CLOSED_PHASES, LaneRecord, Phase
 
@@ -14,7 +15,7 @@ REVISIONS_PER_TICK = 2
 """Calls of revise_lane in one tick, few enough that the lease is renewed on time."""
 REVISION_INTERVAL_S = 30.0
 REPAIR_INTERVAL_S = 5.0
-"""The time between revisions of a lane that has a failed satellite."""
+"""The time between revisions of a lane that has a failed satellite, or can return to its home layout."""
 ABANDON_BACKOFF_S = 30.0
 MAX_MIGRATION_COUNT = 8
 MAX_CLOSED_LANE_COUNT = 2
@@ -92,7 +93,7 @@ class MigrationScheduler:
         failed_satellites = self._fleet.failed_satellites
         if failed_satellites and not failed_satellites.isdisjoint(record.plan.satellite_blocks):
             return REPAIR_INTERVAL_S
-        return REVISION_INTERVAL_S
+        return REPAIR_INTERVAL_S if is_returning_home(record.plan, failed_satellites) else REVISION_INTERVAL_S
 
     @staticmethod
     def _can_start(records: Mapping[int, LaneRecord], proposal: LanePlan) -> bool:

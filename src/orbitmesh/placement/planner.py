@@ -12,7 +12,7 @@ from orbitmesh.placement.memory import check_blocks_fit, fits_during_move
 from orbitmesh.placement.mesh import LanePlanner
 from orbitmesh.placement.paths import IntArray
 from orbitmesh.placement.plan import LanePlan, Plan
-from orbitmesh.placement.rebalance import has_uneven_hosts, is_move_worthwhile, rebalance_experts
+from orbitmesh.placement.rebalance import ExpertMover, can_move_experts, is_returning_home
 from orbitmesh.placement.repair import LaneRepair, needs_repair
 from orbitmesh.placement.single_lane import SingleLanePlanner
 from orbitmesh.scenario.costs import CostModel
@@ -56,12 +56,11 @@ def revise_lane(
     step ranges never change. The single-lane baselines are repaired but keep their expert assignment.
     """
     current = revised = plan[lane]
-    is_repair = needs_repair(current, failed_satellites)
+    is_repair = needs_repair(current, failed_satellites) or is_returning_home(current, failed_satellites)
     can_rebalance = (
         scenario.service.frequency_placement
         and current.decode_mode != "primary"
-        and current.home is None
-        and has_uneven_hosts(current)
+        and can_move_experts(plan, lane, failed_satellites)
     )
     is_stale = has_stale_backups(plan, lane, failed_satellites)
     if not (is_repair or can_rebalance or is_stale):
@@ -70,12 +69,10 @@ def revise_lane(
     if is_repair:
         revised = LaneRepair(plan, lane, grid, costs, failed_satellites).create_lane() or current
     elif can_rebalance:
-        candidate, gain_s = rebalance_experts(current, grid, costs, activations)
-        if gain_s > 0:
-            forecaster = LaneForecaster(contact_plan, costs, activations, scenario.service.overlap)
-            token_time_s = forecaster.estimate_lane(current, time).token_time_s
-            if is_move_worthwhile(plan, candidate, costs, gain_s / token_time_s):
-                revised = candidate
+        forecaster = LaneForecaster(contact_plan, costs, activations, scenario.service.overlap)
+        token_time_s = forecaster.estimate_lane(current, time).token_time_s
+        mover = ExpertMover(plan, lane, grid, costs, activations)
+        revised = mover.create_lane(failed_satellites, token_time_s)
     if revised != current or is_stale:
         backup_hosts = BackupFinder(plan, grid).find_backups(revised, failed_satellites)
         revised = msgspec.structs.replace(revised, backup_hosts=backup_hosts)
