@@ -196,11 +196,11 @@ class ExpertRequest(Message):
     epoch: int
     plan_digest: bytes
     layer: int
-    expert: int
+    experts: list[int]
     is_prefill: bool
     normalized: bytes
-    gates: list[float]
-    """The expert's gate for each row of normalized."""
+    gates: list[list[float]]
+    """[row of normalized][index in experts]."""
 
     def get_extra_bytes(self, costs: CostModel) -> int:
         return len(self.gates) * costs.state_bytes - len(self.normalized)
@@ -208,10 +208,12 @@ class ExpertRequest(Message):
 
 class ExpertReply(Message):
     request_id: int
+    experts: list[int]
     row_count: int
     """0 if the host rejects the step."""
     partial: bytes
-    trace_entry: TraceEntry | None
+    trace: list[TraceEntry]
+    """The entries of the experts that the last row chose."""
 
     def get_extra_bytes(self, costs: CostModel) -> int:
         return self.row_count * costs.state_bytes - len(self.partial)

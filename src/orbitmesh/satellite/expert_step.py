@@ -1,11 +1,9 @@
 """One member's part of an experts step in which some experts are on other satellites."""
 
 from collections.abc import Callable
-from functools import partial as bind
 
 import numpy as np
 
-from orbitmesh.model import steps
 from orbitmesh.protocol.data_messages import ExpertReply
 from orbitmesh.protocol.environment import Cancellable
 from orbitmesh.protocol.streams import TraceEntry
@@ -60,34 +58,23 @@ class ExpertStep:
         self._handles.append(self._board.submit(duration, self._visit.priority, callback, *arguments))
 
     def _dispatch_experts(self, local_duration: float, remote_experts: list[int]) -> None:
-        visit = self._visit
         self._pending_count = len(remote_experts)
         if local_duration:
             self._pending_count += 1
-            self._submit(local_duration, self._finish_part)
-        for expert in remote_experts:
-            rows = self._gates[:, expert].nonzero()[0]
-            handle = self._dispatcher.dispatch_expert(
-                visit.plan,
-                steps.get_step_layer(visit.step),
-                expert,
-                visit.header.is_prefill,
-                self._normalized[rows],
-                self._gates[rows, expert],
-                bind(self._add_reply, rows),
-            )
-            self._handles.append(handle)
+            self._submit(local_duration, self._finish_parts, 1)
+        handle = self._dispatcher.dispatch_experts(
+            self._visit, remote_experts, self._normalized, self._gates, self._add_reply, self._handle_failure
+        )
+        self._handles.append(handle)
 
-    def _add_reply(self, rows: Array, reply: ExpertReply | None) -> None:
-        if reply is None:
-            self._handle_failure(self._visit)
-            return
+    def _add_reply(self, rows: Array, reply: ExpertReply) -> None:
         self._total[rows] += np.frombuffer(reply.partial, np.int64).reshape(len(rows), -1)
-        if self._trace is not None and reply.trace_entry and rows[-1] == len(self._total) - 1:
-            self._trace.append(reply.trace_entry)
-        self._finish_part()
+        if self._trace is not None and rows[-1] == len(self._total) - 1:
+            self._trace += reply.trace
+        self._finish_parts(len(reply.experts))
 
-    def _finish_part(self) -> None:
-        self._pending_count -= 1
+    def _finish_parts(self, part_count: int) -> None:
+        self._pending_count -= part_count
         if not self._pending_count:
+            self._handles.clear()  # They refer to this step, and a cycle would keep the KV rows in memory.
             self._handle_done()

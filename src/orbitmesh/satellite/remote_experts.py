@@ -7,6 +7,7 @@ from typing import Final
 
 import numpy as np
 
+from orbitmesh.model import steps
 from orbitmesh.model.kernels import EXPERT_SLICE_COUNT
 from orbitmesh.placement.plan import LanePlan
 from orbitmesh.protocol.context import NodeContext
@@ -17,6 +18,7 @@ from orbitmesh.routing.network import Network
 from orbitmesh.satellite.board import PREFILL_PRIORITY, BoardScheduler
 from orbitmesh.satellite.compute import Array, MissingBlockError, StepComputer
 from orbitmesh.satellite.inventory import Inventory
+from orbitmesh.satellite.state import Visit
 
 DECODE_TIMEOUT_S: Final = 0.1
 PREFILL_TIMEOUT_S: Final = 1.0
@@ -24,10 +26,12 @@ PREFILL_TIMEOUT_S: Final = 1.0
 ROUND_COUNT: Final = 3
 FAILURE_PENALTY_S: Final = 2.0
 PENALTY_DECAY_S: Final = 3.0
+WAIT_SAMPLE_WEIGHT: Final = 0.25
+"""The weight of one reply in a host's mean wait, so that one late reply does not divert later requests."""
 
 
 class ExpertServer:
-    """Runs an expert for a member, but only if the request's epoch assigns it to this satellite."""
+    """Runs experts for a member, but only if the request's epoch assigns them to this satellite."""
 
     def __init__(
         self,
@@ -47,24 +51,28 @@ class ExpertServer:
         network.subscribe(ExpertRequest, self._handle_request)
 
     def _handle_request(self, member: int, request: ExpertRequest) -> None:
-        layer, expert, node_id = request.layer, request.expert, self._environment.node_id
+        layer, experts, node_id = request.layer, request.experts, self._environment.node_id
         plan = self._inventory.get_plan(request.lane, request.epoch, request.plan_digest)
-        rejection = ExpertReply(request.request_id, 0, b"", None)
-        if plan is None or node_id not in get_replicas(plan, layer, expert):
+        rejection = ExpertReply(request.request_id, experts, 0, b"", [])
+        if plan is None or any(node_id not in get_replicas(plan, layer, expert) for expert in experts):
             self._network.send(member, rejection)
             return
         row_count = len(request.gates)
         normalized = np.frombuffer(request.normalized, np.float32).reshape(row_count, -1)
         gates = np.zeros((row_count, self._expert_count), np.float32)
-        gates[:, expert] = request.gates
+        gates[:, experts] = request.gates
         try:
-            job = (expert, 0, EXPERT_SLICE_COUNT)
-            partial, duration = self._computer.run_experts(layer, normalized, gates, [job])
+            jobs = [(expert, 0, EXPERT_SLICE_COUNT) for expert in experts]
+            partial, duration = self._computer.run_experts(layer, normalized, gates, jobs)
         except MissingBlockError:
             self._network.send(member, rejection)
             return
-        entry = TraceEntry(layer, f"expert-{expert}", node_id, plan.epoch)
-        reply = ExpertReply(request.request_id, row_count, partial.tobytes(), entry)
+        trace = [
+            TraceEntry(layer, f"expert-{expert}", node_id, plan.epoch)
+            for expert, gate in zip(experts, request.gates[-1], strict=True)
+            if gate
+        ]
+        reply = ExpertReply(request.request_id, experts, row_count, partial.tobytes(), trace)
         # Remote work completes a step that is already under way, so it precedes the host's own.
         priority = PREFILL_PRIORITY if request.is_prefill else 0.0
         self._board.submit(duration, priority, self._network.send, member, reply)
@@ -76,23 +84,38 @@ def get_replicas(plan: LanePlan, layer: int, expert: int) -> tuple[int, ...]:
 
 @dataclass(slots=True, eq=False)
 class Dispatch:
+    """The remote experts of one step, with one request for each host."""
+
     dispatches: dict[int, "Dispatch"]
-    request: ExpertRequest
-    replicas: tuple[int, ...]
-    callback: Callable[[ExpertReply | None], None]
+    request_id: int
+    visit: Visit
+    layer: int
+    normalized: Array
+    gates: Array
+    handle_reply: Callable[[Array, ExpertReply], None]
+    handle_failure: Callable[[Visit], None]
+    hosts: dict[int, int] = field(default_factory=dict)
+    """By expert whose output is missing, the host that was asked last."""
+    attempt_counts: dict[int, int] = field(default_factory=dict)
+    """By expert."""
     send_times: dict[int, float] = field(default_factory=dict)
-    attempt_count: int = 0
-    host: int = -1
+    """By host."""
     timer: Cancellable | None = None
 
     def cancel(self) -> None:
-        self.dispatches.pop(self.request.request_id, None)
+        self.dispatches.pop(self.request_id, None)
         if self.timer:
             self.timer.cancel()
+        self.timer = None
+
+    def get_rows(self, experts: list[int]) -> Array:
+        """Return the indexes of the positions that chose any of experts."""
+        rows: Array = self.gates[:, experts].any(axis=1).nonzero()[0]
+        return rows
 
 
 class ExpertDispatcher:
-    """Sends an expert's input to the replica with the lowest round trip plus recent queueing delay."""
+    """Sends each expert's input to the replica with the lowest round trip plus recent queueing delay."""
 
     def __init__(self, environment: Environment, context: NodeContext, network: Network) -> None:
         self._environment = environment
@@ -100,78 +123,105 @@ class ExpertDispatcher:
         self._network = network
         self._dispatches: dict[int, Dispatch] = {}
         self._waits: dict[int, tuple[float, float]] = {}
+        """By host, its mean wait and the time of the last sample."""
+        self._failure_times: dict[int, float] = {}
+        """By host, the time of its last rejection, or of a timeout if it has not replied since."""
         network.subscribe(ExpertReply, self._handle_reply)
 
-    def dispatch_expert(
+    def dispatch_experts(
         self,
-        plan: LanePlan,
-        layer: int,
-        expert: int,
-        is_prefill: bool,
+        visit: Visit,
+        experts: list[int],
         normalized: Array,
         gates: Array,
-        callback: Callable[[ExpertReply | None], None],
+        handle_reply: Callable[[Array, ExpertReply], None],
+        handle_failure: Callable[[Visit], None],
     ) -> Cancellable:
-        """Call back once: with the first reply, or with None when every replica has failed."""
-        request_id = self._environment.random.getrandbits(62)
-        request = ExpertRequest(
-            request_id,
-            plan.lane,
-            plan.epoch,
-            plan.digest,
-            layer,
-            expert,
-            is_prefill,
-            normalized.tobytes(),
-            gates.tolist(),
+        """Call handle_reply(rows, reply) until each expert was in one reply, or else handle_failure once."""
+        request_id, layer = self._environment.random.getrandbits(62), steps.get_step_layer(visit.step)
+        dispatch = Dispatch(
+            self._dispatches, request_id, visit, layer, normalized, gates, handle_reply, handle_failure
         )
-        dispatch = Dispatch(self._dispatches, request, get_replicas(plan, layer, expert), callback)
         self._dispatches[request_id] = dispatch
-        self._send_request(dispatch)
+        self._send_requests(dispatch, experts)
         return dispatch
 
     def _get_round_trip(self, host: int) -> float:
         return min(2 * self._network.get_route_delay(host), FAILURE_PENALTY_S / 2)
 
-    def _estimate_latency(self, host: int) -> float:
+    def _decay_value(self, value: float, time: float) -> float:
+        return value * math.exp((time - self._environment.now) / PENALTY_DECAY_S)
+
+    def _get_wait(self, host: int) -> float:
         wait, time = self._waits.get(host, (0.0, self._environment.now))
-        return self._get_round_trip(host) + wait * math.exp((time - self._environment.now) / PENALTY_DECAY_S)
+        return self._decay_value(wait, time)
 
-    def _send_request(self, dispatch: Dispatch) -> None:
-        now = self._environment.now
-        dispatch.host = host = min(dispatch.replicas, key=self._estimate_latency)
-        dispatch.attempt_count += 1
-        dispatch.send_times[host] = now
-        self._network.send(host, dispatch.request)
-        timeout = PREFILL_TIMEOUT_S if dispatch.request.is_prefill else DECODE_TIMEOUT_S
-        duration = self._costs.get_duration(self._costs.get_expert_work(len(dispatch.request.gates)))
-        deadline = now + self._get_round_trip(host) + (timeout + 2 * duration) * dispatch.attempt_count
-        dispatch.timer = self._environment.call_at(deadline, self._retry_request, dispatch)
+    def _estimate_latency(self, host: int) -> float:
+        penalty = self._decay_value(FAILURE_PENALTY_S, self._failure_times.get(host, -math.inf))
+        return self._get_round_trip(host) + self._get_wait(host) + penalty
 
-    def _retry_request(self, dispatch: Dispatch) -> None:
+    def _send_requests(self, dispatch: Dispatch, experts: list[int]) -> None:
+        host_experts: dict[int, list[int]] = {}
+        for expert in experts:
+            replicas = get_replicas(dispatch.visit.plan, dispatch.layer, expert)
+            dispatch.attempt_counts[expert] = dispatch.attempt_counts.get(expert, 0) + 1
+            if dispatch.attempt_counts[expert] > ROUND_COUNT * len(replicas):
+                dispatch.cancel()
+                dispatch.handle_failure(dispatch.visit)
+                return
+            dispatch.hosts[expert] = host = min(replicas, key=self._estimate_latency)
+            host_experts.setdefault(host, []).append(expert)
+        timeout = max(self._send_request(dispatch, host, group) for host, group in host_experts.items())
         if dispatch.timer:
             dispatch.timer.cancel()
-        self._waits[dispatch.host] = (FAILURE_PENALTY_S, self._environment.now)
-        if dispatch.attempt_count < ROUND_COUNT * len(dispatch.replicas):
-            self._send_request(dispatch)
-        else:
-            dispatch.cancel()
-            dispatch.callback(None)
+        dispatch.timer = self._environment.call_at(
+            self._environment.now + timeout, self._handle_timeout, dispatch
+        )
+
+    def _send_request(self, dispatch: Dispatch, host: int, experts: list[int]) -> float:
+        """Return the time to wait for the reply."""
+        plan, is_prefill = dispatch.visit.plan, dispatch.visit.header.is_prefill
+        rows = dispatch.get_rows(experts)
+        gates = dispatch.gates[rows][:, experts]
+        request = ExpertRequest(
+            dispatch.request_id,
+            plan.lane,
+            plan.epoch,
+            plan.digest,
+            dispatch.layer,
+            experts,
+            is_prefill,
+            dispatch.normalized[rows].tobytes(),
+            gates.tolist(),
+        )
+        dispatch.send_times[host] = self._environment.now
+        self._network.send(host, request)
+        duration = len(experts) * self._costs.get_duration(self._costs.get_expert_work(len(rows)))
+        timeout = (PREFILL_TIMEOUT_S if is_prefill else DECODE_TIMEOUT_S) + 2 * duration
+        return self._get_round_trip(host) + timeout * dispatch.attempt_counts[experts[0]]
+
+    def _handle_timeout(self, dispatch: Dispatch) -> None:
+        for host in dispatch.hosts.values():
+            self._failure_times[host] = self._environment.now
+        self._send_requests(dispatch, list(dispatch.hosts))
 
     def _handle_reply(self, host: int, reply: ExpertReply) -> None:
-        dispatch = self._dispatches.get(reply.request_id)
-        if dispatch is None:
-            return
+        now, dispatch = self._environment.now, self._dispatches.get(reply.request_id)
         if not reply.row_count:
-            if host == dispatch.host:
-                self._retry_request(dispatch)
+            self._failure_times[host] = now
+            if dispatch and (experts := [item for item in reply.experts if dispatch.hosts.get(item) == host]):
+                self._send_requests(dispatch, experts)
             return
-        now = self._environment.now
-        wait = (
-            0.0
-            if dispatch.request.is_prefill
-            else now - dispatch.send_times[host] - self._get_round_trip(host)
-        )
-        self._waits[host] = (max(wait, 0.0), now)
-        dispatch.cancel()
-        dispatch.callback(reply)
+        self._failure_times.pop(host, None)
+        # A reply is one sum, so it is useless if another reply has supplied any of its experts.
+        if dispatch is None or any(expert not in dispatch.hosts for expert in reply.experts):
+            return
+        if not dispatch.visit.header.is_prefill:
+            sample = max(now - dispatch.send_times[host] - self._get_round_trip(host), 0.0)
+            wait = self._get_wait(host)
+            self._waits[host] = (wait + WAIT_SAMPLE_WEIGHT * (sample - wait), now)
+        for expert in reply.experts:
+            del dispatch.hosts[expert]
+        if not dispatch.hosts:
+            dispatch.cancel()
+        dispatch.handle_reply(dispatch.get_rows(reply.experts), reply)
