@@ -39,7 +39,7 @@ class Stage(msgspec.Struct, frozen=True):
 
 
 class HomeLayout(msgspec.Struct, frozen=True):
-    """A lane's stages and expert hosts before repairs, to which recovered satellites return."""
+    """The stages and expert hosts to which a lane returns after a repair, or from interim expert hosts."""
 
     stages: tuple[Stage, ...]
     expert_hosts: ExpertHosts
@@ -62,7 +62,7 @@ class LanePlan(msgspec.Struct, frozen=True, dict=True):
     exchange_delay_s: float
     """The typical delay between the members of a stage."""
     home: HomeLayout | None = None
-    """Set only while a failed satellite's roles are on other satellites."""
+    """Set only while a failed satellite's roles are on other satellites, or experts are on interim hosts."""
 
     @cached_property
     def digest(self) -> bytes:
@@ -95,6 +95,17 @@ class LanePlan(msgspec.Struct, frozen=True, dict=True):
             for index, stage in enumerate(self.stages)
             for _ in get_expert_layers(stage.first_step, stage.end_step)
         )
+
+    @cached_property
+    def split_stage_indexes(self) -> frozenset[int]:
+        """The stages in which every layer has an expert that only one of the two members holds."""
+        split_indexes: set[int] = set()
+        other_indexes: set[int] = set()
+        for index, experts in zip(self.layer_stage_indexes, self.expert_hosts, strict=True):
+            members = set(self.stages[index].members)
+            is_split = any(0 < len(members.intersection(hosts)) < len(members) for hosts in experts)
+            (split_indexes if is_split else other_indexes).add(index)
+        return frozenset(split_indexes - other_indexes)
 
     def get_attention_layers(self, stage: Stage) -> range:
         """Return the layers whose KV rows the members of stage hold."""

@@ -40,6 +40,7 @@ class LaneTiming:
                 for stage in stages
             ]
         )
+        self._is_split = self._can_shard & np.isin(range(len(stages)), list(plan.split_stage_indexes))
         self._solo_experts = ExpertTimes(plan, probabilities, top_k, 1)
         self._sharded_experts = (
             ExpertTimes(plan, probabilities, top_k, 2) if mode == "sharded" else self._solo_experts
@@ -84,13 +85,21 @@ class LaneTiming:
                 sharded_s + sharded.get_remote_waits(sharded_delays),
                 fixed_s + solo.serial_counts * times.expert_s + solo.get_remote_waits(solo_delays),
             )
+            # Without its link, a pair with split experts computes all other steps twice.
+            is_detoured = self._is_split & ~is_sharded
+            detour_occupancy_s = fixed_s + sharded.serial_counts * times.expert_s
+            detour_wait_s = self._router_counts * exchange_s + sharded.get_remote_waits(sharded_delays)
+            stage_s = np.where(is_detoured, detour_occupancy_s + detour_wait_s, stage_s)
         stage_s[np.isnan(stage_s)] = np.inf
         # A board serves other passes while one waits for a remote expert.
         solo_occupancy_s = (fixed_s + solo.member_counts * times.expert_s) / self._server_counts
-        hop_s = np.where(is_sharded, np.maximum(first_hop_s, last_hop_s), (first_hop_s + last_hop_s) / 2)
+        occupancy_s = np.where(is_detoured, detour_occupancy_s, solo_occupancy_s)
+        hop_s = np.where(
+            is_sharded | is_detoured, np.maximum(first_hop_s, last_hop_s), (first_hop_s + last_hop_s) / 2
+        )
         return PassTimes(
             token_time_s=(stage_s + (first_hop_s if self._is_primary else hop_s)).sum(axis=1),
-            bottleneck_s=np.where(is_sharded, sharded_s, solo_occupancy_s).max(axis=1),
+            bottleneck_s=np.where(is_sharded, sharded_s, occupancy_s).max(axis=1),
             longest_stage_s=stage_s.max(axis=1),
             solo_stage_count=(self._can_shard & ~is_sharded).sum(axis=1),
         )

@@ -136,7 +136,11 @@ class Executor:
             return Role.SOLO
         primary_index = header.turn % 2
         if not header.is_prefill:
-            if self._is_sharded_stage(run, visit.plan) and self._network.is_link_usable(run.partner):
+            # A member that needs its partner's experts would use the detour in both directions if solo.
+            if self._is_sharded_stage(run, visit.plan) and (
+                self._network.is_link_usable(run.partner)
+                or visit.plan.stage_indexes[run.partner] in visit.plan.split_stage_indexes
+            ):
                 return Role.SHARDED
             if visit.plan.decode_mode == "primary":
                 primary_index = 0

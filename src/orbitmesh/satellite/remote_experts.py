@@ -110,8 +110,7 @@ class Dispatch:
 
     def get_rows(self, experts: list[int]) -> Array:
         """Return the indexes of the positions that chose any of experts."""
-        rows: Array = self.gates[:, experts].any(axis=1).nonzero()[0]
-        return rows
+        return np.flatnonzero(self.gates[:, experts].max(axis=1))
 
 
 class ExpertDispatcher:

@@ -68,6 +68,10 @@ class ShardedRunner(Runner):
         if exchange.has_partner_share:
             partials = run.partials.get(header.position)
             partial = partials.pop(visit.step, None) if partials else None
+            if partial is None and exchange.groups is not None and self._is_partner_ahead(visit):
+                visit.stop_activity()
+                self.advance_visit(visit)
+                return
             if partial is None or partial.epoch != header.epoch or partial.use_overlap != header.use_overlap:
                 return
         visit.is_awaiting_share = False
@@ -126,6 +130,9 @@ class ShardedRunner(Runner):
         if not self._has_earlier_rows(visit):
             self._block_visit(visit)
             return
+        if self._is_partner_ahead(visit) or self._needs_detour(visit):
+            self._start_whole_attention(visit)
+            return
         groups = self._split_step(visit, self._group_count, self._attention_duration)
         total, duration = self._computer.run_attention(visit, groups.first_own, groups.end_own)
         trace = None if visit.trace is None else self._create_entries(visit, ["attention"])
@@ -136,6 +143,33 @@ class ShardedRunner(Runner):
                 visit, groups.first_common, groups.end_common, total
             )
         self._submit_share(exchange, duration)
+
+    def _is_partner_ahead(self, visit: Visit) -> bool:
+        """Return whether the partner has sent a share of the next step, so it needs none of this one."""
+        partials = visit.run.partials.get(visit.header.position)
+        return partials is not None and visit.step + 1 in partials
+
+    def _needs_detour(self, visit: Visit) -> bool:
+        """Return whether the pair's link is unusable, and an experts step follows to tell the partner so."""
+        partner = visit.run.partner
+        assert partner is not None
+        return not self._network.is_link_usable(partner) and visit.step + 1 < visit.end_step
+
+    def _start_whole_attention(self, visit: Visit) -> None:
+        """Compute all head groups, as the partner does. That is faster than an exchange over a detour."""
+        total, duration = self._computer.run_attention(visit, 0, self._group_count)
+        visit.activity = self._board.submit(
+            duration, visit.priority, self._finish_whole_attention, visit, total
+        )
+
+    def _finish_whole_attention(self, visit: Visit, total: Array) -> None:
+        visit.state = visit.state + total
+        visit.has_skipped_exchange = True
+        if visit.trace is not None:
+            visit.trace += self._create_entries(visit, ["attention"])
+        visit.run.stream.layers[steps.get_step_layer(visit.step)].mark_present(visit.header.position, 1)
+        visit.step += 1
+        self.advance_visit(visit)
 
     def _start_experts(self, visit: Visit) -> None:
         run, layer = visit.run, steps.get_step_layer(visit.step)
@@ -160,6 +194,8 @@ class ShardedRunner(Runner):
         )
         exchange = Exchange(self._exchanges, visit, total.tobytes() if jobs else None, total, trace)
         exchange.has_partner_share = has_partner_share
+        if visit.has_skipped_exchange and exchange.share is None:
+            exchange.share = total.tobytes()  # This ends a wait of the partner for an attention share.
         if common_jobs:
             _, exchange.common_duration = self._computer.run_experts(
                 layer, normalized, gates, common_jobs, total

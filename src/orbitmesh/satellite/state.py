@@ -67,6 +67,8 @@ class Visit:
     """Whether the next step waits for the KV rows of earlier positions."""
     is_awaiting_share: bool = False
     """Whether the own share of a sharded step is done, and the partner's has not arrived."""
+    has_skipped_exchange: bool = False
+    """Whether a sharded visit has computed a whole attention step, and sent its partner no share of it."""
     head_result: HeadResult | None = None
     activity: Cancellable | None = None
     """The step in progress."""
