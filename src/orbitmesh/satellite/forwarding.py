@@ -1,5 +1,6 @@
 """Where a pass goes when it leaves a stage: to the next stage, to the station, and around again."""
 
+import math
 from typing import Final
 
 import msgspec
@@ -11,6 +12,8 @@ from orbitmesh.satellite.runner import Services
 from orbitmesh.satellite.state import Run, Visit
 
 PROGRESS_INTERVAL_S: Final = 2.0
+MAX_REPORTING_STAGE_COUNT: Final = 8
+"""Only this many evenly spaced stages of a longer lane report the progress of a prefill."""
 
 
 class Forwarder:
@@ -26,11 +29,15 @@ class Forwarder:
         if visit.head_result:
             self._emit_token(visit, is_sharded)
         elif visit.step < self.head_step or header.produces_token:
-            next_stage = visit.plan.stages[visit.plan.stage_indexes[self._environment.node_id] + 1]
+            index = visit.plan.stage_indexes[self._environment.node_id]
+            next_stage = visit.plan.stages[index + 1]
             self._send_handoff(
                 run, next_stage.members, Handoff(header, visit.state.tobytes(), visit.trace), is_sharded
             )
-            if header.is_prefill:
+            if (
+                header.is_prefill
+                and index % math.ceil(len(visit.plan.stages) / MAX_REPORTING_STAGE_COUNT) == 0
+            ):
                 self._report_progress(run, 0)
         else:
             self._report_progress(run, header.position + len(header.token_ids))
