@@ -120,6 +120,14 @@ def create_lane(
     return LanePlan(lane, 1, stages, expert_hosts, (((),) * 8,) * 4, decode_mode, chunk_size, 0.003)
 
 
+def split_experts(plan: LanePlan) -> LanePlan:
+    """Return plan with the even experts only on their first host, and the odd ones only on their second."""
+    expert_hosts = tuple(
+        tuple((hosts[expert % 2],) for expert, hosts in enumerate(experts)) for experts in plan.expert_hosts
+    )
+    return msgspec.structs.replace(plan, expert_hosts=expert_hosts)
+
+
 def start_mesh(checkpoint: Checkpoint, plan: Plan | None, *overrides: str) -> MeshCluster:
     """Return a cluster without random link failures, once it has a leader and every station can serve."""
     cluster = MeshCluster(checkpoint, [*RELIABLE_LINKS, *overrides], plan=plan)

@@ -8,7 +8,7 @@ from numpy.typing import NDArray
 from orbitmesh.scenario.costs import ModelShape
 
 HALF_LIFE_S = 60.0
-MIN_POSITION_COUNT = 2000
+MIN_POSITION_COUNT = 10_000
 """A layer's counts stop decaying at this many positions, so that an idle period leaves a usable sample."""
 
 

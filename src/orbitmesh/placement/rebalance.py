@@ -21,8 +21,10 @@ from orbitmesh.placement.repair import get_home_plan
 from orbitmesh.placement.step_times import StepTimes
 from orbitmesh.scenario.costs import CostModel
 
-_NOISE_DEVIATIONS = 5.0
-"""An exchange must gain this many standard deviations of the sampling error of independent positions."""
+_NOISE_DEVIATIONS = 4.0
+"""An exchange must gain this many standard deviations of the sampling error."""
+_POSITIONS_PER_SAMPLE = 5
+"""The positions of a stream share a topic, so this many count as one independent sample."""
 _MIN_EXCHANGE_GAIN = 0.07
 """In expert times per position. The topics of stationary traffic vary enough to suggest smaller gains."""
 _MAX_INTERIM_SLOWDOWN = 0.05
@@ -93,10 +95,10 @@ class ExpertMover:
     def _find_move(self, layer: int) -> _LayerMove:
         hosts = self._lane.expert_hosts[layer]
         dispatch_costs = self._get_round_trips(layer, hosts) / self._expert_s
-        # The variance of an exchange's gain in one position is about the square of the costs involved.
-        deviation = max(1.0, float(dispatch_costs.max())) * math.sqrt(
-            self._costs.shape.top_k**2 / 2 / max(int(self._activations[layer].trace()), 1)
-        )
+        top_k = self._costs.shape.top_k
+        sample_count = max(int(self._activations[layer].trace()), 1) / top_k / _POSITIONS_PER_SAMPLE
+        # The variance of an exchange's gain in one sample is about the square of the costs involved.
+        deviation = max(1.0, float(dispatch_costs.max())) * math.sqrt(top_k / 2 / sample_count)
         min_gain = max(_MIN_EXCHANGE_GAIN, _NOISE_DEVIATIONS * deviation)
         arranged, gain = rearrange_experts(hosts, self._probabilities[layer], dispatch_costs, min_gain)
         return _LayerMove(layer, arranged, gain * self._expert_s)

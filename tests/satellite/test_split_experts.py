@@ -1,0 +1,46 @@
+"""A lane whose members each hold half of their stage's experts."""
+
+import pytest
+
+from orbitmesh.emulation.faults import Fault
+from orbitmesh.protocol.data_messages import ExpertRequest, Mirror
+from orbitmesh.routing.network import Network
+from tests.support.mesh_client import create_token_ids, open_stream, record_messages
+from tests.support.mesh_cluster import MeshCluster, create_lane, split_experts, start_mesh
+
+MEMBERS = (0, 8, 1, 9)
+
+
+@pytest.fixture
+def cluster(tiny_model) -> MeshCluster:
+    return start_mesh(tiny_model, (split_experts(create_lane()),))
+
+
+def test_chunk_sends_one_request_to_each_host(cluster, monkeypatch):
+    requests = record_messages(monkeypatch, ExpertRequest)
+    open_stream(cluster, create_token_ids(16), 1).check_reply()
+    assert max(len(request.experts) for request in requests) > 2
+    assert len(requests) <= 4 * 4, "4 chunks pass through 4 layers"
+
+
+def test_pair_without_its_link_stays_sharded(cluster, monkeypatch):
+    stream = open_stream(cluster, create_token_ids(8), 40)
+    stream.wait_for_tokens(3)
+    requests, mirrors = (record_messages(monkeypatch, item) for item in (ExpertRequest, Mirror))
+    cluster.inject_fault(Fault(action="cut", links=[("sat-00-00", "sat-01-00")], duration_s=None))
+    stream.wait_for_tokens(20)
+    assert not cluster.get_node(0).network.is_link_usable(8)
+    assert (requests, mirrors) == ([], [])
+    stream.check_reply()
+
+
+@pytest.mark.parametrize("member", [0, 8])
+def test_members_that_disagree_about_their_link_need_no_timeout(cluster, monkeypatch, member):
+    is_link_usable = Network.is_link_usable
+    monkeypatch.setattr(
+        Network,
+        "is_link_usable",
+        lambda network, neighbor: network._node_id != member and is_link_usable(network, neighbor),
+    )
+    open_stream(cluster, create_token_ids(8), 30).check_reply()
+    assert cluster.sum_statuses("solo_pass_total", MEMBERS) == 0
