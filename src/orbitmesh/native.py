@@ -19,7 +19,7 @@ COMPILED_MODULES = {
     "emulation": "board clock environment links",
     "model": "kernels steps",
     "orbit": "contact_plan satellite_links",
-    "routing": "bulk_queue channel counters duplicates forwarder link network routes",
+    "routing": "bulk_queue channel counters duplicates forwarder frames link network routes",
     "runtime": "datagrams ground_driver host_clock inbox process_driver",
     "satellite": "activations board compute executor expert_step forwarding inventory kv_cache partners "
     "remote_experts row_transfer runner sharded_runner sharding solo_runner state",

@@ -5,7 +5,7 @@ import pytest
 from orbitmesh.protocol.data_messages import RowsReply
 from orbitmesh.routing.bulk_queue import MAX_QUEUED_PACKETS
 from orbitmesh.routing.duplicates import WINDOW_SIZE, DuplicateFilter
-from orbitmesh.routing.frames import Frame, Packet, encode_frame
+from orbitmesh.routing.frames import Packet, encode_frame
 from tests.support.fake_mesh import FakeMesh
 
 A, B = 32, 64
@@ -131,13 +131,13 @@ def test_queues_are_bounded(mesh):
 
 def test_truncated_and_malformed_frames_are_counted_and_dropped(mesh):
     mesh.send(A, B)
-    valid_frame = encode_frame(mesh.frames[0][3])
+    valid_frame = encode_frame([], 0, mesh.frames[0][3].packet)
     frames = [valid_frame[:length] for length in range(len(valid_frame))]
     frames += [
         b"\xc1",
-        encode_frame(Frame([], 1, Packet(A, B, b"\x92\xa1\xff\x00", 0))),
-        encode_frame(Frame([], 2, Packet(A, 60_000, b"", 0))),
-        encode_frame(Frame([], 3, Packet(A, -1, b"", 0))),
+        encode_frame([], 1, Packet(A, B, b"\x92\xa1\xff\x00", 0)),
+        encode_frame([], 2, Packet(A, 60_000, b"", 0)),
+        encode_frame([], 3, Packet(A, -1, b"", 0)),
     ]
     for frame in frames:
         mesh.networks[B].handle_frame(A, frame)
@@ -147,7 +147,7 @@ def test_truncated_and_malformed_frames_are_counted_and_dropped(mesh):
 
 
 def test_reserved_packet_takes_no_detour_before_its_ready_time(mesh):
-    mesh.networks[A].send_at(B, RowsReply(7, 1, b""), 0.05)
+    mesh.networks[A].send_at(B, RowsReply(7, 1, b""), 0, 0.05)
     mesh.set_cut(A, B)
     mesh.run_for(1)
     assert mesh.get_delivered_ids() == [7]
@@ -157,7 +157,7 @@ def test_reserved_packet_takes_no_detour_before_its_ready_time(mesh):
 def test_reservation_does_not_delay_an_acknowledgement(mesh):
     mesh.send(B, A, 1)
     mesh.run_for(0.005)
-    mesh.networks[A].send_at(B, RowsReply(2, 1, b""), 0.1)
+    mesh.networks[A].send_at(B, RowsReply(2, 1, b""), 0, 0.1)
     mesh.run_for(1)
     assert mesh.get_delivered_ids() == [1, 2]
     assert mesh.sum_status("retransmitted_frames") == 0

@@ -51,6 +51,7 @@ class Board:
         self._sequence_number = 0
         self._utilization = 0.0
         self._busy_s = 0.0
+        self._timer_callback = self._finish
 
     def run_operation(
         self, work: Work, priority: float, callback: Callable[..., None], *arguments: Any
@@ -120,15 +121,19 @@ class Board:
 
     def _start_operation(self, operation: Operation) -> None:
         self._account_time()
-        self._timer = self._clock.add_timer(self._get_start_time() + operation.remaining_s, self._finish)
+        self._timer = self._clock.add_timer(
+            self._get_start_time() + operation.remaining_s, self._timer_callback
+        )
         self._running = operation
 
     def _finish(self) -> None:
         operation = self._running
-        assert operation is not None and operation.callback is not None
+        assert operation is not None
+        callback = operation.callback
+        assert callback is not None
         self._account_time()
         self._running = None
-        operation.callback(*operation.arguments)
+        callback(*operation.arguments)
         self._start_next()
 
     def _account_time(self) -> None:

@@ -58,8 +58,8 @@ class Links:
         self._failure_draw = failure_draw
         self._draw_uniform = random.random
         self._deliver_frame = deliver_frame
-        self._max_frame_bytes = context.scenario.links.max_frame_bytes
-        self._loss_probability = context.scenario.links.frame_loss_probability
+        self._max_frame_bytes: int = context.scenario.links.max_frame_bytes
+        self._loss_probability: float = context.scenario.links.frame_loss_probability
         self._transmitters: dict[int, Transmitter] = {}
         self._live_neighbors: set[int] = set()
         self._next_change_time = -math.inf

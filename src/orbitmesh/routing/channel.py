@@ -59,7 +59,7 @@ class Channel:
         self._environment = environment
         self._contact_plan = context.contact_plan
         budget_s = context.scenario.service.on_time_budget_s
-        self._lazy_delay_s = min(MAX_LAZY_DELAY_S, LAZY_BUDGET_SHARE * budget_s)
+        self._lazy_delay_s: float = min(MAX_LAZY_DELAY_S, LAZY_BUDGET_SHARE * budget_s)
         self._neighbor = neighbor
         self._counters = counters
         self._handle_silence_change = handle_silence_change
@@ -78,6 +78,10 @@ class Channel:
         self._delay_expiry_time = -inf
         self._timer: Cancellable | None = None
         self._timer_time = inf
+        # Compiled code would look these methods up by name for each frame.
+        self._call_at = environment.call_at
+        self._reserve_link = environment.reserve_frame
+        self._timer_callback = self._handle_timer
 
     def send_packet(self, packet: Packet, ready_time: float = -inf) -> None:
         """Send the packet now, or reserve the link for it if ready_time is given."""
@@ -166,7 +170,7 @@ class Channel:
         self._excess_time = now
 
     def _encode_frame(self, sequence: int | None, packet: Packet | None) -> bytes:
-        data = encode_frame(Frame(self._pending_acknowledgements, sequence, packet))
+        data = encode_frame(self._pending_acknowledgements, sequence, packet)
         self._pending_acknowledgements.clear()
         self._acknowledgement_deadline = inf
         return data
@@ -175,7 +179,7 @@ class Channel:
         if ready_time > self._acknowledgement_deadline:
             self._transmit_acknowledgements()
         data = self._encode_frame(self._sequence, packet)
-        return self._environment.reserve_frame(self._neighbor, data, packet.extra_bytes, ready_time)
+        return self._reserve_link(self._neighbor, data, packet.extra_bytes, ready_time)
 
     def _transmit_frame(self, sequence: int | None, packet: Packet | None) -> None:
         data = self._encode_frame(sequence, packet)
@@ -192,8 +196,11 @@ class Channel:
 
     def _apply_acknowledgements(self, sequences: list[int], now: float) -> None:
         for sequence in sequences:
-            transmission = self._unacknowledged.pop(sequence, None)
-            if transmission and transmission.attempt_count > 1:
+            transmission = self._unacknowledged.get(sequence)
+            if transmission is None:
+                continue
+            del self._unacknowledged[sequence]
+            if transmission.attempt_count > 1:
                 self._record_overdue_wait(transmission.start_time)
         if self.is_silent:
             self._record_overdue_wait(self._silence_start_time)
@@ -219,7 +226,7 @@ class Channel:
         if self._timer is not None:
             self._timer.cancel()
         self._timer_time = deadline
-        self._timer = self._environment.call_at(deadline, self._handle_timer) if deadline < inf else None
+        self._timer = self._call_at(deadline, self._timer_callback) if deadline < inf else None
 
     def _handle_timer(self) -> None:
         # A driver that converts between clocks may round `now` to just below the timer's time.

@@ -1,7 +1,7 @@
 """The choice of each packet's next link."""
 
 from collections import deque
-from collections.abc import Callable, Mapping
+from collections.abc import Callable
 from typing import Final
 
 from orbitmesh.protocol.context import NodeContext
@@ -24,7 +24,7 @@ class Forwarder:
         self,
         environment: Environment,
         context: NodeContext,
-        usable_links: Mapping[int, Link],
+        usable_links: dict[int, Link],
         is_neighbor_silent: Callable[[int], bool],
         counters: RoutingCounters,
     ) -> None:
@@ -35,7 +35,7 @@ class Forwarder:
         self._stations = context.nodes.stations
         self._routes = RouteTable(environment.node_id, context.contact_plan)
         shell = context.scenario.constellation
-        self._max_hop_count = 2 * (shell.plane_count + shell.satellites_per_plane) + 16
+        self._max_hop_count: int = 2 * (shell.plane_count + shell.satellites_per_plane) + 16
         self._held_packets: deque[tuple[float, Packet]] = deque()
         """(expiry time, packet), oldest first."""
         self._has_hold_timer = False

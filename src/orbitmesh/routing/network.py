@@ -2,7 +2,7 @@
 
 from collections.abc import Callable, Mapping
 from dataclasses import asdict
-from typing import Any, TypeVar
+from typing import Any, Final, TypeVar
 
 from orbitmesh.protocol.codec import decode_message, encode_message
 from orbitmesh.protocol.context import NodeContext
@@ -14,6 +14,9 @@ from orbitmesh.routing.frames import DECODE_ERRORS, Packet, decode_frame
 from orbitmesh.routing.link import Link
 
 MessageType = TypeVar("MessageType", bound=Message)
+# mypyc reads a Final from a C variable, and any other global from the module's dictionary.
+_encode_message: Final = encode_message
+_decode_message: Final = decode_message
 
 
 class Network:
@@ -57,20 +60,25 @@ class Network:
         if destination == self._node_id:
             self._environment.call_at(self._environment.now, self._dispatch_message, destination, message)
             return
+        payload = _encode_message(message)
         if self._is_terrestrial(destination):
-            self._environment.send_terrestrial(destination, encode_message(message))
+            self._environment.send_terrestrial(destination, payload)
             return
-        packet = self._create_packet(destination, message, is_bulk)
-        packet.is_repeated = is_repeated
+        extra_bytes = message.get_extra_bytes(self._costs)
+        is_lazy = is_bulk or isinstance(message, LazyMessage)
+        packet = Packet(self._node_id, destination, payload, extra_bytes, is_bulk, is_lazy, is_repeated)
         link = self._usable_links.get(destination)
         if link is None or is_bulk:
             self._forwarder.forward_packet(packet)
         else:
             link.channel.send_packet(packet)
 
-    def send_at(self, neighbor: int, message: Message, ready_time: float) -> None:
-        """Reserve the link to neighbor, which must be usable, for a message that leaves at ready_time."""
-        packet = self._create_packet(neighbor, message, False)
+    def send_at(self, neighbor: int, message: Message, extra_bytes: int, ready_time: float) -> None:
+        """Reserve the link to neighbor, which must be usable, for a message that leaves at ready_time.
+
+        extra_bytes is the result of message.get_extra_bytes, which the caller may have cached.
+        """
+        packet = Packet(self._node_id, neighbor, _encode_message(message), extra_bytes)
         self._usable_links[neighbor].channel.send_packet(packet, ready_time)
 
     def send_bundle(self, messages: Mapping[int, Message]) -> None:
@@ -78,7 +86,7 @@ class Network:
 
         All are lost if the nearest satellite has failed, so a retry should use send.
         """
-        payloads = {destination: encode_message(message) for destination, message in messages.items()}
+        payloads = {destination: _encode_message(message) for destination, message in messages.items()}
         if sum(map(len, payloads.values())) <= self._costs.frame_payload_bytes:
             self.send(min(payloads, key=self.get_route_delay), Bundle(payloads))
         else:
@@ -140,11 +148,6 @@ class Network:
     def handle_link_change(self, neighbor: int, is_up: bool) -> None:
         self._get_link(neighbor).set_up(is_up)
 
-    def _create_packet(self, destination: int, message: Message, is_bulk: bool) -> Packet:
-        extra_bytes = message.get_extra_bytes(self._costs)
-        is_lazy = is_bulk or isinstance(message, LazyMessage)
-        return Packet(self._node_id, destination, encode_message(message), extra_bytes, is_bulk, is_lazy)
-
     def _unpack_bundle(self, source: int, bundle: Bundle) -> None:
         for destination, payload in bundle.payloads.items():
             if destination == self._node_id:
@@ -178,7 +181,7 @@ class Network:
 
     def _deliver_payload(self, source: int, payload: bytes) -> None:
         try:
-            message = decode_message(payload)
+            message = _decode_message(payload)
         except DECODE_ERRORS:
             self._counters.malformed_frames += 1
             return

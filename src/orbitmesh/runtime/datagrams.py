@@ -2,6 +2,7 @@
 
 import contextlib
 import hmac
+import mmap
 import secrets
 import select
 import socket
@@ -57,6 +58,8 @@ class DatagramEndpoint:
     ) -> None:
         """udp_socket is non-blocking, and carries the traffic with other hosts."""
         self._inbox = book.inboxes[node_id]
+        self._inbox_descriptor = self._inbox.socket.fileno()
+        self._read_inbox = self._inbox.socket.recv_into
         self._udp_socket = udp_socket
         self.sockets = {each.fileno(): each for each in (self._inbox.socket, udp_socket) if each}
         socket_poller, wake_poller = select.poll(), select.poll()
@@ -68,15 +71,16 @@ class DatagramEndpoint:
         self._poll_sockets: Callable[[int], list[tuple[int, int]]] = socket_poller.poll
         self.wait_for_wake: Callable[[], object] = wake_poller.poll
         """Blocks until the wake time, or until a datagram from another host, which is timed from then."""
-        self._buffer = memoryview(bytearray(MAX_DATAGRAM_BYTES))
+        self._buffer = mmap.mmap(-1, MAX_DATAGRAM_BYTES, mmap.MAP_PRIVATE)
         self._node_id = node_id
         self._book = book
+        self._inboxes = book.inboxes
         self._clock = clock
         self._payload_number = secrets.randbits(32)
         self._partial_payloads: dict[tuple[int, int], dict[int, bytes]] = {}
 
     def send_payload(self, kind: int, destination: int, time: float, payload: bytes) -> None:
-        inbox = self._book.inboxes.get(destination)
+        inbox = self._inboxes.get(destination)
         if inbox is not None and len(payload) <= MAX_FRAGMENT_BYTES:
             header = _pack_header(b"", kind, self._node_id, time, 0, 0, 1)
             inbox.add_datagram(header + payload, self._get_wake_time(time))
@@ -93,20 +97,21 @@ class DatagramEndpoint:
 
     def receive_datagram(self, descriptor: int) -> Arrival | None:
         """Read one datagram if there is one, and return the payload that it completes."""
-        receiver = self.sockets[descriptor]
+        is_local = descriptor == self._inbox_descriptor
         try:
-            size = receiver.recv_into(self._buffer)
+            size = (self._read_inbox if is_local else self.sockets[descriptor].recv_into)(self._buffer)
         except BlockingIOError:
             return None
         if size < HEADER_BYTES:
             return None
-        tag, kind, source, time, number, index, count = _unpack_header(self._buffer)
-        if receiver is self._udp_socket:
-            expected_tag = self._create_tag(self._node_id, self._buffer[TAG_BYTES:size].tobytes())
+        header: tuple[bytes, int, int, float, int, int, int] = _unpack_header(self._buffer)
+        tag, kind, source, time, number, index, count = header
+        if not is_local:
+            expected_tag = self._create_tag(self._node_id, self._buffer[TAG_BYTES:size])
             if not hmac.compare_digest(tag, expected_tag):
                 return None
             time += self._clock.get_time()
-        body = self._buffer[HEADER_BYTES:size].tobytes()
+        body = self._buffer[HEADER_BYTES:size]
         if count == 1:
             return kind, source, time, body
         fragments = self._partial_payloads.setdefault((source, number), {})
@@ -129,7 +134,7 @@ class DatagramEndpoint:
         return self._clock.get_monotonic_time(time) + COALESCING_DELAY_S
 
     def _send_fragments(self, kind: int, destination: int, time: float, payload: bytes) -> None:
-        inbox = self._book.inboxes.get(destination)
+        inbox = self._inboxes.get(destination)
         self._payload_number = (self._payload_number + 1) % 2**32
         offsets = range(0, len(payload) or 1, MAX_FRAGMENT_BYTES)
         for index, offset in enumerate(offsets):

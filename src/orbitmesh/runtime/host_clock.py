@@ -14,7 +14,7 @@ class HostClock:
     """Emulated time on this host's monotonic clock. It starts once, and is only ever moved forward."""
 
     def __init__(self, scenario: Scenario) -> None:
-        self.time_scale = scenario.emulation.time_scale
+        self.time_scale: float = scenario.emulation.time_scale
         self._origin = memoryview(mmap.mmap(-1, 8)).cast("d")
         self._origin[0] = math.inf
 
@@ -24,10 +24,12 @@ class HostClock:
 
     def get_time(self) -> float:
         """Return the emulated time, which is -inf before the start."""
-        return (_read_monotonic_clock() - self._origin[0]) / self.time_scale
+        origin: float = self._origin[0]
+        return (_read_monotonic_clock() - origin) / self.time_scale
 
     def get_monotonic_time(self, emulated_time: float) -> float:
-        return self._origin[0] + emulated_time * self.time_scale
+        origin: float = self._origin[0]
+        return origin + emulated_time * self.time_scale
 
     def advance_time(self, emulated_time: float) -> None:
         self._origin[0] = min(self._origin[0], _read_monotonic_clock() - emulated_time * self.time_scale)

@@ -128,7 +128,8 @@ class ProcessDriver:
             if lateness_s * self._time_scale > PAUSE_THRESHOLD_S:
                 event_time = self._resume_time = present
             environment.advance_time(event_time)
-            timer.callback(*timer.arguments)
+            callback = timer.callback
+            callback(*timer.arguments)
         return end_time
 
     def _schedule_arrival(self, arrival: Arrival) -> None:

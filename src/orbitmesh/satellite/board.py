@@ -44,7 +44,7 @@ class BoardScheduler:
         self._environment = environment
         self._run_operation = environment.run_operation
         self._commit_operation = environment.commit_operation
-        self._flops_per_s = context.scenario.board.gflops * 1e9
+        self._flops_per_s: float = context.scenario.board.gflops * 1e9
         self._virtual_time = 0.0
         self._pending: dict[PrefillOperation, None] = {}
         self._progress_time = 0.0

@@ -2,6 +2,7 @@
 
 from collections.abc import Callable
 from functools import partial as bind
+from typing import Final
 
 from orbitmesh.model import steps
 from orbitmesh.model.kernels import EXPERT_SLICE_COUNT, HEAD_SHARD_COUNT
@@ -13,6 +14,9 @@ from orbitmesh.satellite.expert_step import ExpertStep
 from orbitmesh.satellite.runner import Runner, Services
 from orbitmesh.satellite.sharding import UnitSplit, assign_experts, get_slice_jobs
 from orbitmesh.satellite.state import Visit
+
+_create_message: Final = Partial
+"""mypyc reads a Final from a C variable, and any other global from the module's dictionary."""
 
 
 class Exchange:
@@ -41,6 +45,10 @@ class Exchange:
     def cancel(self) -> None:
         if self.operation:
             self.operation.cancel()
+        self.release()
+
+    def release(self) -> None:
+        self.operation = None
         if self in self.pending:
             self.pending.remove(self)
 
@@ -55,6 +63,9 @@ class ShardedRunner(Runner):
         self._kernels = services.context.kernels
         self._exchanges: list[Exchange] = []
         """The steps that were submitted to the board and are not yet joined or cancelled."""
+        self._extra_bytes: dict[int, int] = {}
+        """Partial.get_extra_bytes by group count, or at -1 for the head. That method is interpreted."""
+        self._common_callback = self._finish_computing
         self._group_count: int = shape.head_group_count
         self._attention_duration = costs.get_duration(costs.get_attention_work(0, 1))
         self._experts_duration = costs.get_duration(costs.get_expert_work(1)) * shape.top_k
@@ -67,15 +78,17 @@ class ShardedRunner(Runner):
         partial = None
         if exchange.has_partner_share:
             partials = run.partials.get(header.position)
-            partial = partials.pop(visit.step, None) if partials else None
-            if partial is None and exchange.groups is not None and self._is_partner_ahead(visit):
-                visit.stop_activity()
-                self.advance_visit(visit)
+            partial = None if partials is None else partials.get(visit.step)
+            if partials is None or partial is None:
+                if exchange.groups is not None and self._is_partner_ahead(visit):
+                    visit.stop_activity()
+                    self.advance_visit(visit)
                 return
-            if partial is None or partial.epoch != header.epoch or partial.use_overlap != header.use_overlap:
+            del partials[visit.step]
+            if partial.epoch != header.epoch or partial.use_overlap != header.use_overlap:
                 return
         visit.is_awaiting_share = False
-        exchange.cancel()
+        exchange.release()
         if visit.trace is not None:
             visit.trace += (exchange.trace or []) + (partial.trace or [] if partial else [])
         if exchange.total is None:
@@ -236,8 +249,17 @@ class ShardedRunner(Runner):
                 duration, visit.priority, self._send_share, exchange
             )
         else:
-            self._network.send_at(partner, self._create_partial(exchange), ready_time)
+            partial = self._create_partial(exchange)
+            self._network.send_at(partner, partial, self._get_extra_bytes(exchange, partial), ready_time)
             self._submit_common_units(exchange)
+
+    def _get_extra_bytes(self, exchange: Exchange, partial: Partial) -> int:
+        groups = exchange.groups
+        key = -1 if exchange.total is None else 0 if groups is None else groups.end_own - groups.first_own
+        extra_bytes = self._extra_bytes.get(key)
+        if extra_bytes is None:
+            extra_bytes = self._extra_bytes[key] = partial.get_extra_bytes(self._context.costs)
+        return extra_bytes
 
     def _is_oldest(self, visit: Visit) -> bool:
         return all(exchange.visit.priority > visit.priority for exchange in self._exchanges)
@@ -256,7 +278,7 @@ class ShardedRunner(Runner):
     def _submit_common_units(self, exchange: Exchange) -> None:
         visit = exchange.visit
         exchange.operation = self._board.submit_decode(
-            exchange.common_duration, visit.priority, self._finish_computing, visit
+            exchange.common_duration, visit.priority, self._common_callback, visit
         )
 
     def _create_partial(self, exchange: Exchange) -> Partial:
@@ -268,7 +290,7 @@ class ShardedRunner(Runner):
             layer = run.stream.layers[steps.get_step_layer(visit.step)]
             rows = self._kernels.read_groups(layer.rows, header.position, groups.first_own, groups.end_own)
             group_count = groups.end_own - groups.first_own
-        return Partial(
+        return _create_message(
             run.run_id,
             header.position,
             header.epoch,
