@@ -1,0 +1,42 @@
+# Admission under overload
+
+## Problem
+
+Two different overloads ended badly.
+
+- **Too many sessions for the boards.** In the `surge` workload on `lumara` (measured, eight hosts), the worst
+  minute's p99 ITL doubled and admitted prompts waited for minutes.
+- **Too much work for the host.** Faults on a host that was already near its CPU limit ended streams, their
+  clients resumed, and each resume copied or recomputed its context. Output stayed at zero until the clients
+  left. It happened in the [promise check](promise-check.md) at 300 sessions, and on `lumara-4x` with 192 cores.
+
+## Board time for prompts
+
+A lane had as many slots as stretched its token time by 15%, which is 9 on `lumara`. I had sized that by the
+bottleneck stage and forgotten the prompts: 9 streams take 97% of the lane's board time (calculated). Prompts then
+advanced only through the starvation rule, whose operations delay tokens by up to 112 ms each.
+
+The fleet's slots are now also limited by a share of its board time. Simulated on `strip`, with 49 sessions that
+become 196 from 130 to 250 s; the figures cover 160 to 250 s.
+
+| Share for decoding | Tokens/s | p99 ITL | First token as a multiple of its allowance, p50 / max |
+| --- | --- | --- | --- |
+| 0.8 | 68.3 | 778 ms | 1.8 / 3.3 |
+| 0.7 | 62.4 | 743 ms | 1.3 / 2.9 |
+
+I chose 0.75, because 0.7 leaves `chat` only about 5% of spare slots (calculated).
+
+## A signal of host delay
+
+| Option | Verdict |
+| --- | --- |
+| Longer timeouts, and a lower priority for satellites | Tried first. Errors arrive in time, but the load stays |
+| A session limit from the core count | Not built. The cost per token differs by a factor of 4 between scenarios, and faults change it |
+| The ratio of measured to forecast token time | Not built. Events are timed from their deadlines, so tokens slow down only once the collapse has begun |
+| The launcher's CPU figure | Not built. It would put the launcher on the path of admission |
+| **Each satellite's event lateness, carried in its reports** | Chosen. It needs no message of its own and rises first |
+
+A station admits nothing while most of its reports show more than 25 ms, which is about when link timeouts begin
+to fire. A majority is required so that one slow host of eight does not close the whole service. Afterwards the
+limit starts from the generations that survived and grows by 0.5 per second, or by 2% if that is more. Three
+generations per station are always allowed, so a host that is slow but steady still serves.
