@@ -17,6 +17,7 @@ from orbitmesh.satellite.runner import Services
 from orbitmesh.satellite.sharded_runner import ShardedRunner
 from orbitmesh.satellite.solo_runner import SoloRunner
 from orbitmesh.satellite.state import Role, Run, Visit
+from orbitmesh.satellite.turns import choose_turn
 
 FEED_WINDOW_SIZE: Final = 6
 """The number of a prompt's chunks that the first stage holds at once."""
@@ -116,6 +117,8 @@ class Executor:
             handoff.trace,
             self._turn,
         )
+        if plan.decode_mode == "alternate" and visit.end_step > self.forwarder.head_step:
+            run.turn = visit.next_turn = choose_turn(run, header.turn, self._runs.values())
         run.visits[header.position] = visit
         self._arm_check(visit)
         self._assign_role(visit)
@@ -190,8 +193,10 @@ class Executor:
             run.stream.layers[layer].write_rows(mirror.position, data)
 
     def _adopt_turn(self, visit: Visit, next_turn: int) -> None:
-        """Align the second member's pass counter with the first's, so that turns keep alternating."""
-        if visit.run.member_index and visit.header.produces_token and (next_turn - visit.next_turn) % 2:
+        """Record the partner's choice of a run's turn, or align the second member's pass counter."""
+        if visit.run.turn is not None:
+            visit.run.turn = next_turn
+        elif visit.run.member_index and visit.header.produces_token and (next_turn - visit.next_turn) % 2:
             self._turn += 1
             for run in self._runs.values():
                 for other_visit in run.visits.values():

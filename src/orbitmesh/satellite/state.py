@@ -46,6 +46,8 @@ class Run:
     """The next prompt position that the first stage admits."""
     next_header: PassHeader | None = None
     """The pass that the head stage starts as soon as the credit allows."""
+    turn: int | None = None
+    """In the head stage of an `alternate` plan, the turn of the next decode pass."""
     fair_queue_tag: float = 0.0
     is_partner_absent: bool = False
     is_missing_rows: bool = False
