@@ -19,6 +19,7 @@ from orbitmesh.scenario.loading import load_scenario
 
 POLL_INTERVAL_S = 0.02
 RELIABLE_LINKS = ("links.failure_probability=0", "links.frame_loss_probability=0")
+MEMORY_BOUND_BOARD = ("board.gflops=500", "board.memory_bandwidth_gb_s=25")
 IDLE_KEYS = (
     "run_count",
     "pass_count",

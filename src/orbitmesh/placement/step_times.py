@@ -34,14 +34,14 @@ def get_exchange_wait(work_s: float, delay_s: FloatArray, has_overlap: bool) -> 
     return delay_s - np.minimum(delay_s, work_s) / 2 if has_overlap else delay_s
 
 
-def get_chunk_time(costs: CostModel, chunk_size: int) -> float:
-    """Return the board time of chunk_size prompt positions through all layers."""
+def get_chunk_time(costs: CostModel, chunk_size: int, position: int = TYPICAL_CONTEXT_LENGTH) -> float:
+    """Return the board time of chunk_size positions from position through all layers."""
     shape = costs.shape
     active_expert_count = shape.expert_count * (1 - (1 - shape.top_k / shape.expert_count) ** chunk_size)
     flops, bytes_read = costs.get_expert_work(1)
     experts_work = (flops * chunk_size * shape.top_k, bytes_read * active_expert_count)
     works = (
-        costs.get_attention_work(TYPICAL_CONTEXT_LENGTH, chunk_size),
+        costs.get_attention_work(position, chunk_size),
         costs.get_router_work(chunk_size),
         experts_work,
     )

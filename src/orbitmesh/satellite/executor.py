@@ -11,6 +11,7 @@ import numpy as np
 from orbitmesh.placement.plan import LanePlan
 from orbitmesh.protocol.data_messages import Handoff, Mirror, Partial, PassHeader, Presence, RunRejected
 from orbitmesh.satellite.board import PREFILL_PRIORITY
+from orbitmesh.satellite.chunking import choose_prompt_chunk_size
 from orbitmesh.satellite.forwarding import Forwarder
 from orbitmesh.satellite.partners import PartnerMonitor
 from orbitmesh.satellite.runner import Services
@@ -21,9 +22,6 @@ from orbitmesh.satellite.turns import choose_turn
 
 FEED_WINDOW_SIZE: Final = 6
 """The number of a prompt's chunks that the first stage holds at once."""
-MIN_CHUNK_COUNT: Final = 20
-MAX_CHUNK_GROWTH: Final = 4
-"""A prompt that fills the pipeline anyway uses up to this many positions per chunk, which saves frames."""
 DECODE_CHECK_INTERVAL_S: Final = 0.2
 PREFILL_CHECK_INTERVAL_S: Final = 1.0
 
@@ -35,7 +33,7 @@ class Executor:
         self._inventory = services.inventory
         self._board = services.board
         self._can_shard = services.context.model.shape.head_group_count > 1
-        self._frame_row_count = services.context.costs.frame_row_count
+        self._context = services.context
         self._runs = runs
         self._turn = 0
         self._is_feeding = False
@@ -56,12 +54,15 @@ class Executor:
         credit = request.credit
         plan = self._inventory.get_plan(request.lane, credit.epoch, credit.plan_digest)
         end_position = min(len(request.token_ids), credit.end_position)
-        prefill_count = end_position - (request.start_position or 0)
-        grown_size = min(prefill_count // MIN_CHUNK_COUNT, MAX_CHUNK_GROWTH, self._frame_row_count)
+        start_position = request.start_position or 0
         self._is_feeding = True
         while plan and run.feed_position < end_position and len(run.visits) < FEED_WINDOW_SIZE:
             position = run.feed_position
-            chunk_size = 1 if request.is_urgent else max(plan.prefill_chunk_size, grown_size)
+            chunk_size = 1
+            if not request.is_urgent:
+                chunk_size = choose_prompt_chunk_size(
+                    self._context, plan, start_position, end_position - start_position
+                )
             run.feed_position = min(position + chunk_size, end_position)
             produces_token = run.feed_position == len(request.token_ids)
             header = PassHeader(

@@ -65,6 +65,8 @@ class CostModel:
         self._embedding_row_bytes = float(hidden_size * weight_bytes)
         self._flops_per_s = scenario.board.gflops * 1e9
         self._memory_bytes_per_s = scenario.board.memory_bandwidth_gb_s * 1e9
+        self.is_memory_bound = self._flops_per_s > flops_per_weight_byte * self._memory_bytes_per_s
+        """Whether reading a weight takes longer than one position's arithmetic with it."""
         self._link_bytes_per_s = scenario.links.rate_mbit_s * 1e6 / 8
         self._ground_bytes_per_s = scenario.ground.rate_mbit_s * 1e6 / 8
         self._block_bytes = {
