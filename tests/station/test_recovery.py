@@ -1,5 +1,6 @@
 """A stream is refused only if its KV rows stay unreachable and cannot be recomputed in time."""
 
+from orbitmesh.station.stall_detector import StallDetector
 from tests.support.mesh_client import create_token_ids, filter_messages, open_stream
 from tests.support.mesh_cluster import create_lane, start_mesh
 
@@ -34,3 +35,12 @@ def test_copy_is_retried_before_a_refusal(tiny_model, caplog):
     stream.check_reply()
     assert f"stage 0 ({member}=silent {member + 8}=silent)" in caplog.text
     assert "has no time to recompute" in caplog.text
+
+
+def test_slow_token_extends_the_next_timeout_by_a_bounded_factor():
+    detector = StallDetector()
+    detector.record_token(0)
+    detector.record_token(5)
+    detector.expect_token(5, token_time_s=1)
+    assert not detector.is_run_stalled(8.5)
+    assert detector.is_run_stalled(8.7)

@@ -2,6 +2,8 @@
 
 DECODE_STALL_FACTOR = 2.0
 DECODE_STALL_MARGIN_S = 0.6
+MAX_SLOWDOWN = 1.5
+"""The previous gap between tokens replaces the forecast if it is longer, by at most this factor."""
 MAX_STALL_BACKOFF = 4.0
 STALL_BACKOFF_DECAY = 0.9
 """A restart doubles the decode timeout and each token shortens it, so a slow lane cannot livelock."""
@@ -17,6 +19,7 @@ COPY_TIMEOUT_S = 7.8
 class StallDetector:
     def __init__(self) -> None:
         self._last_token_time: float | None = None
+        self._last_gap_s = 0.0
         self._progress_time = 0.0
         self._deadline = 0.0
         self._backoff = 1.0
@@ -29,6 +32,8 @@ class StallDetector:
         self._progress_time = now
 
     def record_token(self, now: float) -> None:
+        if self._last_token_time is not None:
+            self._last_gap_s = now - self._last_token_time
         self._last_token_time = now
         self._backoff = max(STALL_BACKOFF_DECAY * self._backoff, 1.0)
 
@@ -39,7 +44,8 @@ class StallDetector:
         self._deadline = now + PREFILL_STALL_S
 
     def expect_token(self, now: float, token_time_s: float) -> None:
-        """Set the deadline of the next token from token_time_s, the lane's forecast."""
+        """Set the deadline of the next token from token_time_s, the forecast, which failed links exceed."""
+        token_time_s = min(max(token_time_s, self._last_gap_s), MAX_SLOWDOWN * token_time_s)
         self._deadline = now + self._backoff * (DECODE_STALL_FACTOR * token_time_s + DECODE_STALL_MARGIN_S)
 
     def expect_missing_token(self, now: float) -> None:
