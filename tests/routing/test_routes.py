@@ -192,3 +192,16 @@ def test_detour_avoids_every_link_of_a_silent_relay(mesh):
     mesh.run_for(2)
     assert mesh.get_delivered_ids() == [0]
     assert len({sender for sender, receiver in mesh.get_hops() if receiver == relay}) == 1
+
+
+def test_packet_leaves_a_dead_end_on_a_link_that_ends_soon():
+    end_time = FakeMesh().plan.get_contact_end(A, B, 0)
+    mesh = FakeMesh(start_time=end_time - 0.8)
+    for neighbor in set(mesh.plan.get_neighbors(A + 1)) - {A}:
+        mesh.set_cut(A + 1, neighbor)
+    for neighbor in set(mesh.plan.get_neighbors(A)) - {A + 1, B}:
+        mesh.set_cut(A, neighbor)
+    mesh.run_for(0.1)
+    mesh.send(A, A + 4)
+    mesh.run_for(0.3)
+    assert mesh.get_delivered_ids() == [0]

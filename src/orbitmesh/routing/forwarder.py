@@ -9,7 +9,7 @@ from orbitmesh.protocol.environment import Environment
 from orbitmesh.routing.counters import RoutingCounters
 from orbitmesh.routing.frames import Packet, get_link_key
 from orbitmesh.routing.link import Link
-from orbitmesh.routing.routes import RouteTable
+from orbitmesh.routing.routes import SHORT_BUCKET_S, RouteTable
 
 MAX_FAILED_LINKS: Final = 48
 MAX_RETURN_HOP_COUNT: Final = 8
@@ -101,6 +101,12 @@ class Forwarder:
             return None
         tree = self._routes.get_tree(self._environment.now, first_hops, packet.failed_links)
         route = tree.get_route(packet.destination)
+        if not route:
+            # The only way out of a polar dead end may be a link that has just begun or will soon end.
+            tree = self._routes.get_tree(
+                self._environment.now, first_hops, packet.failed_links, SHORT_BUCKET_S
+            )
+            route = tree.get_route(packet.destination)
         if not route and packet.source in self._stations and packet.source != self._environment.node_id:
             # This satellite is cut off from the destination, but another link of the station may not be.
             route = tree.get_route(packet.source)

@@ -13,7 +13,9 @@ from orbitmesh.orbit.link_graph import search_tree
 from orbitmesh.routing.frames import get_link_ends, get_link_key
 
 BUCKET_S: Final = 4.0
-HORIZON_S: Final = BUCKET_S + 1.0
+SHORT_BUCKET_S: Final = 0.25
+"""For a packet that has no route over the links that last for a whole bucket."""
+HORIZON_FACTOR: Final = 1.25
 """A route uses links that stay scheduled for its bucket and for the transit of its last packet."""
 CACHED_TREE_COUNT: Final = 16
 
@@ -26,12 +28,14 @@ class RouteTree:
         source: int,
         plan: ContactPlan,
         start_time: float,
+        horizon_s: float,
         link_delays: FloatArray,
         first_hops: tuple[int, ...],
         failed_links: tuple[int, ...],
     ) -> None:
         self._plan = plan
         self._start_time = start_time
+        self._horizon_s = horizon_s
         self._failed_links = failed_links
         self._satellite_count = count = len(plan.graph.offsets) - 1
         self._routes: dict[int, tuple[float, tuple[int, ...]]] = {
@@ -82,8 +86,8 @@ class RouteTree:
     def _choose_downlink(self, station: int) -> tuple[float, int]:
         get_links, time = self._plan.get_station_links, self._start_time
         # If no link lasts, as in a handover of a single antenna, a detour finds the one that is up.
-        links = get_links(station, time, HORIZON_S) or (
-            get_links(station, time) + get_links(station, time + HORIZON_S)
+        links = get_links(station, time, self._horizon_s) or (
+            get_links(station, time) + get_links(station, time + self._horizon_s)
         )
         return min(
             (
@@ -102,15 +106,19 @@ class RouteTable:
         self._source = source
         self._contact_plan = contact_plan
         self._bucket_offset_s = get_node_phase(source) * BUCKET_S
-        self._get_link_delays = lru_cache(1)(contact_plan.get_link_delays)
+        self._get_link_delays = lru_cache(2)(contact_plan.get_link_delays)
         self._get_cached_tree = lru_cache(CACHED_TREE_COUNT)(self._create_tree)
 
-    def get_tree(self, t: float, first_hops: tuple[int, ...], failed_links: tuple[int, ...]) -> RouteTree:
-        bucket = floor((t - self._bucket_offset_s) / BUCKET_S)
-        return self._get_cached_tree(bucket * BUCKET_S + self._bucket_offset_s, first_hops, failed_links)
+    def get_tree(
+        self, t: float, first_hops: tuple[int, ...], failed_links: tuple[int, ...], bucket_s: float = BUCKET_S
+    ) -> RouteTree:
+        start_time = floor((t - self._bucket_offset_s) / bucket_s) * bucket_s + self._bucket_offset_s
+        return self._get_cached_tree(start_time, HORIZON_FACTOR * bucket_s, first_hops, failed_links)
 
     def _create_tree(
-        self, start_time: float, first_hops: tuple[int, ...], failed_links: tuple[int, ...]
+        self, start_time: float, horizon_s: float, first_hops: tuple[int, ...], failed_links: tuple[int, ...]
     ) -> RouteTree:
-        link_delays = self._get_link_delays(start_time, HORIZON_S)
-        return RouteTree(self._source, self._contact_plan, start_time, link_delays, first_hops, failed_links)
+        delays = self._get_link_delays(start_time, horizon_s)
+        return RouteTree(
+            self._source, self._contact_plan, start_time, horizon_s, delays, first_hops, failed_links
+        )
