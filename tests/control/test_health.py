@@ -3,6 +3,7 @@
 import numpy as np
 
 from orbitmesh.controller.activations import HALF_LIFE_S, MIN_POSITION_COUNT, ActivationHistory
+from orbitmesh.controller.fleet import OUTAGE_TIMEOUT_S
 from orbitmesh.satellite.activations import ActivationCounter
 from tests.support.control_cluster import ControlCluster
 
@@ -58,3 +59,13 @@ def test_planner_replaces_a_failed_member_and_leaves_other_lanes(tiny_model):
     cluster.inject("kill", [member])
     cluster.wait_until(lambda: member not in cluster.get_record().plan.satellite_blocks, 120)
     assert cluster.is_lane_ready(cluster.get_record().plan)
+
+
+def test_outage_of_several_planes_starts_no_repair_for_minutes(tiny_model):
+    cluster = ControlCluster(tiny_model, is_planned=True)
+    cluster.inject("isolate", range(16), 70)
+    cluster.run_for(100)
+    assert cluster.get_leader_status()["epoch"] == 1
+    cluster.inject("kill", range(16))
+    cluster.run_for(OUTAGE_TIMEOUT_S + 5)
+    assert len(cluster.get_leader_status()["failed_satellites"]) >= 16

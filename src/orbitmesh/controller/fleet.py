@@ -17,6 +17,9 @@ from orbitmesh.routing.network import Network
 SATELLITE_PROBE_DELAY_S = REPORT_INTERVAL_S + 5.0
 """A satellite that is silent for this long is polled, because its nearest station may be down."""
 SATELLITE_TIMEOUT_S = 3 * REPORT_INTERVAL_S
+OUTAGE_TIMEOUT_S = 300.0
+"""Replaces SATELLITE_TIMEOUT_S while more than a plane's worth of satellites is silent. They probably share
+one cause and return together, and a repair would only move their roles onto boards that other lanes use."""
 STATION_TIMEOUT_S = 15.0
 PROBE_INTERVAL_S = 4.0
 POLL_INTERVAL_S = 2.0
@@ -39,6 +42,8 @@ class Fleet:
         self._relay_stations: list[int] = []
         self._requested_polls: set[int] = set()
         self._poll_count = 0
+        self._plane_size = context.scenario.constellation.satellites_per_plane
+        self._outage_time = -math.inf
 
     def record_satellite_report(self, report: SatelliteReport) -> None:
         self._satellite_times[report.satellite] = self.time
@@ -55,7 +60,13 @@ class Fleet:
         self._new_reports.clear()
         if self._relay_stations:
             self.time += duration_s
-        self.failed_satellites = frozenset(self._get_silent_satellites(SATELLITE_TIMEOUT_S))
+        if len(self._get_silent_satellites(SATELLITE_PROBE_DELAY_S)) > self._plane_size:
+            self._outage_time = self.time
+        failed = frozenset(self._get_silent_satellites(SATELLITE_TIMEOUT_S))
+        # After an outage, the last satellites need up to one report interval to be heard.
+        if self.time - self._outage_time < REPORT_INTERVAL_S:
+            failed &= self.failed_satellites.union(self._get_silent_satellites(OUTAGE_TIMEOUT_S))
+        self.failed_satellites = failed
 
     def get_missing_bytes(self, satellite: int, plan: LanePlan) -> int | None:
         """Return the bytes of plan that satellite lacked in its last report, or None if it lacked plan."""
