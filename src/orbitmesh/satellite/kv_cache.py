@@ -20,6 +20,7 @@ class LayerRows:
         self.rows = rows
         self.row_count = 0
         self._is_present = bytearray(len(rows) + 1)
+        """Marks the rows that arrived after a gap."""
         self._waiters: dict[int, list[Callable[[], None]]] = {}
 
     def write_rows(self, position: int, data: bytes) -> None:
@@ -28,9 +29,13 @@ class LayerRows:
         self.mark_present(position, len(rows))
 
     def mark_present(self, position: int, count: int) -> None:
-        self._is_present[position : position + count] = b"\x01" * count
         previous_count = self.row_count
-        self.row_count = self._is_present.index(0, previous_count)
+        if position <= previous_count:
+            self.row_count = max(previous_count, position + count)
+        else:
+            self._is_present[position : position + count] = b"\x01" * count
+        while self._is_present[self.row_count]:
+            self.row_count += 1
         if self._waiters:
             for row_count in range(previous_count + 1, self.row_count + 1):
                 for callback in self._waiters.pop(row_count, ()):

@@ -41,17 +41,17 @@ class CostModel:
             sizes = (settings.hidden_size, settings.expert_size, settings.vocabulary_size)
             query_size = kv_size = settings.hidden_size
         hidden_size, expert_size, vocabulary_size = sizes
-        weight_bytes = settings.weight_bytes
+        weight_bytes: int = settings.weight_bytes
 
         self.shape = shape
         self.state_bytes = hidden_size * settings.activation_bytes
-        self.kv_row_bytes = 2 * kv_size * settings.activation_bytes
+        self.kv_row_bytes: int = 2 * kv_size * settings.activation_bytes
         self.frame_payload_bytes = scenario.links.max_frame_bytes - FRAME_METADATA_BYTES
         self.frame_row_count = self.frame_payload_bytes // max(self.state_bytes, self.kv_row_bytes)
         """The number of hidden states, or of KV rows, that fit in one frame."""
-        self.attention_bytes = 2 * hidden_size * (query_size + kv_size) * weight_bytes
-        self.router_bytes = hidden_size * shape.expert_count * weight_bytes
-        self.expert_bytes = 3 * hidden_size * expert_size * weight_bytes
+        self.attention_bytes: int = 2 * hidden_size * (query_size + kv_size) * weight_bytes
+        self.router_bytes: int = hidden_size * shape.expert_count * weight_bytes
+        self.expert_bytes: int = 3 * hidden_size * expert_size * weight_bytes
         self.head_bytes = self.embedding_bytes = hidden_size * vocabulary_size * weight_bytes
         self.weight_capacity_bytes = int(scenario.board.weight_memory_mb * BYTES_PER_MB)
         self.kv_capacity_bytes = int(scenario.board.kv_memory_mb * BYTES_PER_MB)
@@ -61,10 +61,10 @@ class CostModel:
         self._router_flops = self.router_bytes * flops_per_weight_byte
         self._expert_flops = self.expert_bytes * flops_per_weight_byte
         self._head_flops = self.head_bytes * flops_per_weight_byte
-        self._flops_per_kv_row = 4.0 * query_size
+        self._flops_per_kv_row: float = 4.0 * query_size
         self._embedding_row_bytes = float(hidden_size * weight_bytes)
-        self._flops_per_s = scenario.board.gflops * 1e9
-        self._memory_bytes_per_s = scenario.board.memory_bandwidth_gb_s * 1e9
+        self._flops_per_s: float = scenario.board.gflops * 1e9
+        self._memory_bytes_per_s: float = scenario.board.memory_bandwidth_gb_s * 1e9
         self.is_memory_bound = self._flops_per_s > flops_per_weight_byte * self._memory_bytes_per_s
         """Whether reading a weight takes longer than one position's arithmetic with it."""
         self._link_bytes_per_s = scenario.links.rate_mbit_s * 1e6 / 8
