@@ -65,8 +65,58 @@ the interpreter's attribute lookup and allocation.
 Lazy acknowledgements have a price. A frame lost on a one-way link is repaired after about 130 ms, which shows
 in p99.9 on `lumara-fast`.
 
+## One wake-up per step
+
+The main job still used 28 of 32 cores, with a p99 lateness of 13 to 18 ms. `strip` with 22 to 42 decoding streams
+on 6 unsaturated cores reproduces its cost per token, so I measured there: satellites only, 12 s per run. Memory
+traffic of other work moved one version between 38 and 71 ms per token, so later comparisons ran both versions
+at the same time on the same cores.
+
+| Change | Wake-ups per token | CPU per token (ms) | Runs | Kept |
+| --- | --- | --- | --- | --- |
+| Commit the board and reserve the link for the oldest pass's share | 356 to 304 | 58.6 to 50.1 | Consecutive | Yes |
+| A sender sets the receiver's timer instead of waking it | 304 to 212 and 223 | 50.1 to 50.4 and 48.6 | Consecutive | Yes |
+| No lookups by name per frame: compiled packets, cached methods, unboxed floats | 214 to 218 | 55.3 to 51.2 | Simultaneous | Yes |
+| In the same version, acknowledge a stage's last share at once | No change, with 5 more frames | Not measured alone | | No |
+| Postpone wake-ups by 1.3 ms instead of 0.7 | 221 to 200 | 46.6 to 45.1, and 0.6 ms more lateness | Simultaneous | No |
+| mypyc at `-O2 -fno-plt` | 214 to 215 | 48.6 to 49.0, and a longer build | Simultaneous | No |
+| A scheduler slice of 0.1 ms (`sched_setattr`) | No change | 37.5 to 39.4, and no lower lateness | Simultaneous, 3 times, on separate cores | No |
+
+All kept changes together, in simultaneous runs: 66.8, 67.5 and 65.8 ms per token became 47.8, 47.4 and 46.5,
+and 374 wake-ups became 218. Two of the new runs had a p99 lateness of 14 and 72 ms, probably because the other
+cluster stopped on the same cores first. In a later run of 56 s both versions stayed at 2 to 4 ms in every 2 s.
+
+**Reservations.** The share's values are computed when the step starts, so the event at its end only sent a frame.
+A simulated reply has the same token times and board time with and without reservations. The partner's process
+also gets the datagram 3 to 18 ms sooner, so that much lateness of the sender no longer delays it.
+
+- A bulk frame that does not fit before a reservation now waits for it. Before, it delayed the share.
+- If the link fails before the frame starts, the packet waits for its ready time before it takes a detour.
+  Otherwise a result would leave before it was computed.
+- A reserved frame of a satellite that is killed during the step still arrives, as queued frames always did. For
+  that frame the kill takes effect up to one share later (18 ms on `lumara`).
+
+**Timers.** Each node has a Unix socket pair, a `timerfd` and a wake time in shared memory, all inherited from the
+launcher. A sender writes the datagram, and lowers the wake time and the timer if the arrival is earlier. A receiver
+sets its timer and then reads its socket, so it sees every datagram whose time it has overwritten. Two senders can
+race, which delays the earlier frame until the later one arrives. If a sender is stopped between publishing a time and
+setting the timer, a frame that arrives 50 ms later sets it. Datagrams from other hosts still wake the receiver twice.
+
+**Wrong guess.** I expected CPU to fall with the wake-ups. The ones that only read a datagram were the cheap ones, and
+their cache misses moved to the next wake-up. Cost follows the memory that a step touches: a dependent load that
+misses the caches takes 412 ns on this machine, and 363 ns with huge pages, which I therefore did not try on the nodes.
+
+What remains, by stack samples of `strip` under `chat`: about 16% in the wait itself, 18% in datagram and timer calls,
+and no other function of a satellite above 4%. Of about 215 wake-ups per token, 130 are steps, and the rest are handoffs,
+relays and acknowledgements. A simulated `lumara` shows no large synchronized burst: the busiest 10 ms at a snapshot
+boundary need less than twice the median.
+
 ## Options not built
 
+- **Shared-memory rings** instead of the Unix sockets would save perhaps 8% (estimated from the samples). They need
+  memory barriers that Python does not offer.
+- **Leaving a lone acknowledgement unread** until the next wake-up would save about 20 wake-ups per token, but it
+  either counts as lateness or must be excluded from that figure.
 - **Running a stage ahead of real time** would keep both members hot. It needs rollback when a third frame
   arrives, or it changes the physics.
 - **One exchange per layer**, with both members computing both experts, halves the wake-ups and adds about

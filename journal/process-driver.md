@@ -17,8 +17,8 @@ their separate gains were not measured:
   changes. Injected faults cannot be foreseen, so the receiver checks those too.
 - An event runs with the clock at its scheduled time, so lateness does not accumulate. After an event that
   is more than 0.5 s late the clock jumps to the present; otherwise a paused node would replay its timers.
-- Canceled timers are popped before the wait. A wait shorter than the shortest link delay does not watch the
-  socket, since nothing sent meanwhile can be due before it ends.
+- Canceled timers are popped before the wait. At first a wait shorter than the shortest link delay did not watch
+  the socket. Now no wait watches the local one ([host-cost.md](host-cost.md#one-wake-up-per-step)).
 - Status and the lateness histogram go through shared memory, with a checksum instead of a lock: a node may
   be stopped in the middle of a write.
 
@@ -86,6 +86,6 @@ no leader, and a replaced host catches up by the same mechanism as a first start
 - An equal split of 33 planes over four hosts put a boundary between planes 8 and 9, which are a pair in the
   `lumara` plan, and a pair exchanges twice per layer. A boundary now moves by up to one plane to separate the
   fewest pairs.
-- Datagrams within a host carry a random token, and only those between hosts pay for a keyed hash.
+- Datagrams within a host use inherited Unix sockets, and only those between hosts pay for a keyed hash.
 
 This was tested with three launchers on loopback addresses of one machine, which share one monotonic clock.

@@ -97,17 +97,22 @@ def filter_messages(
     monkeypatch: pytest.MonkeyPatch, should_send: Callable[[Network, int, Message], bool]
 ) -> Callable[[Network, int, Message], None]:
     """Pass each message through should_send(network, destination, message). Return the unfiltered send."""
-    send = Network.send
+    send, send_at = Network.send, Network.send_at
 
     def send_filtered(network: Network, destination: int, message: Message, **options: bool) -> None:
         if should_send(network, destination, message):
             send(network, destination, message, **options)
+
+    def send_filtered_at(network: Network, neighbor: int, message: Message, *arguments: float) -> None:
+        if should_send(network, neighbor, message):
+            send_at(network, neighbor, message, *arguments)
 
     def send_separately(network: Network, messages: dict[int, Message]) -> None:
         for destination, message in messages.items():
             send_filtered(network, destination, message)
 
     monkeypatch.setattr(Network, "send", send_filtered)
+    monkeypatch.setattr(Network, "send_at", send_filtered_at)
     monkeypatch.setattr(Network, "send_bundle", send_separately)
     return send
 
