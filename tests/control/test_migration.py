@@ -54,6 +54,15 @@ def test_epoch_in_use_is_retired_only_after_its_station_dies(cluster):
     cluster.wait_for_phase("serving", 10)
 
 
+def test_retiring_lane_does_not_delay_a_move_that_fits_beside_it(cluster):
+    cluster.deployment.epochs_in_use[cluster.nodes.stations[0]].add((0, 1))
+    start_migration(cluster)
+    cluster.wait_for_phase("retiring", 30)
+    cluster.propose_lane(replace_satellite(cluster.initial_plan[1], 18, SPARE))
+    cluster.wait_until(lambda: cluster.get_record(1).plan.epoch == 3, 40)
+    assert cluster.get_record().phase == "retiring"
+
+
 def test_retirement_waits_for_a_station_that_has_not_seen_the_commit(cluster):
     cluster.run_for(1)
     cluster.inject("pause", [cluster.nodes.stations[2]], 14)

@@ -18,6 +18,7 @@ REPAIR_INTERVAL_S = 5.0
 """The time between revisions of a lane that has a failed satellite, or can return to its home layout."""
 ABANDON_BACKOFF_S = 30.0
 MAX_MIGRATION_COUNT = 8
+"""A retiring lane does not count, because it transfers nothing."""
 MAX_CLOSED_LANE_COUNT = 2
 MIN_LANES_PER_CLOSED_LANE = 8
 MAX_FAILED_SHARE = 0.5
@@ -95,20 +96,18 @@ class MigrationScheduler:
             return REPAIR_INTERVAL_S
         return REPAIR_INTERVAL_S if is_returning_home(record.plan, failed_satellites) else REVISION_INTERVAL_S
 
-    @staticmethod
-    def _can_start(records: Mapping[int, LaneRecord], proposal: LanePlan) -> bool:
-        """Check that the lane is idle, and that no other migration counts on the memory of its satellites."""
+    def _can_start(self, records: Mapping[int, LaneRecord], proposal: LanePlan) -> bool:
+        """Check that the lane is idle, and that no other migration counts on the memory that it needs."""
         migrating = [record for record in records.values() if record.phase != "serving"]
+        transfer_count = sum(record.phase != "retiring" for record in migrating)
+        if records[proposal.lane].phase != "serving" or transfer_count >= MAX_MIGRATION_COUNT:
+            return False
+        changing_plans = tuple(
+            plan for record in migrating for plan in (record.plan, record.other_plan) if plan
+        )
         satellites = proposal.satellite_blocks.keys()
-        return (
-            records[proposal.lane].phase == "serving"
-            and len(migrating) < MAX_MIGRATION_COUNT
-            and all(
-                satellites.isdisjoint(plan.satellite_blocks)
-                for record in migrating
-                for plan in (record.plan, record.other_plan)
-                if plan
-            )
+        return all(satellites.isdisjoint(plan.satellite_blocks) for plan in changing_plans) or (
+            fits_during_move(_get_plan(records) + changing_plans, proposal, self._context.costs)
         )
 
     @staticmethod
