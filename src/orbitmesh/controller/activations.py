@@ -1,4 +1,4 @@
-"""The fleet's co-activation counts, weighted toward recent traffic."""
+"""The fleet's co-activation counts of decode passes, weighted toward recent traffic."""
 
 from collections.abc import Mapping
 
@@ -8,7 +8,7 @@ from numpy.typing import NDArray
 from orbitmesh.scenario.costs import ModelShape
 
 HALF_LIFE_S = 60.0
-MIN_POSITION_COUNT = 10_000
+MIN_POSITION_COUNT = 5000
 """A layer's counts stop decaying at this many positions, so that an idle period leaves a usable sample."""
 
 

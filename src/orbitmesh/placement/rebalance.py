@@ -23,9 +23,9 @@ from orbitmesh.scenario.costs import CostModel
 
 _NOISE_DEVIATIONS = 4.0
 """An exchange must gain this many standard deviations of the sampling error."""
-_POSITIONS_PER_SAMPLE = 5
+_POSITIONS_PER_SAMPLE = 3
 """The positions of a stream share a topic, so this many count as one independent sample."""
-_MIN_EXCHANGE_GAIN = 0.07
+_MIN_EXCHANGE_GAIN = 0.08
 """In expert times per position. The topics of stationary traffic vary enough to suggest smaller gains."""
 _MAX_INTERIM_SLOWDOWN = 0.05
 """The share of the token time that interim hosts may add. A move of only one layer may exceed it."""

@@ -66,7 +66,8 @@ class SoloRunner(Runner):
         """Return the step's cost, or None if it needs remote experts and continues asynchronously."""
         layer = steps.get_step_layer(visit.step)
         normalized, gates, experts, router_duration = self._computer.run_router(visit)
-        self._inventory.count_activations(layer, gates)
+        if not visit.header.is_prefill:
+            self._inventory.count_activations(layer, gates)
         jobs, remote_experts = self._partition_experts(visit, experts)
         partial, duration = self._computer.run_experts(layer, normalized, gates, jobs)
         if visit.trace is not None:
