@@ -127,6 +127,17 @@ def test_small_gain_moves_nothing(small_memory: PlannedShell) -> None:
     assert drifted.revise_lane(plan, 0) is None
 
 
+def test_single_lane_keeps_distant_replicas_through_an_exchange() -> None:
+    inputs = create_inputs("strip", "board.weight_memory_mb=150")
+    drifted = replace(inputs, activations=create_activations(MIXTRAL_SHAPE, routing_seed=1))
+    initial = plan = inputs.create_plan()
+    for _ in range(2):
+        plan = replace_lane(plan, drifted.revise_lane(plan, 0))
+    inputs.check_plan(plan)
+    assert plan[0].expert_hosts != initial[0].expert_hosts
+    assert {len(hosts) for layer in plan[0].expert_hosts for hosts in layer} == {2}
+
+
 def test_interim_hosts_slow_a_lane_by_little(small_memory: PlannedShell) -> None:
     inputs, plan = small_memory
     drifted = replace(inputs, activations=create_activations(MIXTRAL_SHAPE, routing_seed=1))

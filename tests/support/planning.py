@@ -76,12 +76,12 @@ def create_inputs(name: str, *overrides: str, shape: ModelShape = MIXTRAL_SHAPE)
 
 
 def get_collision_share(lane: LanePlan, activations: IntArray) -> float:
-    """Return the share of top-2 choices whose two experts have the same single host."""
+    """Return the share of top-2 choices whose two experts have the same first host."""
     collision_count = sum(
         activations[layer, first, second]
         for layer, hosts in enumerate(lane.expert_hosts)
         for first, second in combinations(range(len(hosts)), 2)
-        if hosts[first] == hosts[second] and len(hosts[first]) == 1
+        if hosts[first][0] == hosts[second][0]
     )
     return float(2 * collision_count / activations.trace(axis1=1, axis2=2).sum())
 

@@ -120,11 +120,14 @@ class LanePlanner:
     def _add_spare_replicas(self, lanes: list[LanePlan], unused: set[int], loads: FloatArray) -> None:
         """Copy experts that have one host to unused satellites next to their stage, highest load first.
 
-        Every second unused satellite stays empty, so that it can replace a failed member.
+        Every second unused satellite stays empty, so that it can replace a failed member. A single lane has
+        no backup hosts, so it uses unused satellites at any distance until every expert has two hosts.
         """
         capacity = int(self._costs.weight_capacity_bytes // self._costs.expert_bytes)
         reach_s = max(self._grid.in_plane_delay_s, self._grid.cross_plane_delay_s)
         spares = np.array(sorted(unused)[1::2], dtype=np.int64)
+        if len(lanes) == 1:
+            reach_s, spares = math.inf, np.array(sorted(unused), dtype=np.int64)
         for index, lane in enumerate(lanes):
             expert_hosts = list(lane.expert_hosts)
             for layer, stage_index in enumerate(lane.layer_stage_indexes):

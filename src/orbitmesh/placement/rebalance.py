@@ -93,7 +93,9 @@ class ExpertMover:
         return np.array([2 * self._grid.get_distances(np.c_[list(item)], members).min() for item in hosts])
 
     def _find_move(self, layer: int) -> _LayerMove:
-        hosts = self._lane.expert_hosts[layer]
+        """Exchange the hosts that run the experts. The other replicas of a member's expert stay."""
+        members, all_hosts = self._get_members(layer), self._lane.expert_hosts[layer]
+        hosts = tuple(tuple(host for host in item if host in members) or item for item in all_hosts)
         dispatch_costs = self._get_round_trips(layer, hosts) / self._expert_s
         top_k = self._costs.shape.top_k
         sample_count = max(int(self._activations[layer].trace()), 1) / top_k / _POSITIONS_PER_SAMPLE
@@ -101,7 +103,11 @@ class ExpertMover:
         deviation = max(1.0, float(dispatch_costs.max())) * math.sqrt(top_k / 2 / sample_count)
         min_gain = max(_MIN_EXCHANGE_GAIN, _NOISE_DEVIATIONS * deviation)
         arranged, gain = rearrange_experts(hosts, self._probabilities[layer], dispatch_costs, min_gain)
-        return _LayerMove(layer, arranged, gain * self._expert_s)
+        new_hosts = tuple(
+            replicas if new == old else new + tuple(host for host in replicas if host not in old + new)
+            for replicas, old, new in zip(all_hosts, hosts, arranged, strict=True)
+        )
+        return _LayerMove(layer, new_hosts, gain * self._expert_s)
 
     def _create_interim_lane(
         self, moves: list[_LayerMove], failed_satellites: frozenset[int], token_time_s: float
