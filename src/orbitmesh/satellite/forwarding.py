@@ -14,6 +14,9 @@ from orbitmesh.satellite.state import Run, Visit
 PROGRESS_INTERVAL_S: Final = 2.0
 MAX_REPORTING_STAGE_COUNT: Final = 8
 """Only this many evenly spaced stages of a longer lane report the progress of a prefill."""
+MAX_REPEATING_STAGE_COUNT: Final = 16
+"""A longer lane sends decode handoffs once. Copies would add a quarter to its frames, and a retransmission
+is a small part of its token time."""
 
 
 class Forwarder:
@@ -31,9 +34,9 @@ class Forwarder:
         elif visit.step < self.head_step or header.produces_token:
             index = visit.plan.stage_indexes[self._environment.node_id]
             next_stage = visit.plan.stages[index + 1]
-            self._send_handoff(
-                run, next_stage.members, Handoff(header, visit.state.tobytes(), visit.trace), is_sharded
-            )
+            handoff = Handoff(header, visit.state.tobytes(), visit.trace)
+            may_repeat = len(visit.plan.stages) <= MAX_REPEATING_STAGE_COUNT
+            self._send_handoff(run, next_stage.members, handoff, is_sharded, may_repeat)
             if (
                 header.is_prefill
                 and index % math.ceil(len(visit.plan.stages) / MAX_REPORTING_STAGE_COUNT) == 0
@@ -60,10 +63,12 @@ class Forwarder:
         if plan := self._inventory.get_plan(run.request.lane, header.epoch, header.plan_digest):
             self._send_handoff(run, plan.stages[0].members, handoff, is_sharded)
 
-    def _send_handoff(self, run: Run, members: tuple[int, ...], handoff: Handoff, is_sharded: bool) -> None:
+    def _send_handoff(
+        self, run: Run, members: tuple[int, ...], handoff: Handoff, is_sharded: bool, may_repeat: bool = True
+    ) -> None:
         """After a sharded stage both members have the state, so each serves only its counterpart."""
         for member in (members[run.member_index % len(members)],) if is_sharded else members:
-            self._network.send(member, handoff, is_repeated=not handoff.header.is_prefill)
+            self._network.send(member, handoff, is_repeated=may_repeat and not handoff.header.is_prefill)
 
     def _emit_token(self, visit: Visit, is_sharded: bool) -> None:
         run, header, result = visit.run, visit.header, visit.head_result
