@@ -1,7 +1,10 @@
 """Overload is refused explicitly, running streams keep their latency, and no station starves."""
 
-from tests.support.mesh_client import create_token_ids, open_stream
-from tests.support.mesh_cluster import start_mesh
+import pytest
+
+from orbitmesh.protocol.data_messages import RowsRequest
+from tests.support.mesh_client import create_token_ids, open_stream, record_messages
+from tests.support.mesh_cluster import create_lane, start_mesh
 
 SLOW_BOARD = "board.gflops=2"
 
@@ -73,3 +76,28 @@ def test_late_hosts_close_admission_which_then_reopens_slowly(tiny_model):
     assert 0 < count_admitted_streams(cluster, 6) < 6
     cluster.run_for(8)
     assert count_admitted_streams(cluster, 2) == 2
+
+
+@pytest.mark.parametrize(("lateness_s", "error_code"), [(0.0, None), (0.1, "overloaded")])
+def test_late_hosts_shed_a_stream_that_lost_its_lane(tiny_model, lateness_s, error_code):
+    cluster = start_mesh(tiny_model, (create_lane(0), create_lane(1)))
+    set_host_lateness(cluster, lateness_s)
+    streams = [open_stream(cluster, create_token_ids(2, seed), 100) for seed in range(3)]
+    streams[0].wait_for_tokens(12)
+    cluster.inject("pause", cluster.initial_plan[min(streams[0].get_satellites()) // 16].stages[1].members, 4)
+    streams[0].wait_for_end(60)
+    assert (streams[0].error and streams[0].error.code) == error_code
+
+
+@pytest.mark.parametrize(("lateness_s", "range_count"), [(0.0, 8), (0.1, 1)])
+def test_late_satellite_copies_one_chunk_at_a_time(tiny_model, monkeypatch, lateness_s, range_count):
+    cluster = start_mesh(tiny_model, (create_lane(0),))
+    stream = open_stream(cluster, create_token_ids(100), 150)
+    stream.wait_for_tokens(1)
+    set_host_lateness(cluster, lateness_s)
+    requests = record_messages(monkeypatch, RowsRequest)
+    cluster.inject("kill", [0], 1)
+    cluster.run_for(1.1)
+    set_host_lateness(cluster, lateness_s)
+    stream.check_reply()
+    assert max(len(request.ranges) for request in requests) == range_count

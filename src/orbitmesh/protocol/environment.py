@@ -7,10 +7,13 @@ it has returned. All times are emulated seconds since the start of the orbit.
 
 from collections.abc import Callable
 from random import Random
-from typing import Any, Protocol
+from typing import Any, Final, Protocol
 
 from orbitmesh.protocol.transactions import StoreCallback, Transaction
 from orbitmesh.scenario.costs import Work
+
+MAX_LATENESS_S: Final = 0.012
+"""A higher Environment.lateness_s means that the host is saturated (journal/overload.md)."""
 
 
 class Cancellable(Protocol):

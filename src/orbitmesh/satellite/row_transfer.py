@@ -15,13 +15,15 @@ from orbitmesh.protocol.data_messages import (
     RowsReply,
     RowsRequest,
 )
-from orbitmesh.protocol.environment import Cancellable, Environment
+from orbitmesh.protocol.environment import MAX_LATENESS_S, Cancellable, Environment
 from orbitmesh.routing.network import Network
 from orbitmesh.satellite.kv_cache import KvCache, StreamRows
 
 CHUNK_BYTES: Final = 480 * 1024
 """The full size of one reply. It delays a token's frame on the same link by at most 4 ms at 1 Gbit/s."""
 WINDOW_SIZE: Final = 12
+LATE_WINDOW_SIZE: Final = 1
+"""The window on a saturated host, where relayed chunks would take the CPU from tokens."""
 IDLE_TIMEOUT_S: Final = 1.0
 MAX_TIMEOUT_COUNT: Final = 3
 UNRESPONSIVE_S: Final = 10.0
@@ -178,8 +180,9 @@ class RowCopy:
     def _send_requests(self) -> None:
         environment = self._transfers.environment
         ranges: defaultdict[int, list[RowRange]] = defaultdict(list)
-        free_count = WINDOW_SIZE - len(self._requests)
-        for _ in range(min(free_count, len(self._chunks)) if 2 * free_count >= WINDOW_SIZE else 0):
+        window_size = LATE_WINDOW_SIZE if environment.lateness_s > MAX_LATENESS_S else WINDOW_SIZE
+        free_count = window_size - len(self._requests)
+        for _ in range(min(free_count, len(self._chunks)) if 2 * free_count >= window_size else 0):
             chunk = self._chunks.popleft()
             chunk.holders = tuple(sorted(chunk.holders, key=self._transfers.get_holder_rank))
             request_id = environment.random.getrandbits(62)

@@ -3,12 +3,10 @@
 import math
 
 from orbitmesh.protocol.data_messages import PrefillProgress, TokenReport
-from orbitmesh.protocol.environment import Environment
+from orbitmesh.protocol.environment import MAX_LATENESS_S, Environment
 from orbitmesh.routing.network import Network
 
 UPDATE_INTERVAL_S = 1.0
-MAX_LATENESS_S = 0.025
-"""About one link timeout. Later events cause retransmissions, which add load (journal/overload.md)."""
 MIN_SIZE = 3
 MIN_GROWTH = 0.5
 GROWTH_SHARE = 0.02

@@ -79,6 +79,10 @@ class Generation:
         self._best_row_count = -1
         self._repair_time = self._migration_time = self._open_time = 0.0
 
+    @property
+    def has_run(self) -> bool:
+        return self._run is not None
+
     def locate_rows(self, services: GenerationServices) -> Demand:
         """Look up the stream's own rows, or else the longest cached prefix."""
         lane = services.prefixes.get_stream_lane(self.stream_id)

@@ -22,6 +22,7 @@ TICK_INTERVAL_S = 0.1
 MAX_QUEUE_LENGTH = 64
 MAX_QUEUE_TIME_S = 3.0
 MIGRATION_CHECKS_PER_TICK = 6
+HOST_OVERLOAD_MESSAGE = "The satellites' hosts are short of CPU. Retry later."
 
 
 class Generator:
@@ -103,7 +104,7 @@ class Generator:
         elif self._window.has_room(len(self._running)):
             generation.fail("overloaded", "Every lane is at capacity. Retry later.")
         else:
-            generation.fail("overloaded", "The satellites' hosts are short of CPU. Retry later.")
+            generation.fail("overloaded", HOST_OVERLOAD_MESSAGE)
 
     def _run_tick(self) -> None:
         self._environment.call_at(self._environment.now + TICK_INTERVAL_S, self._run_tick)
@@ -112,11 +113,20 @@ class Generator:
         elif self._directory.lanes:
             self._services = self._create_services()
         for generation in list(self._running):
-            if not generation.is_stopped:
+            if generation.is_stopped:
+                continue
+            if self._window.is_congested and not generation.has_run:
+                # Recovery on another lane would copy or recompute its rows, and so add load.
+                generation.fail("overloaded", HOST_OVERLOAD_MESSAGE)
+            else:
                 generation.check_deadlines()
         self._running = deque(generation for generation in self._running if not generation.is_stopped)
         self._window.update_size(len(self._running))
         self._serve_queue()
+        if not self._window.is_congested:
+            self._start_migration()
+
+    def _start_migration(self) -> None:
         for _ in range(min(MIGRATION_CHECKS_PER_TICK, len(self._running))):
             self._running.rotate()
             if self._running[0].consider_migration():
