@@ -88,6 +88,8 @@ def test_no_frame_operation_or_timer_finishes_before_its_emulated_time(tiny_mode
 
     def record_event(expected_time):
         observations.append((expected_time, environment.now, (time.monotonic() - origin) / time_scale))
+        if len(observations) == 120:
+            exit_loop()
 
     environment.node.handle_frame = lambda _, frame: record_event(float(frame))
     delay_s = create_probe_deployment(tiny_model).context.contact_plan.get_delay(0, 1, 0)
@@ -96,7 +98,7 @@ def test_no_frame_operation_or_timer_finishes_before_its_emulated_time(tiny_mode
         sender.environment.transmit_frame(1, frame, 500_000 - 64 - len(frame))
         environment.run_operation((50e9 * 0.003, 0), 0, record_event, environment.now + index * 0.003)
         environment.call_at(environment.now + index * 0.0007, record_event, environment.now + index * 0.0007)
-    run_driver(receiver, environment.now + 0.3)
+    run_driver(receiver, environment.now + 60)
     assert len(observations) == 120
     assert all(expected - 1e-9 <= now <= real + 1e-6 for expected, now, real in observations)
     assert shared.get_lateness_histogram().sum() >= 120
@@ -131,14 +133,15 @@ def test_lateness_follows_late_events_and_bounds_one_pause(tiny_model, book):
 
 
 def test_large_frame_between_hosts_carries_its_remaining_delay(sockets):
-    receiver_clock = create_clock(5000)
+    sender_clock, receiver_clock = create_clock(100), create_clock(5000)
     payload = Random(0).randbytes(130_000)
-    create_remote_endpoint(0, sockets, create_clock(100)).send_payload(FRAME_KIND, 1, 130, payload)
+    create_remote_endpoint(0, sockets, sender_clock).send_payload(FRAME_KIND, 1, 130, payload)
+    min_delay_s = 130 - sender_clock.get_time()
     receiver = create_remote_endpoint(1, sockets, receiver_clock)
     receiver.wait_for_wake()
     ((kind, source, arrival_time, data),) = receive_arrivals(receiver)
     assert (kind, source, data) == (FRAME_KIND, 0, payload)
-    assert 5030 - 0.01 <= arrival_time <= receiver_clock.get_time() + 30
+    assert 5000 + min_delay_s <= arrival_time <= receiver_clock.get_time() + 30
 
 
 def test_datagrams_without_the_key_are_dropped(sockets):

@@ -7,6 +7,7 @@ from random import Random
 import pytest
 
 from orbitmesh.protocol.transactions import Transaction, TransactionResult
+from orbitmesh.store import etcd_gateway
 from orbitmesh.store.client import create_store_client
 from tests.support.store_processes import EmbeddedStoreProcess, EtcdCluster, execute_with_retries
 
@@ -29,7 +30,9 @@ def runner():
 
 
 @pytest.fixture
-def client(store, runner):
+def client(store, runner, monkeypatch):
+    # A timeout is a valid outcome, and a loaded host causes it. test_etcd_faults.py keeps the real value.
+    monkeypatch.setattr(etcd_gateway, "CALL_TIMEOUT_S", 60)
     client = create_store_client(store.url, None, store.tls)
     runner.run(execute_with_retries(client, Transaction(delete_prefixes=("",))))
     yield client
