@@ -78,3 +78,9 @@ world. Links are now great-circle arcs, and a second view shows slots by planes.
 
 Against a real `small` cluster, guidellm 0.8.1 completed 12 of 12 requests at a concurrency of 4, with one token per
 chunk. `curl` resumed a stream and repeated an `Idempotency-Key` at other stations, and `openai` 3.80 streamed a chat.
+
+With Granite, installed from a wheel: guidellm completed 6 of 6 requests, `openai` worked sync and async with and without
+streaming, and it raised `store_unavailable` 8.1 s after the store was paused in the middle of a stream.
+
+The documented nginx configuration passed chunks at once, but answered 504 after 60 s to a request without streaming:
+110 tokens take 69 s on `strip`, and such a response has no keep-alive comments. With `proxy_read_timeout` it succeeds.

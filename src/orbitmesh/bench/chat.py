@@ -3,19 +3,11 @@
 import asyncio
 from collections.abc import Callable, Sequence
 
-from orbitmesh.bench.admin import AdminClient
 from orbitmesh.bench.http_transport import HttpTransport, create_http_session
 from orbitmesh.bench.stream_client import StreamClient
 from orbitmesh.bench.transport import ChatRequest
 
 MIN_ATTEMPT_COUNT = 6
-
-
-async def fetch_stations(admin_url: str, api_key: str | None) -> tuple[list[str], float]:
-    """Return the cluster's station URLs and its time_scale."""
-    async with create_http_session(api_key) as session:
-        status = await AdminClient(session, admin_url).request_json("/status")
-    return status["station_urls"], status["time_scale"]
 
 
 class Chat:

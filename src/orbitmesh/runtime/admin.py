@@ -8,7 +8,9 @@ import msgspec
 from fastapi import Depends, FastAPI, HTTPException, Request, Response
 from pydantic import ValidationError
 
+from orbitmesh.api.bodies import read_body
 from orbitmesh.api.embedded_server import serve_app
+from orbitmesh.api.errors import ApiError
 from orbitmesh.dashboard.routes import create_dashboard_router
 from orbitmesh.emulation.faults import Fault
 from orbitmesh.errors import UsageError
@@ -16,7 +18,6 @@ from orbitmesh.runtime.cluster import Cluster
 from orbitmesh.validation import describe_validation_error
 
 LOOPBACK_HOST_NAMES = ("127.0.0.1", "localhost", "[::1]")
-MAX_BODY_BYTES = 2**20
 MAX_CONNECTION_COUNT = 256
 
 
@@ -35,13 +36,10 @@ async def check_request_origin(request: Request) -> None:
 
 
 async def read_fault(request: Request) -> Fault:
-    body = bytearray()
-    async for chunk in request.stream():
-        body += chunk
-        if len(body) > MAX_BODY_BYTES:
-            raise HTTPException(413, f"the body exceeds {MAX_BODY_BYTES} bytes; split the fault")
     try:
-        return Fault.model_validate_json(body)
+        return Fault.model_validate_json(await read_body(request))
+    except ApiError as error:
+        raise HTTPException(error.status, str(error)) from error
     except ValidationError as error:
         raise HTTPException(400, describe_validation_error(error)) from error
 

@@ -9,6 +9,7 @@ import socket
 import time
 from collections.abc import Callable
 
+from orbitmesh import IS_COMPILED
 from orbitmesh.errors import UsageError
 from orbitmesh.model.checkpoint import load_checkpoint
 from orbitmesh.runtime.admin import serve_admin_api
@@ -37,6 +38,8 @@ WAIT_WARNING_INTERVAL_S = 15.0
 
 def run_launcher(scenario: Scenario, options: LaunchOptions) -> None:
     configure_logging("launcher", options.log_level)
+    if not IS_COMPILED:
+        logger.warning("running from source, which uses more CPU; install with a C compiler to avoid that")
     os.umask(0o077)
     state = StateDirectory(options.state_directory)
     deployment = create_deployment(scenario, load_checkpoint(options.model), options.placement)

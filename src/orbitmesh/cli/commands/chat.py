@@ -6,6 +6,7 @@ from typing import Annotated
 import typer
 
 from orbitmesh.cli import options, workload_options
+from orbitmesh.cli.admin_requests import request_admin_api
 from orbitmesh.errors import UsageError
 
 
@@ -27,14 +28,15 @@ def run_chat(
     """Chat, one turn per line of standard input. A reply resumes at another station if its own fails."""
     import asyncio
 
-    from orbitmesh.bench.chat import Chat, fetch_stations
+    from orbitmesh.bench.chat import Chat
 
     for url in station_urls or ():
         if not url.startswith(("http://", "https://")):
             raise UsageError(f"--url {url}: give a station's URL, such as http://127.0.0.1:8000")
-    urls, time_scale = (
-        (station_urls, 1.0) if station_urls else asyncio.run(fetch_stations(admin_url, api_key))
-    )
+    urls, time_scale = station_urls, 1.0
+    if not urls:
+        status = request_admin_api(admin_url, "/status")
+        urls, time_scale = status["station_urls"], status["time_scale"]
     chat = Chat(urls, time_scale, api_key, max_tokens)
     exit_status = 0
     while line := read_line():

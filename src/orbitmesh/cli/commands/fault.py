@@ -26,7 +26,7 @@ def inject_fault(
         typer.Option("--duration", min=0, help="Emulated seconds until recovery. Default: never."),
     ] = None,
     admin_url: AdminUrlOption = DEFAULT_ADMIN_URL,
-    is_json: JsonOption = False,
+    as_json: JsonOption = False,
 ) -> None:
     """Kill, pause, wipe or isolate nodes, cut links, or silently drop one direction of links."""
     from orbitmesh.emulation.faults import LINK_ACTIONS
@@ -40,7 +40,7 @@ def inject_fault(
     end = "with no end" if duration_s is None else f"for {duration_s:g} s"
     print(
         json.dumps(fault)
-        if is_json
+        if as_json
         else f"{action} {' '.join(targets)} at {fault['start_time']:.1f} s, {end}"
     )
 

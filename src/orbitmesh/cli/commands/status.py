@@ -17,10 +17,10 @@ def register_commands(app: typer.Typer) -> None:
     app.command("status")(show_status)
 
 
-def show_status(admin_url: AdminUrlOption = DEFAULT_ADMIN_URL, is_json: JsonOption = False) -> None:
+def show_status(admin_url: AdminUrlOption = DEFAULT_ADMIN_URL, as_json: JsonOption = False) -> None:
     """Show the nodes, links, epoch, migrations and faults of a running cluster."""
     status = request_admin_api(admin_url, "/status")
-    if is_json:
+    if as_json:
         print(json.dumps(status))
         return
     for label, text in create_summary(status):
