@@ -71,7 +71,7 @@ def test_admin_api_refuses_foreign_requests(cluster, headers):
 @pytest.mark.parametrize(
     ("body", "message"),
     [
-        ('{"action": "melt", "nodes": ["sat-00-00"]}', "action is 'melt'"),
+        ('{"action": "melt", "nodes": ["sat-00-00"]}', "action = 'melt'"),
         ('{"action": "cut", "nodes": ["sat-00-00"]}', "non-empty 'links'"),
         ('{"action": "wipe", "nodes": ["store-0"]}', "no replica"),
         ('{"action": "kill", "nodes": ["store-2"]}', "has no process"),

@@ -38,8 +38,6 @@ WAIT_WARNING_INTERVAL_S = 15.0
 
 def run_launcher(scenario: Scenario, options: LaunchOptions) -> None:
     configure_logging("launcher", options.log_level)
-    if not IS_COMPILED:
-        logger.warning("running from source, which uses more CPU; install with a C compiler to avoid that")
     os.umask(0o077)
     state = StateDirectory(options.state_directory)
     deployment = create_deployment(scenario, load_checkpoint(options.model), options.placement)
@@ -51,6 +49,8 @@ def run_launcher(scenario: Scenario, options: LaunchOptions) -> None:
         check_disk(deployment, options.state_directory)
     shared = SharedMemory(scenario, nodes.stores.stop)
     programs = NodePrograms(deployment, options, ports, state, shared)
+    if not IS_COMPILED:
+        logger.warning("running from source, which uses more CPU; install with a C compiler to avoid that")
     freeze_heap()
     local_host = LocalHost(programs)
     try:
@@ -157,7 +157,8 @@ class Launcher:
                     if not self._is_store_bootstrapped:
                         await store.execute(self._cluster.deployment.create_bootstrap_transactions())
                         self._is_store_bootstrapped = True
-                    plans.add_plans((await store.execute([plans.create_read_transaction()]))[0])
+                    if plans.is_stale((await store.execute([plans.create_revision_transaction()]))[0]):
+                        plans.add_plans((await store.execute([plans.create_read_transaction()]))[0])
                 except StoreUnavailableError as error:
                     self._store_error = str(error)
                 await asyncio.sleep(

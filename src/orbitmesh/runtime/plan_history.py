@@ -20,6 +20,14 @@ class PlanHistory:
         self._superseded_plans: dict[tuple[int, int], msgspec.Raw] = {}
         """Entries of GET /plans by lane and epoch. A decoded plan takes about ten times the memory."""
 
+    def create_revision_transaction(self) -> Transaction:
+        return Transaction(read_prefixes=(self._keys.revisions_key,))
+
+    def is_stale(self, result: TransactionResult) -> bool:
+        """Take the result of the revision transaction, and return whether the plans must be read."""
+        key = self._keys.revisions_key
+        return not self._current_plans or result.values.get(key) != self._values.get(key)
+
     def create_read_transaction(self) -> Transaction:
         return Transaction(read_prefixes=(self._keys.prefix,))
 
