@@ -131,9 +131,7 @@ rows that another lane has taken over expire after 15 s.
 
 ## Still open
 
-- **A saturated host can still collapse under faults** ([promise-check.md](promise-check.md)), as did `lumara-4x` on
-  192 cores and `lumara-small-memory` on 64. Errors cause resumes, and resumes cause copies and prefill. Admission
-  needs a signal of host delay and a slow start.
+- A saturated host sheds load instead of collapsing; [overload.md](overload.md) has that work.
 - **The tail on `lumara-fast` is unexplained.** I blamed lazy acknowledgements and cut their delay from 100 to 25 ms
   there. On four hosts without link failures p99 was 277 ms before and 273 ms after.
 - Memory at the end of `chat` is 15.7 GB, of which KV rows are about 4 GB (calculated).

@@ -43,3 +43,29 @@ stay and long ones go to lanes that decoding avoids. A lane's pending prefill al
 - I then scaled the distance penalty by the token time, reasoning that distance adds nothing to the gap between
   tokens. p99 ITL went from 228 ms (six hosts) to 243 ms (one host). Distance may matter through its changes: a
   20-hop route is repaired or replaced every few seconds. The penalty is absolute again.
+
+## What made the tail on `lumara`
+
+I logged every visit of every pass in a full-size run (measured, `time_scale` 2.1 to 2.3 on 13 cores, start time
+1,000 s, 220 s). The columns are means in ms over the tokens between the 98.5th and 99.5th percentile.
+
+| Version | p99 ITL | Service | Queueing and repair | Between stages | Change of the route down | Store and API |
+| --- | --- | --- | --- | --- | --- | --- |
+| Before | 821 | 594 | 98 | 59 | 36 | 13 |
+| After | 772 | 653 | 52 | 51 | 5 | 8 |
+
+The first row's breakdown undercounts solo stages, because part of its log was not flushed. I had blamed polar lanes,
+but they carried only 3% of the tokens. Lanes held 7.5 streams on 8 stages, so they had no slack, and one delayed
+pass delayed all its followers. Three changes lie between the rows, and were not measured separately:
+
+- **Repetition.** A token crosses about 28 links with lazy acknowledgements. At a loss rate of 1e-4, 0.3% of tokens
+  waited 130 ms for a retransmission, and on a handoff so did the passes behind them. Those frames are now sent
+  twice, back to back, which costs no wake-up. Repeating the 128 exchange frames too would remove a 30 ms delay
+  from 1.3% of tokens for about 5% more CPU (calculated), and is not done.
+- **A lookahead that ends with the reply.** A short reply may use a lane that turns polar later. The mean load fell
+  from 7.5 to 7.3 streams per lane.
+- **Shares sent ahead** ([host-cost.md](host-cost.md)), which hides host lateness from the partner.
+
+What remains is mostly physics: the slowest 1% have 1.6 stages with a failed pair link, at 46 ms each. Sharding
+such a stage over the 11 ms detour would cost 32 ms instead, but would occupy both members for 98 ms per pass and
+so slow a lane of 8 streams to 786 ms (calculated).

@@ -36,7 +36,22 @@ I chose 0.75, because 0.7 leaves `chat` only about 5% of spare slots (calculated
 | The launcher's CPU figure | Not built. It would put the launcher on the path of admission |
 | **Each satellite's event lateness, carried in its reports** | Chosen. It needs no message of its own and rises first |
 
-A station admits nothing while most of its reports show more than 25 ms, which is about when link timeouts begin
-to fire. A majority is required so that one slow host of eight does not close the whole service. Afterwards the
-limit starts from the generations that survived and grows by 0.5 per second, or by 2% if that is more. Three
-generations per station are always allowed, so a host that is slow but steady still serves.
+A station admits nothing while most of its reports are late. A majority is required so that one slow host of eight
+does not close the whole service. Afterwards the limit starts from the generations that survived and grows by 0.5
+per second, or by 2% if that is more. Three generations per station are always allowed, so a host that is slow but
+steady still serves.
+
+## The window alone was not enough
+
+Measured: `lumara` with `chat`, confined to 13 cores, which is about two thirds of what it needs.
+
+| Version | Tokens/s after 100 s | Relayed packets/s | Remark |
+| --- | --- | --- | --- |
+| The window, with a threshold of 25 ms | 47 | 150,000 to 185,000 | Collapsed, and stayed so with admission closed |
+| A threshold of 12 ms; a late satellite copies one chunk at a time; a congested station starts no move and ends streams that have lost their lane | 322 | 15,000 to 24,000 | About 260 streams ran steadily, and the rest were refused |
+
+I had assumed that closing admission would drain the overload. The counters showed otherwise: after a timeout each
+stream moved to another lane, whose 16 members each kept 12 chunks in flight over 10 or more hops. That is 85,000
+rows per second of copies, which caused the next timeouts. The threshold of 25 ms was also too late, because a
+saturated host merges events and so shows little lateness at first. The three changes
+were not measured separately.
