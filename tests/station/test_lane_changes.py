@@ -134,3 +134,11 @@ def test_lost_handover_restarts_on_the_old_lane(tiny_model, monkeypatch):
     stream.check_reply()
     status = cluster.get_node(stream.station).get_status()
     assert (status["restart_total"], status["stream_migration_total"]) == (1, 1)
+
+
+def test_stream_is_not_handed_to_a_lane_whose_copy_failed(tiny_model, monkeypatch):
+    cluster, stream = start_polar_stream(tiny_model)
+    filter_messages(monkeypatch, lambda _network, _destination, message: not isinstance(message, RowsReply))
+    stream.wait_for_end(1000)
+    stream.check_reply()
+    assert "restart_total" not in cluster.get_node(stream.station).get_status()

@@ -25,6 +25,8 @@ WINDOW_SIZE: Final = 12
 LATE_WINDOW_SIZE: Final = 1
 """The window on a saturated host, where relayed chunks would take the CPU from tokens."""
 IDLE_TIMEOUT_S: Final = 1.0
+MAX_IDLE_TIMEOUT_S: Final = 4.0
+"""A reply after its timeout shows congestion, and doubles the copy's timeout up to this."""
 MAX_TIMEOUT_COUNT: Final = 3
 UNRESPONSIVE_S: Final = 10.0
 """A holder that let a request time out is asked last for this time."""
@@ -144,6 +146,9 @@ class RowCopy:
         self._chunks = chunks
         self._handle_progress = handle_progress
         self._requests: dict[int, Chunk] = {}
+        self._overdue_requests: dict[int, Chunk] = {}
+        """Their chunks are requested again, but a late reply is still used."""
+        self._timeout_s = IDLE_TIMEOUT_S
         self._timeout_count = 0
         self._timer: Cancellable | None = None
         self._send_requests()
@@ -151,19 +156,23 @@ class RowCopy:
     def cancel(self) -> None:
         if self._timer:
             self._timer.cancel()
-        for request_id in self._requests:
+        for request_id in [*self._requests, *self._overdue_requests]:
             del self._transfers.copies[request_id]
         self._requests.clear()
+        self._overdue_requests.clear()
 
     def handle_reply(self, reply: RowsReply) -> None:
-        chunk = self._requests.pop(reply.request_id)
+        is_late = reply.request_id in self._overdue_requests
+        chunk = (self._overdue_requests if is_late else self._requests).pop(reply.request_id)
         self._timeout_count = 0
         if reply.row_count:
             self._stream.record_tokens(chunk.first_row, reply.token_ids)
             self._stream.layers[chunk.layer].write_rows(chunk.first_row, reply.rows)
             self._handle_progress(False)
         first_missing_row = chunk.first_row + reply.row_count
-        if first_missing_row < chunk.end_row and len(chunk.holders) > 1:
+        if is_late:
+            self._timeout_s = min(2 * self._timeout_s, MAX_IDLE_TIMEOUT_S)
+        elif first_missing_row < chunk.end_row and len(chunk.holders) > 1:
             self._chunks.appendleft(Chunk(chunk.layer, first_missing_row, chunk.end_row, chunk.holders[1:]))
         self._send_requests()
 
@@ -172,7 +181,8 @@ class RowCopy:
         for chunk in self._requests.values():
             self._transfers.timeout_times[chunk.holders[0]] = self._transfers.environment.now
         self._chunks.extendleft(self._requests.values())
-        self.cancel()
+        self._overdue_requests.update(self._requests)
+        self._requests.clear()
         if self._timeout_count == MAX_TIMEOUT_COUNT:
             self._chunks.clear()
         self._send_requests()
@@ -197,7 +207,8 @@ class RowCopy:
         if self._timer:
             self._timer.cancel()
         if self._requests:
-            deadline = max(environment.now, self._due_time) + IDLE_TIMEOUT_S
+            deadline = max(environment.now, self._due_time) + self._timeout_s
             self._timer = environment.call_at(deadline, self._handle_timeout)
         else:
+            self.cancel()
             self._handle_progress(True)

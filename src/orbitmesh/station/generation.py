@@ -173,7 +173,7 @@ class Generation:
             self._services.chooser.mark_degraded(run.plan.lane)
         if run is self._run:
             self._start_run(run, min(opening.row_count, len(self.token_ids) - 1))
-        elif self._migration and opening.has_all_members:
+        elif self._migration and opening.has_all_rows:
             self._migration.is_copied = True
         else:
             self._close_run(run)

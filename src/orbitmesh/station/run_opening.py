@@ -21,8 +21,11 @@ class RunOpening:
         self.rejections: set[int] = set()
 
     @property
-    def has_all_members(self) -> bool:
-        return all(map(self._is_finished, self._plan.stage_indexes))
+    def has_all_rows(self) -> bool:
+        """Whether every member is ready. One that gave up its copy is not."""
+        return self.has_all_replies and all(
+            reply.row_count >= self._sufficient_row_count for reply in self._replies.values()
+        )
 
     @property
     def has_all_replies(self) -> bool:
