@@ -2,6 +2,7 @@
 
 from collections import Counter
 
+from orbitmesh.emulation.faults import Fault
 from tests.support.mesh_client import create_token_ids, open_stream
 from tests.support.mesh_cluster import create_lane, start_mesh
 
@@ -31,3 +32,14 @@ def test_members_are_balanced_again_after_streams_end(tiny_model):
     for stream in remaining_streams:
         stream.check_reply()
     assert remaining_streams[0].get_satellites(40).isdisjoint(remaining_streams[1].get_satellites(40))
+
+
+def test_stream_changes_members_when_its_handoffs_take_a_detour(tiny_model):
+    cluster = start_mesh(tiny_model, (LANE,))
+    stream = open_stream(cluster, create_token_ids(4), 40)
+    stream.wait_for_tokens(10)
+    satellites = stream.get_satellites()
+    link = tuple(map(cluster.nodes.get_name, sorted(satellites)[:2]))
+    cluster.inject_fault(Fault(action="cut", links=(link,)))
+    stream.check_reply()
+    assert all(stream.get_satellites(index).isdisjoint(satellites) for index in range(20, 40))

@@ -118,6 +118,8 @@ class PassHeader(msgspec.Struct, array_like=True, gc=False):
     is_degraded: bool = False
     """Whether a stage had to do without one of its members."""
     is_urgent: bool = False
+    stage_time_s: float = 0.0
+    """In an `alternate` plan, the total time that the run's decode passes have spent in stages."""
 
 
 class Handoff(LazyMessage):

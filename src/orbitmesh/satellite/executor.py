@@ -18,7 +18,7 @@ from orbitmesh.satellite.runner import Services
 from orbitmesh.satellite.sharded_runner import ShardedRunner
 from orbitmesh.satellite.solo_runner import SoloRunner
 from orbitmesh.satellite.state import Role, Run, Visit
-from orbitmesh.satellite.turns import choose_turn
+from orbitmesh.satellite.turns import TurnChooser
 
 FEED_WINDOW_SIZE: Final = 6
 """The number of a prompt's chunks that the first stage holds at once."""
@@ -36,6 +36,7 @@ class Executor:
         self._context = services.context
         self._runs = runs
         self._turn = 0
+        self._turns = TurnChooser(runs)
         self._is_feeding = False
         self.forwarder = Forwarder(services)
         self._solo = SoloRunner(services, self._finish_visit, self._reject_visit)
@@ -119,7 +120,7 @@ class Executor:
             self._turn,
         )
         if plan.decode_mode == "alternate" and visit.end_step > self.forwarder.head_step:
-            run.turn = visit.next_turn = choose_turn(run, header.turn, self._runs.values())
+            run.turn = visit.next_turn = self._turns.choose_turn(visit, now)
         run.visits[header.position] = visit
         self._arm_check(visit)
         self._assign_role(visit)
@@ -230,6 +231,8 @@ class Executor:
         run, header = visit.run, visit.header
         is_sharded = visit.role is Role.SHARDED
         self.pass_counts["prefill" if header.is_prefill else "sharded" if is_sharded else "solo"] += 1
+        if not header.is_prefill and visit.plan.decode_mode == "alternate":
+            header.stage_time_s += self._environment.now - visit.priority
         self.forwarder.forward_pass(visit, is_sharded)
         if not is_sharded:
             self._solo.mirror_rows(visit, () if header.is_prefill else run.layers, is_stage_finished=True)

@@ -48,6 +48,8 @@ class Run:
     """The pass that the head stage starts as soon as the credit allows."""
     turn: int | None = None
     """In the head stage of an `alternate` plan, the turn of the next decode pass."""
+    transit_clock: float | None = None
+    """There, the arrival time of the latest decode pass, minus the run's total time in stages."""
     fair_queue_tag: float = 0.0
     is_partner_absent: bool = False
     is_missing_rows: bool = False
