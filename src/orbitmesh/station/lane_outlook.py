@@ -84,7 +84,7 @@ class LaneOutlook:
         self.bottleneck[lane] = [min(estimate.bottleneck_s, MAX_TOKEN_TIME_S) for estimate in estimates]
         self.prefill_chunk_size[lane] = chunk_size = plan.prefill_chunk_size
         self.prefill_board_time[lane] = get_chunk_time(costs, chunk_size) / chunk_size
-        self.stage_time[lane] = estimates[0].bottleneck_s * (2 if plan.decode_mode == "alternate" else 1)
+        self.stage_time[lane] = estimates[0].bottleneck_s
         has_overlap = scenario.service.overlap and plan.decode_mode == "sharded"
         overlap_time = has_overlap * 2 * len(plan.expert_hosts) * plan.exchange_delay_s
         self.decode_board_time[lane] = estimates[0].board_time_s + overlap_time
