@@ -16,6 +16,17 @@ def test_promises_hold_under_random_faults(tiny_model, seed):
         pytest.fail(failure, pytrace=False)
 
 
+@pytest.mark.parametrize("seed", SEEDS[::4])
+def test_promises_hold_on_a_memory_bound_board(tiny_model, seed):
+    overrides = (
+        "board.memory_bandwidth_gb_s=2",
+        "board.weight_memory_mb=3000",
+        "service.decode_mode=alternate",
+    )
+    if failure := FaultRun(tiny_model, seed, overrides).find_failure():
+        pytest.fail(failure, pytrace=False)
+
+
 def test_simulation_reports_wrong_rows_and_leaks(tiny_model, monkeypatch):
     write_rows = LayerRows.write_rows
     monkeypatch.setattr(

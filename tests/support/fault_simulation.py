@@ -2,7 +2,7 @@
 
 import sys
 import traceback
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from dataclasses import replace
 from random import Random
 
@@ -143,12 +143,12 @@ class FaultInjector:
 
 
 class FaultRun:
-    def __init__(self, checkpoint: Checkpoint, seed: int) -> None:
+    def __init__(self, checkpoint: Checkpoint, seed: int, fixed_overrides: Sequence[str] = ()) -> None:
         self._random = random = Random(seed)
         self._checkpoint = checkpoint
         self._seed = seed
         placement = random.choice(["mesh"] * 7 + ["pipeline", "spacemoe", "random"])
-        overrides, impairments = draw_overrides(random), draw_impairments(random)
+        overrides, impairments = [*draw_overrides(random), *fixed_overrides], draw_impairments(random)
         self._settings = f"placement={placement} {' '.join(overrides)} {impairments}"
         self.cluster = MeshCluster(checkpoint, overrides, placement, seed, impairments)
         self.history: History | None = None

@@ -50,6 +50,10 @@ class BoardScheduler:
         self._progress_time = 0.0
         self._is_check_armed = False
 
+    @property
+    def has_prefill(self) -> bool:
+        return bool(self._pending)
+
     def get_next_tag(self, previous_tag: float, position_count: int) -> float:
         return max(previous_tag, self._virtual_time) + position_count
 

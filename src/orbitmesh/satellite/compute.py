@@ -3,6 +3,7 @@
 Results are computed at once and must stay private until the board has spent that time.
 """
 
+from collections import Counter
 from functools import cache
 from typing import Any
 
@@ -98,6 +99,21 @@ class StepComputer:
         logit, token_id = self._kernels.run_head(block, visit.state, first_shard, end_shard)
         work = self._costs.get_head_work((end_shard - first_shard) / HEAD_SHARD_COUNT)
         return float(logit), int(token_id), self._costs.get_duration(work)
+
+    def compute_batch_duration(self, visits: list[Visit], chosen_experts: list[list[list[int]]]) -> float:
+        """Return the cost of one stage for decode visits, with chosen_experts [visit, expert step]."""
+        costs, count, stage = self._costs, len(visits), visits[0].run.stage
+        step_works = {
+            "embedding": costs.get_embedding_work(count),
+            "attention": costs.get_batch_attention_work([visit.header.position for visit in visits]),
+            "experts": costs.get_router_work(count),
+            "head": costs.get_head_work(1.0, count),
+        }
+        works = [step_works[kind] for kind in self.step_kinds[stage.first_step : stage.end_step]]
+        for step_experts in zip(*chosen_experts, strict=True):
+            row_counts = Counter(expert for experts in step_experts for expert in experts)
+            works += [costs.get_expert_work(row_count) for row_count in row_counts.values()]
+        return sum(costs.get_duration(work) for work in works)
 
     def _get_block(self, block_id: str) -> Array:
         block = self._find_block(block_id)

@@ -1,19 +1,26 @@
 """Computes whole steps on one member, and mirrors the KV rows to the other."""
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from functools import partial as bind
 
 from orbitmesh.model import steps
 from orbitmesh.model.kernels import HEAD_SHARD_COUNT
 from orbitmesh.protocol.data_messages import HeadResult, Mirror
 from orbitmesh.satellite.compute import Array
+from orbitmesh.satellite.decode_queue import DecodeQueue
 from orbitmesh.satellite.expert_step import ExpertStep
-from orbitmesh.satellite.runner import Runner
+from orbitmesh.satellite.runner import Runner, Services
 from orbitmesh.satellite.state import Visit
 
 
 class SoloRunner(Runner):
     """Consecutive steps form one board operation, which saves the host a wake-up for each."""
+
+    def __init__(
+        self, services: Services, finish_visit: Callable[[Visit], None], reject_visit: Callable[[Visit], None]
+    ) -> None:
+        super().__init__(services, finish_visit, reject_visit)
+        self._queue = DecodeQueue(services) if services.context.costs.is_memory_bound else None
 
     def mirror_rows(self, visit: Visit, layers: Sequence[int], is_stage_finished: bool) -> None:
         """Send the pass's rows of layers in as many frames as they need. The last reports the finish."""
@@ -32,6 +39,8 @@ class SoloRunner(Runner):
     def _start_step(self, visit: Visit) -> None:
         duration = 0.0
         layers: list[int] = []
+        chosen_experts: list[list[int]] = []
+        first_step, stage = visit.step, visit.run.stage
         # The partner's next chunk needs this chunk's rows, so a prefill operation ends after attention.
         while visit.step < visit.end_step and not (layers and visit.header.is_prefill):
             kind = self._computer.step_kinds[visit.step]
@@ -43,14 +52,18 @@ class SoloRunner(Runner):
                 duration += self._run_attention(visit)
                 layers.append(steps.get_step_layer(visit.step))
             elif kind == "experts":
-                experts_duration = self._run_experts(visit, duration, layers)
+                experts_duration = self._run_experts(visit, duration, layers, chosen_experts)
                 if experts_duration is None:
                     return
                 duration += experts_duration
             else:
                 duration += self._run_head(visit)
             visit.step += 1
-        if duration:
+        is_whole_stage = first_step == stage.first_step and visit.step == stage.end_step
+        if self._queue and is_whole_stage and not visit.header.is_prefill:
+            handle_done = bind(self._publish_rows, visit, layers)
+            visit.activity = self._queue.add_pass(visit, duration, chosen_experts, handle_done)
+        elif duration:
             visit.activity = self._board.submit(duration, visit.priority, self._publish_rows, visit, layers)
         else:
             self._block_visit(visit)
@@ -62,12 +75,15 @@ class SoloRunner(Runner):
             visit.trace += self._create_entries(visit, ["attention"])
         return duration
 
-    def _run_experts(self, visit: Visit, earlier_duration: float, layers: list[int]) -> float | None:
+    def _run_experts(
+        self, visit: Visit, earlier_duration: float, layers: list[int], chosen_experts: list[list[int]]
+    ) -> float | None:
         """Return the step's cost, or None if it needs remote experts and continues asynchronously."""
         layer = steps.get_step_layer(visit.step)
         normalized, gates, experts, router_duration = self._computer.run_router(visit)
         if not visit.header.is_prefill:
             self._inventory.count_activations(layer, gates)
+        chosen_experts.append(experts)
         jobs, remote_experts = self._partition_experts(visit, experts)
         partial, duration = self._computer.run_experts(layer, normalized, gates, jobs)
         if visit.trace is not None:
@@ -103,3 +119,5 @@ class SoloRunner(Runner):
         for layer in layers:
             visit.run.stream.layers[layer].mark_present(header.position, len(header.token_ids))
         self.advance_visit(visit)
+        if self._queue and header.is_prefill:
+            self._queue.start_batch()

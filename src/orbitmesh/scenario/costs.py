@@ -79,7 +79,13 @@ class CostModel:
 
     def get_attention_work(self, position: int, count: int, fraction: float = 1.0) -> Work:
         """Return the work of count positions from position. Position p reads p + 1 KV rows."""
-        row_count = count * (position + (count + 1) / 2)
+        return self._get_attention_work(count, count * (position + (count + 1) / 2), fraction)
+
+    def get_batch_attention_work(self, positions: list[int]) -> Work:
+        """Return the work of one position in each of several streams."""
+        return self._get_attention_work(len(positions), sum(positions) + len(positions), 1.0)
+
+    def _get_attention_work(self, count: int, row_count: float, fraction: float) -> Work:
         return (
             (count * self._attention_flops + row_count * self._flops_per_kv_row) * fraction,
             (self.attention_bytes + row_count * self.kv_row_bytes) * fraction,
@@ -92,8 +98,8 @@ class CostModel:
         """Return the work of one expert for count positions."""
         return count * self._expert_flops * fraction, self.expert_bytes * fraction
 
-    def get_head_work(self, fraction: float = 1.0) -> Work:
-        return self._head_flops * fraction, self.head_bytes * fraction
+    def get_head_work(self, fraction: float = 1.0, count: int = 1) -> Work:
+        return count * self._head_flops * fraction, self.head_bytes * fraction
 
     def get_embedding_work(self, count: int) -> Work:
         return 0.0, count * self._embedding_row_bytes
