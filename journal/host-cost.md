@@ -129,9 +129,15 @@ between a prefill operation and its board handle kept every stream's rows alive 
 was configured to be rare. The cycle is broken, rows above 66 KB are mapped so that they return to the kernel, and
 rows that another lane has taken over expire after 15 s.
 
+## The stations' garbage collector
+
+On `lumara-fast` the client saw a p99 of 292 ms while the gaps in orbit had 190 ms (measured, full size, one run).
+I had blamed lazy acknowledgements, and then suspected the store's syncs. The delays were confined to one station at
+a time, and came every 6 s at the busiest and every 12 s at one with half its load: full collections of 160 to
+330 ms. Each store request left a cycle between its timeout timer and a closure, about 35 objects per token. A
+cancelled timer now releases its callback, and saved tokens are untracked. No simulation could have shown this.
+
 ## Still open
 
 - A saturated host sheds load instead of collapsing; [overload.md](overload.md) has that work.
-- **The tail on `lumara-fast` is unexplained.** I blamed lazy acknowledgements and cut their delay from 100 to 25 ms
-  there. On four hosts without link failures p99 was 277 ms before and 273 ms after.
 - Memory at the end of `chat` is 15.7 GB, of which KV rows are about 4 GB (calculated).

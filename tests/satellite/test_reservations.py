@@ -26,7 +26,7 @@ def decode_stream(checkpoint):
     event_count = 0
     while stream.end_time is None and cluster.now < 60:
         timer = cluster.timers.get_next_timer()
-        event_count += timer.callback.__name__ == "_finish"
+        event_count += getattr(timer.callback, "__name__", None) == "_finish"
         cluster.run_until(timer.time)
     stream.check_reply()
     busy_s = sum(cluster._environments[node].get_report().busy_s for node in cluster.nodes.satellites)

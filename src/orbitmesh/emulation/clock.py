@@ -7,6 +7,10 @@ ROUNDING_MARGIN_S: Final = 1e-9
 """Added to a computed boundary time, so that rounding cannot put it before the boundary."""
 
 
+def _do_nothing() -> None:
+    pass
+
+
 class Timer:
     __slots__ = ("arguments", "callback", "clock", "is_cancelled", "sequence_number", "time")
 
@@ -21,7 +25,9 @@ class Timer:
         self.sequence_number = 0
 
     def cancel(self) -> None:
+        """Also release the callback's objects, since the timer stays queued until its time."""
         self.is_cancelled = True
+        self.callback, self.arguments = _do_nothing, ()
 
 
 def _is_earlier(first: Timer, second: Timer) -> bool:

@@ -1,8 +1,9 @@
 """The terrestrial network, which joins stations, controllers and the store."""
 
 from collections.abc import Callable
+from functools import partial
 
-from orbitmesh.emulation.clock import NodeClock
+from orbitmesh.emulation.clock import NodeClock, Timer
 from orbitmesh.emulation.links import DeliverPayload
 from orbitmesh.protocol.context import NodeContext
 from orbitmesh.protocol.environment import Node
@@ -47,23 +48,17 @@ class TerrestrialNetwork:
     def request_store(self, transactions: list[Transaction], callback: StoreCallback) -> None:
         self._check_member(self._node_id)
         clock = self._clock
-        is_finished = False
-
-        def finish_request(results: list[TransactionResult] | None) -> None:
-            nonlocal is_finished
-            if not is_finished:
-                is_finished = True
-                timeout_timer.cancel()
-                callback(results)
-
-        def return_results(results: list[TransactionResult] | None) -> None:
-            if not self.is_isolated:
-                clock.add_timer(clock.time + self._one_way_delay_s, finish_request, (results,))
-
-        timeout_timer = clock.add_timer(clock.time + STORE_TIMEOUT_S, finish_request, (None,))
+        timeout_timer = clock.add_timer(clock.time + STORE_TIMEOUT_S, callback, (None,))
         if not self.is_isolated:
-            arguments = (self._node_id, transactions, return_results)
+            arguments = (self._node_id, transactions, partial(self._return_results, timeout_timer))
             clock.add_timer(clock.time + self._one_way_delay_s, self._execute_transactions, arguments)
+
+    def _return_results(self, timeout_timer: Timer, results: list[TransactionResult] | None) -> None:
+        """Deliver results to the callback of timeout_timer, unless they would arrive after it."""
+        arrival_time = self._clock.time + self._one_way_delay_s
+        if not self.is_isolated and arrival_time < timeout_timer.time:
+            self._clock.add_timer(arrival_time, timeout_timer.callback, (results,))
+            timeout_timer.cancel()
 
     def _check_member(self, node: int) -> None:
         if node not in self._members:

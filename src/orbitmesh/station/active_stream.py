@@ -172,6 +172,7 @@ class ActiveStream:
             self.is_closed = True
             if self._generation is not None:
                 self._generation.stop()
+                self._generation = None  # It refers to this stream, and a cycle needs a full collection.
             self._services.handle_close(self)
 
     def _update_connections(self, is_newly_generated: bool = False) -> None:

@@ -1,12 +1,13 @@
 """One client's position in a stream. Enforces the call order that StreamListener documents."""
 
 from collections.abc import Callable, Sequence
-from typing import NamedTuple
+
+import msgspec
 
 from orbitmesh.protocol.streams import FinishReason, StreamError, StreamListener, StreamRequest, Token
 
 
-class DecodedToken(NamedTuple):
+class DecodedToken(msgspec.Struct, frozen=True, gc=False):
     token: Token
     text: str
     finish_reason: FinishReason | None
@@ -41,7 +42,8 @@ class StreamConnection:
             self.next_number += 1
             if is_newly_generated or self.last_token_at is not None:
                 self.last_token_at = now
-            self._listener.handle_token(*saved_tokens[self.next_number - 1])
+            saved = saved_tokens[self.next_number - 1]
+            self._listener.handle_token(saved.token, saved.text, saved.finish_reason)
 
     def send_finish(self, finish_reason: FinishReason, token_count: int) -> None:
         if not self.is_closed:
