@@ -82,3 +82,68 @@ host. The alternative was to use only expert hosts. With 135 MB of weight memory
 
 The comparison is weak, because in that plan a member of the stage holds every expert and only solo
 passes dispatch. It shows no gain from the restriction, so the single rule stayed.
+
+## Refusals with link failures alone
+
+Full-size `chat` runs ended about one connection each with `context_lost`. The first guess was that both members
+of a pair were cut off. The failure draw says otherwise: in the one run whose history was kept, no satellite was
+cut off near that time, and no pair at any of 573 sampled times of the orbit. That run logged no cause, so which of
+the defects below it hit is unknown. A restart or refusal now logs each member's row count.
+
+| Defect | How it showed | Fix |
+| --- | --- | --- |
+| Routes used only links that last for 5 s. A packet that entered a polar region whose only exit was about to end found no way out, nor did the rest of its flow | `lumara-fast`, 14% of links down: 12 of a lane's 16 members were silent for a station, although all were reachable | A second search over the links of the current 0.25 s |
+| A station kept sending through a gateway that was cut off | 28 of 38,028 probes between stations and reachable satellites were lost, at 14%. All 25 that were listed left one station within one snapshot | The packet returns to the station. No probe is lost |
+| Lost rows were recomputed in idle board time, so a busy lane refused a stream that lacked a few | Reading, then a test | Up to 8 rows have decode priority, and their copy is not awaited |
+| A run could start from one member's short copy while the other still copied | Reading | A stage is ready only with enough rows, or when no member copies |
+| The first failed copy ended the connection | Reading, then a test | It is retried until 7.8 s after the last token |
+| A copy discarded replies that took over 1 s | [handover.md](handover.md) | They are used |
+
+Refusals were too rare to reproduce: the old code refused nothing in 69,000 tokens at 10% of links down. The first
+two defects were found from gaps and probes instead. With all but the first and the last fix, 122,000 tokens at 14%
+(the full shell, 4 layers) had no refusal and two restarts. One was the first defect. The other looked like a slow
+polar lane, so the timeout now follows the previous gap.
+
+## Gaps after the loss of one satellite
+
+The guess was that passes were lost. Mostly they were late: a detour tried each link of a failed relay in turn, at
+0.3 s each, and the station restarted a run that was alive. A packet now avoids all links of a silent neighbor. The
+other long gaps were moves away from the degraded lane ([handover.md](handover.md)).
+
+Random satellites of `strip` were killed, paused, isolated and wiped in turn, for 3 s each. A gap counts as affected
+if it exceeds 1.5 times the median. One run each, and no stream was refused except one in the first "before" run:
+
+| Board, sessions, prompt | Faults | Driver | Affected gaps, and those over 2 s | Longest |
+| --- | --- | --- | --- | --- |
+| `lumara`, 36, short: before | 37 | simulated | 317, 22 | 6.5 s |
+| The same, after | 37 | simulated | 316, 8 | 4.5 s |
+| `lumara-fast`, 16, mean 1,500: before | 33 | simulated | 58, 6 | 2.7 s |
+| The same, after | 33 | simulated | 34, 2 | 7.3 s |
+| `lumara`, 8, 1,500 | 65 | measured, host-limited | 30, 0 | 1.97 s |
+| `lumara-fast`, 16, mean 1,500 | 35 | measured | 84, 0 | 1.76 s |
+
+The two gaps on the fast board followed the loss of both members of a pair, 0.4 s apart. The eight on `lumara` come
+from two faults, so the goal of 2 s at p99 is missed there. In one, two links of the surviving member were down too,
+and its passes went around the orbit. In the other, the neighbors took 1.4 to 1.8 s to find the satellite silent.
+
+## The loss of several planes
+
+After a host with an eighth of the planes came back, capacity had not returned within 4 minutes. That did not
+reproduce in virtual time, which points to the saturated host. The controller did add to that load: after 45 s it
+rebuilt the lost lanes on boards of other lanes, and later moved them back.
+
+| `lumara`, 4 planes wiped for 60 s | Lanes moved | Every block and role back, after the return |
+| --- | --- | --- |
+| Repair after 45 s | 8 | 65 s |
+| **Repair after 300 s while more than a plane's worth is silent** | 0 | 35 s |
+
+Both are sampled every 10 s. On a shell of 16 × 16 at its admission limit, with 4 planes paused or isolated for 60 s,
+output was 84 tokens/s before the fault and over 100 from 10 s after its end. The price is that a permanent loss of
+several planes is repaired 4 minutes later.
+
+## Still open
+
+- A restart closes a run that may only be slow. Keeping it until the new run has opened would save such a pass.
+- A lost pass costs about 3 s on `lumara`: the timeout, a round trip and the pass.
+- During an outage, stations try the lost lanes again every 15 s, because they look empty.
+- Neither the refusals nor the loss of a host has been repeated at full size on real processes.

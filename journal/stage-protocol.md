@@ -64,5 +64,5 @@ hosts), 9 gaps exceeded 2 s. Nearly all were close to 3 s.
   measured run still had 6 such gaps.
 - **Second cause:** fault seed 772 crashed on shares of different sizes. The first stage fed its prompt from the
   run's latest request, and a repair request lists generated tokens too. A live position was admitted again as a
-  prefill chunk, at background priority. The first stage now keeps the request that started it. Its effect on
-  these gaps is not measured yet.
+  prefill chunk, at background priority. The first stage now keeps the request that started it. Later
+  measurements are in [failover.md](failover.md).
