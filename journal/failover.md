@@ -122,7 +122,8 @@ if it exceeds 1.5 times the median. One run each, and no stream was refused exce
 | `lumara`, 8, 1,500 | 65 | measured, host-limited | 30, 0 | 1.97 s |
 | `lumara-fast`, 16, mean 1,500 | 35 | measured | 84, 0 | 1.76 s |
 
-The two gaps on the fast board followed the loss of both members of a pair, 0.4 s apart. The eight on `lumara` come
+The two gaps on the fast board followed the loss of a member 0.4 s after its partner had returned.
+The eight on `lumara` come
 from two faults, so the goal of 2 s at p99 is missed there. In one, two links of the surviving member were down too,
 and its passes went around the orbit. In the other, the neighbors took 1.4 to 1.8 s to find the satellite silent.
 
