@@ -1,11 +1,14 @@
 """A lane whose members each hold half of their stage's experts."""
 
+import msgspec
+import numpy as np
 import pytest
 
 from orbitmesh.emulation.faults import Fault
-from orbitmesh.protocol.data_messages import ExpertRequest, Mirror
+from orbitmesh.protocol.data_messages import ExpertRequest, Mirror, OpenRun
 from orbitmesh.routing.network import Network
-from tests.support.mesh_client import create_token_ids, open_stream, record_messages
+from orbitmesh.satellite.executor import DECODE_CHECK_INTERVAL_S
+from tests.support.mesh_client import create_token_ids, filter_messages, open_stream, record_messages
 from tests.support.mesh_cluster import MeshCluster, create_lane, split_experts, start_mesh
 
 MEMBERS = (0, 8, 1, 9)
@@ -44,3 +47,18 @@ def test_members_that_disagree_about_their_link_need_no_timeout(cluster, monkeyp
     )
     open_stream(cluster, create_token_ids(8), 30).check_reply()
     assert cluster.sum_statuses("solo_pass_total", MEMBERS) == 0
+
+
+def test_member_that_was_cut_off_does_not_delay_its_partner(tiny_model, monkeypatch):
+    plan = split_experts(create_lane())
+    expert_hosts = tuple(tuple((*hosts, 2) for hosts in experts) for experts in plan.expert_hosts)
+    cluster = start_mesh(tiny_model, (msgspec.structs.replace(plan, expert_hosts=expert_hosts),))
+    stream = open_stream(cluster, create_token_ids(8), 40)
+    stream.wait_for_tokens(3)
+    filter_messages(monkeypatch, lambda _network, _destination, message: not isinstance(message, OpenRun))
+    cluster.inject("isolate", [9], 2)
+    cluster.run_for(1.9)
+    token_count = len(stream.tokens)
+    stream.check_reply()
+    gaps = np.diff(stream.times)
+    assert max(gaps[token_count - 1 :]) < min(gaps) + DECODE_CHECK_INTERVAL_S

@@ -126,11 +126,17 @@ class Executor:
         self._assign_role(visit)
         if visit.is_blocked and run.is_missing_rows:
             self._withdraw(run)
+        elif visit.is_blocked and not (header.is_prefill or run.row_copy) and self._is_split_stage(visit):
+            # This member was probably cut off, and its partner would wait until the next check.
+            self._report_absence(run)
 
     def _is_sharded_stage(self, run: Run, plan: LanePlan) -> bool:
         if run.stage.first_step == self.forwarder.head_step:
             return plan.decode_mode != "alternate"
         return plan.decode_mode == "sharded" and self._can_shard
+
+    def _is_split_stage(self, visit: Visit) -> bool:
+        return visit.plan.stage_indexes[self._environment.node_id] in visit.plan.split_stage_indexes
 
     def _choose_role(self, visit: Visit) -> Role:
         run, header = visit.run, visit.header
@@ -143,8 +149,7 @@ class Executor:
         if not header.is_prefill:
             # A member that needs its partner's experts would use the detour in both directions if solo.
             if self._is_sharded_stage(run, visit.plan) and (
-                self._network.is_link_usable(run.partner)
-                or visit.plan.stage_indexes[run.partner] in visit.plan.split_stage_indexes
+                self._network.is_link_usable(run.partner) or self._is_split_stage(visit)
             ):
                 return Role.SHARDED
             if visit.plan.decode_mode == "primary":
