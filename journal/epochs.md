@@ -66,6 +66,72 @@ within 12 s of a check that began 61 s after the last fault started.
 Measured on real processes, one run, `small` with 4 layers: a standby took over 5.2 s after the leader was
 paused, and 603 MB moved and were committed in 16 s.
 
+## Exchanges between full satellites
+
+A member of `lumara-small-memory` has 15 MB free and an expert takes 16.9 MB, so an exchange cannot prepare the new
+plan beside the old one. Only the first and last options were built.
+
+| Option | Cost |
+| --- | --- |
+| Drain the lane | About 3 GB of KV copies for 20 streams (calculated), and impossible with one lane |
+| Delete first, and let backup hosts serve meanwhile | A satellite would compute in an epoch whose blocks it lacks |
+| One member gives up its attention block for a while | The stage has no standby, and every run is reopened twice |
+| **Interim hosts** | Two epochs, and a round trip to a distant host for the moving experts in between |
+
+The interim plan records the new assignment as its home layout, so the second epoch is the existing return from a
+repair, and a new leader needs no further state. One layer on interim hosts adds about 25 ms per token (calculated), so a move
+takes few layers. In the [simulated recoveries](expert-placement.md#when-to-move), the interim epoch lasted 11 to 21 s.
+
+## Moving 500 MB per lane
+
+Simulated at commit 0b4c609: `strip`, 48 `chat` sessions. One run was forked at 120, 150, 180 and 210 s, and each variant is compared with
+the undisturbed run over the same seconds. Gaps were taken at the station, before the store.
+
+| Variant, in all 8 lanes at once | MB per lane | Done after | p50 / p99 ITL, ms | Undisturbed |
+| --- | --- | --- | --- | --- |
+| A new epoch with replicas across the lane's pair links | 541 | 14 to 15 s | 639 / 744 | 635 / 742 |
+| One member is wiped, and restarts after 0.5 s | 810 | 20 to 23 s | 714 / 970 | 638 / 741 |
+| The same member is killed for 18 s | 0 | | 713 / 982 | 638 / 741 |
+
+The transfer costs 0.3%. A wipe costs 31%, and so does the same absence without a transfer, because the partner computes
+alone. The first variant calls `Controller.propose_lane`, which has no public interface. A workload file causes the
+other two, with one member of each lane in `nodes`:
+
+```toml
+sessions = 24
+duration_s = 135
+ramp_s = 70
+warmup_s = 110
+[[faults]]
+at_s = 110
+action = "wipe"
+duration_s = 0.5
+nodes = ["sat-00-03", "sat-00-07", "sat-00-11", "sat-00-15", "sat-00-19", "sat-00-23", "sat-00-27", "sat-00-31"]
+```
+
+Measured on real processes with `orbitmesh bench strip --workload FILE`, one run each on 2 saturated cores: the wipe
+moved 6,477 MB within 25 s. p99 ITL was 708 ms undisturbed, 1,297 ms with the wipe, and 1,181 ms with a kill for 21 s.
+p99 lateness was 19, 107 and 82 ms, so these runs cannot show whether the transfer stays within 5%.
+
+With one member of each lane lost for good, the last repair was committed after 275 s. A migration could not share a
+satellite with a retiring lane, which waits for its longest prefill, here over 120 s. It now starts if the memory
+suffices for all plans, and the last repair was committed after 71 s. When the members returned with empty disks, the
+lanes moved 810 MB each back to them in 22 to 34 s.
+
+## Re-placement on and off
+
+Simulated at commit 0b4c609, one run each. Two of the four lanes that are in use enter a polar zone at 540 s.
+
+    orbitmesh simulate strip --workload chat --sessions 40 --duration 640 --set emulation.start_time_s=330 \
+        --set service.replacement=false
+
+| `service.replacement` | p50 / p99 / p99.9 ITL, ms | Worst minute's p99 | Longest gap | Tokens/s | Stream moves | KV copied | Restarts |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `true` | 650 / 798 / 952 | 869 | 2.8 s | 47.9 | 66 | 32 GB | 4 |
+| `false` | 660 / 917 / 1,324 | 987 | 5.4 s | 46.8 | 82 | 42 GB | 9 |
+
+No weights move and no stream is refused in either. From 0 to 560 s, before those lanes slow down, p99 is 773 and 777 ms.
+
 ## What failed
 
 - A second deployment on one state directory cannot reuse epoch 1, so its preloaded disks name the wrong epoch.
@@ -73,3 +139,7 @@ paused, and 603 MB moved and were committed in 16 s.
   send those plans unasked, and the same requests took 0.47 s and 0.46 s.
 - Six deliberate defects were put into the code to check the tests. One survived: retiring an epoch without
   waiting for a station that had not yet seen the commit. It now has a test.
+
+## Still open
+
+- A prefill stays in the epoch in which it began, so a long prompt delays the lane's next migration.
