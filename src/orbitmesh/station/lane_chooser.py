@@ -115,7 +115,8 @@ class LaneChooser:
         spare_boards = np.maximum(
             outlook.board_count - decoding_boards, MIN_SPARE_BOARD_SHARE * outlook.board_count
         )
-        competing_count = np.minimum(loads[:, PREFILL_POSITIONS], 1.5 * position_count)
+        prompt_counts = np.maximum(loads[:, PREFILL_ONLY_STREAMS], 1.5)
+        competing_count = np.minimum(loads[:, PREFILL_POSITIONS], prompt_counts * position_count)
         fill_count = outlook.board_count / 2 * np.minimum(outlook.prefill_chunk_size, position_count)
         times: Costs = (
             outlook.prefill_board_time * (position_count + competing_count + fill_count) / spare_boards
