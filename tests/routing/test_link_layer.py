@@ -85,6 +85,18 @@ def test_silent_neighbor_is_detected_bypassed_probed_and_restored(mesh):
     assert not mesh.frames
 
 
+def test_outage_does_not_delay_the_detection_of_the_next_one(mesh):
+    for _ in range(2):
+        mesh.muted_directions = {(A, B), (B, A)}
+        mesh.send(A, B)
+        mesh.run_for(0.3)
+        assert mesh.networks[A].is_neighbor_silent(B)
+        mesh.run_for(3)
+        mesh.muted_directions.clear()
+        mesh.run_for(0.3)
+        assert mesh.networks[A].is_link_usable(B)
+
+
 def test_frame_from_a_silent_neighbor_restores_it_within_a_round_trip(mesh):
     mesh.muted_directions = {(A, B)}
     mesh.send(A, B)

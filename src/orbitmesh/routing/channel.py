@@ -26,6 +26,8 @@ MIN_ATTEMPTS_BEFORE_SILENCE: Final = 3
 MAX_ATTEMPT_COUNT: Final = 10
 PROBE_INTERVAL_S: Final = 0.25
 MAX_PENDING_ACKNOWLEDGEMENTS: Final = 64
+MAX_FALSE_SILENCE_S: Final = 2.0
+"""A longer silence was an outage and not a slow host, so it must not delay the next detection."""
 MAX_EXCESS_DELAY_S: Final = 1.0
 EXCESS_DELAY_DECAY_S: Final = 4.0
 """Timeouts grow by the longest recent wait for an overdue acknowledgement. With fixed timeouts, a slow
@@ -202,7 +204,7 @@ class Channel:
             del self._unacknowledged[sequence]
             if transmission.attempt_count > 1:
                 self._record_overdue_wait(transmission.start_time)
-        if self.is_silent:
+        if self.is_silent and now - self._silence_start_time < MAX_FALSE_SILENCE_S:
             self._record_overdue_wait(self._silence_start_time)
         self._last_acknowledged_time = now
         self.is_silent = False

@@ -107,12 +107,16 @@ class RouteTable:
         self._contact_plan = contact_plan
         self._bucket_offset_s = get_node_phase(source) * BUCKET_S
         self._get_link_delays = lru_cache(2)(contact_plan.get_link_delays)
+        self._expiry_time = -inf
         self._get_cached_tree = lru_cache(CACHED_TREE_COUNT)(self._create_tree)
 
     def get_tree(
         self, t: float, first_hops: tuple[int, ...], failed_links: tuple[int, ...], bucket_s: float = BUCKET_S
     ) -> RouteTree:
         start_time = floor((t - self._bucket_offset_s) / bucket_s) * bucket_s + self._bucket_offset_s
+        if bucket_s == BUCKET_S and t >= self._expiry_time:
+            self._expiry_time = start_time + BUCKET_S
+            self._get_cached_tree.cache_clear()
         return self._get_cached_tree(start_time, HORIZON_FACTOR * bucket_s, first_hops, failed_links)
 
     def _create_tree(
