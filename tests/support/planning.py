@@ -7,7 +7,7 @@ import numpy as np
 
 from orbitmesh.model.steps import get_step_count
 from orbitmesh.orbit.contact_plan import ContactPlan
-from orbitmesh.placement.paths import IntArray
+from orbitmesh.orbit.link_graph import IntArray
 from orbitmesh.placement.plan import LanePlan, Plan
 from orbitmesh.placement.planner import create_plan, revise_lane
 from orbitmesh.scenario.costs import CostModel, ModelShape

@@ -2,7 +2,8 @@
 
 import numpy as np
 
-from orbitmesh.placement.paths import FloatArray, IntArray
+from orbitmesh.orbit.geometry import FloatArray
+from orbitmesh.orbit.link_graph import IntArray
 from orbitmesh.scenario.costs import ModelShape
 
 

@@ -4,8 +4,8 @@ from collections.abc import Iterable
 
 import numpy as np
 
+from orbitmesh.orbit.link_graph import IntArray
 from orbitmesh.placement.grid import ShellGrid
-from orbitmesh.placement.paths import IntArray
 from orbitmesh.placement.plan import ExpertHosts, LanePlan, Plan
 
 _BACKUP_COUNT = 2

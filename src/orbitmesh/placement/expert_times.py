@@ -5,7 +5,7 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from orbitmesh.placement.paths import FloatArray
+from orbitmesh.orbit.geometry import FloatArray
 from orbitmesh.placement.plan import LanePlan
 
 _ANY_MEMBER = -1

@@ -4,7 +4,7 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from orbitmesh.placement.paths import FloatArray
+from orbitmesh.orbit.geometry import FloatArray
 
 LayerHosts = tuple[tuple[int, ...], ...]
 """Satellite ids, indexed [expert][preference]."""

@@ -4,8 +4,10 @@ from dataclasses import dataclass
 from functools import lru_cache
 
 from orbitmesh.orbit.contact_plan import ContactPlan
+from orbitmesh.orbit.geometry import FloatArray
+from orbitmesh.orbit.link_graph import IntArray
 from orbitmesh.placement.activations import get_probabilities
-from orbitmesh.placement.paths import FloatArray, IntArray, PathFinder
+from orbitmesh.placement.paths import PathFinder
 from orbitmesh.placement.plan import LanePlan
 from orbitmesh.placement.step_times import TYPICAL_CONTEXT_LENGTH, StepTimes
 from orbitmesh.placement.timing import LaneTiming

@@ -4,7 +4,7 @@ import numpy as np
 from numpy.typing import ArrayLike
 
 from orbitmesh.orbit.contact_plan import ContactPlan
-from orbitmesh.placement.paths import FloatArray
+from orbitmesh.orbit.geometry import FloatArray
 from orbitmesh.scenario.settings import Scenario
 
 _UNSCHEDULED_LINK_DELAY_S = 1.0

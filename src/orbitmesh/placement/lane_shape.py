@@ -6,9 +6,10 @@ from dataclasses import dataclass
 import numpy as np
 
 from orbitmesh.orbit.contact_plan import ContactPlan
+from orbitmesh.orbit.geometry import FloatArray
 from orbitmesh.placement.forecast import get_hop_delays
 from orbitmesh.placement.grid import ShellGrid
-from orbitmesh.placement.paths import FloatArray, PathFinder
+from orbitmesh.placement.paths import PathFinder
 from orbitmesh.placement.step_times import TYPICAL_CONTEXT_LENGTH, StepTimes, get_chunk_time
 from orbitmesh.placement.template import LaneTemplate
 from orbitmesh.placement.tiling import Tiling

@@ -7,6 +7,8 @@ import numpy as np
 
 from orbitmesh.errors import UsageError
 from orbitmesh.orbit.contact_plan import ContactPlan
+from orbitmesh.orbit.geometry import FloatArray
+from orbitmesh.orbit.link_graph import IntArray
 from orbitmesh.placement.activations import get_probabilities
 from orbitmesh.placement.backups import BackupFinder
 from orbitmesh.placement.experts import add_replicas
@@ -14,7 +16,6 @@ from orbitmesh.placement.grid import ShellGrid
 from orbitmesh.placement.lane_shape import LaneShape, ShapeEvaluator, choose_shape
 from orbitmesh.placement.memory import create_capacity_error
 from orbitmesh.placement.partition import find_partitions, get_stage_times
-from orbitmesh.placement.paths import FloatArray, IntArray
 from orbitmesh.placement.plan import DecodeMode, LanePlan, Plan
 from orbitmesh.placement.template import LaneTemplate, create_template
 from orbitmesh.placement.tiling import Tiling

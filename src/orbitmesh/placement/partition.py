@@ -5,9 +5,9 @@ import math
 import numpy as np
 
 from orbitmesh.model import steps
+from orbitmesh.orbit.geometry import FloatArray
 from orbitmesh.placement.grid import ShellGrid
 from orbitmesh.placement.memory import get_kv_layer_limit
-from orbitmesh.placement.paths import FloatArray
 from orbitmesh.placement.plan import DecodeMode
 from orbitmesh.placement.step_times import StepTimes, get_exchange_wait
 from orbitmesh.scenario.costs import CostModel

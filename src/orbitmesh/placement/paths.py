@@ -7,11 +7,10 @@ import numpy as np
 from numpy.typing import NDArray
 
 from orbitmesh.orbit.contact_plan import ContactPlan
-from orbitmesh.orbit.link_graph import LinkGraph, continue_search, create_search
+from orbitmesh.orbit.geometry import FloatArray
+from orbitmesh.orbit.link_graph import IntArray, LinkGraph, continue_search, create_search
 
 BoolArray = NDArray[np.bool_]
-FloatArray = NDArray[np.float64]
-IntArray = NDArray[np.int64]
 
 
 @numba.njit(cache=True)

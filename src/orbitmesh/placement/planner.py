@@ -4,13 +4,13 @@ import msgspec
 
 from orbitmesh.errors import UsageError
 from orbitmesh.orbit.contact_plan import ContactPlan
+from orbitmesh.orbit.link_graph import IntArray
 from orbitmesh.placement.backups import BackupFinder, has_stale_backups
 from orbitmesh.placement.forecast import LaneForecaster
 from orbitmesh.placement.frames import check_messages_fit
 from orbitmesh.placement.grid import ShellGrid
 from orbitmesh.placement.memory import check_blocks_fit, fits_during_move
 from orbitmesh.placement.mesh import LanePlanner
-from orbitmesh.placement.paths import IntArray
 from orbitmesh.placement.plan import LanePlan, Plan
 from orbitmesh.placement.rebalance import ExpertMover, can_move_experts, is_returning_home
 from orbitmesh.placement.repair import LaneRepair, needs_repair

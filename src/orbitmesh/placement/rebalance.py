@@ -11,11 +11,12 @@ import msgspec
 import numpy as np
 
 from orbitmesh.model import steps
+from orbitmesh.orbit.geometry import FloatArray
+from orbitmesh.orbit.link_graph import IntArray
 from orbitmesh.placement.activations import get_probabilities
 from orbitmesh.placement.experts import LayerHosts, rearrange_experts
 from orbitmesh.placement.grid import ShellGrid
 from orbitmesh.placement.memory import MemoryLedger, fits_during_move
-from orbitmesh.placement.paths import FloatArray, IntArray
 from orbitmesh.placement.plan import ExpertHosts, HomeLayout, LanePlan, Plan
 from orbitmesh.placement.repair import get_home_plan
 from orbitmesh.placement.step_times import StepTimes

@@ -4,9 +4,9 @@ import msgspec
 import numpy as np
 
 from orbitmesh.model import steps
+from orbitmesh.orbit.geometry import FloatArray
 from orbitmesh.placement.grid import ShellGrid
 from orbitmesh.placement.memory import MemoryLedger, get_stage_block_ids
-from orbitmesh.placement.paths import FloatArray
 from orbitmesh.placement.plan import HomeLayout, LanePlan, Plan, Stage
 from orbitmesh.placement.step_times import StepTimes
 from orbitmesh.scenario.costs import CostModel

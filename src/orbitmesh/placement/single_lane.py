@@ -6,6 +6,8 @@ import numpy as np
 
 from orbitmesh.model import steps
 from orbitmesh.orbit.contact_plan import ContactPlan
+from orbitmesh.orbit.geometry import FloatArray
+from orbitmesh.orbit.link_graph import IntArray
 from orbitmesh.placement.activations import get_probabilities
 from orbitmesh.placement.grid import ShellGrid
 from orbitmesh.placement.lane_shape import choose_chunk_size
@@ -15,7 +17,6 @@ from orbitmesh.placement.memory import (
     get_kv_layer_limit,
     get_stage_block_ids,
 )
-from orbitmesh.placement.paths import FloatArray, IntArray
 from orbitmesh.placement.plan import LanePlan, Plan, Stage, get_expert_layers
 from orbitmesh.placement.tiling import get_pairs
 from orbitmesh.scenario.costs import CostModel

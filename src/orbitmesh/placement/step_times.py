@@ -4,7 +4,7 @@ import math
 
 import numpy as np
 
-from orbitmesh.placement.paths import FloatArray
+from orbitmesh.orbit.geometry import FloatArray
 from orbitmesh.scenario.costs import CostModel
 
 TYPICAL_CONTEXT_LENGTH = 300

@@ -6,11 +6,11 @@ from itertools import groupby
 import numpy as np
 
 from orbitmesh.orbit.contact_plan import ContactPlan
+from orbitmesh.orbit.link_graph import IntArray
 from orbitmesh.placement.activations import get_probabilities
 from orbitmesh.placement.forecast import LaneEstimate, LaneForecaster
 from orbitmesh.placement.lane_shape import STREAMS_PER_SATELLITE
 from orbitmesh.placement.memory import MemoryLedger, get_total_bytes
-from orbitmesh.placement.paths import IntArray
 from orbitmesh.placement.plan import LanePlan, Plan
 from orbitmesh.placement.step_times import StepTimes
 from orbitmesh.scenario.costs import BYTES_PER_MB, CostModel

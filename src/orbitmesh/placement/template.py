@@ -7,10 +7,10 @@ from itertools import cycle, islice, pairwise
 import msgspec
 import numpy as np
 
+from orbitmesh.orbit.geometry import FloatArray
 from orbitmesh.placement.experts import LayerHosts, add_replicas, rearrange_experts
 from orbitmesh.placement.grid import ShellGrid
 from orbitmesh.placement.memory import get_stage_block_ids, get_total_bytes
-from orbitmesh.placement.paths import FloatArray
 from orbitmesh.placement.plan import DecodeMode, LanePlan, Stage, get_expert_layers
 from orbitmesh.scenario.costs import CostModel
 

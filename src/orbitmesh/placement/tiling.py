@@ -2,8 +2,9 @@
 
 import numpy as np
 
+from orbitmesh.orbit.geometry import FloatArray
+from orbitmesh.orbit.link_graph import IntArray
 from orbitmesh.placement.grid import ShellGrid
-from orbitmesh.placement.paths import FloatArray, IntArray
 
 
 def get_pairs(grid: ShellGrid, band_width: int) -> IntArray:

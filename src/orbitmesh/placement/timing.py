@@ -5,8 +5,10 @@ from typing import NamedTuple
 import numpy as np
 
 from orbitmesh.model import steps
+from orbitmesh.orbit.geometry import FloatArray
+from orbitmesh.orbit.link_graph import IntArray
 from orbitmesh.placement.expert_times import ExpertTimes
-from orbitmesh.placement.paths import FloatArray, IntArray, PathFinder
+from orbitmesh.placement.paths import PathFinder
 from orbitmesh.placement.plan import LanePlan
 from orbitmesh.placement.step_times import StepTimes, get_exchange_wait
 
