@@ -107,6 +107,10 @@ class LanePlan(msgspec.Struct, frozen=True, dict=True):
             (split_indexes if is_split else other_indexes).add(index)
         return frozenset(split_indexes - other_indexes)
 
+    def get_replicas(self, layer: int, expert: int) -> tuple[int, ...]:
+        """Return the satellites that may compute the expert in this epoch."""
+        return self.expert_hosts[layer][expert] + self.backup_hosts[layer][expert]
+
     def get_attention_layers(self, stage: Stage) -> range:
         """Return the layers whose KV rows the members of stage hold."""
         return steps.get_attention_layers(stage.first_step, stage.end_step, len(self.expert_hosts))

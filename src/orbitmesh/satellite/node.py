@@ -7,8 +7,9 @@ from orbitmesh.protocol.environment import Environment
 from orbitmesh.routing.network import Network
 from orbitmesh.satellite.board import BoardScheduler
 from orbitmesh.satellite.compute import StepComputer
+from orbitmesh.satellite.expert_server import ExpertServer
 from orbitmesh.satellite.inventory import Inventory
-from orbitmesh.satellite.remote_experts import ExpertDispatcher, ExpertServer
+from orbitmesh.satellite.remote_experts import ExpertDispatcher
 from orbitmesh.satellite.run_table import RunTable
 from orbitmesh.satellite.runner import Services
 

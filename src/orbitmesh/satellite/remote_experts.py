@@ -1,4 +1,4 @@
-"""Experts that run on a satellite other than the member that computes the pass."""
+"""A member's requests for experts that run on other satellites: the choice of host, and retries."""
 
 import math
 from collections.abc import Callable
@@ -8,16 +8,11 @@ from typing import Final
 import numpy as np
 
 from orbitmesh.model import steps
-from orbitmesh.model.kernels import EXPERT_SLICE_COUNT
-from orbitmesh.placement.plan import LanePlan
 from orbitmesh.protocol.context import NodeContext
 from orbitmesh.protocol.data_messages import ExpertReply, ExpertRequest
 from orbitmesh.protocol.environment import Cancellable, Environment
-from orbitmesh.protocol.streams import TraceEntry
 from orbitmesh.routing.network import Network
-from orbitmesh.satellite.board import PREFILL_PRIORITY, BoardScheduler
-from orbitmesh.satellite.compute import Array, MissingBlockError, StepComputer
-from orbitmesh.satellite.inventory import Inventory
+from orbitmesh.satellite.compute import Array
 from orbitmesh.satellite.state import Visit
 
 DECODE_TIMEOUT_S: Final = 0.1
@@ -28,58 +23,6 @@ FAILURE_PENALTY_S: Final = 2.0
 PENALTY_DECAY_S: Final = 3.0
 WAIT_SAMPLE_WEIGHT: Final = 0.25
 """The weight of one reply in a host's mean wait, so that one late reply does not divert later requests."""
-
-
-class ExpertServer:
-    """Runs experts for a member, but only if the request's epoch assigns them to this satellite."""
-
-    def __init__(
-        self,
-        environment: Environment,
-        context: NodeContext,
-        network: Network,
-        inventory: Inventory,
-        computer: StepComputer,
-        board: BoardScheduler,
-    ) -> None:
-        self._environment = environment
-        self._expert_count = context.model.shape.expert_count
-        self._network = network
-        self._inventory = inventory
-        self._computer = computer
-        self._board = board
-        network.subscribe(ExpertRequest, self._handle_request)
-
-    def _handle_request(self, member: int, request: ExpertRequest) -> None:
-        layer, experts, node_id = request.layer, request.experts, self._environment.node_id
-        plan = self._inventory.get_plan(request.lane, request.epoch, request.plan_digest)
-        rejection = ExpertReply(request.request_id, experts, 0, b"", [])
-        if plan is None or any(node_id not in get_replicas(plan, layer, expert) for expert in experts):
-            self._network.send(member, rejection)
-            return
-        row_count = len(request.gates)
-        normalized = np.frombuffer(request.normalized, np.float32).reshape(row_count, -1)
-        gates = np.zeros((row_count, self._expert_count), np.float32)
-        gates[:, experts] = request.gates
-        try:
-            jobs = [(expert, 0, EXPERT_SLICE_COUNT) for expert in experts]
-            partial, duration = self._computer.run_experts(layer, normalized, gates, jobs)
-        except MissingBlockError:
-            self._network.send(member, rejection)
-            return
-        trace = [
-            TraceEntry(layer, f"expert-{expert}", node_id, plan.epoch)
-            for expert, gate in zip(experts, request.gates[-1], strict=True)
-            if gate
-        ]
-        reply = ExpertReply(request.request_id, experts, row_count, partial.tobytes(), trace)
-        # Remote work completes a step that is already under way, so it precedes the host's own.
-        priority = PREFILL_PRIORITY if request.is_prefill else 0.0
-        self._board.submit(duration, priority, self._network.send, member, reply)
-
-
-def get_replicas(plan: LanePlan, layer: int, expert: int) -> tuple[int, ...]:
-    return plan.expert_hosts[layer][expert] + plan.backup_hosts[layer][expert]
 
 
 @dataclass(slots=True, eq=False)
@@ -162,7 +105,7 @@ class ExpertDispatcher:
     def _send_requests(self, dispatch: Dispatch, experts: list[int]) -> None:
         host_experts: dict[int, list[int]] = {}
         for expert in experts:
-            replicas = get_replicas(dispatch.visit.plan, dispatch.layer, expert)
+            replicas = dispatch.visit.plan.get_replicas(dispatch.layer, expert)
             dispatch.attempt_counts[expert] = dispatch.attempt_counts.get(expert, 0) + 1
             if dispatch.attempt_counts[expert] > ROUND_COUNT * len(replicas):
                 dispatch.cancel()
