@@ -5,6 +5,8 @@ import os
 import pytest
 
 from orbitmesh.satellite.kv_cache import KvCache, LayerRows
+from orbitmesh.station import generation
+from orbitmesh.station.lane_chooser import LaneChooser
 from tests.support.fault_simulation import FaultRun
 
 SEEDS = range(*map(int, os.environ.get("ORBITMESH_FAULT_SEEDS", "0:24").split(":")))
@@ -24,6 +26,20 @@ def test_promises_hold_on_a_memory_bound_board(tiny_model, seed):
         "service.decode_mode=alternate",
     )
     if failure := FaultRun(tiny_model, seed, overrides).find_failure():
+        pytest.fail(failure, pytrace=False)
+
+
+@pytest.mark.parametrize("seed", SEEDS[::6])
+def test_promises_hold_while_streams_change_lanes_continually(tiny_model, monkeypatch, seed):
+    """The other runs have few handovers, so their faults rarely coincide with one."""
+
+    def choose_other_lane(chooser, lane, demand):
+        lanes = [other for other in chooser._get_usable_lanes(demand).nonzero()[0].tolist() if other != lane]
+        return chooser._environment.random.choice(lanes) if lanes else None
+
+    monkeypatch.setattr(generation, "MIGRATION_INTERVAL_S", 0.7)
+    monkeypatch.setattr(LaneChooser, "find_better_lane", choose_other_lane)
+    if failure := FaultRun(tiny_model, seed).find_failure():
         pytest.fail(failure, pytrace=False)
 
 

@@ -33,3 +33,4 @@ def test_plans_are_read_only_after_a_change_and_superseded_ones_are_kept(tiny_mo
     entries = [entry for entry in history.describe_plans() if entry["lane"] == 0]
     assert [entry["current"] for entry in entries] == [False, True]
     assert msgspec.convert(entries, list[LanePlan]) == [first_plan, second_plan]
+    assert history.get_current_plans() == [second_plan, *deployment.initial_plan[1:]]
