@@ -55,3 +55,15 @@ stream moved to another lane, whose 16 members each kept 12 chunks in flight ove
 rows per second of copies, which caused the next timeouts. The threshold of 25 ms was also too late, because a
 saturated host merges events and so shows little lateness at first. The three changes
 were not measured separately.
+
+## A storm without clients
+
+On eight hosts, one slow host was still at 100% CPU 16 minutes after the last client had left (measured,
+`lumara-small-memory`): 84,000 frames per second, of which 36,000 were retransmissions, and 26,000 reroutes. The other
+hosts were not late, so no window had closed either. A neighbor that only looks silent has received the packet, so
+each reroute makes a copy, and each copy had the rest of 146 hops in which to be copied again. The satellites'
+reports, four a minute each, were enough to feed that. The timeouts of [host-cost.md](host-cost.md) did not help,
+since they learn only from acknowledgements that arrive.
+
+A reroute from a silent neighbor now costs a quarter of the hop limit, and a late node extends its timeouts by four
+times its own lateness.

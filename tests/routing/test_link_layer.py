@@ -97,6 +97,31 @@ def test_outage_does_not_delay_the_detection_of_the_next_one(mesh):
         assert mesh.networks[A].is_link_usable(B)
 
 
+@pytest.mark.parametrize("lateness_s", [0.0, 0.25])
+def test_late_node_waits_longer_before_it_calls_a_neighbor_silent(mesh, lateness_s):
+    mesh.environments[A].lateness_s = lateness_s
+    mesh.muted_directions = {(B, A)}
+    mesh.send(A, B)
+    mesh.run_for(0.9)
+    assert mesh.networks[A].is_neighbor_silent(B) == (lateness_s == 0)
+    assert (mesh.sum_status("retransmitted_frames") == 0) == (lateness_s > 0)
+    mesh.run_for(3)
+    assert mesh.networks[A].is_neighbor_silent(B)
+
+
+def test_copies_from_false_silence_die_out(mesh):
+    """Acknowledgements take longer than any timeout, so every hop both delivers and reroutes."""
+    mesh.max_jitter_s = 6.0
+    mesh.send(A, A + 12)
+    mesh.run_for(100)
+    assert 0 < mesh.sum_status("relayed_packets") < 20_000
+    mesh.max_jitter_s = 0.0
+    mesh.run_for(10)
+    mesh.frames.clear()
+    mesh.run_for(2)
+    assert not mesh.frames
+
+
 def test_frame_from_a_silent_neighbor_restores_it_within_a_round_trip(mesh):
     mesh.muted_directions = {(A, B)}
     mesh.send(A, B)

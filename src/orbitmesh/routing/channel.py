@@ -5,7 +5,7 @@ from math import exp, inf
 from typing import Final
 
 from orbitmesh.protocol.context import NodeContext
-from orbitmesh.protocol.environment import Cancellable, Environment
+from orbitmesh.protocol.environment import MAX_LATENESS_S, Cancellable, Environment
 from orbitmesh.routing.counters import RoutingCounters
 from orbitmesh.routing.duplicates import WINDOW_SIZE, DuplicateFilter
 from orbitmesh.routing.frames import Frame, Packet, encode_frame
@@ -32,6 +32,8 @@ MAX_EXCESS_DELAY_S: Final = 1.0
 EXCESS_DELAY_DECAY_S: Final = 4.0
 """Timeouts grow by the longest recent wait for an overdue acknowledgement. With fixed timeouts, a slow
 host makes live neighbors look silent, and the rerouted duplicates keep it slow (journal/host-cost.md)."""
+LATENESS_FACTOR: Final = 4
+"""On a saturated host, acknowledgements are expected this many times the node's own lateness later."""
 
 
 class Transmission:
@@ -245,8 +247,13 @@ class Channel:
 
     def _retransmit_overdue(self, now: float) -> None:
         timeout_s = self._get_timeout()
+        host_delay_s = LATENESS_FACTOR * (self._environment.lateness_s - MAX_LATENESS_S)
         for sequence, transmission in list(self._unacknowledged.items()):
             if transmission.deadline > now:
+                continue
+            expected_time = transmission.start_time + transmission.attempt_count * host_delay_s
+            if host_delay_s > 0 and expected_time > now:
+                transmission.deadline = expected_time
                 continue
             wait_start_time = max(transmission.start_time, self._last_acknowledged_time)
             silence_time = wait_start_time + SILENCE_TIMEOUT_S + 2 * self._get_excess_delay()

@@ -12,6 +12,9 @@ from orbitmesh.routing.link import Link
 from orbitmesh.routing.routes import SHORT_BUCKET_S, RouteTable
 
 MAX_FAILED_LINKS: Final = 48
+SILENCE_HOP_DIVISOR: Final = 4
+"""A reroute from a silent neighbor uses up this fraction of the hop limit. The packet may have arrived
+there, and copies that could be copied without bound would keep a saturated host saturated."""
 MAX_RETURN_HOP_COUNT: Final = 8
 MAX_HELD_PACKETS: Final = 256
 HOLD_TIMEOUT_S: Final = 0.5
@@ -55,6 +58,8 @@ class Forwarder:
             self._hold_packet(packet)
 
     def reroute_packet(self, packet: Packet, failed_neighbor: int) -> None:
+        if self._is_neighbor_silent(failed_neighbor):
+            packet.hop_count += self._max_hop_count // SILENCE_HOP_DIVISOR
         self._discard_route(packet, failed_neighbor)
         self.forward_packet(packet)
 
