@@ -90,7 +90,9 @@ def test_cluster_survives_the_replacement_of_a_host(tmp_path, tiny_model_directo
         times = [host.get_status()["time"] for host in (first, second, third, first)]
         assert times[0] - 0.1 < times[1] < times[2] + 0.1 < times[3] + 0.2
         expected_digests = request_completion(0)
-        assert expected_digests and request_completion(2) == expected_digests
+        other_digests = request_completion(2)
+        assert expected_digests and other_digests, "a completion ended with an error"
+        assert other_digests == expected_digests
 
         first.inject_fault("kill", nodes=["sat-05-00"])
         third.wait_for_state("sat-05-00", "killed")

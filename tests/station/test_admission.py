@@ -78,11 +78,14 @@ def test_late_hosts_close_admission_which_then_reopens_slowly(tiny_model):
     assert count_admitted_streams(cluster, 2) == 2
 
 
-@pytest.mark.parametrize(("lateness_s", "error_code"), [(0.0, None), (0.1, "overloaded")])
-def test_late_hosts_shed_a_stream_that_lost_its_lane(tiny_model, lateness_s, error_code):
+@pytest.mark.parametrize(
+    ("lateness_s", "stream_count", "error_code"), [(0.0, 4, None), (0.1, 3, None), (0.1, 4, "overloaded")]
+)
+def test_late_hosts_shed_a_stream_that_lost_its_lane(tiny_model, lateness_s, stream_count, error_code):
     cluster = start_mesh(tiny_model, (create_lane(0), create_lane(1)))
+    streams = [open_stream(cluster, create_token_ids(2, seed), 100) for seed in range(stream_count)]
+    streams[-1].wait_for_tokens(1)
     set_host_lateness(cluster, lateness_s)
-    streams = [open_stream(cluster, create_token_ids(2, seed), 100) for seed in range(3)]
     streams[0].wait_for_tokens(12)
     cluster.inject("pause", cluster.initial_plan[min(streams[0].get_satellites()) // 16].stages[1].members, 4)
     streams[0].wait_for_end(60)

@@ -31,6 +31,9 @@ class CongestionWindow:
     def has_room(self, running_count: int) -> bool:
         return running_count < MIN_SIZE or (running_count < self._size and not self.is_congested)
 
+    def should_shed(self, running_count: int) -> bool:
+        return self.is_congested and running_count > MIN_SIZE
+
     def update_size(self, running_count: int) -> None:
         now = self._environment.now
         if now - self._update_time < UPDATE_INTERVAL_S:

@@ -115,7 +115,7 @@ class Generator:
         for generation in list(self._running):
             if generation.is_stopped:
                 continue
-            if self._window.is_congested and not generation.has_run:
+            if self._window.should_shed(len(self._running)) and not generation.has_run:
                 # Recovery on another lane would copy or recompute its rows, and so add load.
                 generation.fail("overloaded", HOST_OVERLOAD_MESSAGE)
             else:
