@@ -10,6 +10,7 @@ import select
 import signal
 import socket
 import time
+from contextlib import suppress
 
 import msgspec
 
@@ -54,10 +55,13 @@ class Supervisor:
                 self._apply_command(msgspec.msgpack.decode(data, type=NodeCommand))
             else:
                 self._restart_crashed_nodes()
+        # The kernel then reaps the nodes in parallel, and wait fails once the last one is gone.
+        signal.signal(signal.SIGCHLD, signal.SIG_IGN)
         for pid in self._nodes_by_pid:
             os.kill(pid, signal.SIGKILL)
-        for pid in self._nodes_by_pid:
-            os.waitpid(pid, 0)
+        with suppress(ChildProcessError):
+            while True:
+                os.wait()
 
     def _apply_command(self, command: NodeCommand) -> None:
         node = command.node
