@@ -67,3 +67,13 @@ since they learn only from acknowledgements that arrive.
 
 A reroute from a silent neighbor now costs a quarter of the hop limit, and a late node extends its timeouts by four
 times its own lateness.
+
+Afterwards the same run on the same hosts had no refusal, and the slow host was 89% idle after a later run.
+
+## Still open
+
+- The window cannot tell its own load from another program's. With two more clusters starting on the same host, and
+  tests running, `lumara-fast` refused 421 connections in 80 s.
+- After the loss of a whole host, contexts are recomputed at once although their rows return with the host 25 s
+  later. That holds output a quarter below normal for minutes.
+- The `surge` workload has not been repeated on real processes.

@@ -70,9 +70,12 @@ which latency figures are valid. They are evidence about correctness only.
 | 4, `lumara` | 3a41d6e | 120, 23 | 21,633 (3,339) | 2 | 266 ms | All pass |
 | 5, `lumara` | 3a41d6e | 300, 23 | 20,965 (3,379) | 1 | 487 ms | All pass, but output collapses |
 | 6, `lumara` | fab8b2b | 120, 24 | (3,849) | 4 | 233 ms | All pass |
+| 7, `lumara` | 637625f | 400, 7 | 50,243 (7,194) | 2 | 344 ms | **`process_exit` fails** |
+| 8, `lumara` | b2e7dad | 400, 7 | 48,773 (6,933) | 7 | 376 ms | All pass, but the last stop takes 9.6 of 10 s |
 
 No run had a wrong, changed, lost or reordered token, a mixed epoch or a silent truncation. The evidence
-for epoch changes is thin: one traced stream crossed one at full size, and three in each run on `small`.
+for epoch changes is thin: one traced stream crossed one in most runs at full size, seven in run 8, and three in each
+run on `small`.
 
 **Run 1** failed only in its last minute, when a full-size cluster saturated the same cores: stations fell
 silent and the store timed out. Run 2 repeated it to test that explanation, and agrees with it.
@@ -90,7 +93,12 @@ error was explicit and nothing was lost, but the later faults hit no flowing tok
 fewer sessions. The likely cause, not confirmed, is that nodes take late neighbors for failed ones, and that
 each retry adds prefill work. Run 5 repeated run 3 after the fix. Its longest gap within a connection was
 8.5 s, and it collapsed too: it held 320 tokens/s until the link cuts at 80 s, and reached zero at 140 s.
-**This collapse on a saturated host is not fixed.**
+[overload.md](overload.md) has the fix, with which runs 7 and 8 carried 400 sessions.
+
+**Run 7 found a slow stop.** Two processes were alive 10 s after a signal. I suspected the two paused etcd members,
+and then a slow teardown after SIGKILL. Run 8 repeated it with a count every 0.2 s: SIGKILL took 2.4 s, but after
+SIGTERM two processes remained for 8 s more than the nodes. On an idle cluster they were the launcher and its supervisor,
+which reaped 1,071 children one by one. The kernel now reaps them, and the stop took 3.4 s against 7.9 s.
 
 **Resuming is not always quick.** In run 4 the longest gap within a connection was 8.3 s. Across connections,
 45 of 313 streams had a gap over 10 s, the longest 54 s. The interface counts the wait on a resumed connection
