@@ -148,3 +148,11 @@ several planes is repaired 4 minutes later.
 - A lost pass costs about 3 s on `lumara`: the timeout, a round trip and the pass.
 - During an outage, stations try the lost lanes again every 15 s, because they look empty.
 - Neither the refusals nor the loss of a host has been repeated at full size on real processes.
+
+## Two refusals in a whole orbit
+
+Measured at a422787: two of 12,341 requests ended with `context_lost`, both in the snapshot from 5,820 s. The failure
+draw cuts off sat-32-27 and sat-32-28 in the snapshot before, and their partners in plane 31 in that one. So the
+members that returned lacked up to 10 s of rows, about 15, and their partners vanished before any copy. Only 8 missing
+rows are recomputed at decode priority. I infer that a limit of one snapshot's tokens would have saved both streams;
+that is untried, and the stations' logs of the run were not kept.

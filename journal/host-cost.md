@@ -141,6 +141,6 @@ cancelled timer now releases its callback, and saved tokens are untracked. No si
 
 - A saturated host sheds load instead of collapsing; [overload.md](overload.md) has that work.
 - **Memory is not flat over an orbit.** One host of eight, with 128 satellites, went from 2.5 GB after 10 minutes to
-  4.6 GB after 78, and still held 4.3 GB of private pages 2 minutes after the load had ended. Satellites had 19 to
+  5.1 GB after 97, and still held 4.3 GB of private pages 2 minutes after the load had ended. Satellites had 19 to
   51 MB each, and in one of them half was in the C heap. A simulation with forced moves showed no growth in Python
   objects and no cycles. I suspect fragmentation by small KV arrays and route trees; `malloc_trim` is untried.
