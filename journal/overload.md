@@ -76,4 +76,5 @@ Afterwards the same run on the same hosts had no refusal, and the slow host was 
   tests running, `lumara-fast` refused 421 connections in 80 s.
 - After the loss of a whole host, contexts are recomputed at once although their rows return with the host 25 s
   later. That holds output a quarter below normal for minutes.
-- The `surge` workload has not been repeated on real processes.
+- A surge on one real host is worse than the simulated one above (`docs/performance.md`). The host saturates, with
+  about 270 refusals per second to serve as well. I did not find out why it stays slow afterwards.
