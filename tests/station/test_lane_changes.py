@@ -7,7 +7,13 @@ import msgspec
 import pytest
 
 from orbitmesh.protocol.data_messages import Credit, Handoff, OpenRun, RowsReply
-from tests.support.mesh_client import create_token_ids, filter_messages, open_stream, record_messages
+from tests.support.mesh_client import (
+    create_token_ids,
+    delay_messages,
+    filter_messages,
+    open_stream,
+    record_messages,
+)
 from tests.support.mesh_cluster import create_lane, start_mesh
 
 
@@ -75,13 +81,7 @@ def test_migration_with_a_slow_copy_needs_no_restart(tiny_model, monkeypatch):
     """Both members of the first stage wait for the newest rows for longer than a partner is trusted."""
     cluster, stream = start_polar_stream(tiny_model)
 
-    def delay_rows(network, destination, message) -> bool:
-        if isinstance(message, RowsReply):
-            arguments = (network._node_id, send, network, destination, message)
-            cluster.call_at(cluster.now + 0.85, cluster.call_node, *arguments)
-        return not isinstance(message, RowsReply)
-
-    send = filter_messages(monkeypatch, delay_rows)
+    delay_messages(monkeypatch, cluster, RowsReply, 0.85)
     stream.wait_for_end(1000)
     stream.check_reply()
     status = cluster.get_node(stream.station).get_status()

@@ -2,7 +2,7 @@
 
 from orbitmesh.protocol.data_messages import RowsReply
 from orbitmesh.station.stall_detector import StallDetector
-from tests.support.mesh_client import create_token_ids, filter_messages, open_stream
+from tests.support.mesh_client import create_token_ids, delay_messages, filter_messages, open_stream
 from tests.support.mesh_cluster import create_lane, start_mesh
 
 
@@ -52,13 +52,7 @@ def test_copy_uses_replies_that_arrive_after_their_timeout(tiny_model, monkeypat
     stream = open_stream(cluster, create_token_ids(40), 400)
     stream.wait_for_tokens(3)
 
-    def delay_rows(network, destination, message) -> bool:
-        if isinstance(message, RowsReply):
-            arguments = (network._node_id, send, network, destination, message)
-            cluster.call_at(cluster.now + 1.5, cluster.call_node, *arguments)
-        return not isinstance(message, RowsReply)
-
-    send = filter_messages(monkeypatch, delay_rows)
+    delay_messages(monkeypatch, cluster, RowsReply, 1.5)
     cluster.inject("kill", [0], 1)
     cluster.wait_until(lambda: cluster.sum_statuses("copied_row_count", [0]) >= 2 * 40, 10)
     stream.check_reply()

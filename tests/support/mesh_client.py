@@ -128,3 +128,17 @@ def record_messages(monkeypatch: pytest.MonkeyPatch, message_type: type[Message]
 
     filter_messages(monkeypatch, record_message)
     return messages
+
+
+def delay_messages(
+    monkeypatch: pytest.MonkeyPatch, cluster, message_type: type[Message], delay_s: float
+) -> None:
+    """Send each message of message_type delay_s later."""
+
+    def delay_message(network: Network, destination: int, message: Message) -> bool:
+        if isinstance(message, message_type):
+            arguments = (network._node_id, send, network, destination, message)
+            cluster.call_at(cluster.now + delay_s, cluster.call_node, *arguments)
+        return not isinstance(message, message_type)
+
+    send = filter_messages(monkeypatch, delay_message)
