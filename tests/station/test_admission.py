@@ -104,3 +104,17 @@ def test_late_satellite_copies_one_chunk_at_a_time(tiny_model, monkeypatch, late
     set_host_lateness(cluster, lateness_s)
     stream.check_reply()
     assert max(len(request.ranges) for request in requests) == range_count
+
+
+def test_resume_is_admitted_before_new_requests(tiny_model):
+    cluster = start_mesh(tiny_model, None, SLOW_BOARD)
+    stream = open_stream(cluster, create_token_ids(2), 400)
+    stream.wait_for_tokens(2)
+    cluster.inject("kill", [stream.station], 0.5)
+    cluster.run_for(2)
+    new_streams = []
+    for seed in range(100):
+        new_streams.append(open_stream(cluster, create_token_ids(1, seed), 400))
+        cluster.run_for(0.1)
+    assert new_streams[60].error.code == "overloaded"
+    stream.resume(0).wait_for_tokens(len(stream.tokens) + 10)

@@ -1,21 +1,47 @@
-"""A station's full garbage collection stalls all its streams, so tokens must leave no reference cycles."""
+"""Full garbage collections are rare and stall all streams, so serving must leave no reference cycles."""
 
 import gc
 
-from tests.support.mesh_client import create_token_ids, open_stream
+import pytest
+
+from orbitmesh.protocol.data_messages import Mirror, RowsReply
+from orbitmesh.satellite.kv_cache import StreamRows
+from tests.support.mesh_client import create_token_ids, filter_messages, open_stream
 from tests.support.mesh_cluster import create_lane, start_mesh
 
 
-def test_garbage_does_not_grow_with_the_token_count(tiny_model):
+@pytest.fixture
+def disable_collection():
+    gc.collect()
+    gc.disable()
+    yield
+    gc.enable()
+
+
+def count_stream_rows():
+    return sum(isinstance(instance, StreamRows) for instance in gc.get_objects())
+
+
+def test_garbage_does_not_grow_with_the_token_count(tiny_model, disable_collection):
     cluster = start_mesh(tiny_model, (create_lane(),))
     stream = open_stream(cluster, create_token_ids(4), 300)
     stream.wait_for_tokens(10)
     gc.collect()
-    gc.disable()
-    try:
-        stream.wait_for_end(100)
-        cluster.run_for(5)
-        assert gc.collect() < 100
-    finally:
-        gc.enable()
+    stream.wait_for_end(100)
+    cluster.run_for(5)
+    assert gc.collect() < 100
     stream.check_reply()
+
+
+@pytest.mark.parametrize("lost_types", [(), (Mirror, RowsReply)], ids=["copied", "blocked"])
+def test_expired_rows_are_freed_without_a_collection(tiny_model, monkeypatch, disable_collection, lost_types):
+    cluster = start_mesh(tiny_model, (create_lane(),), "service.prefix_cache_s=1")
+    initial_count = count_stream_rows()
+    stream = open_stream(cluster, create_token_ids(30), 60)
+    stream.wait_for_tokens(3)
+    filter_messages(monkeypatch, lambda _network, _destination, message: not isinstance(message, lost_types))
+    cluster.inject("isolate", [0], 1)
+    stream.check_reply()
+    assert count_stream_rows() > initial_count
+    cluster.run_for(45)
+    assert count_stream_rows() == initial_count

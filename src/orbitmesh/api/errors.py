@@ -5,6 +5,8 @@ from typing import Any
 from fastapi.responses import JSONResponse
 
 RETRY_AFTER_S = 2
+OVERLOAD_RETRY_AFTER_S = 10
+"""A slot is held for minutes, and each refusal costs the station a tokenization and two store writes."""
 
 STATUS_BY_CODE = {
     "invalid_json": 400,
@@ -32,6 +34,10 @@ STATUS_BY_CODE = {
 }
 
 
+def get_retry_delay(code: str) -> int:
+    return OVERLOAD_RETRY_AFTER_S if code == "overloaded" else RETRY_AFTER_S
+
+
 class ApiError(Exception):
     """An error for the client. parameter names the request field that caused it, if any."""
 
@@ -54,7 +60,7 @@ class ApiError(Exception):
     def create_response(self) -> JSONResponse:
         response = JSONResponse(self.create_body(), self.status)
         if self.status in (429, 503):
-            response.headers["Retry-After"] = str(RETRY_AFTER_S)
+            response.headers["Retry-After"] = str(get_retry_delay(self.code))
         elif self.status == 401:
             response.headers["WWW-Authenticate"] = "Bearer"
         return response

@@ -3,7 +3,7 @@
 from collections.abc import Callable
 from typing import Any, cast
 
-from orbitmesh.api.errors import RETRY_AFTER_S, STATUS_BY_CODE
+from orbitmesh.api.errors import STATUS_BY_CODE, get_retry_delay
 from orbitmesh.api.limits import KEEP_ALIVE_INTERVAL_S
 from orbitmesh.bench.transport import ChatRequest, ConnectionListener, Ending, is_retryable_status
 from orbitmesh.protocol.environment import Cancellable
@@ -65,7 +65,7 @@ class SimulatedConnection:
         if self._stream_id is not None:
             ending = Ending("error", error.code, error.message)
         elif is_retryable_status(STATUS_BY_CODE[error.code]):
-            ending = Ending("refused", error.code, error.message, RETRY_AFTER_S)
+            ending = Ending("refused", error.code, error.message, get_retry_delay(error.code))
         else:
             ending = Ending("rejected", error.code, error.message)
         self._deliver_event(self._listener.handle_end, ending)

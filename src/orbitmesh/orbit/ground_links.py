@@ -16,7 +16,7 @@ from orbitmesh.scenario.settings import Scenario
 
 HANDOVER_INTERVAL_S = 15.0
 LOOKAHEAD_INTERVAL_COUNT = 4
-CACHED_INTERVAL_COUNT = 64
+CACHED_INTERVAL_COUNT = 16
 
 
 class GroundLinks:

@@ -1,4 +1,4 @@
-"""Preparation of the launcher's heap, so that forked nodes keep sharing its pages."""
+"""Heap management, so that forked nodes keep sharing the launcher's pages and hold few of their own."""
 
 import ctypes
 import gc
@@ -27,7 +27,7 @@ def freeze_heap() -> None:
     gc.set_threshold(*GC_THRESHOLDS)
     # Without a fixed threshold, a buffer such as a block file stays in the heap after it is freed.
     _libc.mallopt(M_MMAP_THRESHOLD, MMAP_THRESHOLD_BYTES)
-    _libc.malloc_trim(0)
+    trim_heap()
     # New objects would fill the holes between inherited ones, and so touch and copy many pages.
     _fill_holes(object, id, 16)
     for size in range(48, 513, 16):
@@ -35,6 +35,11 @@ def freeze_heap() -> None:
     _fill_holes(random.random, id, 32)
     for size in (16384, 4096, 1024, 256, 64, 24):
         _fill_holes(partial(_libc.malloc, size), int, size + 16)
+
+
+def trim_heap() -> None:
+    """Return the free pages inside the C heap to the kernel."""
+    _libc.malloc_trim(0)
 
 
 def _fill_holes(allocate: Callable[[], Any], get_address: Callable[[Any], int], size: int) -> None:

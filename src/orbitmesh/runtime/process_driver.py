@@ -19,6 +19,7 @@ from orbitmesh.runtime.datagrams import (
     DatagramEndpoint,
 )
 from orbitmesh.runtime.deployment import Deployment
+from orbitmesh.runtime.heap import trim_heap
 from orbitmesh.runtime.lateness import BIN_COUNT, BINS_PER_OCTAVE, LATENESS_UNIT_S
 from orbitmesh.runtime.shared_memory import SharedMemory
 from orbitmesh.runtime.status import NodeStatus
@@ -26,6 +27,8 @@ from orbitmesh.runtime.status import NodeStatus
 PAUSE_THRESHOLD_S: Final = 0.5
 """After an event that is this late in real time, the node's clock jumps to the present."""
 MAX_RECEIVE_BATCH: Final = 4096
+TRIM_INTERVAL_S: Final = 60.0
+"""Without trimming, each satellite would keep the memory of the most KV rows that it has ever held."""
 LATENESS_WEIGHT: Final = 0.05
 """The weight of each event in Environment.lateness_s."""
 MAX_LATENESS_SAMPLE_S: Final = 0.25
@@ -61,6 +64,7 @@ class ProcessDriver:
         self._read_link_faults()
         self.environment.attach_node(deployment.create_node(self.environment))
         self._publish_status(self.environment.random.random())
+        self._trim_heap(self.environment.random.random())
 
     def deliver_frame(self, source: int, destination: int, time: float, payload: bytes) -> None:
         self._endpoint.send_payload(FRAME_KIND, destination, time, payload)
@@ -143,6 +147,10 @@ class ProcessDriver:
 
     def _read_link_faults(self) -> None:
         self.environment.set_link_faults(self._shared.link_faults.read_value(self._node_id) or LinkFaults())
+
+    def _trim_heap(self, interval_share: float = 1.0) -> None:
+        self.environment.add_timer(self.environment.time + interval_share * TRIM_INTERVAL_S, self._trim_heap)
+        trim_heap()
 
     def _publish_status(self, interval_share: float = 1.0) -> None:
         environment = self.environment

@@ -44,6 +44,9 @@ class LayerRows:
     def wait_for_rows(self, row_count: int, callback: Callable[[], None]) -> None:
         self._waiters.setdefault(row_count, []).append(callback)
 
+    def clear_waiters(self) -> None:
+        self._waiters.clear()
+
 
 class StreamRows:
     """One stream's token ids, and its rows in the layers that this satellite serves."""
@@ -97,6 +100,10 @@ class KvCache:
     def release_stream(self, stream: StreamRows, expiry_time: float) -> None:
         stream.run_count -= 1
         stream.expiry_time = expiry_time
+        if not stream.run_count:
+            # No more rows can arrive, and a blocked visit would keep the stream alive in a reference cycle.
+            for rows in stream.layers.values():
+                rows.clear_waiters()
 
     def discard_unpinned(self, stream_id: str) -> None:
         if not self._streams[stream_id].run_count:

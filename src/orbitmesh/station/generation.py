@@ -83,6 +83,14 @@ class Generation:
     def has_run(self) -> bool:
         return self._run is not None
 
+    @property
+    def has_output(self) -> bool:
+        return len(self.token_ids) > len(self.request.prompt_token_ids)
+
+    @property
+    def is_moving(self) -> bool:
+        return self._migration is not None
+
     def locate_rows(self, services: GenerationServices) -> Demand:
         """Look up the stream's own rows, or else the longest cached prefix."""
         lane = services.prefixes.get_stream_lane(self.stream_id)
@@ -146,7 +154,7 @@ class Generation:
             self._repair_time = now
             run.send_credit(run.plan.stages)
 
-    def consider_migration(self) -> bool:
+    def consider_migration(self, moving_share: float) -> bool:
         """Follow the lane's new epoch, or begin a move to a better lane. Return whether a move began."""
         run, now = self._run, self._environment.now
         if run is None or not self._is_decoding or self._migration:
@@ -159,7 +167,7 @@ class Generation:
         is_urgent = has_new_members or plan.lane in self._services.directory.draining_lanes
         if now - self._migration_time < (RETRY_INTERVAL_S if is_urgent else MIGRATION_INTERVAL_S):
             return False
-        lane = self._services.chooser.find_better_lane(plan.lane, self._get_demand())
+        lane = self._services.chooser.find_better_lane(plan.lane, self._get_demand(), moving_share)
         if lane is None and not has_new_members:
             return False
         self._migration_time = now
@@ -260,8 +268,9 @@ class Generation:
     def _start_run(self, run: LaneRun, position: int) -> None:
         now, services = self._environment.now, self._services
         prefill_count = len(self.token_ids) - position
-        has_output = len(self.token_ids) > len(self.request.prompt_token_ids)
-        is_urgent = has_output and prefill_count <= MAX_URGENT_ROW_COUNT + 1 and not self._is_prefill_only
+        is_urgent = (
+            self.has_output and prefill_count <= MAX_URGENT_ROW_COUNT + 1 and not self._is_prefill_only
+        )
         if not is_urgent:
             rebuild_time = services.chooser.get_prefill_times(prefill_count)[run.plan.lane]
             if self._stalls.is_rebuild_too_late(now + rebuild_time):

@@ -78,7 +78,8 @@ class Generator:
         self._counters[name] += count
 
     def _enqueue_generation(self, generation: Generation) -> None:
-        if generation.is_stopped or (not self._queue and self._try_admission(generation)):
+        is_next = generation.has_output or not self._queue
+        if generation.is_stopped or (is_next and self._try_admission(generation)):
             return
         if len(self._queue) < MAX_QUEUE_LENGTH:
             self._queue.append((self._environment.now, generation))
@@ -91,7 +92,7 @@ class Generator:
             services is None
             or not self.is_ready
             or not self._window.has_room(len(self._running))
-            or not services.chooser.can_admit(generation.locate_rows(services))
+            or not services.chooser.can_admit(generation.locate_rows(services), generation.has_output)
         ):
             return False
         self._running.append(generation)
@@ -127,9 +128,10 @@ class Generator:
             self._start_migration()
 
     def _start_migration(self) -> None:
+        moving_count = sum(generation.is_moving for generation in self._running)
         for _ in range(min(MIGRATION_CHECKS_PER_TICK, len(self._running))):
             self._running.rotate()
-            if self._running[0].consider_migration():
+            if self._running[0].consider_migration(moving_count / len(self._running)):
                 break
 
     def _serve_queue(self) -> None:

@@ -26,7 +26,7 @@ MAX_DECODE_BOARD_SHARE = 0.75
 MEMORY_BOUND_DECODE_BOARD_SHARE = 0.92
 """The same on memory-bound boards, where a prompt position costs a tenth of a token."""
 STATION_RESERVE = 0.05
-"""The share of all stream slots that only stations below an equal share may take."""
+"""The share of all stream slots that only resumes and stations below an equal share may take."""
 CONTENTION_WEIGHT = 0.1
 """The delay that each other stream adds to a token, as a share of the stage time."""
 BACKLOG_PER_STREAM_S = 60.0
@@ -41,6 +41,8 @@ COPY_PENALTY_PER_ROW_HOP = 2e-5
 MAX_COPY_PENALTY = 0.12
 """The share of token time that a lane must gain to be worth copying KV rows to it."""
 MIGRATION_GAIN = 0.03
+MIGRATION_GAIN_PER_MOVING_SHARE = 4.0
+"""A moving stream counts on two lanes, which on a full fleet would cause further moves without end."""
 MIGRATION_MIN_SAVED_TOKEN_TIMES = 2.0
 DEGRADED_PENALTY = 0.25
 DEGRADED_TIMEOUT_S = 45.0
@@ -123,16 +125,16 @@ class LaneChooser:
         )
         return times
 
-    def can_admit(self, demand: Demand) -> bool:
-        """Return whether a new stream would be served well, without harming the running ones."""
+    def can_admit(self, demand: Demand, is_resume: bool) -> bool:
+        """Return whether a stream would be served well, without harming the running ones."""
         is_usable = self._get_usable_lanes(demand)
         stream_limits = self._get_stream_limits()
         slot_count = stream_limits.sum()
         free_count = (stream_limits - self.loads.total[:, STREAMS])[is_usable].sum()
         promised_count = self.loads.total[:, PREFILL_ONLY_STREAMS].sum()
         own_count = self.loads.own[:, [STREAMS, PREFILL_ONLY_STREAMS]].sum()
-        is_below_share = own_count < slot_count / self._station_count
-        if free_count - promised_count <= (0 if is_below_share else STATION_RESERVE * slot_count):
+        may_use_reserve = is_resume or own_count < slot_count / self._station_count
+        if free_count - promised_count <= (0 if may_use_reserve else STATION_RESERVE * slot_count):
             return False
         prefill_times = self.get_prefill_times(demand.prefill_count)[is_usable]
         is_idle = (self.loads.total[is_usable, PREFILL_POSITIONS] == 0).any()
@@ -164,19 +166,22 @@ class LaneChooser:
         direct_costs *= 1 + PREFILL_WEIGHT * prefill_times / acceptable_time
         return LaneChoice(int(direct_costs.argmin()), is_prefill_only=False)
 
-    def find_better_lane(self, lane: int, demand: Demand) -> int | None:
-        """Return a lane that is worth moving to from lane, which already counts the stream."""
+    def find_better_lane(self, lane: int, demand: Demand, moving_share: float) -> int | None:
+        """Return a lane that is worth moving to from lane, which already counts the stream.
+
+        moving_share is the share of this station's streams that are in a move.
+        """
         costs = np.where(self._get_usable_lanes(demand), self._get_entry_costs(demand), np.inf)
         costs[lane] = np.inf
         best_lane = int(costs.argmin())
         if lane in self._draining_lanes:
             return best_lane if np.isfinite(costs[best_lane]) else None
         gain = 1 - costs[best_lane] / self._get_decode_costs(demand, 0, NEAR_SAMPLE_COUNT)[lane]
-        return (
-            best_lane
-            if gain > MIGRATION_GAIN and gain * demand.remaining_count > MIGRATION_MIN_SAVED_TOKEN_TIMES
-            else None
+        min_gain = max(
+            MIGRATION_GAIN + MIGRATION_GAIN_PER_MOVING_SHARE * moving_share,
+            MIGRATION_MIN_SAVED_TOKEN_TIMES / max(demand.remaining_count, 1),
         )
+        return best_lane if gain > min_gain else None
 
     def _get_hop_counts(self, demand: Demand) -> Costs:
         if demand.location is None:
