@@ -48,4 +48,5 @@ times the slowest 1% had 2.7 to 3.5 solo stages, because lanes near the poles ha
 
 A token occupies 1.10 board-seconds instead of 0.94, and prefill had been using the waits. The median satellite's
 utilization rose from 60-65% to 70-76%, and the median time to the first token rose in three of the four runs.
-The flag is per pass, so a policy could use the overlap only on slow lanes. I did not build one.
+The flag was once carried in each pass, so that a policy could use the overlap only on slow lanes. I never built
+one, and removed the field.

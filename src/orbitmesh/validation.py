@@ -1,13 +1,21 @@
 """One-line errors for input files and for the values that pydantic rejects."""
 
+import difflib
 import tomllib
-from collections.abc import Mapping
+from collections.abc import Sequence
 from pathlib import Path
-from typing import Any
+from typing import Any, get_args
 
-from pydantic import ValidationError
+from pydantic import BaseModel, ValidationError
 
 from orbitmesh.errors import UsageError
+
+REQUIREMENTS = {
+    "model_type": "should be a table",
+    "tuple_type": "should be an array",
+    "too_short": "should not be empty",
+}
+"""Replacements, by pydantic error type, for messages that use Python's terms."""
 
 
 def read_toml_file(path: Path, source: str, fix: str = "give a readable TOML file") -> dict[str, Any]:
@@ -22,21 +30,34 @@ def read_toml_file(path: Path, source: str, fix: str = "give a readable TOML fil
         raise UsageError(f"{source}: {error}; correct the TOML syntax") from None
 
 
-def get_first_error(error: ValidationError) -> Mapping[str, Any]:
-    """A misspelled key is both unknown and missing. The unknown key is the more useful report."""
-    return min(error.errors(), key=lambda details: details["type"] != "extra_forbidden")
-
-
-def describe_validation_error(error: ValidationError) -> str:
-    """Return the key, the value and the constraint of the first error."""
-    details = get_first_error(error)
-    key, value = ".".join(map(str, details["loc"])), details["input"]
-    if details["type"] == "missing":
-        return f"{key} is missing; add it"
-    if details["type"] == "extra_forbidden":
-        return f"{key} = {value!r:.80}: unknown key; remove or rename it"
-    message: str = details["msg"].removeprefix("Value error, ")
+def describe_validation_error(
+    error: ValidationError, model: type[BaseModel], missing_fix: str = "add it"
+) -> str:
+    """Return the key, the value and the fix of the first error in the input of model."""
+    # A misspelled key is both unknown and missing. The unknown key is the more useful report.
+    details = min(error.errors(), key=lambda details: details["type"] != "extra_forbidden")
+    location, value, kind = details["loc"], details["input"], details["type"]
+    key = "".join(f"[{part}]" if isinstance(part, int) else f".{part}" for part in location)[1:]
+    message = details["msg"].removeprefix("Value error, ")
+    if kind == "missing":
+        return f"{key} is missing; {missing_fix}"
+    if kind == "extra_forbidden":
+        valid_keys = _list_keys(model, location[:-1])
+        suggestions = difflib.get_close_matches(str(location[-1]).lower(), valid_keys, n=1)
+        fix = f"did you mean {suggestions[0]}?" if suggestions else f"use one of: {', '.join(valid_keys)}"
+        return f"{key} = {value!r:.80} has an unknown key; {fix}"
     if not key:
         return message
-    is_table_error = details["type"] == "value_error" and isinstance(value, dict)
-    return f"{key}: {message}" if is_table_error else f"{key} = {value!r:.80}: {message}"
+    if kind == "value_error":
+        return f"{key}: {message}"
+    return f"{key} = {value!r:.80} is invalid; it {REQUIREMENTS.get(kind, message.partition(' ')[2])}"
+
+
+def _list_keys(model: Any, location: Sequence[str | int]) -> list[str]:
+    """Return the valid keys of the table at location."""
+    for part in location:
+        if isinstance(part, str):
+            annotation = model.model_fields[part].annotation
+            # An array of tables, or an optional table, has the table as its first argument.
+            model = next(iter(get_args(annotation)), annotation)
+    return list(model.model_fields)

@@ -58,9 +58,9 @@ def test_shorter_duration_limits_ramp_and_warmup():
         ("sessions = 0\nduration_s = 5", "sessions = 0"),
         ("sessions = 1", "duration_s is missing"),
         ("sessions = ", "TOML syntax"),
-        (VALID_TEXT + "session = 2", "session = 2: unknown key"),
+        (VALID_TEXT + "session = 2", "session = 2 has an unknown key; did you mean sessions"),
         (VALID_TEXT + "warmup_s = 5", "warmup_s = 5.0 must be less"),
-        (VALID_TEXT + "[[faults]]\nat_s = 1\naction = 'cut'\nnodes = ['a']", "faults.0: .* one of links"),
+        (VALID_TEXT + "[[faults]]\nat_s = 1\naction = 'cut'\nnodes = ['a']", r"faults\[0\]: .* one of links"),
     ],
 )
 def test_invalid_file_names_the_key(tmp_path, text, message):

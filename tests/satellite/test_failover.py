@@ -3,7 +3,7 @@
 import msgspec
 import pytest
 
-from orbitmesh.protocol.data_messages import Handoff
+from orbitmesh.protocol.data_messages import Handoff, Partial
 from tests.support.mesh_client import create_token_ids, filter_messages, open_stream, record_messages
 from tests.support.mesh_cluster import create_lane, start_mesh
 
@@ -109,17 +109,17 @@ def test_loss_of_an_expert_host_uses_the_other_replica(tiny_model, decode_mode):
     assert 17 in stream.get_satellites()
 
 
-def test_members_with_different_overlap_settings_join_no_shares(tiny_model, monkeypatch):
+def test_share_of_another_epoch_is_not_joined(tiny_model, monkeypatch):
     cluster = start_mesh(tiny_model, (create_lane(),))
 
-    def invert_overlap(network, destination, message) -> bool:
-        if not (isinstance(message, Handoff) and destination == 8 and message.header.position == 12):
+    def change_epoch(network, destination, message) -> bool:
+        if not (isinstance(message, Partial) and destination == 8 and message.position == 12):
             return True
-        header = msgspec.structs.replace(message.header, use_overlap=not message.header.use_overlap)
-        send(network, destination, msgspec.structs.replace(message, header=header))
+        value = bytes(len(message.value))
+        send(network, destination, msgspec.structs.replace(message, epoch=message.epoch + 1, value=value))
         return False
 
-    send = filter_messages(monkeypatch, invert_overlap)
+    send = filter_messages(monkeypatch, change_epoch)
     open_stream(cluster, create_token_ids(10), 10).check_reply()
     assert cluster.sum_statuses("solo_pass_total", MEMBERS) > 0
 

@@ -112,9 +112,7 @@ def test_resume_is_admitted_before_new_requests(tiny_model):
     stream.wait_for_tokens(2)
     cluster.inject("kill", [stream.station], 0.5)
     cluster.run_for(2)
-    new_streams = []
-    for seed in range(100):
-        new_streams.append(open_stream(cluster, create_token_ids(1, seed), 400))
-        cluster.run_for(0.1)
-    assert new_streams[60].error.code == "overloaded"
+    new_streams = [open_stream(cluster, create_token_ids(1, seed), 400) for seed in range(150)]
+    cluster.run_for(0.1)
+    assert new_streams[-1].error.code == "overloaded"
     stream.resume(0).wait_for_tokens(len(stream.tokens) + 10)

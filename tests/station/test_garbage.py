@@ -35,13 +35,16 @@ def test_garbage_does_not_grow_with_the_token_count(tiny_model, disable_collecti
 
 @pytest.mark.parametrize("lost_types", [(), (Mirror, RowsReply)], ids=["copied", "blocked"])
 def test_expired_rows_are_freed_without_a_collection(tiny_model, monkeypatch, disable_collection, lost_types):
+    """Member 0 restarts without its rows. It then copies them, or waits for them until the run ends."""
     cluster = start_mesh(tiny_model, (create_lane(),), "service.prefix_cache_s=1")
-    initial_count = count_stream_rows()
-    stream = open_stream(cluster, create_token_ids(30), 60)
+    stream = open_stream(cluster, create_token_ids(30), 120)
     stream.wait_for_tokens(3)
     filter_messages(monkeypatch, lambda _network, _destination, message: not isinstance(message, lost_types))
-    cluster.inject("isolate", [0], 1)
+    cluster.inject("kill", [0], 0.5)
+    cluster.run_for(0.4)
+    gc.collect()
+    expected_count = count_stream_rows() - 3
     stream.check_reply()
-    assert count_stream_rows() > initial_count
+    assert count_stream_rows() == expected_count + 4
     cluster.run_for(45)
-    assert count_stream_rows() == initial_count
+    assert count_stream_rows() == expected_count

@@ -7,6 +7,7 @@ import msgspec
 import pytest
 
 from orbitmesh.protocol.data_messages import Credit, Handoff, OpenRun, RowsReply
+from orbitmesh.station.lane_chooser import LaneChoice, LaneChooser
 from tests.support.mesh_client import (
     create_token_ids,
     delay_messages,
@@ -142,3 +143,20 @@ def test_stream_is_not_handed_to_a_lane_whose_copy_failed(tiny_model, monkeypatc
     stream.wait_for_end(1000)
     stream.check_reply()
     assert "restart_total" not in cluster.get_node(stream.station).get_status()
+
+
+def test_few_streams_leave_a_crowded_lane_at_once(tiny_model, monkeypatch):
+    cluster = start_mesh(tiny_model, (create_lane(0), create_lane(1)), "board.gflops=2")
+    with monkeypatch.context() as patch:
+        patch.setattr(LaneChooser, "can_admit", lambda *_: True)
+        patch.setattr(LaneChooser, "choose_lane", lambda *_: LaneChoice(0, is_prefill_only=False))
+        streams = [open_stream(cluster, create_token_ids(1, seed), 200) for seed in range(10)]
+        streams[-1].wait_for_tokens(1, 5)
+    delay_messages(monkeypatch, cluster, RowsReply, 0.8)
+    moving_counts = []
+    for _ in range(125):
+        cluster.run_for(0.2)
+        moved_count = cluster.sum_statuses("stream_migration_total", cluster.nodes.stations)
+        moving_counts.append(cluster.sum_statuses("run_count", [16]) - moved_count)
+    assert moved_count >= 4
+    assert max(moving_counts) <= 2

@@ -9,8 +9,9 @@ import msgspec
 
 from orbitmesh.emulation.faults import Fault, FaultAction
 from orbitmesh.model.checkpoint import Checkpoint
+from orbitmesh.model.steps import get_expert_layers
 from orbitmesh.placement.grid import ShellGrid
-from orbitmesh.placement.plan import DecodeMode, LanePlan, Plan, Stage, get_expert_layers
+from orbitmesh.placement.plan import DecodeMode, LanePlan, Plan, Stage
 from orbitmesh.placement.repair import LaneRepair
 from orbitmesh.runtime.deployment import create_deployment
 from orbitmesh.runtime.impairments import Impairments

@@ -20,7 +20,7 @@ def validate_fault_targets(workload: Workload, scenario: Scenario) -> None:
             first, second = sorted(planes)
             if first < 0 or second >= plane_count or second - first not in (1, plane_count - 1):
                 raise UsageError(
-                    f"workload {workload.name}: faults.{index}.between_planes = {list(planes)}: "
+                    f"workload {workload.name}: faults[{index}].between_planes = {list(planes)}: "
                     f"give two adjacent planes from 0 to {plane_count - 1}"
                 )
 

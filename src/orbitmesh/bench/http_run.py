@@ -4,7 +4,6 @@ import asyncio
 import gc
 import logging
 import math
-import resource
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
@@ -25,6 +24,7 @@ from orbitmesh.bench.sessions import REPLAY_TIMEOUT_S, SessionRunner
 from orbitmesh.bench.workload import Workload
 from orbitmesh.errors import UsageError
 from orbitmesh.model.checkpoint import Checkpoint, load_checkpoint
+from orbitmesh.runtime.ports import raise_descriptor_limit
 from orbitmesh.scenario.nodes import NodeDirectory
 from orbitmesh.scenario.settings import Scenario
 
@@ -55,8 +55,7 @@ def run_http_workload(
     model: str | None = None,
 ) -> None:
     """Run workload. model replaces the directory that the cluster reports, which may be on another host."""
-    _, file_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
-    resource.setrlimit(resource.RLIMIT_NOFILE, (file_limit, file_limit))
+    raise_descriptor_limit(workload.sessions)
 
     async def run(add_record: Callable[[Record], Any]) -> None:
         async with create_http_session(api_key) as session:

@@ -128,4 +128,4 @@ def _validate_workload(values: dict[str, Any], source: str) -> Workload:
     try:
         return Workload.model_validate(values)
     except ValidationError as error:
-        raise UsageError(f"workload {source}: {describe_validation_error(error)}") from error
+        raise UsageError(f"workload {source}: {describe_validation_error(error, Workload)}") from error

@@ -26,7 +26,10 @@ class Controller:
     ) -> None:
         self._environment = environment
         self._nodes = context.nodes
-        self._network = Network(environment, context)
+        self._network = network = Network(environment, context)
+        self.handle_frame = network.handle_frame
+        self.handle_terrestrial = network.handle_terrestrial
+        self.handle_link_change = network.handle_link_change
         self._lease = Lease(environment)
         self._fleet = Fleet(context, self._network)
         self._activations = ActivationHistory(context.costs.shape)
@@ -37,15 +40,6 @@ class Controller:
         self._network.subscribe(SatelliteReport, self._handle_satellite_report)
         self._network.subscribe(StationReport, self._fleet.record_station_report)
         environment.call_at(environment.now + TICK_INTERVAL_S, self._run_tick)
-
-    def handle_frame(self, neighbor: int, frame: bytes) -> None:
-        self._network.handle_frame(neighbor, frame)
-
-    def handle_terrestrial(self, source: int, payload: bytes) -> None:
-        self._network.handle_terrestrial(source, payload)
-
-    def handle_link_change(self, neighbor: int, is_up: bool) -> None:
-        self._network.handle_link_change(neighbor, is_up)
 
     def propose_lane(self, lane_plan: LanePlan) -> None:
         """Move the lane to lane_plan under a new epoch number, once this node leads and the lane is idle."""

@@ -92,9 +92,9 @@ class MigrationScheduler:
 
     def _get_interval(self, record: LaneRecord) -> float:
         failed_satellites = self._fleet.failed_satellites
-        if failed_satellites and not failed_satellites.isdisjoint(record.plan.satellite_blocks):
-            return REPAIR_INTERVAL_S
-        return REPAIR_INTERVAL_S if is_returning_home(record.plan, failed_satellites) else REVISION_INTERVAL_S
+        has_failure = not failed_satellites.isdisjoint(record.plan.satellite_blocks)
+        is_urgent = has_failure or is_returning_home(record.plan, failed_satellites)
+        return REPAIR_INTERVAL_S if is_urgent else REVISION_INTERVAL_S
 
     def _can_start(self, records: Mapping[int, LaneRecord], proposal: LanePlan) -> bool:
         """Check that the lane is idle, and that no other migration counts on the memory that it needs."""

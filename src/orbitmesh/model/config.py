@@ -107,7 +107,9 @@ def read_config_file(directory: Path) -> ConfigFile:
     try:
         file = ConfigFile.model_validate(values)
     except ValidationError as error:
-        raise UsageError(f"unsupported model {path}: {describe_validation_error(error)}") from error
+        raise UsageError(
+            f"unsupported model {path}: {describe_validation_error(error, ConfigFile)}"
+        ) from error
     for key, value, is_valid, requirement in [
         ("head_dim", file.head_size, file.head_size > 0 and file.head_size % 2 == 0, "be even and positive"),
         (

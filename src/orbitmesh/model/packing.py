@@ -16,7 +16,7 @@ import numpy as np
 from orbitmesh.model.arithmetic import Block
 from orbitmesh.model.config import ModelConfig
 from orbitmesh.model.simd import LANE_COUNT
-from orbitmesh.model.steps import get_expert_block_id, get_step_block_id
+from orbitmesh.model.steps import get_attention_block_id, get_expert_block_id, get_router_block_id
 from orbitmesh.model.tensors import TensorReader
 
 
@@ -74,10 +74,10 @@ def pack_blocks(reader: TensorReader, config: ModelConfig) -> Iterator[tuple[str
             reader.read_tensor(f"{prefix}.self_attn.o_proj.weight", hidden_size, shape.query_size),
             shape.head_group_count,
         )
-        yield get_step_block_id(2 * layer + 1, shape.layer_count), attention
+        yield get_attention_block_id(layer), attention
         gains = reader.read_tensor(f"{prefix}.post_attention_layernorm.weight", hidden_size)
         router, experts = _read_router_and_experts(reader, config, f"{prefix}.block_sparse_moe")
-        yield get_step_block_id(2 * layer + 2, shape.layer_count), pack_tensors(gains, router)
+        yield get_router_block_id(layer), pack_tensors(gains, router)
         for expert, matrices in enumerate(experts):
             yield get_expert_block_id(layer, expert), pack_tensors(*matrices)
     is_tied = config.has_tied_embedding and "lm_head.weight" not in reader.unread_names

@@ -7,7 +7,7 @@ from numpy.typing import NDArray
 
 from orbitmesh.model.checkpoint import Checkpoint
 from orbitmesh.model.kernels import EXPERT_SLICE_COUNT, Kernels
-from orbitmesh.model.steps import get_expert_block_id, get_step_block_id
+from orbitmesh.model.steps import get_attention_block_id, get_expert_block_id, get_router_block_id
 from orbitmesh.model.vocabulary import TOPIC_COUNT, create_prompt
 
 CALIBRATION_TEXT = (
@@ -36,9 +36,9 @@ def measure_activations(checkpoint: Checkpoint) -> NDArray[np.int64]:
         )
         rows = kernels.allocate_rows(len(state))
         for layer in range(shape.layer_count):
-            attention = checkpoint.get_block(get_step_block_id(2 * layer + 1, shape.layer_count))
+            attention = checkpoint.get_block(get_attention_block_id(layer))
             state += kernels.run_attention(attention, state, 0, rows, 0, shape.head_group_count)
-            router = checkpoint.get_block(get_step_block_id(2 * layer + 2, shape.layer_count))
+            router = checkpoint.get_block(get_router_block_id(layer))
             normalized, gates = kernels.run_router(router, state)
             for expert in range(shape.expert_count):
                 block = checkpoint.get_block(get_expert_block_id(layer, expert))

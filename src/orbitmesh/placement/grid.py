@@ -28,6 +28,7 @@ class ShellGrid:
         delays = np.array([contact_plan.get_link_delays(float(time)) for time in times])
         self.in_plane_delay_s = _get_mean_delay(delays[:, plane_gaps == 0])
         self.cross_plane_delay_s = _get_mean_delay(delays[:, plane_gaps > 0])
+        self.exchange_delay_s = self.cross_plane_delay_s if self.member_count == 2 else 0.0
 
     def get_distances(self, first: ArrayLike, second: ArrayLike) -> FloatArray:
         """Return the typical delay between satellite ids. The arguments broadcast."""

@@ -9,6 +9,9 @@ import msgspec
 
 from orbitmesh.model import steps
 
+FIRST_EPOCH = 1
+"""The epoch of the planner's plans, with which the satellites' disks are preloaded."""
+
 DecodeMode = Literal["sharded", "alternate", "primary"]
 """How the two members of a stage divide a decode pass.
 
@@ -19,11 +22,6 @@ primary: the first member computes and the second only stands by.
 
 ExpertHosts = tuple[tuple[tuple[int, ...], ...], ...]
 """Satellite ids, indexed [layer][expert][preference]."""
-
-
-def get_expert_layers(first_step: int, end_step: int) -> range:
-    """Return the layers whose experts step is in first_step <= step < end_step."""
-    return range(max((first_step - 1) // 2, 0), (end_step - 1) // 2)
 
 
 class Stage(msgspec.Struct, frozen=True):
@@ -93,7 +91,7 @@ class LanePlan(msgspec.Struct, frozen=True, dict=True):
         return tuple(
             index
             for index, stage in enumerate(self.stages)
-            for _ in get_expert_layers(stage.first_step, stage.end_step)
+            for _ in steps.get_expert_layers(stage.first_step, stage.end_step)
         )
 
     @cached_property

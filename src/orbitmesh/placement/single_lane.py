@@ -5,6 +5,7 @@ from itertools import pairwise
 import numpy as np
 
 from orbitmesh.model import steps
+from orbitmesh.model.steps import get_attention_step, get_expert_layers, get_step_count
 from orbitmesh.orbit.contact_plan import ContactPlan
 from orbitmesh.orbit.geometry import FloatArray
 from orbitmesh.orbit.link_graph import IntArray
@@ -17,7 +18,7 @@ from orbitmesh.placement.memory import (
     get_kv_layer_limit,
     get_stage_block_ids,
 )
-from orbitmesh.placement.plan import LanePlan, Plan, Stage, get_expert_layers
+from orbitmesh.placement.plan import FIRST_EPOCH, LanePlan, Plan, Stage
 from orbitmesh.placement.tiling import get_pairs
 from orbitmesh.scenario.costs import CostModel
 from orbitmesh.scenario.settings import Scenario
@@ -85,8 +86,8 @@ class SingleLanePlanner:
             layers = [index * layer_count // gateway_count for index in range(gateway_count + 1)]
             boundaries = [
                 0,
-                *(2 * layer + 1 for layer in layers[not has_embedding_stage :]),
-                2 * layer_count + 2,
+                *map(get_attention_step, layers[not has_embedding_stage :]),
+                get_step_count(layer_count),
             ]
             if max(np.diff(layers)) <= get_kv_layer_limit(self._scenario, costs) and all(
                 self._ledger.can_hold(0, get_stage_block_ids(*step_range, layer_count))
@@ -133,13 +134,13 @@ class SingleLanePlanner:
                         raise create_capacity_error(self._scenario, f"no satellite has room for {block_id}")
         lane = LanePlan(
             lane=0,
-            epoch=1,
+            epoch=FIRST_EPOCH,
             stages=stages,
             expert_hosts=tuple(tuple(map(tuple, layer)) for layer in hosts),
             backup_hosts=(((),) * shape.expert_count,) * shape.layer_count,
             decode_mode="primary",
             prefill_chunk_size=self._scenario.service.prefill_chunk_size
             or choose_chunk_size(self._costs, len(stages) * grid.member_count),
-            exchange_delay_s=grid.cross_plane_delay_s if grid.member_count == 2 else 0.0,
+            exchange_delay_s=grid.exchange_delay_s,
         )
         return (lane,)

@@ -7,11 +7,12 @@ from itertools import cycle, islice, pairwise
 import msgspec
 import numpy as np
 
+from orbitmesh.model.steps import get_expert_layers
 from orbitmesh.orbit.geometry import FloatArray
 from orbitmesh.placement.experts import LayerHosts, add_replicas, rearrange_experts
 from orbitmesh.placement.grid import ShellGrid
 from orbitmesh.placement.memory import get_stage_block_ids, get_total_bytes
-from orbitmesh.placement.plan import DecodeMode, LanePlan, Stage, get_expert_layers
+from orbitmesh.placement.plan import FIRST_EPOCH, DecodeMode, LanePlan, Stage
 from orbitmesh.scenario.costs import CostModel
 
 
@@ -65,13 +66,13 @@ def create_template(
         satellite_count += len(capacities)
     plan = LanePlan(
         lane=0,
-        epoch=1,
+        epoch=FIRST_EPOCH,
         stages=tuple(stages),
         expert_hosts=tuple(expert_hosts),
         backup_hosts=(((),) * shape.expert_count,) * shape.layer_count,
         decode_mode=mode,
         prefill_chunk_size=1,
-        exchange_delay_s=grid.cross_plane_delay_s if grid.member_count == 2 else 0.0,
+        exchange_delay_s=grid.exchange_delay_s,
     )
     return LaneTemplate(plan, satellite_count // grid.member_count)
 

@@ -45,7 +45,6 @@ class Credit(LazyMessage):
     plan_digest: bytes
     epoch_position: int
     """The first position that uses this epoch. Naming it keeps the head stage's members in agreement."""
-    use_overlap: bool
     successor: Successor | None = None
 
 
@@ -114,7 +113,6 @@ class PassHeader(msgspec.Struct, array_like=True, gc=False):
     """Its parity selects the member that computes when a stage is not sharded."""
     is_prefill: bool
     produces_token: bool
-    use_overlap: bool
     is_degraded: bool = False
     """Whether a stage had to do without one of its members."""
     is_urgent: bool = False
@@ -134,12 +132,11 @@ class Handoff(LazyMessage):
 
 
 class HeadResult(msgspec.Struct, array_like=True, gc=False):
-    """The best token of some vocabulary shards, and the sender's settings for the next pass."""
+    """The best token of some vocabulary shards, and the sender's turn for the next pass."""
 
     logit: float
     token_id: int
     next_turn: int
-    use_overlap: bool
 
 
 class Partial(Message):
@@ -148,8 +145,7 @@ class Partial(Message):
     run_id: int
     position: int
     epoch: int
-    use_overlap: bool
-    """With the epoch it determines the split, so only shares that agree in both may be joined."""
+    """It determines the split, so only shares of one epoch may be joined."""
     step: int
     value: bytes | HeadResult
     rows: bytes

@@ -81,6 +81,12 @@ class Network:
         packet = Packet(self._node_id, neighbor, _encode_message(message), extra_bytes)
         self._usable_links[neighbor].channel.send_packet(packet, ready_time)
 
+    def send_to_stations(self, message: Message) -> None:
+        """Send a message from a station to all the others."""
+        for station in self._context.nodes.stations:
+            if station != self._node_id:
+                self.send(station, message)
+
     def send_bundle(self, messages: Mapping[int, Message]) -> None:
         """Send messages without tensors to a group of nearby satellites, with one packet for the long route.
 

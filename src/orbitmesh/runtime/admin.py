@@ -41,7 +41,7 @@ async def read_fault(request: Request) -> Fault:
     except ApiError as error:
         raise HTTPException(error.status, str(error)) from error
     except ValidationError as error:
-        raise HTTPException(400, describe_validation_error(error)) from error
+        raise HTTPException(400, describe_validation_error(error, Fault)) from error
 
 
 def create_json_response(body: Any) -> Response:

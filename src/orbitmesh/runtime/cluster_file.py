@@ -37,7 +37,7 @@ def load_hosts(path: Path) -> tuple[Host, ...]:
     try:
         hosts = ClusterFile.model_validate(read_toml_file(path, f"--cluster {path}")).hosts
     except ValidationError as error:
-        raise UsageError(f"--cluster {path}: {describe_validation_error(error)}") from error
+        raise UsageError(f"--cluster {path}: {describe_validation_error(error, ClusterFile)}") from error
     names = [host.name for host in hosts]
     if len(set(names)) < len(names):
         raise UsageError(f"--cluster {path}: hosts.name is {names}; give each host a different name")

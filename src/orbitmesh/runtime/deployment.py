@@ -1,6 +1,5 @@
 """What both drivers prepare before any node starts, and the construction of nodes from it."""
 
-import hashlib
 from dataclasses import dataclass
 
 from orbitmesh.controller.bootstrap import create_bootstrap_transactions
@@ -16,7 +15,7 @@ from orbitmesh.placement.planner import create_plan
 from orbitmesh.protocol.context import NodeContext
 from orbitmesh.protocol.environment import Disk, Environment, Node
 from orbitmesh.protocol.transactions import Transaction
-from orbitmesh.satellite.inventory import preload_disk
+from orbitmesh.satellite.inventory import get_preload_digest, preload_disk
 from orbitmesh.satellite.node import Satellite
 from orbitmesh.scenario.costs import CostModel
 from orbitmesh.scenario.nodes import NodeDirectory
@@ -48,9 +47,7 @@ class Deployment:
         return create_bootstrap_transactions(self.initial_plan, self.context, self.placement)
 
     def get_digest(self) -> str:
-        """Return a digest of the model and the first placement."""
-        plan_digests = b"".join(lane.digest for lane in self.initial_plan)
-        return hashlib.sha256(self.checkpoint.digest.encode() + plan_digests).hexdigest()
+        return get_preload_digest(self.initial_plan, self.checkpoint).hex()
 
 
 def create_deployment(

@@ -12,6 +12,7 @@ from orbitmesh.emulation.faults import ActiveFaults, Fault, FaultRecord, create_
 from orbitmesh.emulation.node_report import NodeReport
 from orbitmesh.errors import UsageError
 from orbitmesh.model.checkpoint import Checkpoint
+from orbitmesh.placement.plan import FIRST_EPOCH
 from orbitmesh.protocol.environment import Node
 from orbitmesh.protocol.transactions import StoreCallback, Transaction
 from orbitmesh.runtime.deployment import Deployment, create_deployment
@@ -175,7 +176,7 @@ class Simulation:
     def _read_plans(self) -> None:
         (result,) = self.store.execute([self._plans.create_read_transaction()])
         for plan in self._plans.add_plans(result):
-            if plan.epoch > 1:
+            if plan.epoch > FIRST_EPOCH:
                 self.timeline.append((self.now, f"lane {plan.lane} committed epoch {plan.epoch}"))
 
     def _get_node_status(self, node: int) -> NodeStatus:

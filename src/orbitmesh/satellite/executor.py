@@ -75,7 +75,6 @@ class Executor:
                 turn=position // chunk_size,
                 is_prefill=request.start_position != len(request.token_ids) - 1,
                 produces_token=produces_token,
-                use_overlap=credit.use_overlap,
                 is_urgent=request.is_urgent,
             )
             self._admit_pass(

@@ -53,6 +53,7 @@ class ExpertStep:
     def cancel(self) -> None:
         for handle in self._handles:
             handle.cancel()
+        self._handles.clear()  # They refer to this step, and a cycle would keep the KV rows in memory.
 
     def _submit(self, duration: float, callback: Callable[..., None], *arguments: object) -> None:
         self._handles.append(self._board.submit(duration, self._visit.priority, callback, *arguments))
@@ -76,5 +77,5 @@ class ExpertStep:
     def _finish_parts(self, part_count: int) -> None:
         self._pending_count -= part_count
         if not self._pending_count:
-            self._handles.clear()  # They refer to this step, and a cycle would keep the KV rows in memory.
+            self._handles.clear()
             self._handle_done()

@@ -93,7 +93,6 @@ class Forwarder:
             token_ids=(visit.head_result.token_id,),
             turn=visit.head_result.next_turn,
             is_prefill=False,
-            use_overlap=visit.head_result.use_overlap,
             is_degraded=False,
         )
 

@@ -140,9 +140,14 @@ def _list_blocks(plan: LanePlan, satellite: int) -> list[str]:
     return [block_id for host, block_id in plan.iterate_assignments() if host == satellite]
 
 
+def get_preload_digest(plan: Plan, checkpoint: Checkpoint) -> bytes:
+    """Return a digest of the model and the first placement."""
+    return hashlib.sha256(checkpoint.digest.encode() + b"".join(lane.digest for lane in plan)).digest()
+
+
 def preload_disk(disk: Disk, satellite: int, plan: Plan, checkpoint: Checkpoint) -> None:
     """Write the satellite's part of the first placement, unless the disk already descends from it."""
-    digest = hashlib.sha256(checkpoint.digest.encode() + b"".join(lane.digest for lane in plan)).digest()
+    digest = get_preload_digest(plan, checkpoint)
     if disk.read_file(PRELOAD_FILE) == digest:
         return
     lane_plans = [lane_plan for lane_plan in plan if satellite in lane_plan.named_satellites]

@@ -61,6 +61,7 @@ class ShardedRunner(Runner):
         costs = services.context.costs
         shape = services.context.model.shape
         self._kernels = services.context.kernels
+        self._has_overlap: bool = services.context.scenario.service.overlap
         self._exchanges: list[Exchange] = []
         """The steps that were submitted to the board and are not yet joined or cancelled."""
         self._extra_bytes: dict[int, int] = {}
@@ -85,7 +86,7 @@ class ShardedRunner(Runner):
                     self.advance_visit(visit)
                 return
             del partials[visit.step]
-            if partial.epoch != header.epoch or partial.use_overlap != header.use_overlap:
+            if partial.epoch != header.epoch:
                 return
         visit.is_awaiting_share = False
         exchange.release()
@@ -117,7 +118,7 @@ class ShardedRunner(Runner):
         assert isinstance(partial.value, HeadResult)
         first, second = (partial.value, own_result) if visit.run.member_index else (own_result, partial.value)
         best = second if second.logit > first.logit else first
-        visit.head_result = HeadResult(best.logit, best.token_id, first.next_turn, first.use_overlap)
+        visit.head_result = HeadResult(best.logit, best.token_id, first.next_turn)
 
     def _start_step(self, visit: Visit) -> None:
         kind = self._computer.step_kinds[visit.step]
@@ -136,7 +137,7 @@ class ShardedRunner(Runner):
         self.advance_visit(visit)
 
     def _split_step(self, visit: Visit, unit_count: int, step_duration: float) -> UnitSplit:
-        delay = visit.plan.exchange_delay_s if visit.header.use_overlap else 0.0
+        delay = visit.plan.exchange_delay_s if self._has_overlap else 0.0
         return UnitSplit(unit_count, visit.run.member_index, step_duration, delay)
 
     def _start_attention(self, visit: Visit) -> None:
@@ -230,7 +231,7 @@ class ShardedRunner(Runner):
     def _start_head(self, visit: Visit) -> None:
         shards = UnitSplit(HEAD_SHARD_COUNT, visit.run.member_index, 1.0, 0.0)
         logit, token_id, duration = self._computer.run_head(visit, shards.first_own, shards.end_own)
-        result = HeadResult(logit, token_id, visit.next_turn, visit.run.credit.use_overlap)
+        result = HeadResult(logit, token_id, visit.next_turn)
         trace = None if visit.trace is None else self._create_entries(visit, ["head"])
         self._submit_share(Exchange(self._exchanges, visit, result, None, trace), duration)
 
@@ -294,7 +295,6 @@ class ShardedRunner(Runner):
             run.run_id,
             header.position,
             header.epoch,
-            header.use_overlap,
             visit.step,
             exchange.share,
             rows,

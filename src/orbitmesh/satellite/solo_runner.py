@@ -107,7 +107,7 @@ class SoloRunner(Runner):
 
     def _run_head(self, visit: Visit) -> float:
         logit, token_id, duration = self._computer.run_head(visit, 0, HEAD_SHARD_COUNT)
-        visit.head_result = HeadResult(logit, token_id, visit.next_turn, visit.run.credit.use_overlap)
+        visit.head_result = HeadResult(logit, token_id, visit.next_turn)
         if visit.trace is not None:
             visit.trace += self._create_entries(visit, ["head"])
         return duration

@@ -1,24 +1,17 @@
 """Reading of scenario files, with inheritance and command-line overrides."""
 
-import difflib
 import tomllib
-from collections.abc import Mapping, Sequence
+from collections.abc import Sequence
 from pathlib import Path
-from typing import Any, get_args
+from typing import Any
 
 from pydantic import ValidationError
 
 from orbitmesh.errors import UsageError
 from orbitmesh.scenario.settings import Scenario
-from orbitmesh.validation import get_first_error, read_toml_file
+from orbitmesh.validation import describe_validation_error, read_toml_file
 
 BUNDLED_DIRECTORY = Path(__file__).parent / "bundled"
-TOML_REQUIREMENTS = {
-    "model_type": "should be a table",
-    "tuple_type": "should be an array",
-    "too_short": "should not be empty",
-}
-"""Replacements, by pydantic error type, for messages that use Python's terms."""
 
 Table = dict[str, Any]
 
@@ -36,7 +29,8 @@ def load_scenario(name_or_path: str, overrides: Sequence[str] = ()) -> Scenario:
     try:
         return Scenario.model_validate(table)
     except ValidationError as error:
-        raise UsageError(f"scenario {name_or_path}: {_describe_error(get_first_error(error))}") from None
+        problem = describe_validation_error(error, Scenario, 'add it, or inherit it with extends = "lumara"')
+        raise UsageError(f"scenario {name_or_path}: {problem}") from None
 
 
 def _resolve_path(name_or_path: str, base_directory: Path) -> Path:
@@ -87,25 +81,3 @@ def _parse_override(override: str) -> Table:
     for part in reversed(key.split(".")):
         table = {part: table}
     return dict(table)
-
-
-def _describe_error(details: Mapping[str, Any]) -> str:
-    location, value = details["loc"], details["input"]
-    key = "".join(f"[{part}]" if isinstance(part, int) else f".{part}" for part in location)[1:]
-    if details["type"] == "missing":
-        return f'{key} is missing; add it, or inherit it with extends = "lumara"'
-    if details["type"] == "extra_forbidden":
-        valid_keys = _list_keys(location[:-1])
-        suggestions = difflib.get_close_matches(location[-1].lower(), valid_keys, n=1)
-        fix = f"did you mean {suggestions[0]}?" if suggestions else f"use one of: {', '.join(valid_keys)}"
-        return f"{key} = {value!r:.80} has an unknown key; {fix}"
-    requirement = TOML_REQUIREMENTS.get(details["type"], details["msg"].partition(" ")[2])
-    return f"{key} = {value!r:.80} is invalid; it {requirement}"
-
-
-def _list_keys(location: Sequence[str | int]) -> list[str]:
-    """Return the valid keys of the table at location."""
-    section: Any = Scenario
-    for part in location:
-        section = get_args(section)[0] if isinstance(part, int) else section.model_fields[part].annotation
-    return list(section.model_fields)

@@ -260,8 +260,7 @@ class Generation:
         self._run.open(self._location)
 
     def _create_run(self, plan: LanePlan, prefill_count: int) -> LaneRun:
-        use_overlap = self._services.context.scenario.service.overlap
-        run = LaneRun(self._services.registry, self, plan, self._get_end_position(), use_overlap)
+        run = LaneRun(self._services.registry, self, plan, self._get_end_position())
         self._set_load(run, prefill_count)
         return run
 

@@ -146,7 +146,7 @@ class Generator:
     def _create_services(self) -> GenerationServices:
         environment, context, directory = self._environment, self._context, self._directory
         outlook = LaneOutlook(environment, context, self._network, directory.lanes)
-        loads = LoadTable(environment, context, self._network, len(directory.lanes))
+        loads = LoadTable(environment, self._network, len(directory.lanes))
         chooser = LaneChooser(environment, context, outlook, loads, directory.draining_lanes)
         return GenerationServices(
             environment, context, directory, chooser, self._prefixes, self._registry, self._count_event

@@ -21,10 +21,9 @@ Costs = NDArray[np.float64]
 
 OVERSUBSCRIPTION = 1.15
 """A lane admits streams until its bottleneck stage stretches the token time by this factor."""
-MAX_DECODE_BOARD_SHARE = 0.75
-"""Over all lanes, admitted streams leave the rest of the board time to prompts."""
-MEMORY_BOUND_DECODE_BOARD_SHARE = 0.92
-"""The same on memory-bound boards, where a prompt position costs a tenth of a token."""
+MAX_BOARD_SHARE = 0.955
+PROMPT_POSITIONS_PER_TOKEN = 0.325
+"""Admitted streams leave board time for this much prefill, the ratio of the mean prompt to the mean reply."""
 STATION_RESERVE = 0.05
 """The share of all stream slots that only resumes and stations below an equal share may take."""
 CONTENTION_WEIGHT = 0.1
@@ -91,9 +90,6 @@ class LaneChooser:
         self._environment = environment
         self._service = context.scenario.service
         self._station_count = len(context.nodes.stations)
-        self._decode_board_share = (
-            MEMORY_BOUND_DECODE_BOARD_SHARE if context.costs.is_memory_bound else MAX_DECODE_BOARD_SHARE
-        )
         self._draining_lanes = draining_lanes
         self.outlook = outlook
         self.loads = loads
@@ -199,9 +195,9 @@ class LaneChooser:
 
     def _get_stream_limits(self) -> Costs:
         outlook = self.outlook
+        board_time = outlook.decode_board_time + PROMPT_POSITIONS_PER_TOKEN * outlook.prefill_board_time
         token_rates = np.minimum(
-            OVERSUBSCRIPTION / outlook.bottleneck[:, 0],
-            self._decode_board_share * outlook.board_count / outlook.decode_board_time,
+            OVERSUBSCRIPTION / outlook.bottleneck[:, 0], MAX_BOARD_SHARE * outlook.board_count / board_time
         )
         limits: Costs = token_rates * outlook.token_time[:, 0]
         return limits

@@ -3,7 +3,6 @@
 import numpy as np
 from numpy.typing import NDArray
 
-from orbitmesh.protocol.context import NodeContext
 from orbitmesh.protocol.data_messages import LaneLoads
 from orbitmesh.protocol.environment import Environment
 from orbitmesh.routing.network import Network
@@ -20,12 +19,9 @@ PEER_TIMEOUT_S = 5.0
 class LoadTable:
     """Each station broadcasts its own loads on change, so there is no central allocator."""
 
-    def __init__(
-        self, environment: Environment, context: NodeContext, network: Network, lane_count: int
-    ) -> None:
+    def __init__(self, environment: Environment, network: Network, lane_count: int) -> None:
         self._environment = environment
         self._network = network
-        self._peers = [station for station in context.nodes.stations if station != environment.node_id]
         self.own: NDArray[np.int64] = np.zeros((lane_count, 4), np.int64)
         self.total = self.own.copy()
         self._run_loads: dict[int, Load] = {}
@@ -56,8 +52,7 @@ class LoadTable:
         self._is_broadcast_pending = False
         lanes = np.flatnonzero(self.own.any(axis=1))
         message = LaneLoads(np.column_stack((lanes, self.own[lanes])).tolist())
-        for peer in self._peers:
-            self._network.send(peer, message)
+        self._network.send_to_stations(message)
 
     def _handle_loads(self, station: int, message: LaneLoads) -> None:
         self._remove_peer(station)

@@ -83,12 +83,7 @@ class RunRegistry:
 
 class LaneRun:
     def __init__(
-        self,
-        registry: RunRegistry,
-        listener: RunListener,
-        plan: LanePlan,
-        end_position: int,
-        use_overlap: bool,
+        self, registry: RunRegistry, listener: RunListener, plan: LanePlan, end_position: int
     ) -> None:
         self._registry = registry
         self._environment = registry.environment
@@ -98,7 +93,7 @@ class LaneRun:
         """The epochs in which a pass of this run may still be computed."""
         self.is_started = False
         run_id = self._environment.random.getrandbits(62)
-        self.credit = Credit(run_id, end_position, plan.epoch, plan.digest, 0, use_overlap)
+        self.credit = Credit(run_id, end_position, plan.epoch, plan.digest, 0)
         self._request_number = 0
         self._location: RowLocation | None = None
         self._timer: Cancellable | None = None

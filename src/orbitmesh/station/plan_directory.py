@@ -3,7 +3,7 @@
 from typing import Any, Protocol
 
 from orbitmesh.model.checkpoint import Checkpoint
-from orbitmesh.placement.plan import LanePlan
+from orbitmesh.placement.plan import FIRST_EPOCH, LanePlan
 from orbitmesh.protocol.context import NodeContext
 from orbitmesh.protocol.control_messages import StationReport
 from orbitmesh.protocol.environment import Environment
@@ -13,7 +13,6 @@ from orbitmesh.routing.network import Network
 from orbitmesh.satellite.block_server import BlockServer
 from orbitmesh.station.satellite_gateway import SatelliteGateway
 
-PRELOADED_EPOCH = 1
 POLL_INTERVAL_S = 0.5
 MAX_LANE_READ_COUNT = 32
 """With more changed lanes than this, one read of all lanes replaces a read of each."""
@@ -88,7 +87,7 @@ class PlanDirectory:
             is_first_read = not self.lanes
             for record in self._keys.decode_records(values).values():
                 self._apply_record(record)
-            if is_first_read and any(plan.epoch > PRELOADED_EPOCH for plan in self.lanes.values()):
+            if is_first_read and any(plan.epoch > FIRST_EPOCH for plan in self.lanes.values()):
                 self._gateway.announce_plans()
             self._read_changed_lanes(self._keys, self._keys.decode_revisions(values))
 

@@ -33,7 +33,6 @@ class PrefixIndex:
         self._environment = environment
         self._network = network
         self._lifetime_s = context.scenario.service.prefix_cache_s
-        self._peers = [station for station in context.nodes.stations if station != environment.node_id]
         self._prefixes: OrderedDict[tuple[str, tuple[int, ...]], list[CachedPrefix]] = OrderedDict()
         self._lanes: OrderedDict[str, int] = OrderedDict()
         network.subscribe(StreamLocation, self._record_location)
@@ -41,8 +40,7 @@ class PrefixIndex:
     def announce_stream(self, stream_id: str, lane: int) -> None:
         location = StreamLocation(stream_id, lane)
         self._record_location(self._environment.node_id, location)
-        for peer in self._peers:
-            self._network.send(peer, location)
+        self._network.send_to_stations(location)
 
     def get_stream_lane(self, stream_id: str) -> int | None:
         return self._lanes.get(stream_id)
