@@ -154,5 +154,10 @@ several planes is repaired 4 minutes later.
 Measured at a422787: two of 12,341 requests ended with `context_lost`, both in the snapshot from 5,820 s. The failure
 draw cuts off sat-32-27 and sat-32-28 in the snapshot before, and their partners in plane 31 in that one. So the
 members that returned lacked up to 10 s of rows, about 15, and their partners vanished before any copy. Only 8 missing
-rows are recomputed at decode priority. I infer that a limit of one snapshot's tokens would have saved both streams;
-that is untried, and the stations' logs of the run were not kept.
+rows are recomputed at decode priority, and I inferred that a limit of one snapshot's tokens would have saved both streams.
+
+That was wrong. Simulated with 4 streams on a lane of 4 stages and tokens of 0.8 s, each stream lacked 11 rows. Detection
+and the attempt to copy took 5.2 s. With a limit of 24 rows, all four streams began to recompute at once, and all
+ended with `generation_stalled` after 8 s instead of `context_lost`. On `lumara` the one remaining member would need
+13 s for 7 streams of 16 rows (calculated). I did not keep the change. Only a third copy of the rows, made while a
+partner is absent, would avoid these refusals.

@@ -137,10 +137,22 @@ a time, and came every 6 s at the busiest and every 12 s at one with half its lo
 330 ms. Each store request left a cycle between its timeout timer and a closure, about 35 objects per token. A
 cancelled timer now releases its callback, and saved tokens are untracked. No simulation could have shown this.
 
-## Still open
+## Memory over an orbit
 
-- A saturated host sheds load instead of collapsing; [overload.md](overload.md) has that work.
-- **Memory is not flat over an orbit.** One host of eight, with 128 satellites, went from 2.5 GB after 10 minutes to
-  5.1 GB after 97, and still held 4.3 GB of private pages 2 minutes after the load had ended. Satellites had 19 to
-  51 MB each, and in one of them half was in the C heap. A simulation with forced moves showed no growth in Python
-  objects and no cycles. I suspect fragmentation by small KV arrays and route trees; `malloc_trim` is untried.
+In the first whole orbit (a422787), one host of eight, with 128 satellites, went from 2.5 GB after 10 minutes to 5.1 GB
+after 97, and kept most of it when idle. Satellites had 19 to 51 MB each, half of it in the C heap.
+
+I suspected fragmentation, because a simulation showed no garbage. That simulation ran on later code. Microbenchmarks
+of route trees, kernels and datagrams between hosts showed no leak, and neither did `mallinfo2` in live satellites after
+20 emulated minutes. What pointed elsewhere was the split between the heap and mapped memory: it matched that of KV
+rows, and mapped memory cannot fragment. The same simulation at a422787 left 154 `StreamRows` and 369 `RowCopy` objects
+as garbage after 24 streams. A copy kept its cancelled timer, the timer kept the copy's method, and a satellite almost
+never runs a full collection. The change to timers above had fixed it unnoticed.
+
+| Further change | Effect by itself |
+| --- | --- |
+| Drop a closed stream's waiting passes, and a cancelled experts step's handles | The same kind of cycle after faults; a test counts the live `StreamRows` |
+| `malloc_trim` once a minute | 0.4 to 2.8 MB less in each of five satellites, in one call each |
+| Cache 16 antenna assignments instead of 64 | About 1 MB per process (estimated) |
+
+Memory still rises for the first half hour, as each satellite copies the inherited pages that its roles touch.

@@ -24,7 +24,9 @@ become 196 from 130 to 250 s; the figures cover 160 to 250 s.
 | 0.8 | 68.3 | 778 ms | 1.8 / 3.3 |
 | 0.7 | 62.4 | 743 ms | 1.3 / 2.9 |
 
-I chose 0.75, because 0.7 leaves `chat` only about 5% of spare slots (calculated).
+I chose 0.75, because 0.7 leaves `chat` only about 5% of spare slots (calculated). Memory-bound boards later got their
+own share of 0.92 ([turns.md](turns.md)). Both follow from one rule, which is now the code: 95.5% of the board time,
+with `chat`'s 0.325 prompt positions charged to each token.
 
 ## A signal of host delay
 
@@ -70,11 +72,48 @@ times its own lateness.
 
 Afterwards the same run on the same hosts had no refusal, and the slow host was 89% idle after a later run.
 
+## A surge that did not end
+
+Measured on one 32-core host: `lumara`, 400 sessions that become 1,600 from 130 to 220 s. p99 ITL went from 762 to
+1,335 ms, output fell, and 80 s after the surge neither had recovered. I blamed the 270 refusals per second. They cost
+the stations only 1.3 cores. Counters from a second run, read every 10 s, showed the cause:
+
+| Per second, or at that time | Before the surge | Old code, 196 s | Old code, 268 s | New code, 198 s |
+| --- | --- | --- | --- | --- |
+| Stream moves | Under 1 | 16 | 11 | 2 |
+| Copied rows | 24,000 | 248,000 | 216,000 | 48,000 |
+| Relayed packets | 32,000 | 243,000 | 223,000 | 71,000 |
+| Streams, and their runs | 346, 347 | 317, 456 | 337, 461 | 434, 453 |
+| Tokens | 498 | 390 | 428 | 558 |
+
+On a full lane one more stream costs about 12%, so any free slot is worth a move. A moving stream counts on both
+lanes until its copy ends. Its old lane therefore still looked full to the streams beside it, and its new lane became
+too full for those already there. The duplicates took the free slots, so admission stopped, and their copies slowed
+each other, which kept more of them in progress. That state sustains itself at the normal load. Events were late only
+in the tail, so the congestion window never closed. The simulated surge above missed it, probably because a move on
+`strip` crosses few links and ends quickly.
+
+| Option | Verdict |
+| --- | --- |
+| Count a moving stream only on its new lane | Not built. Its old lane would admit into a slot that is not free yet, and each freed slot would still start a chain of moves |
+| A fixed limit on moves in progress | Not built. A stream on a lane that turns polar would wait behind moves that gain 4% |
+| **Require 3% plus four times the share of the station's streams that are moving** | Chosen. Small gains stop first, and a closed lane is exempt |
+
+In a test with 10 streams on one of two lanes, 9 moved at once and 7 of them moved back within 25 s. Now 5 move, at
+most 2 at a time. Two smaller changes are in the same commit, and were not measured by themselves: `Retry-After` is
+10 s instead of 2 s for `overloaded`, which took refusals to about 73 per second, and a resume skips the queue and may use the
+reserve. In the old run, a stream that had been shed waited 122 s behind new requests.
+
+| Measured, one run each | p99 ITL before / during / after the surge (ms) | Tokens/s before / during | p99 lateness |
+| --- | --- | --- | --- |
+| Old code | 762 / 1,335 / not recovered | 482 / 435 | 72 ms |
+| New code | 765 / 777 to 806 / 813 to 827 | 482 / 504 to 565 | 2.5 ms |
+
+The host's processors also got about 15% faster during the second run, for reasons outside it, which explains part
+of the lower lateness but not the counters.
+
 ## Still open
 
 - The window cannot tell its own load from another program's. With two more clusters starting on the same host, and
   tests running, `lumara-fast` refused 421 connections in 80 s.
-- After the loss of a whole host, contexts are recomputed at once although their rows return with the host 25 s
-  later. That holds output a quarter below normal for minutes.
-- A surge on one real host is worse than the simulated one above (`docs/performance.md`). The host saturates, with
-  about 270 refusals per second to serve as well. I did not find out why it stays slow afterwards.
+- After the loss of a whole host, contexts are recomputed at once, even if their rows return with the host 25 s later.
