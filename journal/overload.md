@@ -99,7 +99,7 @@ in the tail, so the congestion window never closed. The simulated surge above mi
 | A fixed limit on moves in progress | Not built. A stream on a lane that turns polar would wait behind moves that gain 4% |
 | **Require 3% plus four times the share of the station's streams that are moving** | Chosen. Small gains stop first, and a closed lane is exempt |
 
-In a test with 10 streams on one of two lanes, 9 moved at once and 7 of them moved back within 25 s. Now 5 move, at
+In a test with 10 streams on one of two lanes, 9 moved at once, and 4 more moves followed within 25 s. Now 5 move, at
 most 2 at a time. Two smaller changes are in the same commit, and were not measured by themselves: `Retry-After` is
 10 s instead of 2 s for `overloaded`, which took refusals to about 73 per second, and a resume skips the queue and may use the
 reserve. In the old run, a stream that had been shed waited 122 s behind new requests.
