@@ -33,7 +33,7 @@ def test_promises_hold_on_a_memory_bound_board(tiny_model, seed):
 def test_promises_hold_while_streams_change_lanes_continually(tiny_model, monkeypatch, seed):
     """The other runs have few handovers, so their faults rarely coincide with one."""
 
-    def choose_other_lane(chooser, lane, demand):
+    def choose_other_lane(chooser, lane, demand, _moving_share):
         lanes = [other for other in chooser._get_usable_lanes(demand).nonzero()[0].tolist() if other != lane]
         return chooser._environment.random.choice(lanes) if lanes else None
 
