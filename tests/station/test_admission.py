@@ -79,7 +79,8 @@ def test_late_hosts_close_admission_which_then_reopens_slowly(tiny_model):
 
 
 @pytest.mark.parametrize(
-    ("lateness_s", "stream_count", "error_code"), [(0.0, 4, None), (0.1, 3, None), (0.1, 4, "overloaded")]
+    ("lateness_s", "stream_count", "error_code"),
+    [(0.0, 4, None), (0.02, 3, None), (0.02, 4, "overloaded")],
 )
 def test_late_hosts_shed_a_stream_that_lost_its_lane(tiny_model, lateness_s, stream_count, error_code):
     cluster = start_mesh(tiny_model, (create_lane(0), create_lane(1)))
@@ -116,3 +117,38 @@ def test_resume_is_admitted_before_new_requests(tiny_model):
     cluster.run_for(0.1)
     assert new_streams[-1].error.code == "overloaded"
     stream.resume(0).wait_for_tokens(len(stream.tokens) + 10)
+
+
+def test_late_satellites_slow_prompts_and_not_tokens(tiny_model):
+    first_token_delays, gaps = [], []
+    for lateness_s in (0.0, 0.01):
+        cluster = start_mesh(tiny_model, (create_lane(),))
+        set_host_lateness(cluster, lateness_s)
+        stream = open_stream(cluster, create_token_ids(40), 10)
+        stream.check_reply()
+        first_token_delays.append(stream.times[0] - stream.open_time)
+        gaps.append(stream.get_max_gap())
+    assert first_token_delays[1] > 2 * first_token_delays[0]
+    assert gaps[1] == pytest.approx(gaps[0], abs=0.01)
+
+
+@pytest.mark.parametrize(("lateness_s", "restart_count"), [(0.0, 1), (0.1, 0)])
+def test_late_hosts_get_more_time_for_a_token(tiny_model, lateness_s, restart_count):
+    cluster = start_mesh(tiny_model, (create_lane(),))
+    stream = open_stream(cluster, create_token_ids(2), 200)
+    set_host_lateness(cluster, lateness_s)
+    cluster.run_for(2.5)
+    cluster.inject("pause", [1, 9], 1.5)
+    stream.check_reply()
+    assert cluster.sum_statuses("restart_total", [stream.station]) == restart_count
+
+
+def test_silence_does_not_end_congestion(tiny_model):
+    cluster = start_mesh(tiny_model, (create_lane(),))
+    set_host_lateness(cluster, 0.1)
+    stream = open_stream(cluster, create_token_ids(2), 3)
+    stream.check_reply()
+    cluster.run_for(5)
+    assert cluster.sum_statuses("is_host_congested", [stream.station])
+    set_host_lateness(cluster, 0.0)
+    assert count_admitted_streams(cluster, 4) == 4

@@ -11,7 +11,7 @@ from orbitmesh.routing.duplicates import WINDOW_SIZE, DuplicateFilter
 from orbitmesh.routing.frames import Frame, Packet, encode_frame
 
 ACKNOWLEDGEMENT_DELAY_S: Final = 0.015
-MAX_LAZY_DELAY_S: Final = 0.1
+MAX_LAZY_DELAY_S: Final = 0.2
 LAZY_BUDGET_SHARE: Final = 0.125
 """A lazy packet's acknowledgement and timeouts wait this share of a token's time budget longer."""
 TIMER_SLACK_S: Final = 0.003

@@ -4,11 +4,16 @@ from collections.abc import Callable
 from typing import Any, Final
 
 from orbitmesh.protocol.context import NodeContext
-from orbitmesh.protocol.environment import Cancellable, Environment
+from orbitmesh.protocol.environment import MAX_LATENESS_S, Cancellable, Environment
 
 PREFILL_PRIORITY: Final = 1e9
 """Added to a prefill chunk's fair-queueing tag. A decode pass's priority is its arrival time."""
 STARVATION_TIMEOUT_S: Final = 1.0
+PACING_LATENESS_S: Final = MAX_LATENESS_S / 3
+PACING_FACTOR: Final = 12.0
+MAX_PACING_DELAY_S: Final = 0.1
+"""A satellite that is later than PACING_LATENESS_S extends each prefill operation, so that prompts use only
+the CPU that tokens leave on its host (journal/overload.md)."""
 
 
 class PrefillOperation:
@@ -65,7 +70,8 @@ class BoardScheduler:
             work = (duration * self._flops_per_s, 0.0)
             return self._run_operation(work, priority, callback, *arguments)
         operation = PrefillOperation(self._pending, duration, priority, callback, arguments)
-        self._start_prefill(operation, priority)
+        excess_s = max(self._environment.lateness_s - PACING_LATENESS_S, 0.0)
+        self._start_prefill(operation, priority, min(PACING_FACTOR * excess_s, MAX_PACING_DELAY_S))
         if not self._is_check_armed:
             self._progress_time = self._environment.now
             self._arm_check()
@@ -81,8 +87,8 @@ class BoardScheduler:
         """Occupy the board irrevocably and return the end time, or None if an older pass has work ready."""
         return self._commit_operation((duration * self._flops_per_s, 0.0), priority)
 
-    def _start_prefill(self, operation: PrefillOperation, priority: float) -> None:
-        work = (operation.duration * self._flops_per_s, 0.0)
+    def _start_prefill(self, operation: PrefillOperation, priority: float, delay_s: float = 0.0) -> None:
+        work = ((operation.duration + delay_s) * self._flops_per_s, 0.0)
         operation.handle = self._run_operation(work, priority, self._finish_prefill, operation)
         self._pending[operation] = None
 

@@ -1,8 +1,9 @@
 """A limit on a station's running generations that follows the CPU load of the satellites' hosts."""
 
 import math
+from statistics import median_low
 
-from orbitmesh.protocol.data_messages import PrefillProgress, TokenReport
+from orbitmesh.protocol.data_messages import PrefillProgress, RunOpened, TokenReport
 from orbitmesh.protocol.environment import MAX_LATENESS_S, Environment
 from orbitmesh.routing.network import Network
 
@@ -11,22 +12,31 @@ MIN_SIZE = 3
 MIN_GROWTH = 0.5
 GROWTH_SHARE = 0.02
 """Per update. All stations grow at once, and the signal lags by a few updates."""
+ROUND_TRIP_EVENT_COUNT = 30
+"""A request and its reply wait for about this many late satellites."""
 
 
 class CongestionWindow:
     """The hosts are congested while most reports come from late satellites.
 
     The window then closes, and afterwards grows slowly from the number of generations that survived.
+    Silence changes nothing, because saturated hosts may deliver no report at all.
     """
 
     def __init__(self, environment: Environment, network: Network) -> None:
         self._environment = environment
-        self.is_congested = False
+        self.host_delay_s = 0.0
+        """The time by which congestion delays a reply. Earlier retries would add to the congestion."""
         self._size = math.inf
-        self._late_majority = 0
+        self._lateness_samples: list[float] = []
         self._update_time = environment.now
         network.subscribe(TokenReport, self._record_report)
         network.subscribe(PrefillProgress, self._record_report)
+        network.subscribe(RunOpened, self._record_report)
+
+    @property
+    def is_congested(self) -> bool:
+        return self.host_delay_s > 0
 
     def has_room(self, running_count: int) -> bool:
         return running_count < MIN_SIZE or (running_count < self._size and not self.is_congested)
@@ -40,9 +50,11 @@ class CongestionWindow:
             return
         if self.is_congested:
             self._size = running_count
-        self.is_congested = self._late_majority > 0
+        if self._lateness_samples:
+            excess_s = max(median_low(self._lateness_samples) - MAX_LATENESS_S, 0.0)
+            self.host_delay_s = ROUND_TRIP_EVENT_COUNT * excess_s
         self._size += max(MIN_GROWTH, GROWTH_SHARE * self._size)
-        self._late_majority, self._update_time = 0, now
+        self._lateness_samples, self._update_time = [], now
 
-    def _record_report(self, _satellite: int, report: TokenReport | PrefillProgress) -> None:
-        self._late_majority += 1 if report.lateness_s > MAX_LATENESS_S else -1
+    def _record_report(self, _satellite: int, report: TokenReport | PrefillProgress | RunOpened) -> None:
+        self._lateness_samples.append(report.lateness_s)

@@ -144,7 +144,7 @@ class Generation:
         elif run is None:
             if now - self._open_time > (COPY_RETRY_INTERVAL_S if self._lost_row_count else RETRY_INTERVAL_S):
                 self._open_run()
-        elif run.is_started and self._stalls.is_run_stalled(now) and not self._is_out_of_credit(run):
+        elif self._needs_restart(run):
             self._services.count_event("restart_total", 1)
             self._log_run(run, "restarts after a timeout")
             self._stalls.record_restart()
@@ -234,8 +234,9 @@ class Generation:
             *(self.stream_id, event, run.plan.lane, len(self.token_ids) - 1, run.opening.describe_stages()),
         )
 
-    def _is_out_of_credit(self, run: LaneRun) -> bool:
-        return self._is_decoding and len(self.token_ids) > run.credit.end_position
+    def _needs_restart(self, run: LaneRun) -> bool:
+        is_out_of_credit = self._is_decoding and len(self.token_ids) > run.credit.end_position
+        return run.is_started and not is_out_of_credit and self._stalls.is_run_stalled(run.get_timeout_time())
 
     def _get_own_location(self, plan: LanePlan) -> RowLocation:
         return RowLocation(self.stream_id, plan, len(self.token_ids) - 1)

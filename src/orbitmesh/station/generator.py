@@ -32,8 +32,8 @@ class Generator:
         self._environment = environment
         self._context = context
         self._network = network
-        self._registry = RunRegistry(environment, network)
         self._window = CongestionWindow(environment, network)
+        self._registry = RunRegistry(environment, network, self._window)
         self._prefixes = PrefixIndex(environment, context, network)
         self._directory = PlanDirectory(environment, context, network, checkpoint, self)
         self._services: GenerationServices | None = None

@@ -19,6 +19,7 @@ from orbitmesh.protocol.data_messages import (
 from orbitmesh.protocol.environment import Cancellable, Environment
 from orbitmesh.protocol.streams import StreamRequest
 from orbitmesh.routing.network import Network
+from orbitmesh.station.congestion_window import CongestionWindow
 from orbitmesh.station.run_opening import RESEND_INTERVAL_S, RunOpening
 
 RunReply = RunOpened | RunRejected | PrefillProgress | TokenReport
@@ -69,8 +70,9 @@ class RunListener(Protocol):
 class RunRegistry:
     """Delivers the satellites' replies to the open runs."""
 
-    def __init__(self, environment: Environment, network: Network) -> None:
+    def __init__(self, environment: Environment, network: Network, window: CongestionWindow) -> None:
         self.environment = environment
+        self.window = window
         self.network = network
         self.runs: dict[int, LaneRun] = {}
         for message_type in get_args(RunReply):
@@ -117,7 +119,7 @@ class LaneRun:
             self._send_requests(location)
         else:
             self._registry.network.send_bundle(self._create_requests(self.plan.stages, location, None))
-        self._timer = self._environment.call_at(now + RESEND_INTERVAL_S, self._check_replies)
+        self._schedule_check()
 
     def start(self, position: int, is_urgent: bool) -> None:
         self.is_started = True
@@ -159,6 +161,10 @@ class LaneRun:
         self._registry.network.send_bundle(
             dict.fromkeys(self.plan.stage_indexes, CloseRun(self.credit.run_id, is_handover))
         )
+
+    def get_timeout_time(self) -> float:
+        """Return the time against which the run's deadlines are checked. It lags while the hosts do."""
+        return self._environment.now - self._registry.window.host_delay_s
 
     def handle_reply(self, satellite: int, reply: RunReply) -> None:
         if isinstance(reply, TokenReport):
@@ -210,21 +216,24 @@ class LaneRun:
                 )
         return requests
 
+    def _schedule_check(self) -> None:
+        delay_s = RESEND_INTERVAL_S + self._registry.window.host_delay_s
+        self._timer = self._environment.call_at(self._environment.now + delay_s, self._check_replies)
+
     def _check_replies(self) -> None:
-        now = self._environment.now
-        if self.opening.has_failed_stage(now):
+        if self.opening.has_failed_stage(self.get_timeout_time()):
             self._listener.handle_run_failure(self)
             return
-        self._timer = self._environment.call_at(now + RESEND_INTERVAL_S, self._check_replies)
+        self._schedule_check()
         self._check_quorum()
         if self._is_opening:
             self._send_requests(self._location)
 
     def _check_quorum(self) -> None:
         now, opening = self._environment.now, self.opening
-        if not opening.has_quorum(now):
+        if not opening.has_quorum(self.get_timeout_time()):
             return
-        if not opening.has_pending_member(now) or self._has_straggler_timeout_expired:
+        if not opening.has_pending_member(self.get_timeout_time()) or self._has_straggler_timeout_expired:
             self._stop_timer()
             self._is_opening = False
             self._listener.handle_opened(self)
