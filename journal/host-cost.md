@@ -151,7 +151,7 @@ never runs a full collection. The change to timers above had fixed it unnoticed.
 
 | Further change | Effect by itself |
 | --- | --- |
-| Drop a closed stream's waiting passes, and a cancelled experts step's handles | The same kind of cycle after faults; a test counts the live `StreamRows` |
+| Drop a closed stream's waiting passes, and a cancelled experts step's handles | The same kind of cycle after faults; a test of the first counts the live `StreamRows` |
 | `malloc_trim` once a minute | 0.4 to 2.8 MB less in each of five satellites, in one call each |
 | Cache 16 antenna assignments instead of 64 | About 1 MB per process (estimated) |
 

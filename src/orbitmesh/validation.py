@@ -11,9 +11,9 @@ from pydantic import BaseModel, ValidationError
 from orbitmesh.errors import UsageError
 
 REQUIREMENTS = {
-    "model_type": "should be a table",
-    "tuple_type": "should be an array",
-    "too_short": "should not be empty",
+    "model_type": "be a table",
+    "tuple_type": "be an array",
+    "too_short": "not be empty",
 }
 """Replacements, by pydantic error type, for messages that use Python's terms."""
 
@@ -50,7 +50,9 @@ def describe_validation_error(
         return message
     if kind == "value_error":
         return f"{key}: {message}"
-    return f"{key} = {value!r:.80} is invalid; it {REQUIREMENTS.get(kind, message.partition(' ')[2])}"
+    _, should, requirement = message.partition(" should ")
+    problem = f"it{should}{REQUIREMENTS.get(kind, requirement)}" if should else message
+    return f"{key} = {value!r:.80} is invalid; {problem}"
 
 
 def _list_keys(model: Any, location: Sequence[str | int]) -> list[str]:

@@ -10,7 +10,7 @@ import pytest
 
 from orbitmesh.api import limits
 from tests.support.api_requests import CHAT_PATH, assert_error, create_body, parse_events
-from tests.support.fake_station import wait_until
+from tests.support.cluster import wait_until
 
 
 def open_socket(station):

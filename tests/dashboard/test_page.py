@@ -7,7 +7,8 @@ from playwright.sync_api import expect, sync_playwright
 
 from orbitmesh.emulation.faults import Fault
 from orbitmesh.protocol.streams import StreamError
-from tests.support.fake_station import get_token_text, wait_until
+from tests.support.cluster import wait_until
+from tests.support.fake_station import get_token_text
 
 CHROMIUM_PATH = shutil.which("chromium")
 COUNT_PAINTED_PIXELS = """canvas => canvas.getContext("2d").getImageData(0, 0, canvas.width, canvas.height)

@@ -5,7 +5,7 @@ import pytest
 
 from orbitmesh.protocol.streams import StreamError
 from tests.support.api_requests import MESSAGES, parse_events
-from tests.support.fake_station import wait_until
+from tests.support.cluster import wait_until
 
 CHAT = {"station": 0, "messages": MESSAGES, "max_tokens": 5}
 

@@ -2,8 +2,8 @@
 
 import pytest
 
-from orbitmesh.protocol.data_messages import RowsRequest
-from tests.support.mesh_client import create_token_ids, open_stream, record_messages
+from orbitmesh.protocol.data_messages import OpenRun, RowsRequest, RunOpened
+from tests.support.mesh_client import create_token_ids, delay_messages, open_stream, record_messages
 from tests.support.mesh_cluster import create_lane, start_mesh
 
 SLOW_BOARD = "board.gflops=2"
@@ -80,15 +80,20 @@ def test_late_hosts_close_admission_which_then_reopens_slowly(tiny_model):
 
 @pytest.mark.parametrize(
     ("lateness_s", "stream_count", "error_code"),
-    [(0.0, 4, None), (0.02, 3, None), (0.02, 4, "overloaded")],
+    [(0.0, 4, None), (0.1, 3, None), (0.1, 4, "overloaded")],
 )
-def test_late_hosts_shed_a_stream_that_lost_its_lane(tiny_model, lateness_s, stream_count, error_code):
+@pytest.mark.parametrize("pause_s", [4, 30])
+def test_late_hosts_shed_a_stream_that_lost_its_lane(
+    tiny_model, pause_s, lateness_s, stream_count, error_code
+):
     cluster = start_mesh(tiny_model, (create_lane(0), create_lane(1)))
     streams = [open_stream(cluster, create_token_ids(2, seed), 100) for seed in range(stream_count)]
     streams[-1].wait_for_tokens(1)
     set_host_lateness(cluster, lateness_s)
     streams[0].wait_for_tokens(12)
-    cluster.inject("pause", cluster.initial_plan[min(streams[0].get_satellites()) // 16].stages[1].members, 4)
+    cluster.inject(
+        "pause", cluster.initial_plan[min(streams[0].get_satellites()) // 16].stages[1].members, pause_s
+    )
     streams[0].wait_for_end(60)
     assert (streams[0].error and streams[0].error.code) == error_code
 
@@ -121,7 +126,7 @@ def test_resume_is_admitted_before_new_requests(tiny_model):
 
 def test_late_satellites_slow_prompts_and_not_tokens(tiny_model):
     first_token_delays, gaps = [], []
-    for lateness_s in (0.0, 0.01):
+    for lateness_s in (0.0, 0.012):
         cluster = start_mesh(tiny_model, (create_lane(),))
         set_host_lateness(cluster, lateness_s)
         stream = open_stream(cluster, create_token_ids(40), 10)
@@ -132,23 +137,28 @@ def test_late_satellites_slow_prompts_and_not_tokens(tiny_model):
     assert gaps[1] == pytest.approx(gaps[0], abs=0.01)
 
 
-@pytest.mark.parametrize(("lateness_s", "restart_count"), [(0.0, 1), (0.1, 0)])
-def test_late_hosts_get_more_time_for_a_token(tiny_model, lateness_s, restart_count):
+@pytest.mark.parametrize(("lateness_s", "is_repeated"), [(0.0, True), (0.1, False)])
+def test_late_hosts_get_one_request_to_open_a_run(tiny_model, monkeypatch, lateness_s, is_repeated):
     cluster = start_mesh(tiny_model, (create_lane(),))
-    stream = open_stream(cluster, create_token_ids(2), 200)
     set_host_lateness(cluster, lateness_s)
+    open_stream(cluster, create_token_ids(2), 400)
     cluster.run_for(2.5)
-    cluster.inject("pause", [1, 9], 1.5)
-    stream.check_reply()
-    assert cluster.sum_statuses("restart_total", [stream.station]) == restart_count
+    delay_messages(monkeypatch, cluster, RunOpened, 2.5)
+    requests = record_messages(monkeypatch, OpenRun)
+    stream = open_stream(cluster, create_token_ids(2, 1), 3)
+    stream.wait_for_end()
+    assert (sum(request.start_position is None for request in requests) > 4) == is_repeated
+    assert (stream.error is not None) == is_repeated
 
 
-def test_silence_does_not_end_congestion(tiny_model):
+def test_silence_ends_congestion_only_in_an_idle_station(tiny_model):
     cluster = start_mesh(tiny_model, (create_lane(),))
     set_host_lateness(cluster, 0.1)
-    stream = open_stream(cluster, create_token_ids(2), 3)
-    stream.check_reply()
+    stream = open_stream(cluster, create_token_ids(2), 400)
+    cluster.run_for(2.5)
+    cluster.inject("pause", [0, 8, 1, 9])
     cluster.run_for(5)
     assert cluster.sum_statuses("is_host_congested", [stream.station])
-    set_host_lateness(cluster, 0.0)
-    assert count_admitted_streams(cluster, 4) == 4
+    stream.wait_for_end()
+    cluster.run_for(2.5)
+    assert not cluster.sum_statuses("is_host_congested", [stream.station])

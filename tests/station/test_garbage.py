@@ -19,7 +19,7 @@ def disable_collection():
 
 
 def count_stream_rows():
-    return sum(isinstance(instance, StreamRows) for instance in gc.get_objects())
+    return sum(type(instance) is StreamRows for instance in gc.get_objects())
 
 
 def test_garbage_does_not_grow_with_the_token_count(tiny_model, disable_collection):

@@ -1,13 +1,12 @@
 """A simulated cluster that runs only the control plane, with the stations' use of epochs set by the test."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 from dataclasses import dataclass, field
 from typing import Any
 
 import msgspec
 
 from orbitmesh.controller.node import Controller
-from orbitmesh.emulation.faults import Fault, FaultAction
 from orbitmesh.model.checkpoint import Checkpoint
 from orbitmesh.placement.plan import LanePlan, Stage
 from orbitmesh.protocol.context import NodeContext
@@ -17,12 +16,11 @@ from orbitmesh.protocol.transactions import Transaction
 from orbitmesh.routing.network import Network
 from orbitmesh.runtime.deployment import Deployment, create_deployment
 from orbitmesh.runtime.impairments import Impairments
-from orbitmesh.runtime.simulator import Simulation
 from orbitmesh.satellite.inventory import Inventory
 from orbitmesh.scenario.loading import load_scenario
 from orbitmesh.station.plan_directory import PlanDirectory
+from tests.support.stepped_simulation import SteppedSimulation
 
-POLL_STEP_S = 0.1
 LANE_MEMBERS = (((8, 16), (9, 17)), ((10, 18), (11, 19)))
 """By lane, the members of its two stages."""
 SPARE = 24
@@ -91,7 +89,7 @@ class ControlDeployment(Deployment):
         return super().create_node(environment)
 
 
-class ControlCluster(Simulation):
+class ControlCluster(SteppedSimulation):
     """`small` with two fixed lanes, or with the planner's if is_planned."""
 
     def __init__(
@@ -118,21 +116,8 @@ class ControlCluster(Simulation):
             5,
         )
 
-    def run_for(self, duration_s: float) -> None:
-        self.run_until(self.now + duration_s)
-
-    def wait_until(self, predicate: Callable[[], Any], timeout_s: float) -> None:
-        deadline = self.now + timeout_s
-        while not predicate():
-            assert self.now < deadline, f"timeout after {timeout_s} s: {list(self.timeline)}"
-            self.run_for(POLL_STEP_S)
-
     def wait_for_phase(self, phase: str, timeout_s: float, lane: int = 0) -> None:
         self.wait_until(lambda: self.get_record(lane).phase == phase, timeout_s)
-
-    def inject(self, action: FaultAction, nodes: Sequence[int], duration_s: float | None = None) -> None:
-        names = tuple(map(self.nodes.get_name, nodes))
-        self.inject_fault(Fault(action=action, nodes=names, duration_s=duration_s))
 
     def propose_lane(self, plan: LanePlan) -> None:
         leader = self.get_leaders()[0]

@@ -4,7 +4,6 @@ import asyncio
 import contextlib
 import socket
 import threading
-import time
 from dataclasses import dataclass, field
 from types import SimpleNamespace
 
@@ -18,13 +17,6 @@ NOT_FOUND = StreamError("stream_not_found", "No such stream.")
 
 def get_token_text(sequence_number):
     return f"<b>é{sequence_number} "
-
-
-def wait_until(condition, timeout_s=30.0):
-    deadline = time.monotonic() + timeout_s
-    while not condition():
-        assert time.monotonic() < deadline, "the condition did not become true before the timeout"
-        time.sleep(0.01)
 
 
 @contextlib.contextmanager

@@ -1,13 +1,12 @@
 """A simulated `small` cluster of complete nodes."""
 
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Iterable, Sequence
 from dataclasses import replace
 from itertools import pairwise
 from typing import Any
 
 import msgspec
 
-from orbitmesh.emulation.faults import Fault, FaultAction
 from orbitmesh.model.checkpoint import Checkpoint
 from orbitmesh.model.steps import get_expert_layers
 from orbitmesh.placement.grid import ShellGrid
@@ -15,10 +14,9 @@ from orbitmesh.placement.plan import DecodeMode, LanePlan, Plan, Stage
 from orbitmesh.placement.repair import LaneRepair
 from orbitmesh.runtime.deployment import create_deployment
 from orbitmesh.runtime.impairments import Impairments
-from orbitmesh.runtime.simulator import Simulation
 from orbitmesh.scenario.loading import load_scenario
+from tests.support.stepped_simulation import SteppedSimulation
 
-POLL_INTERVAL_S = 0.02
 RELIABLE_LINKS = ("links.failure_probability=0", "links.frame_loss_probability=0")
 MEMORY_BOUND_BOARD = ("board.gflops=500", "board.memory_bandwidth_gb_s=25")
 IDLE_KEYS = (
@@ -35,7 +33,7 @@ IDLE_KEYS = (
 """The status fields that are zero in an idle cluster."""
 
 
-class MeshCluster(Simulation):
+class MeshCluster(SteppedSimulation):
     def __init__(
         self,
         checkpoint: Checkpoint,
@@ -53,19 +51,6 @@ class MeshCluster(Simulation):
         super().__init__(scenario, checkpoint, placement, seed, impairments, deployment)
         self.checkpoint = checkpoint
         self.nodes = self.context.nodes
-
-    def run_for(self, duration_s: float) -> None:
-        self.run_until(self.now + duration_s)
-
-    def wait_until(self, predicate: Callable[[], Any], timeout_s: float) -> None:
-        deadline = self.now + timeout_s
-        while not predicate():
-            assert self.now < deadline, f"timeout_s={timeout_s} expired: {list(self.timeline)}"
-            self.run_for(POLL_INTERVAL_S)
-
-    def inject(self, action: FaultAction, nodes: Iterable[int], duration_s: float | None = None) -> None:
-        names = tuple(map(self.nodes.get_name, nodes))
-        self.inject_fault(Fault(action=action, nodes=names, duration_s=duration_s))
 
     def sum_statuses(self, key: str, nodes: Iterable[int]) -> int:
         return sum(status.get(key, 0) for status in self.get_statuses(nodes).values())

@@ -8,7 +8,7 @@ import numpy as np
 
 from orbitmesh.model.checkpoint import Checkpoint
 from orbitmesh.model.kernels import EXPERT_SLICE_COUNT, Kernels
-from orbitmesh.model.steps import get_expert_block_id
+from orbitmesh.model.steps import get_attention_block_id, get_expert_block_id, get_router_block_id
 from orbitmesh.model.vocabulary import create_prompt
 
 
@@ -39,11 +39,11 @@ class ForwardPass:
         for layer, rows in enumerate(self.rows):
             state = state + sum(
                 kernels.run_attention(
-                    get_block(f"layer-{layer}-attention"), state, self.position, rows, *groups
+                    get_block(get_attention_block_id(layer)), state, self.position, rows, *groups
                 )
                 for groups in self.shuffle_ranges(self.shape.head_group_count)
             )
-            normalized, gates = kernels.run_router(get_block(f"layer-{layer}-router"), state)
+            normalized, gates = kernels.run_router(get_block(get_router_block_id(layer)), state)
             self.activation_counts[layer] += np.count_nonzero(gates, axis=0)
             for first_expert, end_expert in self.shuffle_ranges(self.shape.expert_count):
                 for slices in self.shuffle_ranges(EXPERT_SLICE_COUNT):

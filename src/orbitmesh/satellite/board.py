@@ -9,11 +9,12 @@ from orbitmesh.protocol.environment import MAX_LATENESS_S, Cancellable, Environm
 PREFILL_PRIORITY: Final = 1e9
 """Added to a prefill chunk's fair-queueing tag. A decode pass's priority is its arrival time."""
 STARVATION_TIMEOUT_S: Final = 1.0
-PACING_LATENESS_S: Final = MAX_LATENESS_S / 3
-PACING_FACTOR: Final = 12.0
-MAX_PACING_DELAY_S: Final = 0.1
-"""A satellite that is later than PACING_LATENESS_S extends each prefill operation, so that prompts use only
-the CPU that tokens leave on its host (journal/overload.md)."""
+PACING_LATENESS_S: Final = MAX_LATENESS_S / 2
+PACING_STEP_S: Final = MAX_LATENESS_S / 4
+MAX_PACING_STEP_COUNT: Final = 3.0
+MAX_PACING_DELAY_S: Final = 0.15
+"""For each PACING_STEP_S of lateness above PACING_LATENESS_S, a prefill operation takes its duration once
+more, so that prompts use only the CPU that tokens leave on the host (journal/overload.md)."""
 
 
 class PrefillOperation:
@@ -70,8 +71,9 @@ class BoardScheduler:
             work = (duration * self._flops_per_s, 0.0)
             return self._run_operation(work, priority, callback, *arguments)
         operation = PrefillOperation(self._pending, duration, priority, callback, arguments)
-        excess_s = max(self._environment.lateness_s - PACING_LATENESS_S, 0.0)
-        self._start_prefill(operation, priority, min(PACING_FACTOR * excess_s, MAX_PACING_DELAY_S))
+        step_count = max(self._environment.lateness_s - PACING_LATENESS_S, 0.0) / PACING_STEP_S
+        delay_s = min(duration * min(step_count, MAX_PACING_STEP_COUNT), MAX_PACING_DELAY_S)
+        self._start_prefill(operation, priority, delay_s)
         if not self._is_check_armed:
             self._progress_time = self._environment.now
             self._arm_check()

@@ -14,13 +14,14 @@ GROWTH_SHARE = 0.02
 """Per update. All stations grow at once, and the signal lags by a few updates."""
 ROUND_TRIP_EVENT_COUNT = 30
 """A request and its reply wait for about this many late satellites."""
+MAX_HOST_DELAY_S = 2.5
 
 
 class CongestionWindow:
     """The hosts are congested while most reports come from late satellites.
 
     The window then closes, and afterwards grows slowly from the number of generations that survived.
-    Silence changes nothing, because saturated hosts may deliver no report at all.
+    Silence does not end congestion while a generation runs, because saturated hosts may deliver no report.
     """
 
     def __init__(self, environment: Environment, network: Network) -> None:
@@ -52,7 +53,9 @@ class CongestionWindow:
             self._size = running_count
         if self._lateness_samples:
             excess_s = max(median_low(self._lateness_samples) - MAX_LATENESS_S, 0.0)
-            self.host_delay_s = ROUND_TRIP_EVENT_COUNT * excess_s
+            self.host_delay_s = min(ROUND_TRIP_EVENT_COUNT * excess_s, MAX_HOST_DELAY_S)
+        elif not running_count:
+            self.host_delay_s = 0.0
         self._size += max(MIN_GROWTH, GROWTH_SHARE * self._size)
         self._lateness_samples, self._update_time = [], now
 

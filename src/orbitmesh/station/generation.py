@@ -14,6 +14,7 @@ from orbitmesh.protocol.context import NodeContext
 from orbitmesh.protocol.data_messages import TokenReport
 from orbitmesh.protocol.environment import Environment
 from orbitmesh.protocol.streams import ErrorCode, GenerationListener, StreamError, StreamRequest
+from orbitmesh.station.congestion_window import CongestionWindow
 from orbitmesh.station.lane_chooser import Demand, LaneChooser
 from orbitmesh.station.lane_run import (
     MAX_URGENT_ROW_COUNT,
@@ -50,6 +51,7 @@ class GenerationServices:
     chooser: LaneChooser
     prefixes: PrefixIndex
     registry: RunRegistry
+    window: CongestionWindow
     count_event: Callable[[str, int], None]
 
 
@@ -78,10 +80,6 @@ class Generation:
         self._degraded_count = 0
         self._best_row_count = -1
         self._repair_time = self._migration_time = self._open_time = 0.0
-
-    @property
-    def has_run(self) -> bool:
-        return self._run is not None
 
     @property
     def has_output(self) -> bool:
@@ -134,7 +132,20 @@ class Generation:
         self.stop()
         self._listener.handle_failed(StreamError(code, message))
 
-    def check_deadlines(self) -> None:
+    def get_timeout_extension(self) -> float:
+        """After the first token, the limit on gaps leaves no time for longer timeouts."""
+        return 0.0 if self._stalls.has_token else self._services.window.host_delay_s
+
+    def needs_recovery(self, extension_s: float) -> bool:
+        """Return whether there is no run, or the run has been stalled for extension_s."""
+        run = self._run
+        if run is None:
+            return True
+        is_out_of_credit = self._is_decoding and len(self.token_ids) > run.credit.end_position
+        is_stalled = self._stalls.is_run_stalled(self._environment.now - extension_s)
+        return run.is_started and is_stalled and not is_out_of_credit
+
+    def check_deadlines(self, may_restart: bool) -> None:
         now, run = self._environment.now, self._run
         if self._stalls.has_prefill_timed_out(now):
             self.fail("generation_stalled", f"Prefill made no progress for {PROGRESS_TIMEOUT_S} s.")
@@ -144,7 +155,7 @@ class Generation:
         elif run is None:
             if now - self._open_time > (COPY_RETRY_INTERVAL_S if self._lost_row_count else RETRY_INTERVAL_S):
                 self._open_run()
-        elif self._needs_restart(run):
+        elif may_restart and self.needs_recovery(self.get_timeout_extension()):
             self._services.count_event("restart_total", 1)
             self._log_run(run, "restarts after a timeout")
             self._stalls.record_restart()
@@ -233,10 +244,6 @@ class Generation:
             "stream %.8s %s on lane %d at position %d; rows by member when the run opened: %s",
             *(self.stream_id, event, run.plan.lane, len(self.token_ids) - 1, run.opening.describe_stages()),
         )
-
-    def _needs_restart(self, run: LaneRun) -> bool:
-        is_out_of_credit = self._is_decoding and len(self.token_ids) > run.credit.end_position
-        return run.is_started and not is_out_of_credit and self._stalls.is_run_stalled(run.get_timeout_time())
 
     def _get_own_location(self, plan: LanePlan) -> RowLocation:
         return RowLocation(self.stream_id, plan, len(self.token_ids) - 1)

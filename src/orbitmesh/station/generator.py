@@ -32,8 +32,8 @@ class Generator:
         self._environment = environment
         self._context = context
         self._network = network
+        self._registry = RunRegistry(environment, network)
         self._window = CongestionWindow(environment, network)
-        self._registry = RunRegistry(environment, network, self._window)
         self._prefixes = PrefixIndex(environment, context, network)
         self._directory = PlanDirectory(environment, context, network, checkpoint, self)
         self._services: GenerationServices | None = None
@@ -116,11 +116,12 @@ class Generator:
         for generation in list(self._running):
             if generation.is_stopped:
                 continue
-            if self._window.should_shed(len(self._running)) and not generation.has_run:
-                # Recovery on another lane would copy or recompute its rows, and so add load.
+            should_shed = self._window.should_shed(len(self._running))
+            if should_shed and generation.needs_recovery(self._window.host_delay_s):
+                # A new run would open on every member, and copy or recompute rows, and so add load.
                 generation.fail("overloaded", HOST_OVERLOAD_MESSAGE)
             else:
-                generation.check_deadlines()
+                generation.check_deadlines(may_restart=not should_shed)
         self._running = deque(generation for generation in self._running if not generation.is_stopped)
         self._window.update_size(len(self._running))
         self._serve_queue()
@@ -149,5 +150,12 @@ class Generator:
         loads = LoadTable(environment, self._network, len(directory.lanes))
         chooser = LaneChooser(environment, context, outlook, loads, directory.draining_lanes)
         return GenerationServices(
-            environment, context, directory, chooser, self._prefixes, self._registry, self._count_event
+            environment,
+            context,
+            directory,
+            chooser,
+            self._prefixes,
+            self._registry,
+            self._window,
+            self._count_event,
         )

@@ -19,7 +19,6 @@ from orbitmesh.protocol.data_messages import (
 from orbitmesh.protocol.environment import Cancellable, Environment
 from orbitmesh.protocol.streams import StreamRequest
 from orbitmesh.routing.network import Network
-from orbitmesh.station.congestion_window import CongestionWindow
 from orbitmesh.station.run_opening import RESEND_INTERVAL_S, RunOpening
 
 RunReply = RunOpened | RunRejected | PrefillProgress | TokenReport
@@ -58,6 +57,9 @@ class RunListener(Protocol):
     request: StreamRequest
     token_ids: list[int]
 
+    def get_timeout_extension(self) -> float:
+        """Return the time by which the members' replies may be later than usual."""
+
     def handle_opened(self, run: "LaneRun") -> None: ...
 
     def handle_progress(self, run: "LaneRun", row_count: int) -> None: ...
@@ -70,9 +72,8 @@ class RunListener(Protocol):
 class RunRegistry:
     """Delivers the satellites' replies to the open runs."""
 
-    def __init__(self, environment: Environment, network: Network, window: CongestionWindow) -> None:
+    def __init__(self, environment: Environment, network: Network) -> None:
         self.environment = environment
-        self.window = window
         self.network = network
         self.runs: dict[int, LaneRun] = {}
         for message_type in get_args(RunReply):
@@ -119,7 +120,7 @@ class LaneRun:
             self._send_requests(location)
         else:
             self._registry.network.send_bundle(self._create_requests(self.plan.stages, location, None))
-        self._schedule_check()
+        self._timer = self._environment.call_at(now + RESEND_INTERVAL_S, self._check_replies)
 
     def start(self, position: int, is_urgent: bool) -> None:
         self.is_started = True
@@ -161,10 +162,6 @@ class LaneRun:
         self._registry.network.send_bundle(
             dict.fromkeys(self.plan.stage_indexes, CloseRun(self.credit.run_id, is_handover))
         )
-
-    def get_timeout_time(self) -> float:
-        """Return the time against which the run's deadlines are checked. It lags while the hosts do."""
-        return self._environment.now - self._registry.window.host_delay_s
 
     def handle_reply(self, satellite: int, reply: RunReply) -> None:
         if isinstance(reply, TokenReport):
@@ -216,31 +213,30 @@ class LaneRun:
                 )
         return requests
 
-    def _schedule_check(self) -> None:
-        delay_s = RESEND_INTERVAL_S + self._registry.window.host_delay_s
-        self._timer = self._environment.call_at(self._environment.now + delay_s, self._check_replies)
-
     def _check_replies(self) -> None:
-        if self.opening.has_failed_stage(self.get_timeout_time()):
+        now, extension_s = self._environment.now, self._listener.get_timeout_extension()
+        if self.opening.has_failed_stage(now - extension_s):
             self._listener.handle_run_failure(self)
             return
-        self._schedule_check()
+        self._timer = self._environment.call_at(now + RESEND_INTERVAL_S, self._check_replies)
         self._check_quorum()
-        if self._is_opening:
+        if self._is_opening and not extension_s:
             self._send_requests(self._location)
 
     def _check_quorum(self) -> None:
-        now, opening = self._environment.now, self.opening
-        if not opening.has_quorum(self.get_timeout_time()):
+        check_time, opening = self._environment.now - self._listener.get_timeout_extension(), self.opening
+        if not opening.has_quorum(check_time):
             return
-        if not opening.has_pending_member(self.get_timeout_time()) or self._has_straggler_timeout_expired:
+        if not opening.has_pending_member(check_time) or self._has_straggler_timeout_expired:
             self._stop_timer()
             self._is_opening = False
             self._listener.handle_opened(self)
         elif not (self._needs_all_members or self._has_quorum):
             self._has_quorum = True
             self._stop_timer()
-            self._timer = self._environment.call_at(now + STRAGGLER_TIMEOUT_S, self._end_straggler_timeout)
+            self._timer = self._environment.call_at(
+                self._environment.now + STRAGGLER_TIMEOUT_S, self._end_straggler_timeout
+            )
 
     def _end_straggler_timeout(self) -> None:
         self._has_straggler_timeout_expired = True
