@@ -43,7 +43,9 @@ MIGRATION_GAIN = 0.03
 MIGRATION_GAIN_PER_MOVING_SHARE = 4.0
 """A moving stream counts on two lanes, which on a full fleet would cause further moves without end."""
 MIGRATION_MIN_SAVED_TOKEN_TIMES = 2.0
-DEGRADED_PENALTY = 0.25
+DEGRADED_PENALTY_BOARD_COUNT = 4.0
+MAX_DEGRADED_PENALTY = 0.25
+"""A lane that lacks a member costs more by that many boards' share. A long lane loses members often."""
 DEGRADED_TIMEOUT_S = 45.0
 FAILED_TIMEOUT_S = 15.0
 TARGET_ALLOWANCE_SHARE = 0.7
@@ -224,6 +226,9 @@ class LaneChooser:
         prompt_counts = np.minimum(backlog_s / BACKLOG_PER_STREAM_S, MAX_BACKLOG_STREAM_COUNT)[:, None]
         contention = CONTENTION_WEIGHT * (stream_counts + prompt_counts) * self.outlook.stage_time[:, None]
         times = np.maximum(token_time, stream_counts * bottleneck) + contention
-        penalty = 1 + DEGRADED_PENALTY * (self._degraded_until > self._environment.now)
+        degraded_penalty = np.minimum(
+            DEGRADED_PENALTY_BOARD_COUNT / self.outlook.board_count, MAX_DEGRADED_PENALTY
+        )
+        penalty = 1 + degraded_penalty * (self._degraded_until > self._environment.now)
         costs: Costs = times.max(axis=1) * penalty + DISTANCE_WEIGHT * self.outlook.route_delay
         return costs
