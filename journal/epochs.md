@@ -113,6 +113,11 @@ Measured on real processes with `orbitmesh bench strip --workload FILE`, one run
 moved 6,477 MB within 25 s. p99 ITL was 708 ms undisturbed, 1,297 ms with the wipe, and 1,181 ms with a kill for 21 s.
 p99 lateness was 19, 107 and 82 ms, so these runs cannot show whether the transfer stays within 5%.
 
+Later runs on an idle host could. A temporary patch made the controller propose, for each layer, one more replica of
+expert 0 on the previous stage. On `strip` p99 changed by +0.3%, +0.1% and -0.1% in three seeds. On `lumara` it rose by 18%
+and 27%, in runs whose host was saturated: the transfer needs about 0.6 cores per 8 lanes. `docs/performance.md` has the table.
+A slower transfer would spread that cost, but would also lengthen every repair, so I left `LINK_SHARE` at 0.4.
+
 With one member of each lane lost for good, the last repair was committed after 275 s. A migration could not share a
 satellite with a retiring lane, which waits for its longest prefill, here over 120 s. It now starts if the memory
 suffices for all plans, and the last repair was committed after 71 s. When the members returned with empty disks, the

@@ -155,4 +155,5 @@ never runs a full collection. The change to timers above had fixed it unnoticed.
 | `malloc_trim` once a minute | 0.4 to 2.8 MB less in each of five satellites, in one call each |
 | Cache 16 antenna assignments instead of 64 | About 1 MB per process (estimated) |
 
-Memory still rises for the first half hour, as each satellite copies the inherited pages that its roles touch.
+A whole orbit on one host (36210de, measured) then went from 15.7 GB after 12 minutes to 18.1 GB after 48 and 18.8 GB after 96.
+The first half is each satellite copying the inherited pages that its roles touch. I did not trace the last 0.7 MB per process.
