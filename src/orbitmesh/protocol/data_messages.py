@@ -72,7 +72,6 @@ class RunOpened(LazyMessage):
     row_count: int
     """The number of leading positions whose rows the member holds in all its layers."""
     is_copying: bool
-    lateness_s: float
 
 
 class RunRejected(Message):

@@ -114,7 +114,7 @@ class RunTable:
         run.report_time = self._environment.now
         layers = run.stream.layers
         row_count = min((layers[layer].row_count for layer in run.layers), default=run.request.row_capacity)
-        reply = RunOpened(run.run_id, row_count, run.row_copy is not None, self._environment.lateness_s)
+        reply = RunOpened(run.run_id, row_count, is_copying=run.row_copy is not None)
         self._network.send(run.station, reply)
 
     def _handle_credit(self, _station: int, credit: Credit) -> None:

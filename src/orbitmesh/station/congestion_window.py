@@ -3,7 +3,7 @@
 import math
 from statistics import median_low
 
-from orbitmesh.protocol.data_messages import PrefillProgress, RunOpened, TokenReport
+from orbitmesh.protocol.data_messages import PrefillProgress, TokenReport
 from orbitmesh.protocol.environment import MAX_LATENESS_S, Environment
 from orbitmesh.routing.network import Network
 
@@ -33,7 +33,6 @@ class CongestionWindow:
         self._update_time = environment.now
         network.subscribe(TokenReport, self._record_report)
         network.subscribe(PrefillProgress, self._record_report)
-        network.subscribe(RunOpened, self._record_report)
 
     @property
     def is_congested(self) -> bool:
@@ -59,5 +58,5 @@ class CongestionWindow:
         self._size += max(MIN_GROWTH, GROWTH_SHARE * self._size)
         self._lateness_samples, self._update_time = [], now
 
-    def _record_report(self, _satellite: int, report: TokenReport | PrefillProgress | RunOpened) -> None:
+    def _record_report(self, _satellite: int, report: TokenReport | PrefillProgress) -> None:
         self._lateness_samples.append(report.lateness_s)
