@@ -147,7 +147,7 @@ several planes is repaired 4 minutes later.
 - A restart closes a run that may only be slow. Keeping it until the new run has opened would save such a pass.
 - A lost pass costs about 3 s on `lumara`: the timeout, a round trip and the pass.
 - During an outage, stations try the lost lanes again every 15 s, because they look empty.
-- Neither the refusals nor the loss of a host has been repeated at full size on real processes.
+- After the loss of a host, some resumes wait minutes for their contexts: up to 289 s with eight launchers on one machine.
 
 ## Two refusals in a whole orbit
 

@@ -144,6 +144,11 @@ delay of up to 0.1 s to each prefill operation. An independent review showed in 
 congested for ever, and slowed a prompt on a fast board tenfold. I had weakened a test to make that version pass. The
 test is restored, with longer faults added.
 
+Measured afterwards, at 997472b: 977 / 1,433 ms, 329 tokens/s and no refusal on 27.6 cores. A run with twice the chunk size for
+short prompts had a contended host, which lost about 8% of its CPU time. It shed load and served 204 tokens/s, so it says
+nothing about the chunks. Whenever streams moved, relayed packets doubled. A lane that lacked one of 68 members cost 25% more, as
+one of 16 does, which moved its streams for a gain of a few percent. The penalty now shrinks with the lane's size.
+
 I also let `RunOpened` carry lateness, and removed that again. It is an idle satellite's first event, so it reported the
 average from the cluster's start. The busiest station then closed its window at one stream, and refused 50 requests in 100 s
 while the window grew back (measured, eight launchers on one machine).
