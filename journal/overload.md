@@ -151,7 +151,8 @@ one of 16 does, which moved its streams for a gain of a few percent. The penalty
 
 I also let `RunOpened` carry lateness, and removed that again. It is an idle satellite's first event, so it reported the
 average from the cluster's start. The busiest station then closed its window at one stream, and refused 50 requests in 100 s
-while the window grew back (measured, eight launchers on one machine).
+while the window grew back (measured, eight launchers on one machine). Four of six full runs at 435defa had 251 to 291
+refusals, two of them on `lumara` with a p99 lateness under 4 ms. I infer the same cause; their times were not kept.
 
 ## Still open
 
