@@ -279,8 +279,8 @@ class Generation:
             self.has_output and prefill_count <= MAX_URGENT_ROW_COUNT + 1 and not self._is_prefill_only
         )
         if not is_urgent:
-            rebuild_time = services.chooser.get_prefill_times(prefill_count)[run.plan.lane]
-            if self._stalls.is_rebuild_too_late(now + rebuild_time):
+            rebuild_times = services.chooser.get_prefill_times(prefill_count, len(self.token_ids))
+            if self._stalls.is_rebuild_too_late(now + rebuild_times[run.plan.lane]):
                 self._log_run(run, f"has no time to recompute {prefill_count - 1} rows")
                 self._lost_row_count = prefill_count - 1
                 self._close_runs()

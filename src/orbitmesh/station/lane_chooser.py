@@ -34,7 +34,10 @@ MAX_BACKLOG_STREAM_COUNT = 4
 DISTANCE_WEIGHT = 0.08
 """The share of the route delay to the station that counts as token time. A long route changes often."""
 PREFILL_WEIGHT = 0.04
-"""The share of token time that is worth a prompt's whole allowance."""
+IDLE_PREFILL_WEIGHT = 0.5
+IDLE_SLOT_SHARE = 0.5
+"""The share of token time that is worth a prompt's whole allowance. It rises from the first weight to the
+second as the share of occupied slots falls from IDLE_SLOT_SHARE to 0, because good lanes are then many."""
 COPY_PENALTY = 0.02
 COPY_PENALTY_PER_ROW_HOP = 2e-5
 MAX_COPY_PENALTY = 0.12
@@ -108,8 +111,8 @@ class LaneChooser:
         queued_time = self.loads.total[lane, STREAMS] * self.outlook.bottleneck[lane, 0]
         return float(max(self.outlook.token_time[lane, 0], queued_time))
 
-    def get_prefill_times(self, position_count: int) -> Costs:
-        """Return the time for position_count positions in each lane's idle board time, shared fairly."""
+    def get_prefill_times(self, position_count: int, end_position: int) -> Costs:
+        """Return the time for the positions before end_position in each lane's idle time, shared fairly."""
         outlook, loads = self.outlook, self.loads.total
         decoding_boards = loads[:, STREAMS] * outlook.decode_board_time / outlook.token_time[:, 0]
         spare_boards = np.maximum(
@@ -118,9 +121,8 @@ class LaneChooser:
         prompt_counts = np.maximum(loads[:, PREFILL_ONLY_STREAMS], 1.5)
         competing_count = np.minimum(loads[:, PREFILL_POSITIONS], prompt_counts * position_count)
         fill_count = outlook.board_count / 2 * np.minimum(outlook.prefill_chunk_size, position_count)
-        times: Costs = (
-            outlook.prefill_board_time * (position_count + competing_count + fill_count) / spare_boards
-        )
+        board_time = outlook.get_prefill_board_times(end_position - position_count // 2)
+        times: Costs = board_time * (position_count + competing_count + fill_count) / spare_boards
         return times
 
     def can_admit(self, demand: Demand, is_resume: bool) -> bool:
@@ -134,7 +136,7 @@ class LaneChooser:
         may_use_reserve = is_resume or own_count < slot_count / self._station_count
         if free_count - promised_count <= (0 if may_use_reserve else STATION_RESERVE * slot_count):
             return False
-        prefill_times = self.get_prefill_times(demand.prefill_count)[is_usable]
+        prefill_times = self.get_prefill_times(demand.prefill_count, demand.token_count)[is_usable]
         is_idle = (self.loads.total[is_usable, PREFILL_POSITIONS] == 0).any()
         allowance = self._service.get_allowance(demand.token_count)
         return bool(is_idle or prefill_times.min() <= PREFILL_LIMIT * allowance)
@@ -148,7 +150,7 @@ class LaneChooser:
         copy_time = outlook.row_copy_time / 4
         cached_count = demand.token_count - demand.prefill_count
         copy_times = np.sqrt(self._get_hop_counts(demand)) * cached_count * copy_time
-        prefill_times = self.get_prefill_times(demand.prefill_count) + copy_times
+        prefill_times = self.get_prefill_times(demand.prefill_count, demand.token_count) + copy_times
         handover_times = demand.token_count * copy_time + 4 * outlook.route_delay + outlook.token_time[:, 0]
         separate_times = np.where(is_usable, prefill_times + handover_times, np.inf)
         prefill_lane = int(separate_times.argmin())
@@ -161,7 +163,9 @@ class LaneChooser:
         direct_costs = np.where(prefill_times <= acceptable_time, decode_costs, np.inf)
         if direct_costs.min() > (1 + HANDOVER_GAIN) * decode_costs.min():
             return LaneChoice(prefill_lane, is_prefill_only=True)
-        direct_costs *= 1 + PREFILL_WEIGHT * prefill_times / acceptable_time
+        slot_share = self.loads.total[:, STREAMS].sum() / self._get_stream_limits().sum()
+        weight = np.interp(slot_share, (0.0, IDLE_SLOT_SHARE), (IDLE_PREFILL_WEIGHT, PREFILL_WEIGHT))
+        direct_costs *= 1 + weight * prefill_times / acceptable_time
         return LaneChoice(int(direct_costs.argmin()), is_prefill_only=False)
 
     def find_better_lane(self, lane: int, demand: Demand, moving_share: float) -> int | None:

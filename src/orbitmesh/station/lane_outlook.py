@@ -61,6 +61,12 @@ class LaneOutlook:
         """Return the number of leading samples that cover the next duration_s."""
         return round((self._environment.now % SAMPLE_INTERVAL_S + duration_s) / SAMPLE_INTERVAL_S) + 1
 
+    def get_prefill_board_times(self, position: int) -> NDArray[np.float64]:
+        """Return each lane's board time for the prompt position, which reads all earlier KV rows."""
+        sizes, indexes = np.unique(self.prefill_chunk_size, return_inverse=True)
+        times = [get_chunk_time(self._context.costs, int(size), position) / size for size in sizes]
+        return np.array(times)[indexes]
+
     def get_hop_counts(self, lane: int) -> NDArray[np.float64]:
         """Return the grid distance from lane to every lane."""
         planes, slots = np.abs(self._coordinates - self._coordinates[lane]).T
