@@ -3,7 +3,7 @@
 import msgspec
 import pytest
 
-from orbitmesh.protocol.data_messages import Handoff, Partial
+from orbitmesh.protocol.data_messages import Handoff, OpenRun, Partial
 from tests.support.mesh_client import create_token_ids, filter_messages, open_stream, record_messages
 from tests.support.mesh_cluster import create_lane, start_mesh
 
@@ -69,6 +69,23 @@ def test_redundancy_returns_at_a_context_of_1500(tiny_model, monkeypatch, decode
     assert stream.get_max_gap() < MAX_FAILOVER_GAP_S
     assert 0 in stream.get_satellites() and 8 not in stream.get_satellites()
     assert count_prefill_passes(handoffs) == 0
+
+
+def test_only_an_absent_member_is_asked_to_copy_rows(tiny_model, monkeypatch):
+    cluster = start_mesh(tiny_model, (create_lane(),))
+    (stream,) = start_decoding(cluster, 30, 80)
+    destinations = set()
+
+    def record_destination(_network, destination, message):
+        if isinstance(message, OpenRun):
+            destinations.add(destination)
+        return True
+
+    filter_messages(monkeypatch, record_destination)
+    cluster.inject("kill", [9], 2)
+    stream.check_reply()
+    assert destinations == {9}
+    assert stream.get_satellites() == set(MEMBERS)
 
 
 def test_loss_of_both_members_rebuilds_a_short_context_on_another_lane(tiny_model):

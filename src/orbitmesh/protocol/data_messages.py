@@ -98,7 +98,7 @@ class TokenReport(LazyMessage):
     run_id: int
     token: Token
     """Its sequence_number is the position in the context."""
-    is_degraded: bool
+    absent_members: tuple[int, ...]
     lateness_s: float
     """The sender's Environment.lateness_s."""
 
@@ -113,8 +113,8 @@ class PassHeader(msgspec.Struct, array_like=True, gc=False):
     """Its parity selects the member that computes when a stage is not sharded."""
     is_prefill: bool
     produces_token: bool
-    is_degraded: bool = False
-    """Whether a stage had to do without one of its members."""
+    absent_members: tuple[int, ...] = ()
+    """The members without which a stage had to compute this pass."""
     is_urgent: bool = False
     stage_time_s: float = 0.0
     """In an `alternate` plan, the total time that the run's decode passes have spent in stages."""

@@ -142,7 +142,8 @@ class Executor:
         if run.partner is None:
             return Role.SOLO
         if self._partners.is_absent(run):
-            header.is_degraded = True
+            if run.partner not in header.absent_members:
+                header.absent_members += (run.partner,)
             return Role.SOLO
         primary_index = header.turn % 2
         if not header.is_prefill:

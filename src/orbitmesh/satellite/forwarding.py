@@ -81,7 +81,7 @@ class Forwarder:
             digest = self._context.kernels.get_state_digest(visit.state)
             trace = None if visit.trace is None else tuple(visit.trace)
             token = Token(position, result.token_id, header.epoch, digest, trace)
-            report = TokenReport(run.run_id, token, header.is_degraded, self._environment.lateness_s)
+            report = TokenReport(run.run_id, token, header.absent_members, self._environment.lateness_s)
             self._network.send(run.station, report, is_repeated=True)
 
     @staticmethod
@@ -93,7 +93,7 @@ class Forwarder:
             token_ids=(visit.head_result.token_id,),
             turn=visit.head_result.next_turn,
             is_prefill=False,
-            is_degraded=False,
+            absent_members=(),
         )
 
     def _report_progress(self, run: Run, row_count: int) -> None:

@@ -227,7 +227,7 @@ class Generation:
         self._advance_migration(self._run, run, position)
         self._begin_decoding(run)
         self._location = self._get_own_location(run.plan)
-        self._track_degradation(run, report.is_degraded)
+        self._track_degradation(run, report.absent_members)
 
     def handle_run_failure(self, run: LaneRun) -> None:
         self._log_run(run, "lost a stage")
@@ -326,12 +326,12 @@ class Generation:
         else:
             migration.advance_handover(run, self._get_own_location(run.plan))
 
-    def _track_degradation(self, run: LaneRun, is_degraded: bool) -> None:
-        self._degraded_count = self._degraded_count + 1 if is_degraded else 0
+    def _track_degradation(self, run: LaneRun, absent_members: tuple[int, ...]) -> None:
+        self._degraded_count = self._degraded_count + 1 if absent_members else 0
         now = self._environment.now
         if self._degraded_count >= DEGRADED_TOKEN_COUNT and now - self._repair_time > REPAIR_INTERVAL_S:
             self._repair_time = now
-            run.copy_rows(self._get_own_location(run.plan))
+            run.copy_rows(self._get_own_location(run.plan), absent_members)
             if self._degraded_count > DEGRADED_TOKEN_COUNT:
                 self._services.chooser.mark_degraded(run.plan.lane)
 

@@ -1,6 +1,6 @@
 """A station's side of one run: opening it on a lane's members, starting it and granting credit."""
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Container, Iterable, Sequence
 from dataclasses import dataclass
 from typing import Protocol, get_args
 
@@ -117,7 +117,7 @@ class LaneRun:
         self.opening = RunOpening(self.plan, row_count - is_recovery * MAX_URGENT_ROW_COUNT, now)
         if is_recovery:
             # The satellite that would distribute a bundle may have failed.
-            self._send_requests(location)
+            self._send_requests(location, self.plan.stage_indexes)
         else:
             self._registry.network.send_bundle(self._create_requests(self.plan.stages, location, None))
         self._timer = self._environment.call_at(now + RESEND_INTERVAL_S, self._check_replies)
@@ -137,12 +137,12 @@ class LaneRun:
         )
         self.send_credit(self.plan.stages[-1:])
         next_run.is_started, next_run.credit.end_position = True, self.credit.end_position
-        next_run.copy_rows(location)
+        next_run.copy_rows(location, plan.stage_indexes)
 
-    def copy_rows(self, location: RowLocation) -> None:
-        """Have every member copy the rows that it lacks."""
+    def copy_rows(self, location: RowLocation, members: Container[int]) -> None:
+        """Have each of members copy the rows that it lacks."""
         self._request_number += 1
-        self._send_requests(location)
+        self._send_requests(location, members)
 
     def switch_epoch(self, plan: LanePlan) -> None:
         """Use plan, which has the same stages, from a position that the head has not reached yet."""
@@ -184,9 +184,10 @@ class LaneRun:
                 self._listener.handle_progress(self, 0)
             self._check_quorum()
 
-    def _send_requests(self, location: RowLocation | None) -> None:
+    def _send_requests(self, location: RowLocation | None, members: Container[int]) -> None:
+        now = self._environment.now
         for member, message in self._create_requests(self.plan.stages, location, None).items():
-            if not self._is_opening or self.opening.is_reply_overdue(member, self._environment.now):
+            if member in members and (not self._is_opening or self.opening.is_reply_overdue(member, now)):
                 self._registry.network.send(member, message)
 
     def _create_requests(
@@ -221,7 +222,7 @@ class LaneRun:
         self._timer = self._environment.call_at(now + RESEND_INTERVAL_S, self._check_replies)
         self._check_quorum()
         if self._is_opening and not extension_s:
-            self._send_requests(self._location)
+            self._send_requests(self._location, self.plan.stage_indexes)
 
     def _check_quorum(self) -> None:
         check_time, opening = self._environment.now - self._listener.get_timeout_extension(), self.opening
