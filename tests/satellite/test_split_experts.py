@@ -7,6 +7,7 @@ import pytest
 from orbitmesh.emulation.faults import Fault
 from orbitmesh.protocol.data_messages import ExpertRequest, Mirror, OpenRun
 from orbitmesh.routing.network import Network
+from orbitmesh.satellite import state
 from orbitmesh.satellite.executor import DECODE_CHECK_INTERVAL_S
 from tests.support.mesh_client import create_token_ids, filter_messages, open_stream, record_messages
 from tests.support.mesh_cluster import MeshCluster, create_lane, split_experts, start_mesh
@@ -62,3 +63,24 @@ def test_member_that_was_cut_off_does_not_delay_its_partner(tiny_model, monkeypa
     stream.check_reply()
     gaps = np.diff(stream.times)
     assert max(gaps[token_count - 1 :]) < min(gaps) + DECODE_CHECK_INTERVAL_S
+
+
+def test_long_lane_acknowledges_last_shares_with_the_next_pass(tiny_model, monkeypatch):
+    def count_acknowledgements():
+        cluster = start_mesh(tiny_model, (split_experts(create_lane()),))
+        for stream in [open_stream(cluster, create_token_ids(1, seed), 40) for seed in range(2)]:
+            stream.check_reply()
+        assert cluster.sum_statuses("retransmitted_frames", MEMBERS) == 0
+        return cluster.sum_statuses("acknowledgement_frames", MEMBERS)
+
+    short_lane_count = count_acknowledgements()
+    monkeypatch.setattr(state, "MAX_SHORT_LANE_STAGE_COUNT", 1)
+    assert count_acknowledgements() < 0.8 * short_lane_count
+
+
+def test_long_lane_repairs_lost_shares(tiny_model, monkeypatch):
+    monkeypatch.setattr(state, "MAX_SHORT_LANE_STAGE_COUNT", 1)
+    cluster = start_mesh(tiny_model, (split_experts(create_lane()),), "links.frame_loss_probability=0.02")
+    open_stream(cluster, create_token_ids(1), 100).check_reply()
+    assert cluster.sum_statuses("retransmitted_frames", MEMBERS) > 10
+    assert cluster.sum_statuses("restart_total", cluster.nodes.stations) == 0

@@ -51,11 +51,17 @@ class Network:
         self._link_handlers.append(handler)
 
     def send(
-        self, destination: int, message: Message, is_bulk: bool = False, is_repeated: bool = False
+        self,
+        destination: int,
+        message: Message,
+        is_bulk: bool = False,
+        is_repeated: bool = False,
+        is_lazy: bool = False,
     ) -> None:
         """Send a message. A bulk message uses only idle link time, and should be under 512 KiB charged.
 
-        is_repeated suits a small message that a token waits for (Packet.is_repeated).
+        is_repeated suits a small message that a token waits for (Packet.is_repeated). is_lazy treats
+        the message as a LazyMessage.
         """
         if destination == self._node_id:
             self._environment.call_at(self._environment.now, self._dispatch_message, destination, message)
@@ -65,7 +71,7 @@ class Network:
             self._environment.send_terrestrial(destination, payload)
             return
         extra_bytes = message.get_extra_bytes(self._costs)
-        is_lazy = is_bulk or isinstance(message, LazyMessage)
+        is_lazy = is_lazy or is_bulk or isinstance(message, LazyMessage)
         packet = Packet(self._node_id, destination, payload, extra_bytes, is_bulk, is_lazy, is_repeated)
         link = self._usable_links.get(destination)
         if link is None or is_bulk:
@@ -73,12 +79,14 @@ class Network:
         else:
             link.channel.send_packet(packet)
 
-    def send_at(self, neighbor: int, message: Message, extra_bytes: int, ready_time: float) -> None:
+    def send_at(
+        self, neighbor: int, message: Message, extra_bytes: int, ready_time: float, is_lazy: bool = False
+    ) -> None:
         """Reserve the link to neighbor, which must be usable, for a message that leaves at ready_time.
 
         extra_bytes is the result of message.get_extra_bytes, which the caller may have cached.
         """
-        packet = Packet(self._node_id, neighbor, _encode_message(message), extra_bytes)
+        packet = Packet(self._node_id, neighbor, _encode_message(message), extra_bytes, is_lazy=is_lazy)
         self._usable_links[neighbor].channel.send_packet(packet, ready_time)
 
     def send_to_stations(self, message: Message) -> None:

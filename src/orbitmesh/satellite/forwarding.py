@@ -14,9 +14,6 @@ from orbitmesh.satellite.state import Run, Visit
 PROGRESS_INTERVAL_S: Final = 2.0
 MAX_REPORTING_STAGE_COUNT: Final = 8
 """Only this many evenly spaced stages of a longer lane report the progress of a prefill."""
-MAX_REPEATING_STAGE_COUNT: Final = 16
-"""A longer lane sends decode handoffs once. Copies would add a quarter to its frames, and a retransmission
-is a small part of its token time."""
 
 
 class Forwarder:
@@ -35,8 +32,7 @@ class Forwarder:
             index = visit.plan.stage_indexes[self._environment.node_id]
             next_stage = visit.plan.stages[index + 1]
             handoff = Handoff(header, visit.state.tobytes(), visit.trace)
-            may_repeat = len(visit.plan.stages) <= MAX_REPEATING_STAGE_COUNT
-            self._send_handoff(run, next_stage.members, handoff, is_sharded, may_repeat)
+            self._send_handoff(run, next_stage.members, handoff, is_sharded, not visit.is_on_long_lane())
             if (
                 header.is_prefill
                 and index % math.ceil(len(visit.plan.stages) / MAX_REPORTING_STAGE_COUNT) == 0

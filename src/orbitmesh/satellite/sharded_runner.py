@@ -2,6 +2,7 @@
 
 from collections.abc import Callable
 from functools import partial as bind
+from math import inf
 from typing import Final
 
 from orbitmesh.model import steps
@@ -40,6 +41,8 @@ class Exchange:
         self.groups: UnitSplit | None = None
         self.has_partner_share = True
         self.common_duration = 0.0
+        self.ready_time = -inf
+        """The end of the own work, if no event is scheduled for it."""
         self.operation: Cancellable | None = None
 
     def cancel(self) -> None:
@@ -53,6 +56,11 @@ class Exchange:
             self.pending.remove(self)
 
 
+def _is_share_lazy(visit: Visit) -> bool:
+    """Return whether the acknowledgement may wait for the next pass, since no further share can carry it."""
+    return visit.step + 1 == visit.end_step and visit.is_on_long_lane()
+
+
 class ShardedRunner(Runner):
     def __init__(
         self, services: Services, finish_visit: Callable[[Visit], None], reject_visit: Callable[[Visit], None]
@@ -60,6 +68,7 @@ class ShardedRunner(Runner):
         super().__init__(services, finish_visit, reject_visit)
         costs = services.context.costs
         shape = services.context.model.shape
+        self._environment = services.environment
         self._kernels = services.context.kernels
         self._has_overlap: bool = services.context.scenario.service.overlap
         self._exchanges: list[Exchange] = []
@@ -84,6 +93,10 @@ class ShardedRunner(Runner):
                 if exchange.groups is not None and self._is_partner_ahead(visit):
                     visit.stop_activity()
                     self.advance_visit(visit)
+                return
+            if exchange.ready_time > self._environment.now:
+                exchange.ready_time, visit.is_awaiting_share = -inf, False
+                self._submit_common_units(exchange)
                 return
             del partials[visit.step]
             if partial.epoch != header.epoch:
@@ -251,8 +264,14 @@ class ShardedRunner(Runner):
             )
         else:
             partial = self._create_partial(exchange)
-            self._network.send_at(partner, partial, self._get_extra_bytes(exchange, partial), ready_time)
-            self._submit_common_units(exchange)
+            extra_bytes = self._get_extra_bytes(exchange, partial)
+            self._network.send_at(partner, partial, extra_bytes, ready_time, _is_share_lazy(visit))
+            if exchange.common_duration or not exchange.has_partner_share:
+                self._submit_common_units(exchange)
+            else:
+                # The partner's share usually arrives after ready_time, and its arrival is an event anyway.
+                exchange.ready_time = ready_time
+                self._finish_computing(visit)
 
     def _get_extra_bytes(self, exchange: Exchange, partial: Partial) -> int:
         groups = exchange.groups
@@ -270,7 +289,9 @@ class ShardedRunner(Runner):
         exchange.operation = None  # It refers to exchange, and a cycle would wait for the garbage collector.
         if exchange.share is not None:
             assert visit.run.partner is not None
-            self._network.send(visit.run.partner, self._create_partial(exchange))
+            self._network.send(
+                visit.run.partner, self._create_partial(exchange), is_lazy=_is_share_lazy(visit)
+            )
         if exchange.common_duration:
             self._submit_common_units(exchange)
         else:

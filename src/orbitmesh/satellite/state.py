@@ -2,7 +2,7 @@
 
 from dataclasses import dataclass, field
 from enum import Enum
-from typing import Any
+from typing import Any, Final
 
 from numpy.typing import NDArray
 
@@ -12,6 +12,8 @@ from orbitmesh.protocol.environment import Cancellable
 from orbitmesh.protocol.streams import TraceEntry
 from orbitmesh.satellite.kv_cache import StreamRows
 from orbitmesh.satellite.row_transfer import RowCopy
+
+MAX_SHORT_LANE_STAGE_COUNT: Final = 16
 
 
 class Role(Enum):
@@ -82,6 +84,10 @@ class Visit:
 
     def is_oldest(self) -> bool:
         return not any(position < self.header.position for position in self.run.visits)
+
+    def is_on_long_lane(self) -> bool:
+        """Return whether frames are so many, and tokens so slow, that a lost frame may be repaired late."""
+        return len(self.plan.stages) > MAX_SHORT_LANE_STAGE_COUNT
 
     def stop_activity(self) -> None:
         if self.activity:
