@@ -88,6 +88,24 @@ def test_only_an_absent_member_is_asked_to_copy_rows(tiny_model, monkeypatch):
     assert stream.get_satellites() == set(MEMBERS)
 
 
+@pytest.mark.parametrize("members", [[0], [0, 9]])
+def test_standby_member_is_repaired_and_then_counts_as_present(tiny_model, members):
+    cluster = start_mesh(tiny_model, (create_lane(decode_mode="alternate"),))
+    streams = [open_stream(cluster, create_token_ids(4, seed), 300) for seed in range(2)]
+    streams[0].wait_for_tokens(3)
+    for member in members:
+        cluster.inject("kill", [member], 1)
+    cluster.run_for(15)
+    with pytest.MonkeyPatch.context() as patch:
+        requests = record_messages(patch, OpenRun)
+        cluster.run_for(3)
+    assert requests == []
+    cluster.inject("kill", [8])
+    for stream in streams:
+        stream.check_reply()
+        assert stream.get_max_gap() < MAX_FAILOVER_GAP_S
+
+
 def test_loss_of_both_members_rebuilds_a_short_context_on_another_lane(tiny_model):
     cluster = start_mesh(tiny_model, (create_lane(0), create_lane(1)))
     (stream,) = start_decoding(cluster, 30, 30)

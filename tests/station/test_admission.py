@@ -3,6 +3,7 @@
 import pytest
 
 from orbitmesh.protocol.data_messages import OpenRun, RowsRequest, RunOpened
+from orbitmesh.station.lane_chooser import LaneChooser
 from tests.support.mesh_client import create_token_ids, delay_messages, open_stream, record_messages
 from tests.support.mesh_cluster import create_lane, start_mesh
 
@@ -96,6 +97,29 @@ def test_late_hosts_shed_a_stream_that_lost_its_lane(
     )
     streams[0].wait_for_end(60)
     assert (streams[0].error and streams[0].error.code) == error_code
+
+
+def test_late_hosts_shed_only_the_streams_beyond_the_first_three(tiny_model, monkeypatch):
+    monkeypatch.setattr(LaneChooser, "can_admit", lambda *_: True)
+    cluster = start_mesh(tiny_model, (create_lane(),), "board.gflops=100")
+    streams = [open_stream(cluster, create_token_ids(2, seed), 200) for seed in range(5)]
+    streams[-1].wait_for_tokens(1)
+    set_host_lateness(cluster, 0.1)
+    cluster.run_for(2.5)
+    cluster.inject("kill", [1, 9], 1)
+    for stream in streams:
+        stream.wait_for_end()
+    assert [stream.error.code for stream in streams if stream.error] == ["overloaded"] * 2
+
+
+def test_congested_station_follows_a_new_epoch(tiny_model):
+    cluster = start_mesh(tiny_model, (create_lane(),))
+    stream = open_stream(cluster, create_token_ids(2), 200)
+    set_host_lateness(cluster, 0.013)
+    cluster.wait_until(lambda: cluster.sum_statuses("is_host_congested", [stream.station]), 5)
+    cluster.propose_lane(create_lane(chunk_size=2))
+    stream.check_reply()
+    assert stream.tokens[-1].epoch > stream.tokens[0].epoch
 
 
 @pytest.mark.parametrize(("lateness_s", "range_count"), [(0.0, 8), (0.1, 1)])

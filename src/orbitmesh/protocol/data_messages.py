@@ -182,7 +182,7 @@ class Probe(Message):
 
 
 class Presence(Message):
-    """Answers a Probe. Also sent unasked by a member that cannot serve a run."""
+    """Answers a Probe. Also sent unasked by a member that cannot serve a run, or has copied its rows."""
 
     run_id: int
     is_present: bool

@@ -24,6 +24,8 @@ FEED_WINDOW_SIZE: Final = 6
 """The number of a prompt's chunks that the first stage holds at once."""
 DECODE_CHECK_INTERVAL_S: Final = 0.2
 PREFILL_CHECK_INTERVAL_S: Final = 1.0
+MAX_STANDBY_LAG: Final = 4
+"""A standby member that lacks more rows has missed mirrors, and could not take the run over."""
 
 
 class Executor:
@@ -125,9 +127,14 @@ class Executor:
         self._assign_role(visit)
         if visit.is_blocked and run.is_missing_rows:
             self._withdraw(run)
-        elif visit.is_blocked and not (header.is_prefill or run.row_copy) and self._is_split_stage(visit):
-            # This member was probably cut off, and its partner would wait until the next check.
+        elif not (header.is_prefill or run.row_copy) and self._needs_repair(visit):
             self._report_absence(run)
+
+    def _needs_repair(self, visit: Visit) -> bool:
+        if visit.role is Role.STANDBY:
+            return visit.header.position - visit.run.get_row_count() > MAX_STANDBY_LAG
+        # This member was probably cut off, and its partner would wait until the next check.
+        return visit.is_blocked and self._is_split_stage(visit)
 
     def _is_sharded_stage(self, run: Run, plan: LanePlan) -> bool:
         if run.stage.first_step == self.forwarder.head_step:

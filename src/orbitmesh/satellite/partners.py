@@ -61,10 +61,10 @@ class PartnerMonitor:
 
     def _handle_presence(self, partner: int, presence: Presence) -> None:
         self._record_contact(partner)
-        run = self._runs.get(presence.run_id)
-        if run and not presence.is_present:
-            run.is_partner_absent = True
-            self._review_roles(run)
+        if run := self._runs.get(presence.run_id):
+            run.is_partner_absent = not presence.is_present
+            if run.is_partner_absent:
+                self._review_roles(run)
 
     def _handle_link_change(self, neighbor: int, is_usable: bool) -> None:
         if is_usable:

@@ -2,7 +2,7 @@
 
 from functools import partial
 
-from orbitmesh.protocol.data_messages import CloseRun, Credit, OpenRun, RunOpened, RunRejected
+from orbitmesh.protocol.data_messages import CloseRun, Credit, OpenRun, Presence, RunOpened, RunRejected
 from orbitmesh.satellite.executor import Executor
 from orbitmesh.satellite.kv_cache import KvCache
 from orbitmesh.satellite.row_transfer import RowTransfers
@@ -112,10 +112,11 @@ class RunTable:
 
     def _report_rows(self, run: Run) -> None:
         run.report_time = self._environment.now
-        layers = run.stream.layers
-        row_count = min((layers[layer].row_count for layer in run.layers), default=run.request.row_capacity)
-        reply = RunOpened(run.run_id, row_count, is_copying=run.row_copy is not None)
-        self._network.send(run.station, reply)
+        row_count, source = run.get_row_count(), run.request.source
+        self._network.send(run.station, RunOpened(run.run_id, row_count, is_copying=run.row_copy is not None))
+        if run.partner is not None and source and row_count >= source.row_count:
+            # A standby member sends nothing else that would end its absence.
+            self._network.send(run.partner, Presence(run.run_id, is_present=True))
 
     def _handle_credit(self, _station: int, credit: Credit) -> None:
         run = self._runs.get(credit.run_id)

@@ -56,6 +56,11 @@ class Run:
     is_partner_absent: bool = False
     is_missing_rows: bool = False
 
+    def get_row_count(self) -> int:
+        """Return the number of leading positions whose rows this member holds in all its layers."""
+        layers = self.stream.layers
+        return min((layers[layer].row_count for layer in self.layers), default=self.request.row_capacity)
+
 
 @dataclass(slots=True, eq=False)
 class Visit:

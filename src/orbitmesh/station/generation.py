@@ -165,16 +165,22 @@ class Generation:
             self._repair_time = now
             run.send_credit(run.plan.stages)
 
+    def follow_epoch(self) -> None:
+        """Use the lane's new epoch if it has the same members."""
+        run = self._run
+        if run and self._is_decoding and not self._migration:
+            plan = self._services.directory.lanes[run.plan.lane]
+            if plan.epoch != run.plan.epoch and plan.stages == run.plan.stages:
+                run.switch_epoch(plan)
+
     def consider_migration(self, moving_share: float) -> bool:
-        """Follow the lane's new epoch, or begin a move to a better lane. Return whether a move began."""
+        """Begin a move to a better lane, or to the lane's new members. Return whether a move began."""
         run, now = self._run, self._environment.now
         if run is None or not self._is_decoding or self._migration:
             return False
         plans = self._services.directory.lanes
         plan = plans[run.plan.lane]
-        if plan.epoch != run.plan.epoch and plan.stages == run.plan.stages:
-            run.switch_epoch(plan)
-        has_new_members = plan.epoch != run.plan.epoch
+        has_new_members = plan.stages != run.plan.stages
         is_urgent = has_new_members or plan.lane in self._services.directory.draining_lanes
         if now - self._migration_time < (RETRY_INTERVAL_S if is_urgent else MIGRATION_INTERVAL_S):
             return False

@@ -113,15 +113,18 @@ class Generator:
             self._services.chooser.outlook.refresh_lanes()
         elif self._directory.lanes:
             self._services = self._create_services()
+        running_count = sum(not generation.is_stopped for generation in self._running)
         for generation in list(self._running):
             if generation.is_stopped:
                 continue
-            should_shed = self._window.should_shed(len(self._running))
+            generation.follow_epoch()
+            should_shed = self._window.should_shed(running_count)
             if should_shed and generation.needs_recovery(self._window.host_delay_s):
                 # A new run would open on every member, and copy or recompute rows, and so add load.
                 generation.fail("overloaded", HOST_OVERLOAD_MESSAGE)
             else:
                 generation.check_deadlines(may_restart=not should_shed)
+            running_count -= generation.is_stopped
         self._running = deque(generation for generation in self._running if not generation.is_stopped)
         self._window.update_size(len(self._running))
         self._serve_queue()
