@@ -228,7 +228,8 @@ class Executor:
         self._arm_check(visit)
         if not visit.is_oldest():
             return
-        visit.check_count += 1
+        if visit.share_end_time is None or visit.share_end_time <= self._environment.now:
+            visit.check_count += 1
         if visit.is_blocked and run.row_copy:
             # The partner may be copying too, so the visit stays: whoever has the rows first computes it.
             self._report_absence(run)

@@ -2,7 +2,6 @@
 
 from collections.abc import Callable
 from functools import partial as bind
-from math import inf
 from typing import Final
 
 from orbitmesh.model import steps
@@ -41,8 +40,6 @@ class Exchange:
         self.groups: UnitSplit | None = None
         self.has_partner_share = True
         self.common_duration = 0.0
-        self.ready_time = -inf
-        """The end of the own work, if no event is scheduled for it."""
         self.operation: Cancellable | None = None
 
     def cancel(self) -> None:
@@ -94,8 +91,8 @@ class ShardedRunner(Runner):
                     visit.stop_activity()
                     self.advance_visit(visit)
                 return
-            if exchange.ready_time > self._environment.now:
-                exchange.ready_time, visit.is_awaiting_share = -inf, False
+            if visit.share_end_time is not None and visit.share_end_time > self._environment.now:
+                visit.share_end_time, visit.is_awaiting_share = None, False
                 self._submit_common_units(exchange)
                 return
             del partials[visit.step]
@@ -270,7 +267,7 @@ class ShardedRunner(Runner):
                 self._submit_common_units(exchange)
             else:
                 # The partner's share usually arrives after ready_time, and its arrival is an event anyway.
-                exchange.ready_time = ready_time
+                visit.share_end_time = ready_time
                 self._finish_computing(visit)
 
     def _get_extra_bytes(self, exchange: Exchange, partial: Partial) -> int:

@@ -77,7 +77,9 @@ class Visit:
     is_blocked: bool = False
     """Whether the next step waits for the KV rows of earlier positions."""
     is_awaiting_share: bool = False
-    """Whether the own share of a sharded step is done, and the partner's has not arrived."""
+    """Whether the own share of a sharded step needs no further event, and the partner's has not arrived."""
+    share_end_time: float | None = None
+    """The end of the latest own share for which no event was scheduled."""
     has_skipped_exchange: bool = False
     """Whether a sharded visit has computed a whole attention step, and sent its partner no share of it."""
     head_result: HeadResult | None = None
