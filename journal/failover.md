@@ -142,6 +142,16 @@ Both are sampled every 10 s. On a shell of 16 × 16 at its admission limit, with
 output was 84 tokens/s before the fault and over 100 from 10 s after its end. The price is that a permanent loss of
 several planes is repaired 4 minutes later.
 
+## Standby members
+
+A repair went to every member of the lane, which hid two defects of `alternate` plans. An independent review found both
+in simulation, once repairs went only to the members that a pass had named as absent.
+
+| Defect | Effect | Fix |
+| --- | --- | --- |
+| A restarted member that is only ever a standby never blocks, so it never reported its missing rows | It had 0 of 232 rows after 15 s. The loss of its partner then cost 5.8 s and a recomputation instead of 1.5 s | A standby that lacks more than 4 rows reports its absence |
+| Only a share or a mirror ended an absence, and a standby sends neither | A repair every 2 s, and the lane's penalty, until the stream ended | A member that has copied its rows tells its partner |
+
 ## Still open
 
 - A restart closes a run that may only be slow. Keeping it until the new run has opened would save such a pass.

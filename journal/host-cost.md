@@ -111,6 +111,34 @@ and no other function of a satellite above 4%. Of about 215 wake-ups per token, 
 relays and acknowledgements. A simulated `lumara` shows no large synchronized burst: the busiest 10 ms at a snapshot
 boundary need less than twice the median.
 
+## Lanes of 68 members
+
+`lumara-small-memory` needed 28.9 cores, with a p99 lateness of 12 ms. Counters on the full shell showed 120,000 frames
+and 15,000 lone acknowledgements per second, and bursts of 30,000 more relays per second that lasted 20 s. I had blamed
+the bursts on stream moves, but one of them came with almost no copied row. By regression over the ramp, a member's decode
+pass cost about 1 ms of CPU and a prefill chunk 3 ms. A simulation of three lanes counted the frames by message type: a
+share of the experts step is the last frame of its pass, so each needed an acknowledgement of its own, with two wake-ups.
+
+| Change | Effect by itself (full shell, `chat`, start time 0) |
+| --- | --- |
+| No board event at the end of a share without common work: the partner's share arrives later anyway | No change of emulated time (tested). CPU not measured apart from the next row |
+| A stage's last share is acknowledged lazily, on lanes of more than 16 stages | Lone acknowledgements from 15,000 to 7,300 per second. With the row above, satellites went from 27.0 to 24.2 cores, and p99 ITL from 1,197 to 1,194 ms between 100 and 190 s |
+| Only an absent member is asked to copy rows. Before, each stream of a degraded lane asked all 68 every 2 s, over separate routes | The most relays in any 10 s went from 72,000 to 54,000 per second |
+
+The whole run then needed 25.5 cores, and its p99 ITL was 1,203 ms against 1,183. The difference may be the price of the
+lazy share: a lost one is sent again only after the first probe, and costs its token about 165 ms more than before (simulated).
+
+**What failed.** The first change marked a visit as waiting from the start of its step. On a board slow enough for a share
+to take 0.4 s, the members then took each other's work for a lost share and went solo. Seven existing tests caught that,
+and 1,000 fault seeds had not. The third change exposed a gap in [failover](failover.md#standby-members).
+
+**Lateness is not all ours.** Three runs of that version had a p99 lateness of 13.9, 10.3 and 4.3 ms. Samples every 2 s
+during the third showed that the hypervisor took 2 to 4 cores during its ramp and none afterwards, and lateness followed.
+Without such losses it stayed near 3 ms, with peaks of 8 to 10 ms at some snapshot boundaries.
+
+Not built: chunks of n / 8 positions instead of n / 20 would halve the prefill frames, about 2 cores, but would take
+most of a short prompt's allowance (both calculated).
+
 ## Options not built
 
 - **Shared-memory rings** instead of the Unix sockets would save perhaps 8% (estimated from the samples). They need

@@ -154,6 +154,12 @@ average from the cluster's start. The busiest station then closed its window at 
 while the window grew back (measured, eight launchers on one machine). Four of six full runs at 435defa had 251 to 291
 refusals, two of them on `lumara` with a p99 lateness under 4 ms. I infer the same cause; their times were not kept.
 
+With that change, the scenario ran at 342 tokens/s without a refusal. A second review, of the redesign, reproduced two
+more defects in simulation. A station counted the streams that it had just shed as running, and so shed all 4 of 4 instead
+of one. And because it skipped moves while congested, it also skipped the switch to a new epoch, which copies nothing, so
+the old epoch never retired. Moves to a repaired lane's new members still wait: missed reports make the controller repair
+lanes on a saturated host, and those copies would add to the load.
+
 ## Still open
 
 - The window cannot tell its own load from another program's. With two more clusters starting on the same host, and

@@ -76,6 +76,32 @@ Under load the simulated p99 was 2.8 and 4.5 s before these changes, and 4.2 and
 A p99 of 2 s is out of reach with four stages. Eight add 20 ms to every token
 ([lane-shape.md](lane-shape.md)), which the p99 ITL cannot spare.
 
+### A second attempt
+
+In a full-size run (measured), 67 of 1,723 first tokens took over 2 s. Most belonged to prompts whose new positions times their
+context exceeded 150,000, and a few to a long history that was copied to another lane. The station's estimate charged
+every position a context of 300, and so was up to 2.5 times too low for exactly these prompts.
+
+A model of the pipeline with its mirrors and handoffs gives, for an idle lane of 4 stages (calculated):
+
+| New positions, history | Board time / 8 | Chunks of 16 | Chunks of 32 | Chunks of 62 | 32, shrinking toward the end | Measured before | After |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 376, 1,200 | 1.7 s | 2.8 s | 2.8 s | 3.5 s | 3.0 s | 4.3 s | 4.1 s |
+| About 900, 0 | 1.9 s | 3.4 s | 2.8 s | 3.0 s | 2.9 s | 3.5 s | 3.4 s |
+| 1,540, 0 | 4.4 s | 6.9 s | 5.8 s | 6.2 s | 6.0 s | 8.1 s | Not in the run |
+
+The first two rows are about the 99th percentile. I had expected smaller last chunks to shorten the drain of the pipeline,
+but they read the weights more often, and gained nothing. The earlier figure of 2.0 s was too optimistic: these prompts need
+nearly that much board time alone, and about 0.35 s pass before and after the prefill.
+
+"After" has the context in the estimate, and a weight of 0.3 instead of 0.04 for the prompt's time in the lane choice. It is a
+run of 190 s with the same prompts, and the two changes were not measured separately. Of the slow prompts in both runs, some
+gained a quarter (5.9 to 4.6 s, 4.4 to 3.3 s) and one lost (4.4 to 6.1 s). p99 ITL was 193 ms. A high weight had cost
+7 ms at 145 sessions, so it now falls to 0.04 as half of the fleet's slots fill.
+
+What remains above the idle time is mostly one decoding stream on each member, which takes 22% of its board. A p99 of 2 s
+needs a prompt to use the boards of several lanes at once, and a copy of its rows back. That is not built.
+
 ## What did not help
 
 - **Lanes of one column**, which need no cross-plane link: 173 / 209 ms against 167 / 211 ms at 145 sessions.
@@ -83,7 +109,7 @@ A p99 of 2 s is out of reach with four stages. Eight add 20 ms to every token
 - **A fourfold estimate of a handover's copy time** took the on-time share at 194 sessions from 56% to 60%, and no
   handovers at all to 69%, with 63 migrations instead of 13. Neither is in the code: both also change `lumara`.
 - **A `PREFILL_WEIGHT` of 0.25 instead of 0.04** in the lane choice gave a p99 ITL of 193 and 192 ms at 48 sessions,
-  against 195 and 196 ms, but 200 against 193 ms at 145 sessions. It stays at 0.04.
+  against 195 and 196 ms, but 200 against 193 ms at 145 sessions. The weight therefore depends on the load.
 
 ## Still open
 
