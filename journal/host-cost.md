@@ -127,6 +127,9 @@ share of the experts step is the last frame of its pass, so each needed an ackno
 
 The whole run then needed 25.5 cores, and its p99 ITL was 1,203 ms against 1,183. The difference may be the price of the
 lazy share: a lost one is sent again only after the first probe, and costs its token about 165 ms more than before (simulated).
+Four later runs with link failures gave 1,172 to 1,189 ms, and 1,445 ms on a contended host. Without link failures such losses
+decide the tail: p99 was 1,081 ms, against 1,011 ms in an older run that had refused 251 requests. I kept the change, because
+the main job has link failures and a saturated host costs far more.
 
 **What failed.** The first change marked a visit as waiting from the start of its step. On a board slow enough for a share
 to take 0.4 s, the members then took each other's work for a lost share and went solo. Seven existing tests caught that,

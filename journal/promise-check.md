@@ -74,9 +74,10 @@ which latency figures are valid. They are evidence about correctness only.
 | 8, `lumara` | b2e7dad | 400, 7 | 48,773 (6,933) | 7 | 376 ms | All pass, but the last stop takes 9.6 of 10 s |
 | 9, `lumara` | 64b137d | 400, 7 | 49,538 (7,157) | 7 | 360 ms | All pass |
 | 10, `lumara` | 18595ee | 400, 31 | 63,547 (8,710) | 8 | 180 ms | All pass |
+| 11, `lumara` | b9de355 | 400, 47 | 56,341 (9,339) | 7 | 302 ms | All pass |
 
 No run had a wrong, changed, lost or reordered token, a mixed epoch or a silent truncation. The evidence
-for epoch changes is thin: one traced stream crossed one in most runs at full size, seven in run 8, ten in run 10, and three in each
+for epoch changes is thin: one traced stream crossed one in most runs at full size, seven in runs 8 and 11, ten in run 10, and three in each
 run on `small`.
 
 **Run 1** failed only in its last minute, when a full-size cluster saturated the same cores: stations fell

@@ -97,7 +97,8 @@ nearly that much board time alone, and about 0.35 s pass before and after the pr
 "After" has the context in the estimate, and a weight of 0.3 instead of 0.04 for the prompt's time in the lane choice. It is a
 run of 190 s with the same prompts, and the two changes were not measured separately. Of the slow prompts in both runs, some
 gained a quarter (5.9 to 4.6 s, 4.4 to 3.3 s) and one lost (4.4 to 6.1 s). p99 ITL was 193 ms. A high weight had cost
-7 ms at 145 sessions, so it now falls to 0.04 as half of the fleet's slots fill.
+7 ms at 145 sessions, so it now falls to 0.04 as half of the fleet's slots fill. With that rule, the p99 first token of `chat` at three
+start times went from 4.3, 3.7 and 3.8 s to 3.7, 3.8 and 3.4 s, and p99 ITL stayed at 195 to 197 ms.
 
 What remains above the idle time is mostly one decoding stream on each member, which takes 22% of its board. A p99 of 2 s
 needs a prompt to use the boards of several lanes at once, and a copy of its rows back. That is not built.
