@@ -115,7 +115,7 @@ boundary need less than twice the median.
 
 `lumara-small-memory` needed 28.9 cores, with a p99 lateness of 12 ms. Counters on the full shell showed 120,000 frames
 and 15,000 lone acknowledgements per second, and bursts of 30,000 more relays per second that lasted 20 s. I had blamed
-the bursts on stream moves, but one of them came with almost no copied row. By regression over the ramp, a member's decode
+the bursts on stream moves, but one of them came with almost no copied row. Estimated from three samples, a member's decode
 pass cost about 1 ms of CPU and a prefill chunk 3 ms. A simulation of three lanes counted the frames by message type: a
 share of the experts step is the last frame of its pass, so each needed an acknowledgement of its own, with two wake-ups.
 
