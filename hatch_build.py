@@ -1,12 +1,13 @@
 """Compiles the modules that orbitmesh.native lists. Without a C compiler, the package runs from source."""
 
+import importlib
 import os
-import runpy
 import shutil
 import subprocess
 import sys
 import tempfile
 from pathlib import Path
+from unittest.mock import patch
 
 from hatchling.builders.hooks.plugin.interface import BuildHookInterface
 
@@ -15,28 +16,31 @@ from mypyc.build import mypycify
 from setuptools import setup
 
 arguments = ["--follow-imports=silent", "--ignore-missing-imports", "--config-file=", *{paths!r}]
-extensions = mypycify(arguments, opt_level="1", debug_level="0", group_name={library_name!r})
+extensions = mypycify(arguments, **{options!r})
 setup(name="native", packages=[], ext_modules=extensions)
 """
 
 
 def compile_modules(package_directory):
-    native = runpy.run_path(str(package_directory / "native.py"))
-    output_directory = native["get_build_directory"]()
+    with patch.object(sys, "path", [str(package_directory.parent), *sys.path]):
+        native = importlib.import_module("orbitmesh.native")
+    output_directory = native.get_build_directory()
     if output_directory.exists():
         return
-    shutil.rmtree(native["NATIVE_DIRECTORY"], ignore_errors=True)
+    shutil.rmtree(native.NATIVE_DIRECTORY, ignore_errors=True)
     with tempfile.TemporaryDirectory() as name:
         directory = Path(name)
         shutil.copytree(package_directory, directory / "orbitmesh")
-        paths = [str(path.relative_to(package_directory.parent)) for path in native["list_source_paths"]()]
-        script = SETUP_SCRIPT.format(paths=paths, library_name=native["LIBRARY_NAME"])
+        paths = [str(path.relative_to(package_directory.parent)) for path in native.list_source_paths()]
+        script = SETUP_SCRIPT.format(paths=paths, options=native.MYPYC_OPTIONS)
         options = ["build_ext", "--build-lib", "output", "--parallel", str(os.cpu_count())]
         subprocess.run([sys.executable, "-c", script, *options], cwd=directory, check=True)
         (directory / "modules").mkdir()
         for path in (directory / "output").rglob("*.so"):
             path.rename(directory / "modules" / ".".join(path.relative_to(directory / "output").parts))
-        shutil.copytree(directory / "modules", output_directory)
+        # An interrupted copy must not look like a finished build.
+        shutil.copytree(directory / "modules", native.NATIVE_DIRECTORY / "incomplete")
+        (native.NATIVE_DIRECTORY / "incomplete").rename(output_directory)
 
 
 class NativeBuildHook(BuildHookInterface):
@@ -48,3 +52,7 @@ class NativeBuildHook(BuildHookInterface):
             return
         build_data.update(pure_python=False, infer_tag=True)
         build_data["artifacts"].append("src/orbitmesh/_native")
+
+
+if __name__ == "__main__":
+    compile_modules(Path(__file__).resolve().parent / "src" / "orbitmesh")

@@ -2,19 +2,20 @@
 
 A thousand processes share that code in the CPU caches, which private copies of bytecode cannot
 (journal/host-cost.md). The build writes it to NATIVE_DIRECTORY. After an edit of any of these modules,
-or with ORBITMESH_INTERPRETED=1, all of them run from source, with the same results.
+or of one that they import, or with ORBITMESH_INTERPRETED=1, all of them run from source, with the same
+results.
 """
 
-import hashlib
 import os
 import sys
 from importlib.machinery import EXTENSION_SUFFIXES, ModuleSpec
 from importlib.util import spec_from_file_location
 from pathlib import Path
 
-PACKAGE_DIRECTORY = Path(__file__).parent
+from orbitmesh.sources import PACKAGE_DIRECTORY, compute_source_digest
+
 NATIVE_DIRECTORY = PACKAGE_DIRECTORY / "_native"
-LIBRARY_NAME = "orbitmesh_native"
+MYPYC_OPTIONS = {"opt_level": "1", "debug_level": "0", "group_name": "orbitmesh_native"}
 COMPILED_MODULES = {
     "emulation": "board clock environment links",
     "model": "kernels steps",
@@ -38,8 +39,8 @@ def list_source_paths() -> list[Path]:
 
 def get_build_directory() -> Path:
     """Return the directory for the machine code of the present sources and this interpreter."""
-    sources = b"".join(path.read_bytes() for path in list_source_paths())
-    return NATIVE_DIRECTORY / hashlib.sha256(sources + EXTENSION_SUFFIXES[0].encode()).hexdigest()[:16]
+    digest = compute_source_digest([Path(__file__), *list_source_paths()])
+    return NATIVE_DIRECTORY / f"{digest}{EXTENSION_SUFFIXES[0].removesuffix('.so')}"
 
 
 class NativeFinder:
@@ -52,8 +53,10 @@ class NativeFinder:
 
 def install_finder() -> bool:
     """Return whether the compiled modules will be used."""
+    if os.environ.get("ORBITMESH_INTERPRETED") == "1":
+        return False
     finder = NativeFinder(get_build_directory())
-    if not finder.paths or os.environ.get("ORBITMESH_INTERPRETED") == "1":
+    if not finder.paths:
         return False
     sys.meta_path.insert(0, finder)
     return True

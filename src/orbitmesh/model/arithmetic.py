@@ -12,6 +12,7 @@ import numba
 import numpy as np
 from numpy.typing import NDArray
 
+from orbitmesh.jit import compile_cached
 from orbitmesh.model.simd import (
     LANE_COUNT,
     add_truncated,
@@ -38,7 +39,7 @@ ROUNDING_OFFSET = 1.5 * 2.0**23 + 127
 
 
 def compile_kernel(function: Function) -> Function:
-    return cast(Function, numba.njit(cache=True, nogil=True, error_model="numpy")(function))
+    return compile_cached(function, nogil=True, error_model="numpy")
 
 
 def compile_inline(function: Function) -> Function:

@@ -7,10 +7,10 @@ costs several times the search itself (journal/host-cost.md).
 import heapq
 from typing import Any, NamedTuple
 
-import numba
 import numpy as np
 from numpy.typing import NDArray
 
+from orbitmesh.jit import compile_cached
 from orbitmesh.orbit.geometry import FloatArray
 
 IntArray = NDArray[np.int64]
@@ -42,14 +42,14 @@ def create_link_graph(links: IntArray, satellite_count: int) -> LinkGraph:
     return graph
 
 
-@numba.njit(cache=True)
+@compile_cached
 def create_search(satellite_count: int) -> Search:
     return Search(
         np.full(satellite_count, -1), np.full(satellite_count, np.inf), np.full(satellite_count, -1)
     )
 
 
-@numba.njit(cache=True)
+@compile_cached
 def continue_search(
     graph: LinkGraph,
     link_delays: FloatArray,
@@ -78,7 +78,7 @@ def continue_search(
     return visit_budget
 
 
-@numba.njit(cache=True)
+@compile_cached
 def search_tree(
     graph: LinkGraph, link_delays: FloatArray, roots: IntArray, root_delays: FloatArray
 ) -> tuple[NDArray[np.float32], NDArray[np.int32]]:

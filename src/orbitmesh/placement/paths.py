@@ -2,10 +2,10 @@
 
 import sys
 
-import numba
 import numpy as np
 from numpy.typing import NDArray
 
+from orbitmesh.jit import compile_cached
 from orbitmesh.orbit.contact_plan import ContactPlan
 from orbitmesh.orbit.geometry import FloatArray
 from orbitmesh.orbit.link_graph import IntArray, LinkGraph, continue_search, create_search
@@ -13,7 +13,7 @@ from orbitmesh.orbit.link_graph import IntArray, LinkGraph, continue_search, cre
 BoolArray = NDArray[np.bool_]
 
 
-@numba.njit(cache=True)
+@compile_cached
 def _search_paths(
     graph: LinkGraph, link_delays: FloatArray, pairs: IntArray, max_visit_count: int
 ) -> FloatArray:
