@@ -2,10 +2,11 @@
 
 import msgspec
 
+from orbitmesh.protocol.admission_messages import AdmissionMessage
 from orbitmesh.protocol.control_messages import ControlMessage
 from orbitmesh.protocol.data_messages import DataMessage
 from orbitmesh.protocol.message import Bundle
 
 encode_message = msgspec.msgpack.Encoder().encode
-decode_message = msgspec.msgpack.Decoder(DataMessage | ControlMessage | Bundle).decode
+decode_message = msgspec.msgpack.Decoder(DataMessage | ControlMessage | AdmissionMessage | Bundle).decode
 """Raises msgspec.DecodeError for a truncated or malformed payload."""

@@ -1,4 +1,4 @@
-"""Admission of generations, and the periodic work that they share."""
+"""Starts admitted generations, and runs the periodic work that they share."""
 
 from collections import Counter, deque
 from collections.abc import Sequence
@@ -9,6 +9,7 @@ from orbitmesh.protocol.context import NodeContext
 from orbitmesh.protocol.environment import Environment
 from orbitmesh.protocol.streams import GenerationListener, StreamRequest
 from orbitmesh.routing.network import Network
+from orbitmesh.station.admission import AdmissionQueue
 from orbitmesh.station.congestion_window import CongestionWindow
 from orbitmesh.station.generation import Generation, GenerationServices
 from orbitmesh.station.lane_chooser import LaneChooser
@@ -19,8 +20,6 @@ from orbitmesh.station.plan_directory import PlanDirectory
 from orbitmesh.station.prefix_index import PrefixIndex
 
 TICK_INTERVAL_S = 0.1
-MAX_QUEUE_LENGTH = 64
-MAX_QUEUE_TIME_S = 3.0
 MIGRATION_CHECKS_PER_TICK = 6
 HOST_OVERLOAD_MESSAGE = "The satellites' hosts are short of CPU. Retry later."
 
@@ -37,7 +36,7 @@ class Generator:
         self._prefixes = PrefixIndex(environment, context, network)
         self._directory = PlanDirectory(environment, context, network, checkpoint, self)
         self._services: GenerationServices | None = None
-        self._queue: deque[tuple[float, Generation]] = deque()
+        self._admission = AdmissionQueue(environment, network, self._try_start, self._refuse_generation)
         self._running: deque[Generation] = deque()
         self._counters = Counter(prefix_query_tokens=0, prefix_hit_tokens=0)
         environment.call_at(environment.now + environment.random.random() * TICK_INTERVAL_S, self._run_tick)
@@ -54,7 +53,7 @@ class Generator:
         listener: GenerationListener,
     ) -> Generation:
         generation = Generation(stream_id, request, generated_token_ids, listener)
-        self._environment.call_at(self._environment.now, self._enqueue_generation, generation)
+        self._environment.call_at(self._environment.now, self._admission.submit_generation, generation)
         return generation
 
     def get_epochs_in_use(self) -> set[tuple[int, int]]:
@@ -67,7 +66,7 @@ class Generator:
             kv_usage = float(chooser.loads.total[:, RESERVED_ROWS].sum() / chooser.outlook.row_capacity.sum())
         return {
             "running_count": sum(not generation.is_stopped for generation in self._running),
-            "waiting_count": len(self._queue),
+            "waiting_count": self._admission.waiting_count,
             "kv_usage": kv_usage,
             "is_host_congested": self._window.is_congested,
             **self._counters,
@@ -77,16 +76,7 @@ class Generator:
     def _count_event(self, name: str, count: int) -> None:
         self._counters[name] += count
 
-    def _enqueue_generation(self, generation: Generation) -> None:
-        is_next = generation.has_output or not self._queue
-        if generation.is_stopped or (is_next and self._try_admission(generation)):
-            return
-        if len(self._queue) < MAX_QUEUE_LENGTH:
-            self._queue.append((self._environment.now, generation))
-        else:
-            self._refuse_generation(generation)
-
-    def _try_admission(self, generation: Generation) -> bool:
+    def _try_start(self, generation: Generation) -> bool:
         services = self._services
         if (
             services is None
@@ -127,7 +117,7 @@ class Generator:
             running_count -= generation.is_stopped
         self._running = deque(generation for generation in self._running if not generation.is_stopped)
         self._window.update_size(len(self._running))
-        self._serve_queue()
+        self._admission.serve_queue(may_preempt=self.is_ready)
         if not self._window.is_congested:
             self._start_migration()
 
@@ -137,15 +127,6 @@ class Generator:
             self._running.rotate()
             if self._running[0].consider_migration(moving_count / len(self._running)):
                 break
-
-    def _serve_queue(self) -> None:
-        while self._queue:
-            arrival_time, generation = self._queue[0]
-            if not (generation.is_stopped or self._try_admission(generation)):
-                if self._environment.now - arrival_time < MAX_QUEUE_TIME_S:
-                    return
-                self._refuse_generation(generation)
-            self._queue.popleft()
 
     def _create_services(self) -> GenerationServices:
         environment, context, directory = self._environment, self._context, self._directory

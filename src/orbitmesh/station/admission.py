@@ -1,0 +1,229 @@
+"""The admission queue, which shares the mesh's capacity between API keys (journal/fair-sharing.md).
+
+A key may use all capacity that no other key needs. Free capacity goes to the waiting key that runs the fewest
+generations on all stations together. If none becomes free, the key that runs the most loses its newest one.
+"""
+
+import math
+from collections import Counter, deque
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from typing import Generic, Protocol, TypeVar
+
+from orbitmesh.protocol.admission_messages import KeyUsage, PreemptionRequest
+from orbitmesh.protocol.environment import Environment
+from orbitmesh.protocol.streams import ErrorCode, StreamRequest
+from orbitmesh.routing.network import Network
+
+MAX_QUEUE_LENGTH = 64
+MAX_QUEUE_TIME_S = 3.0
+ROUND_INTERVAL_S = 0.5
+"""The time between usage reports, and between rounds of preemption. It exceeds a round trip."""
+USAGE_TIMEOUT_S = 5.0
+PREEMPTION_RATIO = 1.2
+"""A key is preempted only for one that would still run fewer by this factor, so equal keys are stable."""
+CLAIM_TIMEOUT_S = 10.0
+PREEMPTED_MESSAGE = "This API key exceeded its fair share while another key was waiting. Resume later."
+
+
+class Admissible(Protocol):
+    @property
+    def request(self) -> StreamRequest: ...
+
+    @property
+    def has_output(self) -> bool:
+        """Whether this is a resume, which precedes its key's new requests."""
+
+    @property
+    def is_stopped(self) -> bool: ...
+
+    def fail(self, code: ErrorCode, message: str) -> None:
+        """Stop, release the capacity, and report the error to the client."""
+
+
+Generation = TypeVar("Generation", bound=Admissible)
+
+
+@dataclass(eq=False)
+class _QueueEntry(Generic[Generation]):
+    generation: Generation
+    arrival_time: float
+    preemption_time: float = field(init=False)
+    """The earliest time of the next preemptions for this entry."""
+    preemption_count: int = 1
+    """Their number. It doubles each round, because the size of the shortfall is unknown."""
+
+    def __post_init__(self) -> None:
+        self.preemption_time = self.arrival_time + ROUND_INTERVAL_S
+
+    @property
+    def scope(self) -> str:
+        return self.generation.request.scope
+
+
+class AdmissionQueue(Generic[Generation]):
+    def __init__(
+        self,
+        environment: Environment,
+        network: Network,
+        try_start: Callable[[Generation], bool],
+        refuse: Callable[[Generation], None],
+    ) -> None:
+        """try_start starts a generation if it has capacity now. refuse fails one that can wait no longer."""
+        self._environment = environment
+        self._network = network
+        self._try_start = try_start
+        self._refuse = refuse
+        self._entries: list[_QueueEntry[Generation]] = []
+        self._running: list[Generation] = []
+        """In the order of admission. Stopped generations remain until the next serve_queue."""
+        self._peer_usage: dict[int, tuple[float, Counter[str]]] = {}
+        self._deferred_until: dict[str, float] = {}
+        self._claims: deque[tuple[float, _QueueEntry[Generation]]] = deque()
+        """The expiry time and the beneficiary of each preemption that has not led to an admission.
+
+        Each counts as a running generation, so a request that never fits takes at most its key's share.
+        """
+        self._report_time = -math.inf
+        self._has_reported_usage = False
+        network.subscribe(KeyUsage, self._record_usage)
+        network.subscribe(PreemptionRequest, self._handle_preemption)
+
+    @property
+    def waiting_count(self) -> int:
+        return len(self._entries)
+
+    def submit_generation(self, generation: Generation) -> None:
+        """Start generation now or in a later serve_queue, or refuse it within MAX_QUEUE_TIME_S."""
+        entry = _QueueEntry(generation, self._environment.now)
+        if generation.is_stopped or (self._is_next(entry) and self._try_admission(entry)):
+            return
+        self._entries.append(entry)
+        if len(self._entries) > MAX_QUEUE_LENGTH:
+            lengths = Counter(entry.scope for entry in self._entries)
+            excess = max(
+                reversed(self._entries),
+                key=lambda entry: (lengths[entry.scope], not entry.generation.has_output),
+            )
+            self._entries.remove(excess)
+            if not excess.generation.is_stopped:
+                self._refuse(excess.generation)
+
+    def serve_queue(self, may_preempt: bool) -> None:
+        """Call several times per ROUND_INTERVAL_S. may_preempt is false if free capacity would not help."""
+        self._remove_expired_state()
+        if self._entries:
+            usage = self._count_usage()
+            self._admit_entries(usage)
+            self._refuse_overdue_entries()
+            if may_preempt:
+                self._request_preemptions(usage)
+        self._report_usage()
+
+    def _is_next(self, entry: _QueueEntry[Generation]) -> bool:
+        if not self._entries:
+            return True
+        usage = self._count_usage()
+        rank = _get_rank(entry, usage)
+        return all(rank < _get_rank(other, usage) for other in self._entries)
+
+    def _try_admission(self, entry: _QueueEntry[Generation]) -> bool:
+        is_deferred = self._environment.now < self._deferred_until.get(entry.scope, -math.inf)
+        if is_deferred or not self._try_start(entry.generation):
+            return False
+        self._running.append(entry.generation)
+        self._claims = deque(claim for claim in self._claims if claim[1] is not entry)
+        return True
+
+    def _admit_entries(self, usage: Counter[str]) -> None:
+        """An entry without capacity blocks only the later entries of its own key."""
+        candidates = list(self._entries)
+        while candidates:
+            entry = min(candidates, key=lambda entry: _get_rank(entry, usage))
+            if entry.generation.is_stopped or self._try_admission(entry):
+                usage[entry.scope] += not entry.generation.is_stopped
+                self._entries.remove(entry)
+                candidates.remove(entry)
+            else:
+                candidates = [other for other in candidates if other.scope != entry.scope]
+
+    def _refuse_overdue_entries(self) -> None:
+        while self._entries and self._environment.now - self._entries[0].arrival_time >= MAX_QUEUE_TIME_S:
+            entry = self._entries.pop(0)
+            if not (entry.generation.is_stopped or self._try_admission(entry)):
+                self._refuse(entry.generation)
+
+    def _request_preemptions(self, usage: Counter[str]) -> None:
+        now = self._environment.now
+        claim_counts = Counter(entry.scope for _, entry in self._claims)
+        for entry in sorted(self._entries, key=lambda entry: _get_rank(entry, usage)):
+            if now < entry.preemption_time or not usage:
+                continue
+            for _ in range(entry.preemption_count):
+                scope, running_count = usage.most_common(1)[0]
+                if running_count <= PREEMPTION_RATIO * (usage[entry.scope] + claim_counts[entry.scope] + 1):
+                    break
+                self._claims.append((now + CLAIM_TIMEOUT_S, entry))
+                claim_counts[entry.scope] += 1
+                usage[scope] -= 1
+                self._preempt_generation(scope)
+            entry.preemption_time = now + ROUND_INTERVAL_S
+            entry.preemption_count *= 2
+
+    def _preempt_generation(self, scope: str) -> None:
+        """Prefer a generation of this station, because the exhausted capacity may be the station's own."""
+        station, counts = self._environment.node_id, self._count_local_usage()
+        if not counts[scope] and self._peer_usage:
+            station, (_, counts) = max(self._peer_usage.items(), key=lambda item: item[1][1][scope])
+        request = PreemptionRequest(scope, station, counts[scope])
+        counts[scope] -= 1
+        self._network.send_to_stations(request)
+        self._handle_preemption(self._environment.node_id, request)
+
+    def _handle_preemption(self, _source: int, request: PreemptionRequest) -> None:
+        self._deferred_until[request.scope] = self._environment.now + 2 * ROUND_INTERVAL_S
+        if request.station != self._environment.node_id:
+            return
+        generations = [
+            generation
+            for generation in self._running
+            if generation.request.scope == request.scope and not generation.is_stopped
+        ]
+        if len(generations) >= request.observed_count > 0:
+            generations[-1].fail("overloaded", PREEMPTED_MESSAGE)
+
+    def _count_local_usage(self) -> Counter[str]:
+        return Counter(generation.request.scope for generation in self._running if not generation.is_stopped)
+
+    def _count_usage(self) -> Counter[str]:
+        usage = self._count_local_usage()
+        for _, counts in self._peer_usage.values():
+            usage.update(counts)
+        return usage
+
+    def _record_usage(self, station: int, message: KeyUsage) -> None:
+        self._peer_usage[station] = self._environment.now + USAGE_TIMEOUT_S, Counter(message.running_counts)
+
+    def _report_usage(self) -> None:
+        if self._environment.now < self._report_time:
+            return
+        self._report_time = self._environment.now + ROUND_INTERVAL_S
+        counts = self._count_local_usage()
+        del counts[""]  # Without API keys, this is the only scope, and there is nothing to share.
+        if counts or self._has_reported_usage:
+            self._network.send_to_stations(KeyUsage(dict(counts)))
+        self._has_reported_usage = bool(counts)
+
+    def _remove_expired_state(self) -> None:
+        now = self._environment.now
+        self._running = [generation for generation in self._running if not generation.is_stopped]
+        self._entries = [entry for entry in self._entries if not entry.generation.is_stopped]
+        self._peer_usage = {station: usage for station, usage in self._peer_usage.items() if usage[0] > now}
+        self._deferred_until = {scope: time for scope, time in self._deferred_until.items() if time > now}
+        while self._claims and self._claims[0][0] <= now:
+            self._claims.popleft()
+
+
+def _get_rank(entry: _QueueEntry[Generation], usage: Counter[str]) -> tuple[int, bool, float]:
+    """The entry with the lowest rank is admitted first."""
+    return usage[entry.scope], not entry.generation.has_output, entry.arrival_time

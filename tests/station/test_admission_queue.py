@@ -1,0 +1,170 @@
+"""The admission queue alone, on stations that share a fixed number of slots."""
+
+from collections import Counter
+from dataclasses import dataclass
+from types import SimpleNamespace
+
+import pytest
+
+from orbitmesh.protocol.streams import StreamRequest
+from orbitmesh.station.admission import MAX_QUEUE_LENGTH, MAX_QUEUE_TIME_S, AdmissionQueue
+
+TICK_INTERVAL_S = 0.1
+
+
+@dataclass(eq=False)
+class FakeGeneration:
+    request: StreamRequest
+    has_output: bool
+    slot_count: int
+    state: str = "waiting"
+
+    @property
+    def is_stopped(self):
+        return self.state not in ("waiting", "running")
+
+    def fail(self, code, message):
+        assert (code, self.state) == ("overloaded", "running")
+        self.state = "preempted"
+
+
+class FakeNetwork:
+    def __init__(self, mesh, node_id):
+        self.handlers = {}
+        self.subscribe = self.handlers.__setitem__
+        self.send_to_stations = lambda message: mesh.messages.append((node_id, message))
+
+
+class SlotMesh:
+    """Delivers each message twice."""
+
+    def __init__(self, slot_count):
+        self.slot_count = slot_count
+        self.generations, self.messages = [], []
+        self.delivered_count = 0
+        self.may_preempt = True
+        self.environments = [SimpleNamespace(node_id=node_id, now=0.0) for node_id in range(3)]
+        self.networks = [FakeNetwork(self, node_id) for node_id in range(3)]
+        self.queues = [
+            AdmissionQueue(environment, network, self.try_start, self.refuse_generation)
+            for environment, network in zip(self.environments, self.networks, strict=True)
+        ]
+
+    def try_start(self, generation):
+        used_count = sum(other.slot_count for other in self.generations if other.state == "running")
+        if used_count + generation.slot_count <= self.slot_count:
+            generation.state = "running"
+        return generation.state == "running"
+
+    def refuse_generation(self, generation):
+        assert generation.state == "waiting"
+        generation.state = "refused"
+
+    def submit_requests(self, scope, count, station=0, is_resume=False, slot_count=1):
+        request = StreamRequest(prompt_token_ids=(1,), max_tokens=1, scope=scope)
+        generations = [FakeGeneration(request, is_resume, slot_count) for _ in range(count)]
+        for generation in generations:
+            self.generations.append(generation)
+            self.queues[station].submit_generation(generation)
+        return generations
+
+    def run_for(self, duration_s):
+        for _ in range(round(duration_s / TICK_INTERVAL_S)):
+            for environment, queue in zip(self.environments, self.queues, strict=True):
+                environment.now += TICK_INTERVAL_S
+                queue.serve_queue(self.may_preempt)
+                self.deliver_messages()
+
+    def deliver_messages(self):
+        for source, message in self.messages[self.delivered_count :] * 2:
+            for node_id, network in enumerate(self.networks):
+                if node_id != source:
+                    network.handlers[type(message)](source, message)
+        self.delivered_count = len(self.messages)
+
+    def count_scopes(self, state):
+        return Counter(item.request.scope for item in self.generations if item.state == state)
+
+
+def test_one_key_uses_all_capacity_and_its_excess_is_refused():
+    mesh = SlotMesh(20)
+    mesh.submit_requests("a", 100)
+    assert mesh.queues[0].waiting_count == MAX_QUEUE_LENGTH
+    mesh.submit_requests("a", 5, station=1)
+    mesh.run_for(MAX_QUEUE_TIME_S + 0.2)
+    assert (mesh.count_scopes("running"), mesh.count_scopes("refused")) == ({"a": 20}, {"a": 85})
+
+
+@pytest.mark.parametrize("station", [0, 1])
+def test_waiting_key_preempts_only_the_newest_generations_that_it_needs(station):
+    mesh = SlotMesh(20)
+    first_generations = mesh.submit_requests("a", 20)
+    mesh.submit_requests("b", 3, station)
+    for _ in range(5):
+        mesh.submit_requests("a", 70)
+        mesh.submit_requests("a", 5, station=2, is_resume=True)
+        mesh.run_for(1)
+    assert mesh.count_scopes("running") == {"a": 17, "b": 3}
+    assert [generation.state for generation in first_generations] == ["running"] * 17 + ["preempted"] * 3
+
+
+def test_overloading_keys_converge_to_similar_shares_and_stay_there():
+    mesh = SlotMesh(30)
+    for second in range(30):
+        for station, scope in enumerate("abc"):
+            mesh.submit_requests(scope, 40, station)
+        mesh.run_for(1)
+        if second == 14:
+            preempted_counts = mesh.count_scopes("preempted")
+    assert all(8 <= mesh.count_scopes("running")[scope] <= 12 for scope in "abc")
+    assert mesh.count_scopes("preempted") == preempted_counts
+
+
+def test_free_slot_goes_to_the_key_with_the_fewest_generations_on_all_stations():
+    mesh = SlotMesh(4)
+    running = mesh.submit_requests("a", 3, station=1) + mesh.submit_requests("b", 1)
+    mesh.run_for(1)
+    waiting = mesh.submit_requests("a", 1) + mesh.submit_requests("b", 1)
+    running[0].state = "finished"
+    waiting += mesh.submit_requests("a", 1, is_resume=True)
+    mesh.run_for(0.1)
+    assert [generation.state for generation in waiting] == ["waiting", "running", "waiting"]
+    running[1].state = "finished"
+    mesh.run_for(0.1)
+    assert [generation.state for generation in waiting] == ["waiting", "running", "running"]
+
+
+def test_large_request_preempts_until_it_fits():
+    mesh = SlotMesh(20)
+    mesh.submit_requests("a", 60)
+    mesh.submit_requests("b", 1, station=1, slot_count=3)
+    mesh.run_for(MAX_QUEUE_TIME_S)
+    assert mesh.count_scopes("running") == {"a": 17, "b": 1}
+
+
+def test_requests_that_never_fit_take_at_most_their_key_share():
+    mesh = SlotMesh(20)
+    mesh.submit_requests("a", 20)
+    for _ in range(9):
+        mesh.submit_requests("b", 50, slot_count=21)
+        mesh.run_for(1)
+    assert mesh.count_scopes("running")["a"] >= 10
+    mesh.submit_requests("c", 1)
+    mesh.run_for(0.1)
+    assert mesh.count_scopes("running")["c"] == 1
+
+
+def test_station_that_cannot_serve_preempts_nothing():
+    mesh = SlotMesh(5)
+    mesh.may_preempt = False
+    mesh.submit_requests("a", 5)
+    mesh.submit_requests("b", 1, station=1)
+    mesh.run_for(MAX_QUEUE_TIME_S + 0.2)
+    assert (mesh.count_scopes("running"), mesh.count_scopes("refused")) == ({"a": 5}, {"b": 1})
+
+
+def test_stations_without_keys_send_no_messages():
+    mesh = SlotMesh(5)
+    mesh.submit_requests("", 9)
+    mesh.run_for(2)
+    assert not mesh.messages
