@@ -78,12 +78,12 @@ def test_invalid_file_names_the_key(tmp_path, text, message):
         ({"action": "cut", "link_share": 1}, (("sat-00-00", "sat-00-01"),)),
         (
             {"action": "cut", "between_planes": (0, 1)},
-            (("sat-00-00", "sat-01-00"), ("sat-00-01", "sat-01-01")),
+            tuple((f"sat-00-{slot:02}", f"sat-01-{slot:02}") for slot in range(8)),
         ),
     ],
 )
 def test_selector_resolves_against_the_status(fields, expected):
-    fault = resolve_fault(ScheduledFault(at_s=0, **fields), STATUS, Random(0))
+    fault = resolve_fault(ScheduledFault(at_s=0, **fields), load_scenario("small"), STATUS, Random(0))
     assert (fault.nodes or fault.links) == expected
 
 

@@ -72,7 +72,9 @@ def get_expected_delays(scenario, t):
     delays = {}
     for a in range(shell.satellite_count):
         neighbors = [a - a % slot_count + (a + 1) % slot_count]
-        b = (a + slot_count) % shell.satellite_count
+        b = a + slot_count
+        if b >= shell.satellite_count:
+            b = (a + round(shell.phasing)) % slot_count
         if (b > a or shell.raan_spread_deg == 360) and not is_polar[a] and not is_polar[b]:
             neighbors.append(b)
         for b in neighbors:
@@ -104,6 +106,16 @@ def test_links_match_the_positions(shell_name, t):
     )
     symmetric = expected | {(b, a): delay for (a, b), delay in expected.items()}
     assert dict(plan.get_graph(t).todok().items()) == pytest.approx(symmetric)
+
+
+@pytest.mark.parametrize("phasing", [0, 1, 17, 39])
+def test_last_plane_of_a_delta_has_the_links_of_every_other_plane(phasing):
+    keys = {"plane_count": 72, "satellites_per_plane": 22, "inclination_deg": 53, "raan_spread_deg": 360}
+    overrides = [f"constellation.{key}={value}" for key, value in (keys | {"phasing": phasing}).items()]
+    plan = ContactPlan(load_scenario("lumara", overrides))
+    plane_gaps, delays = np.ptp(plan.links // 22, axis=1), plan.get_link_delays(0)
+    assert np.count_nonzero(plane_gaps == 71) == 22
+    assert delays[plane_gaps == 71].mean() == pytest.approx(delays[plane_gaps == 1].mean(), rel=0.001)
 
 
 def test_shell_without_in_plane_line_of_sight_is_rejected():

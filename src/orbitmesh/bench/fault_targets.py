@@ -6,6 +6,7 @@ from typing import Any
 from orbitmesh.bench.workload import ScheduledFault, Workload
 from orbitmesh.emulation.faults import Fault
 from orbitmesh.errors import UsageError
+from orbitmesh.orbit.satellite_links import list_adjacent_pairs
 from orbitmesh.scenario.nodes import NodeDirectory
 from orbitmesh.scenario.settings import Scenario
 
@@ -25,10 +26,12 @@ def validate_fault_targets(workload: Workload, scenario: Scenario) -> None:
                 )
 
 
-def resolve_fault(scheduled: ScheduledFault, status: dict[str, Any], random: Random) -> Fault:
+def resolve_fault(
+    scheduled: ScheduledFault, scenario: Scenario, status: dict[str, Any], random: Random
+) -> Fault:
     """Raise UsageError if a selector matches nothing in status, the JSON of GET /status."""
     nodes = list(scheduled.nodes) or _select_nodes(scheduled, status, random)
-    links = list(scheduled.links) or _select_links(scheduled, status, random)
+    links = list(scheduled.links) or _select_links(scheduled, scenario, status, random)
     if not nodes and not links:
         raise UsageError("the selector matches no running node or scheduled link")
     return Fault(
@@ -49,15 +52,19 @@ def _select_nodes(scheduled: ScheduledFault, status: dict[str, Any], random: Ran
     return [node["name"] for node in nodes[: scheduled.count]]
 
 
-def _select_links(scheduled: ScheduledFault, status: dict[str, Any], random: Random) -> list[tuple[str, str]]:
+def _select_links(
+    scheduled: ScheduledFault, scenario: Scenario, status: dict[str, Any], random: Random
+) -> list[tuple[str, str]]:
     satellites = {node["name"] for node in status["nodes"] if node["role"] == "satellite"}
     links = [(link["a"], link["b"]) for link in status["links"] if {link["a"], link["b"]} <= satellites]
     if scheduled.link_share is not None:
         return random.sample(links, min(len(links), max(1, round(scheduled.link_share * len(links)))))
     if scheduled.between_planes is None:
         return []
-    first, second = (
-        sorted(name for name in satellites if name.startswith(f"sat-{plane:02}-"))
-        for plane in scheduled.between_planes
-    )
-    return list(zip(first, second, strict=True))
+    shell, nodes = scenario.constellation, NodeDirectory(scenario)
+    return [
+        (nodes.get_name(a), nodes.get_name(b))
+        for a, b in list_adjacent_pairs(shell).tolist()
+        if [a // shell.satellites_per_plane, b // shell.satellites_per_plane]
+        == sorted(scheduled.between_planes)
+    ]

@@ -86,9 +86,9 @@ class HttpRun:
         self._workload = workload
         self._add_record = add_record
         self._orbit_time_s = status["time"]
-        self._time_scale = scenario.emulation.time_scale
+        self._scenario = scenario
         nodes = NodeDirectory(scenario)
-        self._transport = HttpTransport(session, status["station_urls"], self._time_scale, nodes)
+        self._transport = HttpTransport(session, status["station_urls"], scenario.emulation.time_scale, nodes)
         self._runner = SessionRunner(self._transport, workload, scenario, checkpoint.tokenizer, add_record)
         self._recorder = ClusterRecorder(workload, add_record)
         self._recorder.record_header("processes", status, scenario, checkpoint)
@@ -143,7 +143,8 @@ class HttpRun:
             await self._transport.sleep_until(scheduled.at_s)
             record = FaultRecord(time_s=scheduled.at_s, fault={"action": scheduled.action})
             try:
-                fault = resolve_fault(scheduled, await self._admin.request_json("/status"), random)
+                status = await self._admin.request_json("/status")
+                fault = resolve_fault(scheduled, self._scenario, status, random)
                 record.time_s, record.fault = self._transport.get_time(), fault.model_dump(mode="json")
                 await self._admin.request_json("/faults", record.fault)
             except UsageError as error:

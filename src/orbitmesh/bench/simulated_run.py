@@ -41,7 +41,7 @@ def simulate_workload(
     def inject_fault(scheduled: ScheduledFault) -> None:
         record = FaultRecord(time_s=scheduled.at_s, fault={"action": scheduled.action})
         try:
-            fault = resolve_fault(scheduled, simulation.get_status(), random)
+            fault = resolve_fault(scheduled, scenario, simulation.get_status(), random)
             record.fault = fault.model_dump(mode="json")
             simulation.inject_fault(fault)
         except UsageError as error:

@@ -27,7 +27,7 @@ class SatelliteLinks:
         self._delay_scale_s = math.sqrt(2) * geometry.radius_km / LIGHT_SPEED_KM_S
 
         _check_in_plane_visibility(scenario.constellation, geometry.radius_km)
-        ends = _list_adjacent_pairs(scenario.constellation)
+        ends = list_adjacent_pairs(scenario.constellation)
         means, amplitudes, phases = self._fit_cosines(geometry, ends)
         horizon_cosine = 2 * (EARTH_RADIUS_KM / geometry.radius_km) ** 2 - 1
         max_latitude_rad = math.radians(scenario.links.max_cross_plane_latitude_deg)
@@ -108,12 +108,13 @@ def _check_in_plane_visibility(shell: ConstellationSettings, radius_km: float) -
         )
 
 
-def _list_adjacent_pairs(shell: ConstellationSettings) -> NDArray[np.int64]:
+def list_adjacent_pairs(shell: ConstellationSettings) -> NDArray[np.int64]:
     """Return the sorted distinct (lower id, higher id) pairs of in-plane and cross-plane neighbors."""
     grid = np.arange(shell.satellite_count).reshape(shell.plane_count, shell.satellites_per_plane)
     in_plane = np.stack([grid, np.roll(grid, -1, axis=1)], axis=-1)
-    cross_plane = np.stack([grid, np.roll(grid, -1, axis=0)], axis=-1)
-    if shell.raan_spread_deg < 360:
+    next_planes = np.vstack([grid[1:], np.roll(grid[0], -shell.wrap_slot_offset)])
+    cross_plane = np.stack([grid, next_planes], axis=-1)
+    if shell.raan_spread_deg < 360 or shell.plane_count == 1:
         cross_plane = cross_plane[:-1]
     pairs = np.sort(np.concatenate([in_plane, cross_plane]).reshape(-1, 2), axis=1)
     distinct_pairs: NDArray[np.int64] = np.unique(pairs[pairs[:, 0] != pairs[:, 1]], axis=0)

@@ -18,6 +18,7 @@ class ShellGrid:
         self.plane_count = scenario.constellation.plane_count
         self.slot_count = scenario.constellation.satellites_per_plane
         self.satellite_count = scenario.constellation.satellite_count
+        self._wrap_slot_offset = scenario.constellation.wrap_slot_offset
         self.member_count = min(2, self.plane_count)
         """Satellites per stage. A shell of one plane has no pairs."""
         self.column_count = self.plane_count // self.member_count
@@ -34,13 +35,22 @@ class ShellGrid:
         """Return the typical delay between satellite ids. The arguments broadcast."""
         first_plane, first_slot = np.divmod(np.asarray(first), self.slot_count)
         second_plane, second_slot = np.divmod(np.asarray(second), self.slot_count)
-        plane_gap = np.abs(first_plane - second_plane)
-        if not self._has_seam:
-            plane_gap = np.minimum(plane_gap, self.plane_count - plane_gap)
-        slot_gap = np.abs(first_slot - second_slot)
-        slot_gap = np.minimum(slot_gap, self.slot_count - slot_gap)
-        distances: FloatArray = plane_gap * self.cross_plane_delay_s + slot_gap * self.in_plane_delay_s
-        return distances
+        plane_gap, slot_gap = second_plane - first_plane, second_slot - first_slot
+        distances = self._get_path_delays(plane_gap, slot_gap)
+        if self._has_seam:
+            return distances
+        direction = np.sign(plane_gap)
+        wrapped_distances = self._get_path_delays(
+            plane_gap - direction * self.plane_count, slot_gap + direction * self._wrap_slot_offset
+        )
+        return np.minimum(distances, wrapped_distances)
+
+    def _get_path_delays(self, plane_gap: ArrayLike, slot_gap: ArrayLike) -> FloatArray:
+        slot_hops = np.minimum(
+            np.mod(slot_gap, self.slot_count), np.mod(np.negative(slot_gap), self.slot_count)
+        )
+        delays: FloatArray = np.abs(plane_gap) * self.cross_plane_delay_s + slot_hops * self.in_plane_delay_s
+        return delays
 
 
 def _get_mean_delay(delays: FloatArray) -> float:

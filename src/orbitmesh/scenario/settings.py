@@ -32,6 +32,11 @@ class ConstellationSettings(Section):
     def satellite_count(self) -> int:
         return self.plane_count * self.satellites_per_plane
 
+    @property
+    def wrap_slot_offset(self) -> int:
+        """In a Walker delta, slot s of the last plane links to slot s + this offset of the first."""
+        return round(self.phasing) % self.satellites_per_plane
+
 
 class LinkSettings(Section):
     rate_mbit_s: PositiveFloat
