@@ -14,6 +14,7 @@ STATUS_BY_CODE = {
     "unsupported_value": 400,
     "context_length_exceeded": 400,
     "invalid_position": 400,
+    "numeric_overflow": 400,
     "invalid_api_key": 401,
     "unknown_url": 404,
     "stream_not_found": 404,

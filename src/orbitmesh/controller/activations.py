@@ -17,9 +17,16 @@ class ActivationHistory:
         self._top_k = shape.top_k
         self._counts = np.zeros((shape.layer_count, shape.expert_count, shape.expert_count))
 
-    def add_counts(self, counts: Mapping[int, bytes]) -> None:
+    def add_counts(self, counts: Mapping[int, bytes]) -> bool:
+        """Return False, and add nothing, if a layer or a size in counts does not match the model."""
+        byte_count = self._counts[0].size * np.dtype("<u4").itemsize
+        if not all(
+            0 <= layer < len(self._counts) and len(data) == byte_count for layer, data in counts.items()
+        ):
+            return False
         for layer, data in counts.items():
             self._counts[layer] += np.frombuffer(data, "<u4").reshape(self._counts.shape[1:])
+        return True
 
     def decay_counts(self, duration_s: float) -> None:
         position_counts = np.trace(self._counts, axis1=1, axis2=2) / self._top_k

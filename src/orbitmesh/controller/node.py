@@ -60,7 +60,8 @@ class Controller:
 
     def _handle_satellite_report(self, station: int, report: SatelliteReport) -> None:
         self._fleet.record_satellite_report(report)
-        self._activations.add_counts(report.activations)
+        if not self._activations.add_counts(report.activations):
+            self._network.count_malformed_message()
 
     def _run_tick(self) -> None:
         now = self._environment.now

@@ -17,6 +17,7 @@ from orbitmesh.model.simd import (
     LANE_COUNT,
     add_truncated,
     broadcast_scalar,
+    is_within_limit,
     load_vector,
     shift_into_exponent,
     store_vector,
@@ -30,8 +31,10 @@ Vector = Any
 Function = TypeVar("Function", bound=Callable[..., Any])
 
 FIXED_POINT_SCALE = 2.0**30
-# One term saturates at 2**26 in real units, which keeps its conversion to int64 defined.
+# One term must be below 2**26 in real units, which keeps its conversion to int64 defined.
 FIXED_POINT_LIMIT = 2.0**56
+# A state's norm must be below 2**31 in real units, which leaves int64 room for the terms of the next step.
+MAX_SQUARE_SUM = 2.0**62
 # exp(-60) vanishes in a float32 sum that contains 1, and keeps products out of the subnormal range.
 EXPONENT_LIMIT = 60.0
 # Adding this rounds a float32 to an integer n, and leaves n + 127 in the low mantissa bits.
@@ -81,13 +84,18 @@ def compute_cosine_and_sine(angle: float) -> tuple[np.float32, np.float32]:
 
 @compile_inline
 def normalize_row(block: Block, state_row: FixedArray, epsilon: float, output: FloatArray) -> None:
-    """Write the RMS normalization of state_row to output. The block starts with the gains."""
+    """Write the RMS normalization of state_row to output. The block starts with the gains.
+
+    The output is NaN if the state exceeds MAX_SQUARE_SUM.
+    """
     square_sum = 0.0
     for index in range(len(state_row)):
         value = state_row[index] / FIXED_POINT_SCALE
         output[index] = value
         square_sum += value * value
-    scale = 1.0 / math.sqrt(square_sum / len(state_row) + epsilon)
+    scale = (
+        1.0 / math.sqrt(square_sum / len(state_row) + epsilon) if square_sum < MAX_SQUARE_SUM else math.nan
+    )
     for index in range(0, len(state_row), LANE_COUNT):
         store_vector(output, index, load_vector(output, index) * scale * load_vector(block, index))
 
@@ -117,14 +125,22 @@ def multiply_columns(
 
 
 @compile_inline
-def add_fixed_point(output: FixedArray, index: int, values: Vector) -> None:
-    add_truncated(output, index, min(max(values * FIXED_POINT_SCALE, -FIXED_POINT_LIMIT), FIXED_POINT_LIMIT))
+def add_fixed_point(output: FixedArray, index: int, values: Vector) -> bool:
+    """Add values to output. Return False, and add nothing, if a value is NaN or out of range."""
+    scaled = values * FIXED_POINT_SCALE
+    if not is_within_limit(scaled, FIXED_POINT_LIMIT):
+        return False
+    add_truncated(output, index, scaled)
+    return True
 
 
 @compile_inline
 def add_unit(
     block: Block, offset: int, inputs: FloatArray, first: int, end: int, scale: float, output: FixedArray
-) -> None:
-    """Add scale * inputs[first:end] times those rows of the matrix to output, in fixed point."""
+) -> bool:
+    """Add scale * inputs[first:end] times those rows of the matrix to output, as add_fixed_point does."""
+    is_valid = True
     for column in range(0, len(output), LANE_COUNT):
-        add_fixed_point(output, column, multiply_tile(block, offset, inputs, column, first, end) * scale)
+        values = multiply_tile(block, offset, inputs, column, first, end) * scale
+        is_valid &= add_fixed_point(output, column, values)
+    return is_valid

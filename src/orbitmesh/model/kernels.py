@@ -2,7 +2,8 @@
 
 States and partial sums are int64 fixed point, [count, hidden_size]. The next state is the state plus
 all partial sums, for any split into head groups and expert slices. Arrays must be C-contiguous and
-have the documented dtype and dimension count, which the compiled code does not check.
+have the documented dtype and dimension count, which the compiled code does not check. A step raises
+NumericRangeError if a value is not finite or exceeds the fixed-point range.
 """
 
 import hashlib
@@ -15,6 +16,7 @@ from typing import Any, Final
 import numba
 import numpy as np
 
+from orbitmesh.errors import NumericRangeError
 from orbitmesh.model import operations
 from orbitmesh.model.arithmetic import Block, FixedArray, FloatArray
 from orbitmesh.model.config import ModelConfig
@@ -73,7 +75,12 @@ class Kernels:
         self._write_groups = _specialize_operation(operations.write_groups, rows, index, index, index, data)
 
     def embed_tokens(self, block: Block, token_ids: Sequence[int]) -> FixedArray:
-        state: FixedArray = self._embed_tokens(self.parameters, block, np.array(token_ids, np.int64))
+        result: tuple[FixedArray, bool] = self._embed_tokens(
+            self.parameters, block, np.array(token_ids, np.int64)
+        )
+        state, is_valid = result
+        if not is_valid:
+            raise NumericRangeError("embedding")
         return state
 
     def allocate_rows(self, capacity: int) -> FloatArray:
@@ -112,9 +119,10 @@ class Kernels:
         """Write the groups' rows from position onward, and return their sum, added to partial if given."""
         if partial is None:
             partial = self.allocate_partial(len(state))
-        self._run_attention(
+        if not self._run_attention(
             self.parameters, self.frequencies, block, state, position, rows, first_group, end_group, partial
-        )
+        ):
+            raise NumericRangeError("attention")
         return partial
 
     def run_router(self, block: Block, state: FixedArray) -> tuple[FloatArray, FloatArray]:
@@ -122,7 +130,8 @@ class Kernels:
         count = len(state)
         normalized = _allocate_empty((count, self._hidden_size), FLOAT_DTYPE)
         gates = _allocate_empty((count, self._expert_count), FLOAT_DTYPE)
-        self._run_router(self.parameters, block, state, normalized, gates)
+        if not self._run_router(self.parameters, block, state, normalized, gates):
+            raise NumericRangeError("router")
         return normalized, gates
 
     def run_expert(
@@ -136,13 +145,18 @@ class Kernels:
         partial: FixedArray,
     ) -> None:
         """Add the slices' gated output to partial, in the rows that chose the expert."""
-        self._run_expert(self.parameters, block, normalized, gates, expert, first_slice, end_slice, partial)
+        if not self._run_expert(
+            self.parameters, block, normalized, gates, expert, first_slice, end_slice, partial
+        ):
+            raise NumericRangeError("expert")
 
     def run_head(
         self, block: Block, state: FixedArray, first_shard: int, end_shard: int
     ) -> tuple[float, int]:
         """Return the last row's highest logit in the shards, and the lowest token id that has it."""
         best: tuple[float, int] = self._run_head(self.parameters, block, state, first_shard, end_shard)
+        if best[1] < 0:
+            raise NumericRangeError("output head")
         return best
 
     @staticmethod

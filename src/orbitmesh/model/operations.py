@@ -2,6 +2,8 @@
 
 `parameters` is an array of one PARAMETER_DTYPE record, which Numba unboxes faster than a tuple.
 Every row of a batch is computed by itself, so batching cannot change a result.
+Each step reports whether its numbers were finite and in range. It cannot raise, because Numba would then leak
+its arrays.
 """
 
 from typing import Any, Final
@@ -50,16 +52,16 @@ PARAMETER_DTYPE = np.dtype(
 
 
 @compile_kernel
-def embed_tokens(parameters: Parameters, block: Block, token_ids: FixedArray) -> FixedArray:
-    model = parameters[0]
+def embed_tokens(parameters: Parameters, block: Block, token_ids: FixedArray) -> tuple[FixedArray, bool]:
+    model, is_valid = parameters[0], True
     state = np.zeros((len(token_ids), model.hidden_size), np.int64)
     for row, token_id in enumerate(token_ids):
         if not 0 <= token_id < model.vocabulary_size:
             raise ValueError("token_ids has an id outside the vocabulary")
         for column in range(0, model.hidden_size, LANE_COUNT):
             values = load_vector(block, token_id * model.hidden_size + column)
-            add_fixed_point(state[row], column, values * model.embedding_scale)
-    return state
+            is_valid &= add_fixed_point(state[row], column, values * model.embedding_scale)
+    return state, is_valid
 
 
 @compile_inline
@@ -88,7 +90,7 @@ def attend_head(
     """
     head_size, group_count = len(head), rows.shape[2]
     stride = 2 * head_size * group_count
-    maximum = broadcast_scalar(-np.inf)
+    maximum, weight_sum = broadcast_scalar(-np.inf), broadcast_scalar(0.0)
     for position in range(len(scores)):
         offset = position * stride + first_group
         score = broadcast_scalar(0.0)
@@ -99,8 +101,8 @@ def attend_head(
             score = score + (first_term + second_key * load_vector(head, (index + 1) * LANE_COUNT))
         score = score * scale
         maximum = max(score, maximum)
+        weight_sum = weight_sum + score * 0.0  # NaN if the score is not finite, which compute_exp would hide.
         store_vector(scores, position * LANE_COUNT, score)
-    weight_sum = broadcast_scalar(0.0)
     for position in range(len(scores)):
         weight = compute_exp(load_vector(scores, position * LANE_COUNT) - maximum)
         weight_sum = weight_sum + weight
@@ -127,8 +129,8 @@ def run_attention(
     first_group: int,
     end_group: int,
     partial: FixedArray,
-) -> None:
-    model = parameters[0]
+) -> bool:
+    model, is_valid = parameters[0], True
     hidden_size, head_size = model.hidden_size, model.head_size
     if position < 0 or position + len(state) > len(rows):
         raise ValueError("position + count exceeds the capacity of rows")
@@ -163,15 +165,16 @@ def run_attention(
                     for lane in range(lane_count):
                         attended[(group + lane) * query_width + column + index] = head[index, lane]
         for first in range(first_group * query_width, end_group * query_width, query_width):
-            add_unit(
+            is_valid &= add_unit(
                 block, output_offset, attended, first, first + query_width, model.residual_scale, partial[row]
             )
+    return is_valid
 
 
 @compile_kernel
 def run_router(
     parameters: Parameters, block: Block, state: FixedArray, normalized: FloatArray, gates: FloatArray
-) -> None:
+) -> bool:
     """Overwrite normalized and gates. The gates are the softmax of the top_k logits."""
     model = parameters[0]
     if state.shape[1] != model.hidden_size:
@@ -182,6 +185,8 @@ def run_router(
         normalize_row(block, state[row], model.norm_epsilon, normalized[row])
         multiply_columns(block, model.hidden_size, normalized[row], 0, model.expert_count, logits)
         for expert in range(model.expert_count):
+            if not np.isfinite(logits[expert]):
+                return False
             gates[row, expert] = 0
         for rank in range(model.top_k):
             best = -1
@@ -198,6 +203,7 @@ def run_router(
             total += logits[expert]
         for expert in chosen:
             gates[row, expert] = logits[expert] / total
+    return True
 
 
 @compile_kernel
@@ -210,8 +216,8 @@ def run_expert(
     first_slice: int,
     end_slice: int,
     partial: FixedArray,
-) -> None:
-    model = parameters[0]
+) -> bool:
+    model, is_valid = parameters[0], True
     hidden_size, slice_size = model.hidden_size, model.expert_size // EXPERT_SLICE_COUNT
     if not (normalized.shape == partial.shape == (len(gates), hidden_size) and 0 <= expert < gates.shape[1]):
         raise ValueError("the shapes of normalized, gates and partial do not match each other or expert")
@@ -228,13 +234,17 @@ def run_expert(
                 store_vector(activations, column, gate / (compute_exp(gate * -1.0) + 1.0) * up)
             scale = gates[row, expert] * model.residual_scale
             for first in range(first_column, end_column, slice_size):
-                add_unit(block, 2 * matrix_size, activations, first, first + slice_size, scale, partial[row])
+                is_valid &= add_unit(
+                    block, 2 * matrix_size, activations, first, first + slice_size, scale, partial[row]
+                )
+    return is_valid
 
 
 @compile_kernel
 def run_head(
     parameters: Parameters, block: Block, state: FixedArray, first_shard: int, end_shard: int
 ) -> tuple[float, int]:
+    """Return the highest logit and its token id, which is -1 if any logit is not finite."""
     model = parameters[0]
     if len(state) == 0 or state.shape[1] != model.hidden_size:
         raise ValueError("state is empty or its width does not match the model")
@@ -248,6 +258,8 @@ def run_head(
     multiply_columns(block, model.hidden_size, normalized, first_id, end_id, logits)
     best_id, best_logit = first_id, -np.inf
     for token_id in range(first_id, end_id):
+        if not np.isfinite(logits[token_id]):
+            return np.nan, -1
         if logits[token_id] > best_logit:
             best_id, best_logit = token_id, logits[token_id]
     return best_logit / model.logit_divisor, best_id

@@ -1,10 +1,12 @@
 """Expert activation counts for the first placement, before there is any traffic."""
 
+from contextlib import suppress
 from random import Random
 
 import numpy as np
 from numpy.typing import NDArray
 
+from orbitmesh.errors import NumericRangeError
 from orbitmesh.model.checkpoint import Checkpoint
 from orbitmesh.model.kernels import EXPERT_SLICE_COUNT, Kernels
 from orbitmesh.model.steps import get_attention_block_id, get_expert_block_id, get_router_block_id
@@ -31,21 +33,21 @@ def measure_activations(checkpoint: Checkpoint) -> NDArray[np.int64]:
     counts = np.zeros((shape.layer_count, shape.expert_count, shape.expert_count), np.int64)
     token_count = 0
     for text in texts:
-        state = kernels.embed_tokens(
-            checkpoint.get_block("embedding"), checkpoint.tokenizer.encode_text(text)
-        )
-        rows = kernels.allocate_rows(len(state))
-        for layer in range(shape.layer_count):
-            attention = checkpoint.get_block(get_attention_block_id(layer))
-            state += kernels.run_attention(attention, state, 0, rows, 0, shape.head_group_count)
-            router = checkpoint.get_block(get_router_block_id(layer))
-            normalized, gates = kernels.run_router(router, state)
-            for expert in range(shape.expert_count):
-                block = checkpoint.get_block(get_expert_block_id(layer, expert))
-                kernels.run_expert(block, normalized, gates, expert, 0, EXPERT_SLICE_COUNT, state)
-            chosen = (gates > 0).astype(np.int64)
-            counts[layer] += chosen.T @ chosen
-        token_count += len(state)
+        token_ids = checkpoint.tokenizer.encode_text(text)
+        with suppress(NumericRangeError):  # An overflow on this text must not prevent serving others.
+            state = kernels.embed_tokens(checkpoint.get_block("embedding"), token_ids)
+            rows = kernels.allocate_rows(len(state))
+            for layer in range(shape.layer_count):
+                attention = checkpoint.get_block(get_attention_block_id(layer))
+                state += kernels.run_attention(attention, state, 0, rows, 0, shape.head_group_count)
+                router = checkpoint.get_block(get_router_block_id(layer))
+                normalized, gates = kernels.run_router(router, state)
+                for expert in range(shape.expert_count):
+                    block = checkpoint.get_block(get_expert_block_id(layer, expert))
+                    kernels.run_expert(block, normalized, gates, expert, 0, EXPERT_SLICE_COUNT, state)
+                chosen = (gates > 0).astype(np.int64)
+                counts[layer] += chosen.T @ chosen
+        token_count += len(token_ids)
         if token_count * checkpoint.catalog.weights.size >= WEIGHT_BUDGET:
             break
     return counts

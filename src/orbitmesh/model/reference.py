@@ -7,7 +7,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from orbitmesh.errors import UsageError
+from orbitmesh.errors import NumericRangeError, UsageError
 from orbitmesh.model.arithmetic import Block, FixedArray, FloatArray, compile_kernel
 from orbitmesh.model.checkpoint import Checkpoint
 from orbitmesh.model.config import ModelConfig
@@ -43,7 +43,7 @@ def _generate_tokens(
     stop_ids: FixedArray,
     final_states: FixedArray,
 ) -> int:
-    """Fill token_ids after the prompt and final_states, and return the sequence's length.
+    """Fill token_ids after the prompt and final_states, and return the length, or -1 on an overflow.
 
     rows [layer, position, row, group] must be valid before position.
     """
@@ -52,7 +52,7 @@ def _generate_tokens(
     zero: Any = np.int64(0)
     slice_count, shard_count = zero + EXPERT_SLICE_COUNT, zero + HEAD_SHARD_COUNT
     for length in range(prompt_length, len(token_ids)):
-        state = embed_tokens(parameters, weights, token_ids[position:length])
+        state, is_valid = embed_tokens(parameters, weights, token_ids[position:length])
         normalized = np.empty(state.shape, np.float32)
         gates = np.empty((len(state), model.expert_count), np.float32)
         input_state = view_as_readonly(state)
@@ -61,7 +61,7 @@ def _generate_tokens(
             index = 1 + layer * (2 + model.expert_count)
             # A row's sum is added after its input has been read, so state can be its own partial sum.
             block = weights[offsets[index] :]
-            run_attention(
+            is_valid &= run_attention(
                 parameters,
                 frequencies,
                 block,
@@ -72,16 +72,18 @@ def _generate_tokens(
                 model.group_count,
                 state,
             )
-            run_router(parameters, weights[offsets[index + 1] :], input_state, normalized, gates)
+            is_valid &= run_router(parameters, weights[offsets[index + 1] :], input_state, normalized, gates)
             for expert in range(model.expert_count):
                 if len(state) > 1 or gates[0, expert] > 0:
                     block = weights[offsets[index + 2 + expert] :]
-                    run_expert(
+                    is_valid &= run_expert(
                         parameters, block, expert_inputs, expert_gates, expert, zero, slice_count, state
                     )
         for column in range(model.hidden_size):
             final_states[length - prompt_length, column] = state[-1, column]
         token_ids[length] = run_head(parameters, weights[offsets[-2] :], input_state, zero, shard_count)[1]
+        if not is_valid or token_ids[length] < 0:
+            return -1
         position = length
         if token_ids[length] in stop_ids:
             return length + 1
@@ -137,6 +139,8 @@ class ReferenceDecoder:
             np.array([] if ignore_eos else sorted(config.eos_token_ids), np.int64),
             final_states,
         )
+        if length < 0:
+            raise NumericRangeError("forward pass")
         self._rows, self._cached_ids = rows, token_ids[: length - 1].tolist()
         reply_ids = token_ids[len(prompt_token_ids) : length].tolist()
         digests = [Kernels.get_state_digest(final_states[: index + 1]) for index in range(len(reply_ids))]

@@ -119,6 +119,21 @@ def add_truncated(typing_context: Any, array: Any, index: Any, vector: Any) -> A
 
 
 @_define_intrinsic
+def is_within_limit(typing_context: Any, vector: Any, limit: Any) -> Any:
+    """Return whether every lane is strictly between -limit and limit, which NaN is not."""
+
+    def emit(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
+        vector, limits = arguments[0], _emit_broadcast(builder, arguments[1])
+        is_below = builder.fcmp_ordered("<", vector, limits)
+        is_above = builder.fcmp_ordered(">", vector, builder.fneg(limits))
+        mask_type = ir.IntType(LANE_COUNT)
+        mask = builder.bitcast(builder.and_(is_below, is_above), mask_type)
+        return builder.icmp_signed("==", mask, mask_type(-1))
+
+    return types.boolean(VECTOR, types.float32), emit
+
+
+@_define_intrinsic
 def shift_into_exponent(typing_context: Any, vector: Any) -> Any:
     """Return the floats whose biased exponents are the low mantissa bits of the lanes."""
 

@@ -7,7 +7,7 @@ prefill chunk, through all stages of the lane.
 import msgspec
 
 from orbitmesh.protocol.message import LazyMessage, Message
-from orbitmesh.protocol.streams import Token, TraceEntry
+from orbitmesh.protocol.streams import StreamError, Token, TraceEntry
 from orbitmesh.scenario.costs import CostModel
 
 MAX_PRIORITY_ROW_COUNT = 4
@@ -79,6 +79,14 @@ class RunRejected(Message):
 
     run_id: int
     epoch: int
+
+
+class RunFailed(Message):
+    """The pass at position cannot be computed on any lane."""
+
+    run_id: int
+    position: int
+    error: StreamError
 
 
 class CloseRun(LazyMessage):
@@ -212,6 +220,8 @@ class ExpertReply(Message):
     partial: bytes
     trace: list[TraceEntry]
     """The entries of the experts that the last row chose."""
+    overflow_message: str = ""
+    """Set if the host rejects the step because its output is out of range."""
 
     def get_extra_bytes(self, costs: CostModel) -> int:
         return self.row_count * costs.state_bytes - len(self.partial)
@@ -269,6 +279,7 @@ DataMessage = (
     | OpenRun
     | RunOpened
     | RunRejected
+    | RunFailed
     | CloseRun
     | PrefillProgress
     | TokenReport

@@ -43,6 +43,8 @@ ErrorCode = Literal[
     "no_lane_available",
     "generation_stalled",
     "context_lost",
+    "context_length_exceeded",
+    "numeric_overflow",
     "store_unavailable",
     "token_conflict",
     "stream_not_found",

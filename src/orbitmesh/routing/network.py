@@ -107,6 +107,10 @@ class Network:
             for destination, message in messages.items():
                 self.send(destination, message)
 
+    def count_malformed_message(self) -> None:
+        """Count a message that a handler dropped because its sizes or indexes are wrong."""
+        self._counters.malformed_frames += 1
+
     @property
     def has_usable_link(self) -> bool:
         return bool(self._usable_links)

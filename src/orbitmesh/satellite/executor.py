@@ -9,10 +9,20 @@ from typing import Final
 import numpy as np
 
 from orbitmesh.placement.plan import LanePlan
-from orbitmesh.protocol.data_messages import Handoff, Mirror, Partial, PassHeader, Presence, RunRejected
+from orbitmesh.protocol.data_messages import (
+    Handoff,
+    Mirror,
+    Partial,
+    PassHeader,
+    Presence,
+    RunFailed,
+    RunRejected,
+)
+from orbitmesh.protocol.streams import StreamError
 from orbitmesh.satellite.board import PREFILL_PRIORITY
 from orbitmesh.satellite.chunking import choose_prompt_chunk_size
 from orbitmesh.satellite.forwarding import Forwarder
+from orbitmesh.satellite.message_checks import MessageChecks
 from orbitmesh.satellite.partners import PartnerMonitor
 from orbitmesh.satellite.runner import Services
 from orbitmesh.satellite.sharded_runner import ShardedRunner
@@ -26,6 +36,9 @@ DECODE_CHECK_INTERVAL_S: Final = 0.2
 PREFILL_CHECK_INTERVAL_S: Final = 1.0
 MAX_STANDBY_LAG: Final = 4
 """A standby member that lacks more rows has missed mirrors, and could not take the run over."""
+TOKEN_CONFLICT: Final = StreamError(
+    "token_conflict", "A token id of this stream differs from the one that its KV rows were computed from."
+)
 
 
 class Executor:
@@ -36,6 +49,7 @@ class Executor:
         self._board = services.board
         self._can_shard = services.context.model.shape.head_group_count > 1
         self._context = services.context
+        self._checks = MessageChecks(services.context)
         self._runs = runs
         self._turn = 0
         self._turns = TurnChooser(runs)
@@ -89,15 +103,28 @@ class Executor:
             self._end_visit(visit)
 
     def _handle_handoff(self, _sender: int, handoff: Handoff) -> None:
-        if run := self._runs.get(handoff.header.run_id):
+        run = self._runs.get(handoff.header.run_id)
+        if run is None:
+            return
+        if self._checks.is_valid_handoff(handoff, run.stream, run.stage.first_step == 0):
             self._admit_pass(run, handoff)
+        else:
+            self._network.count_malformed_message()
+
+    def record_tokens(self, run: Run, position: int, token_ids: tuple[int, ...]) -> bool:
+        """Record the ids, or fail the run and return False if the stream already has other ids there."""
+        if run.stream.record_tokens(position, token_ids):
+            return True
+        self._network.send(run.station, RunFailed(run.run_id, position, TOKEN_CONFLICT))
+        return False
 
     def _admit_pass(self, run: Run, handoff: Handoff) -> None:
         header, now = handoff.header, self._environment.now
         if run.is_finished[header.position] or header.position in run.visits:
             return
         run.activity_time = now
-        run.stream.record_tokens(header.position, header.token_ids)
+        if not self.record_tokens(run, header.position, header.token_ids):
+            return
         plan = self._inventory.get_plan(run.request.lane, header.epoch, header.plan_digest)
         if plan is None or run.stage not in plan.stages or not self._inventory.is_ready(plan):
             self._reject_pass(run, header)
@@ -183,6 +210,9 @@ class Executor:
 
     def _handle_partial(self, partner: int, partial: Partial) -> None:
         run, position = self._partners.record_work(partner, partial.run_id), partial.position
+        if run is not None and not 0 <= position < len(run.is_finished):
+            self._network.count_malformed_message()
+            return
         if run is None or run.is_finished[position]:
             return
         run.partials.setdefault(position, {})[partial.step] = partial
@@ -196,7 +226,11 @@ class Executor:
         run = self._partners.record_work(partner, mirror.run_id)
         if run is None:
             return
-        run.stream.record_tokens(mirror.position, mirror.token_ids)
+        if not self._checks.is_valid_mirror(mirror, run.stream):
+            self._network.count_malformed_message()
+            return
+        if not self.record_tokens(run, mirror.position, mirror.token_ids):
+            return
         if mirror.is_stage_finished:
             run.is_finished[mirror.position] = True
             run.partials.pop(mirror.position, None)
@@ -256,6 +290,9 @@ class Executor:
         self._end_visit(visit)
 
     def _reject_visit(self, visit: Visit) -> None:
+        if visit.overflow_message:
+            error = StreamError("numeric_overflow", visit.overflow_message)
+            self._network.send(visit.run.station, RunFailed(visit.run.run_id, visit.header.position, error))
         self._end_visit(visit)
         self._reject_pass(visit.run, visit.header)
 

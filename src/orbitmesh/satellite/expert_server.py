@@ -2,6 +2,7 @@
 
 import numpy as np
 
+from orbitmesh.errors import NumericRangeError
 from orbitmesh.model.kernels import EXPERT_SLICE_COUNT
 from orbitmesh.protocol.context import NodeContext
 from orbitmesh.protocol.data_messages import ExpertReply, ExpertRequest
@@ -11,6 +12,7 @@ from orbitmesh.routing.network import Network
 from orbitmesh.satellite.board import PREFILL_PRIORITY, BoardScheduler
 from orbitmesh.satellite.compute import MissingBlockError, StepComputer
 from orbitmesh.satellite.inventory import Inventory
+from orbitmesh.satellite.message_checks import MessageChecks
 
 
 class ExpertServer:
@@ -31,9 +33,13 @@ class ExpertServer:
         self._inventory = inventory
         self._computer = computer
         self._board = board
+        self._checks = MessageChecks(context)
         network.subscribe(ExpertRequest, self._handle_request)
 
     def _handle_request(self, member: int, request: ExpertRequest) -> None:
+        if not self._checks.is_valid_expert_request(request):
+            self._network.count_malformed_message()
+            return
         layer, experts, node_id = request.layer, request.experts, self._environment.node_id
         plan = self._inventory.get_plan(request.lane, request.epoch, request.plan_digest)
         rejection = ExpertReply(request.request_id, experts, 0, b"", [])
@@ -48,6 +54,10 @@ class ExpertServer:
             jobs = [(expert, 0, EXPERT_SLICE_COUNT) for expert in experts]
             partial, duration = self._computer.run_experts(layer, normalized, gates, jobs)
         except MissingBlockError:
+            self._network.send(member, rejection)
+            return
+        except NumericRangeError as error:
+            rejection.overflow_message = str(error)
             self._network.send(member, rejection)
             return
         trace = [

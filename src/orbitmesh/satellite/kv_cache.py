@@ -2,6 +2,7 @@
 
 import hashlib
 from collections.abc import Callable, Iterable, Sequence
+from typing import Final
 
 import numpy as np
 from numpy.typing import NDArray
@@ -9,6 +10,7 @@ from numpy.typing import NDArray
 from orbitmesh.protocol.context import NodeContext
 
 Rows = NDArray[np.float32]
+UNKNOWN_TOKEN_ID: Final = -1
 
 
 class LayerRows:
@@ -53,13 +55,19 @@ class StreamRows:
 
     def __init__(self, chain_root: bytes, capacity: int) -> None:
         self.chain_root = chain_root
-        self.token_ids = np.full(capacity, -1, np.int32)
+        self.token_ids = np.full(capacity, UNKNOWN_TOKEN_ID, np.int32)
         self.layers: dict[int, LayerRows] = {}
         self.run_count = 0
         self.expiry_time = 0.0
 
-    def record_tokens(self, position: int, token_ids: Sequence[int]) -> None:
-        self.token_ids[position : position + len(token_ids)] = token_ids
+    def record_tokens(self, position: int, token_ids: Sequence[int]) -> bool:
+        """Return False, and record nothing, if an id differs from the one that its position has."""
+        known_ids = self.token_ids[position : position + len(token_ids)]
+        for known_id, token_id in zip(known_ids.tolist(), token_ids, strict=True):
+            if known_id != token_id and known_id != UNKNOWN_TOKEN_ID:
+                return False
+        known_ids[:] = token_ids
+        return True
 
     def get_chain_digest(self, row_count: int) -> bytes:
         """Return the identity of the first row_count rows: the model, the scope and the token ids."""

@@ -13,6 +13,7 @@ from orbitmesh.protocol.data_messages import ExpertReply, ExpertRequest
 from orbitmesh.protocol.environment import Cancellable, Environment
 from orbitmesh.routing.network import Network
 from orbitmesh.satellite.compute import Array
+from orbitmesh.satellite.message_checks import MessageChecks
 from orbitmesh.satellite.state import Visit
 
 DECODE_TIMEOUT_S: Final = 0.1
@@ -53,7 +54,7 @@ class Dispatch:
 
     def get_rows(self, experts: list[int]) -> Array:
         """Return the indexes of the positions that chose any of experts."""
-        return np.flatnonzero(self.gates[:, experts].max(axis=1))
+        return np.flatnonzero(self.gates[:, experts].any(axis=1))
 
 
 class ExpertDispatcher:
@@ -62,6 +63,7 @@ class ExpertDispatcher:
     def __init__(self, environment: Environment, context: NodeContext, network: Network) -> None:
         self._environment = environment
         self._costs = context.costs
+        self._checks = MessageChecks(context)
         self._network = network
         self._dispatches: dict[int, Dispatch] = {}
         self._waits: dict[int, tuple[float, float]] = {}
@@ -149,6 +151,12 @@ class ExpertDispatcher:
 
     def _handle_reply(self, host: int, reply: ExpertReply) -> None:
         now, dispatch = self._environment.now, self._dispatches.get(reply.request_id)
+        if reply.overflow_message:
+            if dispatch:
+                dispatch.cancel()
+                dispatch.visit.overflow_message = reply.overflow_message
+                dispatch.handle_failure(dispatch.visit)
+            return
         if not reply.row_count:
             self._failure_times[host] = now
             if dispatch and (experts := [item for item in reply.experts if dispatch.hosts.get(item) == host]):
@@ -156,7 +164,15 @@ class ExpertDispatcher:
             return
         self._failure_times.pop(host, None)
         # A reply is one sum, so it is useless if another reply has supplied any of its experts.
-        if dispatch is None or any(expert not in dispatch.hosts for expert in reply.experts):
+        if (
+            dispatch is None
+            or not reply.experts
+            or any(expert not in dispatch.hosts for expert in reply.experts)
+        ):
+            return
+        rows = dispatch.get_rows(reply.experts)
+        if host not in dispatch.send_times or len(reply.partial) != len(rows) * self._checks.state_bytes:
+            self._network.count_malformed_message()
             return
         if not dispatch.visit.header.is_prefill:
             sample = max(now - dispatch.send_times[host] - self._get_round_trip(host), 0.0)
@@ -166,4 +182,4 @@ class ExpertDispatcher:
             del dispatch.hosts[expert]
         if not dispatch.hosts:
             dispatch.cancel()
-        dispatch.handle_reply(dispatch.get_rows(reply.experts), reply)
+        dispatch.handle_reply(rows, reply)

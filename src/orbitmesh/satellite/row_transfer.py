@@ -18,6 +18,7 @@ from orbitmesh.protocol.data_messages import (
 from orbitmesh.protocol.environment import MAX_LATENESS_S, Cancellable, Environment
 from orbitmesh.routing.network import Network
 from orbitmesh.satellite.kv_cache import KvCache, StreamRows
+from orbitmesh.satellite.message_checks import MessageChecks
 
 CHUNK_BYTES: Final = 480 * 1024
 """The full size of one reply. It delays a token's frame on the same link by at most 4 ms at 1 Gbit/s."""
@@ -55,6 +56,7 @@ class RowTransfers:
         self.timeout_times: dict[int, float] = {}
         """By holder, when a request to it last timed out."""
         self._cache = cache
+        self.checks = MessageChecks(context)
         network.subscribe(RowsRequest, self._serve_rows)
         network.subscribe(RowsReply, self._handle_reply)
 
@@ -123,7 +125,11 @@ class RowTransfers:
         self.network.send(requester, reply, is_bulk=len(rows) > MAX_PRIORITY_ROW_COUNT)
 
     def _handle_reply(self, _holder: int, reply: RowsReply) -> None:
-        if copy := self.copies.pop(reply.request_id, None):
+        copy = self.copies.get(reply.request_id)
+        if copy and not copy.is_valid_reply(reply):
+            self.network.count_malformed_message()
+        elif copy:
+            del self.copies[reply.request_id]
             self.copied_row_count += reply.row_count
             copy.handle_reply(reply)
 
@@ -161,12 +167,21 @@ class RowCopy:
         self._requests.clear()
         self._overdue_requests.clear()
 
+    def is_valid_reply(self, reply: RowsReply) -> bool:
+        chunk = self._requests.get(reply.request_id) or self._overdue_requests[reply.request_id]
+        is_pending = chunk.end_row > self._source.row_count - self._source.pending_count
+        return (
+            reply.row_count <= chunk.end_row - chunk.first_row
+            and len(reply.rows) == reply.row_count * self._transfers.checks.row_bytes
+            and len(reply.token_ids) == is_pending * reply.row_count
+        )
+
     def handle_reply(self, reply: RowsReply) -> None:
         is_late = reply.request_id in self._overdue_requests
         chunk = (self._overdue_requests if is_late else self._requests).pop(reply.request_id)
         self._timeout_count = 0
-        if reply.row_count:
-            self._stream.record_tokens(chunk.first_row, reply.token_ids)
+        # The rows of other token ids are not copied. The next pass or OpenRun reports the conflict.
+        if reply.row_count and self._stream.record_tokens(chunk.first_row, reply.token_ids):
             self._stream.layers[chunk.layer].write_rows(chunk.first_row, reply.rows)
             self._handle_progress(False)
         first_missing_row = chunk.first_row + reply.row_count

@@ -5,6 +5,7 @@ from functools import partial
 from orbitmesh.protocol.data_messages import CloseRun, Credit, OpenRun, Presence, RunOpened, RunRejected
 from orbitmesh.satellite.executor import Executor
 from orbitmesh.satellite.kv_cache import KvCache
+from orbitmesh.satellite.message_checks import MessageChecks
 from orbitmesh.satellite.row_transfer import RowTransfers
 from orbitmesh.satellite.runner import Services
 from orbitmesh.satellite.state import Run
@@ -26,6 +27,7 @@ class RunTable:
         """By run id, for RUN_LEASE_S after a CloseRun, so that a late OpenRun does not reopen the run."""
         self._cache_s = services.context.scenario.service.prefix_cache_s
         self._cache = KvCache(services.context)
+        self._checks = MessageChecks(services.context)
         self._transfers = RowTransfers(environment, services.context, network, self._cache)
         self._executor = Executor(services, self._runs)
         network.subscribe(OpenRun, self._handle_open)
@@ -47,15 +49,20 @@ class RunTable:
     def _handle_open(self, station: int, request: OpenRun) -> None:
         if request.credit.run_id in self._close_times:
             return
+        if not self._checks.is_valid_open(request, self._cache.get_stream(request.stream_id)):
+            self._network.count_malformed_message()
+            return
         run = self._runs.get(request.credit.run_id) or self._create_run(station, request)
         if run is None:
             self._network.send(station, RunRejected(request.credit.run_id, request.credit.epoch))
             return
         if request.request_number < run.request.request_number:
             return
+        if not self._executor.record_tokens(run, 0, request.token_ids):
+            self._close_run(run, self._cache_s)
+            return
         is_repeated = request is not run.request and request.request_number == run.request.request_number
         run.request = request
-        run.stream.record_tokens(0, request.token_ids)
         self._handle_credit(station, request.credit)
         if not is_repeated:
             self._copy_rows(run)

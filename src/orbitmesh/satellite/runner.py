@@ -5,6 +5,7 @@ from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 from functools import partial as bind
 
+from orbitmesh.errors import NumericRangeError
 from orbitmesh.model import steps
 from orbitmesh.model.kernels import EXPERT_SLICE_COUNT
 from orbitmesh.protocol.context import NodeContext
@@ -55,6 +56,9 @@ class Runner(ABC):
         try:
             self._start_step(visit)
         except MissingBlockError:
+            self._reject_visit(visit)
+        except NumericRangeError as error:
+            visit.overflow_message = str(error)
             self._reject_visit(visit)
 
     @abstractmethod

@@ -11,6 +11,7 @@ from orbitmesh.protocol.environment import Cancellable
 from orbitmesh.protocol.streams import TraceEntry
 from orbitmesh.satellite.compute import Array, ExpertJob
 from orbitmesh.satellite.expert_step import ExpertStep
+from orbitmesh.satellite.message_checks import MessageChecks
 from orbitmesh.satellite.runner import Runner, Services
 from orbitmesh.satellite.sharding import UnitSplit, assign_experts, get_slice_jobs
 from orbitmesh.satellite.state import Visit
@@ -67,6 +68,8 @@ class ShardedRunner(Runner):
         shape = services.context.model.shape
         self._environment = services.environment
         self._kernels = services.context.kernels
+        self._checks = MessageChecks(services.context)
+        self._vocabulary_size: int = shape.vocabulary_size
         self._has_overlap: bool = services.context.scenario.service.overlap
         self._exchanges: list[Exchange] = []
         """The steps that were submitted to the board and are not yet joined or cancelled."""
@@ -98,6 +101,9 @@ class ShardedRunner(Runner):
             del partials[visit.step]
             if partial.epoch != header.epoch:
                 return
+            if not self._is_valid_share(exchange, partial):
+                self._network.count_malformed_message()
+                return
         visit.is_awaiting_share = False
         exchange.release()
         if visit.trace is not None:
@@ -109,6 +115,17 @@ class ShardedRunner(Runner):
             self._join_sum(visit, exchange.groups, exchange.total, partial)
         visit.step += 1
         self.advance_visit(visit)
+
+    def _is_valid_share(self, exchange: Exchange, partial: Partial) -> bool:
+        value, groups = partial.value, exchange.groups
+        if isinstance(value, HeadResult):
+            return exchange.total is None and 0 <= value.token_id < self._vocabulary_size
+        group_count = 0 if groups is None else groups.end_partner - groups.first_partner
+        return (
+            exchange.total is not None
+            and len(value) == self._checks.state_bytes
+            and len(partial.rows) == group_count * self._checks.group_bytes
+        )
 
     def _join_sum(
         self, visit: Visit, groups: UnitSplit | None, total: Array, partial: Partial | None

@@ -83,6 +83,8 @@ class Visit:
     has_skipped_exchange: bool = False
     """Whether a sharded visit has computed a whole attention step, and sent its partner no share of it."""
     head_result: HeadResult | None = None
+    overflow_message: str = ""
+    """Set if the visit is rejected because a step's output is out of range."""
     activity: Cancellable | None = None
     """The step in progress."""
     check_timer: Cancellable | None = None

@@ -98,6 +98,18 @@ class Generation:
             self._location = self._get_own_location(services.directory.lanes[lane])
         return self._get_demand()
 
+    def refuse_if_oversized(self, services: GenerationServices) -> bool:
+        """Fail for good, and return True, if the stream's KV rows would not even fit in an idle lane."""
+        row_count = get_row_capacity(self.request)
+        max_row_count = int(services.chooser.outlook.row_capacity.max())
+        if row_count > max_row_count:
+            self.fail(
+                "context_length_exceeded",
+                f"The stream needs {row_count} KV rows, and board.kv_memory_mb allows {max_row_count}. "
+                "Start a shorter stream.",
+            )
+        return row_count > max_row_count
+
     def start(self, services: GenerationServices) -> None:
         self._services = services
         self._environment = services.environment

@@ -78,6 +78,8 @@ class Generator:
 
     def _try_start(self, generation: Generation) -> bool:
         services = self._services
+        if services and generation.refuse_if_oversized(services):
+            return True
         if (
             services is None
             or not self.is_ready

@@ -11,17 +11,18 @@ from orbitmesh.protocol.data_messages import (
     OpenRun,
     PrefillProgress,
     RowSource,
+    RunFailed,
     RunOpened,
     RunRejected,
     Successor,
     TokenReport,
 )
 from orbitmesh.protocol.environment import Cancellable, Environment
-from orbitmesh.protocol.streams import StreamRequest
+from orbitmesh.protocol.streams import ErrorCode, StreamRequest
 from orbitmesh.routing.network import Network
 from orbitmesh.station.run_opening import RESEND_INTERVAL_S, RunOpening
 
-RunReply = RunOpened | RunRejected | PrefillProgress | TokenReport
+RunReply = RunOpened | RunRejected | RunFailed | PrefillProgress | TokenReport
 
 MAX_URGENT_ROW_COUNT = 8
 """A decoding stream recomputes up to this many lost rows at decode priority, without a copy."""
@@ -67,6 +68,8 @@ class RunListener(Protocol):
     def handle_report(self, run: "LaneRun", report: TokenReport) -> None: ...
 
     def handle_run_failure(self, run: "LaneRun") -> None: ...
+
+    def fail(self, code: ErrorCode, message: str) -> None: ...
 
 
 class RunRegistry:
@@ -171,6 +174,10 @@ class LaneRun:
             self._listener.handle_report(self, reply)
         elif isinstance(reply, PrefillProgress):
             self._listener.handle_progress(self, reply.row_count)
+        elif isinstance(reply, RunFailed):
+            # If the reports of earlier tokens are still missing, a restart repeats the failure after them.
+            if reply.position < len(self._listener.token_ids):
+                self._listener.fail(reply.error.code, reply.error.message)
         elif isinstance(reply, RunRejected):
             rejections = self.opening.rejections
             rejections.add(satellite)

@@ -1,0 +1,64 @@
+"""Checks that a well-formed message's tensors and indexes match the model and the run."""
+
+from collections.abc import Sequence
+from typing import Final
+
+from orbitmesh.protocol.context import NodeContext
+from orbitmesh.protocol.data_messages import ExpertRequest, Handoff, Mirror, OpenRun
+from orbitmesh.satellite.kv_cache import StreamRows
+
+FIXED_BYTES: Final = 8
+FLOAT_BYTES: Final = 4
+
+
+class MessageChecks:
+    """The kernels and NumPy's broadcasting would crash on other sizes, or compute a wrong token from them."""
+
+    def __init__(self, context: NodeContext) -> None:
+        shape = context.model.shape
+        self._layer_count: int = shape.layer_count
+        self._expert_count: int = shape.expert_count
+        self._vocabulary_size: int = shape.vocabulary_size
+        self._max_position_count: int = context.model.max_position_count
+        self._normalized_bytes: int = shape.hidden_size * FLOAT_BYTES
+        self.state_bytes: int = shape.hidden_size * FIXED_BYTES
+        self.group_bytes: int = 2 * context.model.head_size * FLOAT_BYTES
+        """The size of one head group in one KV row."""
+        self.row_bytes: int = self.group_bytes * shape.head_group_count
+
+    def is_valid_open(self, request: OpenRun, stream: StreamRows | None) -> bool:
+        capacity = request.row_capacity
+        return (
+            capacity <= self._max_position_count
+            and (stream is None or len(stream.token_ids) == capacity)
+            and self._are_valid_tokens(0, request.token_ids, capacity)
+            and 0 <= (request.start_position or 0) < len(request.token_ids)
+        )
+
+    def is_valid_handoff(self, handoff: Handoff, stream: StreamRows, is_first_stage: bool) -> bool:
+        header = handoff.header
+        state_bytes = 0 if is_first_stage else len(header.token_ids) * self.state_bytes
+        return len(handoff.state) == state_bytes and self._are_valid_tokens(
+            header.position, header.token_ids, len(stream.token_ids)
+        )
+
+    def is_valid_mirror(self, mirror: Mirror, stream: StreamRows) -> bool:
+        byte_count = len(mirror.token_ids) * self.row_bytes
+        return self._are_valid_tokens(mirror.position, mirror.token_ids, len(stream.token_ids)) and all(
+            layer in stream.layers and len(data) == byte_count for layer, data in mirror.rows.items()
+        )
+
+    def is_valid_expert_request(self, request: ExpertRequest) -> bool:
+        return (
+            0 <= request.layer < self._layer_count
+            and all(0 <= expert < self._expert_count for expert in request.experts)
+            and 0 < len(request.normalized) == len(request.gates) * self._normalized_bytes
+            and all(len(row) == len(request.experts) for row in request.gates)
+        )
+
+    def _are_valid_tokens(self, position: int, token_ids: Sequence[int], capacity: int) -> bool:
+        return (
+            0 <= position < position + len(token_ids) <= capacity
+            and min(token_ids) >= 0
+            and max(token_ids) < self._vocabulary_size
+        )

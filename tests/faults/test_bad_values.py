@@ -1,0 +1,147 @@
+"""A damaged token id, an overflow or a tensor of the wrong size never becomes a token."""
+
+import shutil
+from copy import deepcopy
+
+import msgspec
+import numpy as np
+import pytest
+from safetensors.numpy import load_file, save_file
+
+from orbitmesh.errors import UsageError
+from orbitmesh.model.checkpoint import load_checkpoint
+from orbitmesh.model.reference import ReferenceDecoder
+from orbitmesh.protocol.data_messages import ExpertReply, ExpertRequest, Handoff, Mirror, Partial, RowsReply
+from orbitmesh.station.token_sequence import TokenSequence
+from tests.support.mesh_client import create_token_ids, filter_messages, open_stream
+from tests.support.mesh_cluster import create_lane, start_mesh
+
+REMOTE_EXPERT_LANE = msgspec.structs.replace(create_lane(), expert_hosts=(((16, 17),) * 8,) * 4)
+OVERFLOW_TOKEN_ID = 700
+
+
+def create_scaled_model(source_directory, directory, name_parts, factor, row=slice(None)):
+    """Return a copy of the model in which row of each tensor with one of name_parts is times factor."""
+    shutil.copytree(source_directory, directory)
+    tensors = load_file(directory / "model.safetensors")
+    for name, tensor in tensors.items():
+        if any(part in name for part in name_parts):
+            tensor[row] = np.clip(tensor[row].astype(np.float64) * factor, -3e38, 3e38)
+    save_file(tensors, directory / "model.safetensors")
+    return load_checkpoint(directory)
+
+
+def test_damaged_token_id_is_an_error_and_leaves_the_prefix_cache_intact(tiny_model, monkeypatch):
+    cluster = start_mesh(tiny_model, (create_lane(),))
+    prompt = create_token_ids(30)
+    stream = open_stream(cluster, prompt, 2000)
+    stream.wait_for_tokens(20)
+    cluster.inject("kill", [stream.station], 1)
+    cluster.run_for(3)
+    history = [*prompt, *(token.token_id for token in stream.tokens)]
+    history[35] ^= 1
+    create_sequence = TokenSequence.__init__
+
+    def create_damaged_sequence(sequence, *arguments):
+        create_sequence(sequence, *arguments)
+        sequence.token_ids[35] ^= 1
+
+    with monkeypatch.context() as patch:
+        patch.setattr(TokenSequence, "__init__", create_damaged_sequence)
+        resumed = stream.resume(1)
+        resumed.wait_for_end()
+    open_stream(cluster, history, 20, station_index=1).check_reply()
+    assert resumed.error.code == "token_conflict"
+
+
+@pytest.mark.parametrize(
+    ("name_parts", "factor"),
+    [
+        ([".w1.", ".w3."], 1e30),
+        ([".w2."], 1e12),
+        ([".q_proj.", ".k_proj."], 1e30),
+        ([".o_proj."], 1e12),
+        ([".gate."], 1e39),
+        (["lm_head"], 1e39),
+    ],
+)
+def test_overflow_is_an_error(tiny_model_directory, tmp_path, name_parts, factor):
+    model = create_scaled_model(tiny_model_directory, tmp_path / "model", name_parts, factor)
+    with pytest.raises(UsageError, match="NaN"):
+        ReferenceDecoder(model).decode(create_token_ids(5), 20, True)
+    cluster = start_mesh(model, (REMOTE_EXPERT_LANE,))
+    stream = open_stream(cluster, create_token_ids(5), 20)
+    stream.wait_for_end(3)
+    assert not stream.tokens and stream.error.code == "numeric_overflow"
+
+
+def test_overflow_ends_only_its_own_stream(tiny_model_directory, tmp_path):
+    model = create_scaled_model(
+        tiny_model_directory, tmp_path / "model", ["embed_tokens"], 1e12, OVERFLOW_TOKEN_ID
+    )
+    cluster = start_mesh(model, None)
+    other_stream = open_stream(cluster, create_token_ids(5), 30)
+    stream = open_stream(cluster, (*create_token_ids(5), OVERFLOW_TOKEN_ID), 30)
+    other_stream.check_reply()
+    assert not stream.tokens and stream.error.code == "numeric_overflow"
+
+
+@pytest.mark.parametrize(
+    "resize",
+    [
+        lambda data: b"",
+        lambda data: data[:8],
+        lambda data: data[:-1],
+        lambda data: data[: len(data) // 2],
+        lambda data: data * 2,
+    ],
+    ids=["empty", "scalar", "truncated", "halved", "doubled"],
+)
+def test_tensor_of_the_wrong_size_is_dropped_and_counted(tiny_model, monkeypatch, resize):
+    """The first message with each tensor is damaged, and the stream recovers."""
+    fields = [
+        (Handoff, "state"),
+        (Mirror, "rows"),
+        (Partial, "value"),
+        (Partial, "rows"),
+        (ExpertRequest, "normalized"),
+        (ExpertReply, "partial"),
+        (RowsReply, "rows"),
+    ]
+    field_count = len(fields)
+    cluster = start_mesh(tiny_model, (REMOTE_EXPERT_LANE,))
+
+    def damage_message(network, destination, message):
+        message_type, name = fields[0] if fields else (None, "")
+        value = getattr(message, name) if type(message) is message_type else None
+        if not (value and isinstance(value, bytes | dict)):
+            return True
+        del fields[0]
+        damaged = deepcopy(message)
+        is_by_layer = isinstance(value, dict)
+        setattr(damaged, name, {key: resize(value[key]) for key in value} if is_by_layer else resize(value))
+        send(network, destination, damaged)
+        return False
+
+    send = filter_messages(monkeypatch, damage_message)
+    stream = open_stream(cluster, create_token_ids(10), 60)
+    stream.wait_for_tokens(10)
+    malformed_count = cluster.sum_statuses("malformed_frames", [0])
+    cluster.inject("kill", [0], 0.1)
+    stream.check_reply()
+    assert not fields
+    assert malformed_count + cluster.sum_statuses("malformed_frames", cluster.nodes.satellites) == field_count
+
+
+def test_resume_that_can_never_fit_is_refused_for_good(tiny_model):
+    """The cluster restarts on the same store with less KV memory."""
+    cluster = start_mesh(tiny_model, (create_lane(),))
+    stream = open_stream(cluster, create_token_ids(10), 2000)
+    stream.wait_for_tokens(3)
+    overrides = ("board.kv_memory_mb=20", "service.context_limit=256")
+    restarted = start_mesh(tiny_model, (create_lane(),), *overrides)
+    restarted.store = cluster.store
+    stream._cluster = restarted
+    resumed = stream.resume(0)
+    resumed.wait_for_end()
+    assert resumed.error.code == "context_length_exceeded"
