@@ -6,6 +6,7 @@ import pytest
 
 from orbitmesh.model.checkpoint import Checkpoint, load_checkpoint
 from orbitmesh.model.stand_in import create_stand_in
+from tests.support.byte_fallback import create_byte_fallback_model
 
 
 @pytest.fixture(scope="session")
@@ -30,3 +31,9 @@ def tiny_model_directory(tmp_path_factory: pytest.TempPathFactory) -> Path:
 @pytest.fixture(scope="session")
 def tiny_model(tiny_model_directory: Path) -> Checkpoint:
     return load_checkpoint(tiny_model_directory)
+
+
+@pytest.fixture(scope="session")
+def byte_fallback_model(tiny_model_directory: Path, tmp_path_factory: pytest.TempPathFactory) -> Checkpoint:
+    directory = tmp_path_factory.mktemp("byte-fallback") / "model"
+    return load_checkpoint(create_byte_fallback_model(tiny_model_directory, directory))

@@ -80,17 +80,17 @@ def test_client_that_never_reads_loses_its_socket(station, monkeypatch):
 def test_tokenizing_does_not_block_a_stream(station, client, monkeypatch):
     started, released = threading.Event(), threading.Event()
 
-    def encode_slowly(text):
+    def encode_slowly(text, add_special_tokens):
         started.set()
         assert released.wait(30)
         return [5]
 
-    monkeypatch.setattr(station.tokenizer, "encode_text", encode_slowly)
     station.token_limit = 0
     with (
         ThreadPoolExecutor() as pool,
         client.stream("POST", CHAT_PATH, json=create_body(stream=True)) as response,
     ):
+        monkeypatch.setattr(station.tokenizer, "encode_text", encode_slowly)
         tokenizing = pool.submit(client.post, "/tokenize", json={"prompt": "text"})
         assert started.wait(30)
         station.token_limit = None

@@ -73,7 +73,7 @@ def test_bad_fields_are_named(station, client):
     for prompt, code in [
         ([], "invalid_value"),
         ([-1], "invalid_value"),
-        ([station.tokenizer.vocabulary_size], "invalid_value"),
+        ([station.checkpoint.config.shape.vocabulary_size], "invalid_value"),
         (["a", "b"], "unsupported_value"),
     ]:
         assert_error(client.post("/v1/completions", json={"prompt": prompt}), 400, code, "prompt")

@@ -19,7 +19,7 @@ class ByteTokenizer:
     def __init__(self, digest="tokenizer"):
         self.digest = digest
 
-    def create_decoder(self):
+    def create_decoder(self, skip_special_tokens, context_ids):
         decoder = codecs.getincrementaldecoder("utf-8")("replace")
         return SimpleNamespace(
             add_token=lambda token_id: decoder.decode(bytes([token_id])) if token_id < 256 else "",

@@ -36,7 +36,7 @@ class Endpoints:
         self._station = station
         self._enter_node = enter_node
         self._authenticate_request = Authenticator(api_keys).authenticate_request
-        self._parser = RequestParser(station.tokenizer, context_limit)
+        self._parser = RequestParser(station.tokenizer, context_limit, context.model.shape.vocabulary_size)
         self._parser_thread = ThreadPoolExecutor(max_workers=1, thread_name_prefix="parser")
         self._context = ResponseContext(
             enter_node, self.metrics, context.model.name, context.nodes, time_scale

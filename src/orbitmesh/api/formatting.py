@@ -21,6 +21,7 @@ class ResponseOptions(msgspec.Struct, frozen=True, kw_only=True):
     is_chat: bool = True
     created: int = 0
     include_usage: bool = False
+    include_continuous_usage: bool = False
     return_token_ids: bool = False
 
 
@@ -49,7 +50,7 @@ class CompletionFormatter:
 
     def encode_token_event(self, token: Token, text: str, finish_reason: FinishReason | None) -> bytes:
         choice = self._create_choice("delta", text, finish_reason)
-        chunk = {
+        chunk: dict[str, Any] = {
             **self._header,
             "choices": [choice],
             "sequence_number": token.sequence_number,
@@ -62,6 +63,8 @@ class CompletionFormatter:
             choice["token_ids"] = [token.token_id]
         if self._request.return_trace:
             chunk["trace"] = self._format_trace(token)
+        if self._options.include_usage and self._options.include_continuous_usage:
+            chunk["usage"] = self._create_usage(token.sequence_number + 1)
         return encode_event(chunk)
 
     def encode_final_events(self, finish_reason: FinishReason, token_count: int) -> bytes:

@@ -20,9 +20,11 @@ DEFAULT_COMPLETION_TOKENS = 16
 class RequestParser:
     """Touches no station state, so its methods can run in a worker thread."""
 
-    def __init__(self, tokenizer: Tokenizer, context_limit: int) -> None:
+    def __init__(self, tokenizer: Tokenizer, context_limit: int, vocabulary_size: int) -> None:
+        """vocabulary_size is the model's, which can have padding ids that the tokenizer lacks."""
         self._tokenizer = tokenizer
         self._context_limit = context_limit
+        self._vocabulary_size = vocabulary_size
 
     def parse_generation(
         self, data: bytes, is_chat: bool, scope: str, idempotency_key: str | None
@@ -32,18 +34,20 @@ class RequestParser:
             message = f"Idempotency-Key must have 1 to {limits.MAX_IDEMPOTENCY_KEY_LENGTH} characters."
             raise ApiError("invalid_value", message, "Idempotency-Key")
         fields = decode_fields(data)
-        schemas.reject_unsupported_values(fields)
+        schemas.reject_unsupported_values(fields, schemas.GENERATION_NEUTRAL_VALUES)
         body: schemas.GenerationBody
         if is_chat:
             body = convert_fields(fields, schemas.ChatBody)
-            token_ids = self._encode_messages(body.messages)
+            token_ids = self._encode_messages(body.messages, body)
         else:
             body = convert_fields(fields, schemas.CompletionBody)
-            token_ids = self._encode_prompt(body.prompt)
+            token_ids = self._encode_prompt(body)
+        self._check_token_ids(token_ids, "messages" if is_chat else "prompt")
         options = ResponseOptions(
             is_chat=is_chat,
             created=int(time.time()),
             include_usage=bool(body.stream_options.include_usage),
+            include_continuous_usage=bool(body.stream_options.continuous_usage_stats),
             return_token_ids=body.return_token_ids,
         )
         request = StreamRequest(
@@ -56,52 +60,70 @@ class RequestParser:
             options=msgspec.json.encode(options),
             idempotency_key=idempotency_key,
             body_digest=hashlib.sha256(msgspec.json.encode([is_chat, fields], order="sorted")).hexdigest(),
+            skip_special_tokens=(
+                not body.ignore_eos if body.skip_special_tokens is None else body.skip_special_tokens
+            ),
+            continues_prompt=not is_chat or body.continue_final_message,
         )
         return request, body.stream
 
     def tokenize_body(self, data: bytes) -> dict[str, Any]:
-        body = convert_fields(decode_fields(data), schemas.TokenizeBody)
-        if body.messages is not None:
-            token_ids = self._encode_messages(body.messages)
-        elif body.prompt is not None:
-            token_ids = self._encode_text(body.prompt)
+        fields = decode_fields(data)
+        schemas.reject_unsupported_values(fields, schemas.PROMPT_NEUTRAL_VALUES)
+        body = convert_fields(fields, schemas.TokenizeBody)
+        if body.messages is not None and body.prompt is None:
+            token_ids = self._encode_messages(body.messages, body)
+        elif body.prompt is not None and body.messages is None:
+            token_ids = self._encode_text(body.prompt, body)
         else:
-            raise ApiError("invalid_value", "The body needs prompt or messages.", "prompt")
-        return {"tokens": token_ids, "count": len(token_ids), "max_model_len": self._context_limit}
+            raise ApiError("invalid_value", "The body needs exactly one of prompt and messages.", "prompt")
+        result = {"tokens": token_ids, "count": len(token_ids), "max_model_len": self._context_limit}
+        if body.return_token_strs:
+            result["token_strs"] = self._tokenizer.get_token_strings(token_ids)
+        return result
 
     def detokenize_body(self, data: bytes) -> dict[str, Any]:
-        token_ids = convert_fields(decode_fields(data), schemas.DetokenizeBody).tokens
-        self._check_token_ids(token_ids, "tokens")
-        return {"prompt": self._tokenizer.decode_tokens(token_ids)}
+        body = convert_fields(decode_fields(data), schemas.DetokenizeBody)
+        self._check_token_ids(body.tokens, "tokens")
+        return {"prompt": self._tokenizer.decode_tokens(body.tokens, body.skip_special_tokens)}
 
-    def _encode_messages(self, messages: list[schemas.ChatMessage]) -> list[int]:
-        turns = [
-            {
-                "role": "system" if message.role == "developer" else message.role,
-                "content": message.join_content(),
-            }
-            for message in messages
-        ]
-        self._check_length(sum(len(turn["content"]) for turn in turns), "messages")
+    def _encode_messages(
+        self, messages: list[schemas.ChatMessage], options: schemas.PromptOptions
+    ) -> list[int]:
+        if options.continue_final_message and options.add_generation_prompt:
+            message = "continue_final_message and add_generation_prompt are both true; set at most one."
+            raise ApiError("invalid_value", message, "continue_final_message")
+        turns = [message.create_template_input() for message in messages]
+        texts = [value for turn in turns for key, value in turn.items() if key != "role"]
+        self._check_length(sum(map(len, texts)), "messages")
+        # Each one is encoded by a separate call, and gives at least one token.
+        if sum(map(self._tokenizer.count_control_tokens, texts)) > self._context_limit:
+            message = f"messages spells more than {self._context_limit} control tokens; shorten it."
+            raise ApiError("context_length_exceeded", message, "messages")
         try:
-            return self._tokenizer.encode_chat(turns)
+            return self._tokenizer.encode_chat(
+                turns,
+                add_generation_prompt=(
+                    options.add_generation_prompt is not False and not options.continue_final_message
+                ),
+                continue_final_message=options.continue_final_message,
+                add_special_tokens=bool(options.add_special_tokens),
+            )
         except UsageError as error:
             raise ApiError("invalid_value", str(error), "messages") from None
 
-    def _encode_text(self, text: str) -> list[int]:
+    def _encode_text(self, text: str, options: schemas.PromptOptions) -> list[int]:
         self._check_length(len(text), "prompt")
         try:
-            return self._tokenizer.encode_text(text)
+            return self._tokenizer.encode_text(text, options.add_special_tokens is not False)
         except UsageError as error:
             raise ApiError("invalid_value", str(error), "prompt") from None
 
-    def _encode_prompt(self, prompt: str | list[Any]) -> list[int]:
+    def _encode_prompt(self, body: schemas.CompletionBody) -> list[Any]:
+        prompt: str | list[Any] = body.prompt
         if isinstance(prompt, list) and len(prompt) == 1 and not isinstance(prompt[0], int):
             prompt = prompt[0]
-        if isinstance(prompt, str):
-            return self._encode_text(prompt)
-        self._check_token_ids(prompt, "prompt")
-        return prompt
+        return self._encode_text(prompt, body) if isinstance(prompt, str) else prompt
 
     def _check_length(self, length: int, parameter: str) -> None:
         max_length = self._context_limit * limits.MAX_CHARACTERS_PER_TOKEN
@@ -114,7 +136,7 @@ class RequestParser:
 
     def _check_token_ids(self, token_ids: list[Any], parameter: str) -> None:
         self._check_length(len(token_ids), parameter)
-        vocabulary_size = self._tokenizer.vocabulary_size
+        vocabulary_size = self._vocabulary_size
         for token_id in token_ids:
             if not isinstance(token_id, int):
                 message = f"A batch in {parameter} is not supported; send one request per prompt."

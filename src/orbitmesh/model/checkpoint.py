@@ -61,10 +61,10 @@ def load_checkpoint(directory_or_hub_id: str | Path | None) -> Checkpoint:
     reader = TensorReader(directory)
     config = read_model_config(directory, name, reader.block_dtype)
     tokenizer = Tokenizer(directory, config.eos_token_ids)
-    if tokenizer.vocabulary_size > config.shape.vocabulary_size:
+    if tokenizer.base_vocabulary_size > config.shape.vocabulary_size:
         raise UsageError(
-            f"model {directory}: tokenizer.json has {tokenizer.vocabulary_size} tokens, but vocab_size = "
-            f"{config.shape.vocabulary_size}; use the tokenizer that belongs to the weights"
+            f"model {directory}: tokenizer.json has {tokenizer.base_vocabulary_size} tokens, but "
+            f"vocab_size = {config.shape.vocabulary_size}; use the tokenizer that belongs to the weights"
         )
     catalog = BlockCatalog(pack_blocks(reader, config))
     return Checkpoint(directory, config, _compute_model_digest(config, catalog), catalog, tokenizer)

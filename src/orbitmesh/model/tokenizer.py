@@ -1,31 +1,16 @@
-"""A checkpoint's tokenizer and chat template."""
+"""A checkpoint's tokenizer and chat template, as `transformers` loads and renders them."""
 
 import hashlib
 import json
-from collections.abc import Sequence
-from datetime import UTC, datetime
+import os
+import re
+from collections.abc import Iterable, Mapping, Sequence
 from pathlib import Path
-from typing import Any, NoReturn
-
-import tokenizers
-from jinja2 import TemplateError
-from jinja2.sandbox import ImmutableSandboxedEnvironment
-from tokenizers.decoders import DecodeStream
+from typing import Any
 
 from orbitmesh.errors import UsageError
 from orbitmesh.model.files import read_json_object, report_file_errors
-
-
-def _raise_template_error(message: str) -> NoReturn:
-    raise TemplateError(message)
-
-
-def _read_chat_template(directory: Path, settings: dict[str, Any]) -> str:
-    path = directory / "chat_template.jinja"
-    template = path.read_text(encoding="utf-8") if path.exists() else settings.get("chat_template")
-    if isinstance(template, list):
-        template = {entry["name"]: entry["template"] for entry in template}.get("default")
-    return template or "{{ raise_exception('the model has no chat template; use /v1/completions') }}"
+from orbitmesh.model.token_text import IncrementalDecoder, TokenBytes
 
 
 class Tokenizer:
@@ -33,87 +18,153 @@ class Tokenizer:
 
     def __init__(self, directory: Path, eos_token_ids: frozenset[int]) -> None:
         self._eos_token_ids = eos_token_ids
-        # The tokenizers library raises a plain Exception for a malformed file.
-        with report_file_errors(directory / "tokenizer.json", Exception):
-            definition = (directory / "tokenizer.json").read_text(encoding="utf-8")
-            self._backend = tokenizers.Tokenizer.from_str(definition)
+        self.digest = _compute_digest(directory)
+        self._tokenizer = _load_tokenizer(directory)
+        self._backend = self._tokenizer.backend_tokenizer
         self._backend.no_truncation()
         self._backend.no_padding()
-        self.vocabulary_size: int = self._backend.get_vocab_size()
+        self._token_bytes = TokenBytes(self._tokenizer)
+        self._control_pattern = _compile_control_pattern(self._tokenizer)
+        self.base_vocabulary_size: int = self._tokenizer.vocab_size
+        """Excludes the added tokens, of which an unused one may have no embedding."""
 
-        settings = read_json_object(directory / "tokenizer_config.json", is_required=False)
+    def encode_text(self, text: str, add_special_tokens: bool = True) -> list[int]:
+        """Encode a plain prompt. add_special_tokens adds the BOS token if the checkpoint's tokenizer does."""
+        _check_unicode(text)
+        # Unlike encode, the batch call releases the GIL, so a long text does not stall a station's streams.
+        return list(self._backend.encode_batch_fast([text], add_special_tokens=add_special_tokens)[0].ids)
+
+    def encode_chat(
+        self,
+        messages: Sequence[Mapping[str, str]],
+        add_generation_prompt: bool = True,
+        continue_final_message: bool = False,
+        add_special_tokens: bool = False,
+    ) -> list[int]:
+        """Only the template and an assistant's content can write control tokens. Other text stays text."""
+        from transformers.utils.chat_template_utils import encode_marked_chat
+
+        if not self._tokenizer.chat_template:
+            raise UsageError("the model has no chat template; use /v1/completions")
+        marked_messages = [self._mark_control_tokens(message) for message in messages]
+        try:
+            text = self._tokenizer.apply_chat_template(
+                marked_messages,
+                tokenize=False,
+                add_generation_prompt=add_generation_prompt,
+                continue_final_message=continue_final_message,
+            )
+            if marked_messages == list(messages):
+                return self.encode_text(text, add_special_tokens)
+            _check_unicode(text)
+            token_ids = encode_marked_chat(self._tokenizer, text)
+        except UsageError:
+            raise
+        except Exception as error:  # A template is a program, and can raise any exception.
+            reason = str(error).partition("\n")[0]
+            raise UsageError(f"the chat template rejects messages: {reason}") from error
+        return self._add_special_tokens(token_ids) if add_special_tokens else token_ids
+
+    def count_control_tokens(self, text: str) -> int:
+        return len(self._control_pattern.findall(text))
+
+    def decode_tokens(
+        self, token_ids: Iterable[int], skip_special_tokens: bool = False, context_ids: Sequence[int] = ()
+    ) -> str:
+        decoder = self.create_decoder(skip_special_tokens, context_ids)
+        return "".join(map(decoder.add_token, token_ids)) + decoder.flush()
+
+    def create_decoder(
+        self, skip_special_tokens: bool = False, context_ids: Sequence[int] = ()
+    ) -> IncrementalDecoder:
+        """context_ids are the tokens whose text the decoded text continues."""
+        return IncrementalDecoder(self._token_bytes, self._eos_token_ids, skip_special_tokens, context_ids)
+
+    def get_token_strings(self, token_ids: Iterable[int]) -> list[str | None]:
+        """Return each token as the vocabulary spells it."""
+        return [self._backend.id_to_token(token_id) for token_id in token_ids]
+
+    def _mark_control_tokens(self, message: Mapping[str, str]) -> dict[str, str]:
+        """sanitize_control_tokens would also mark an assistant's content, which must re-encode unchanged."""
+        from transformers.utils.chat_template_utils import mark_control_tokens
+
+        return {
+            key: mark_control_tokens(value, self._control_pattern)
+            if (message["role"], key) != ("assistant", "content") and self._control_pattern.search(value)
+            else value
+            for key, value in message.items()
+        }
+
+    def _add_special_tokens(self, token_ids: list[int]) -> list[int]:
+        """Surround token_ids with the tokens that the post-processor puts around any text."""
+        sample = self._backend.encode("a")
+        indices = [index for index, sequence in enumerate(sample.sequence_ids) if sequence is not None]
+        return [*sample.ids[: indices[0]], *token_ids, *sample.ids[indices[-1] + 1 :]]
+
+
+def _load_tokenizer(directory: Path) -> Any:
+    # Without this, importing transformers reports the absence of PyTorch on standard error.
+    os.environ.setdefault("TRANSFORMERS_VERBOSITY", "error")
+    # AutoTokenizer selects this class for both architectures, but imports PyTorch if it is installed.
+    from transformers import TokenizersBackend
+
+    # The tokenizers library raises a plain Exception for a malformed file.
+    with report_file_errors(directory / "tokenizer.json", Exception):
+        tokenizer: Any = TokenizersBackend.from_pretrained(directory, local_files_only=True)
+    # transformers ignores the cleanup for BPE, unless the second key forces it.
+    is_cleanup_applied = tokenizer.clean_up_tokenization_spaces and (
+        type(tokenizer.backend_tokenizer.model).__name__ != "BPE"
+        or tokenizer.clean_up_tokenization_spaces_for_bpe_even_though_it_will_corrupt_output
+    )
+    for key, is_set in [
+        ("auto_map", "auto_map" in tokenizer.init_kwargs),
+        ("clean_up_tokenization_spaces", is_cleanup_applied),
+    ]:
+        if is_set:
+            raise UsageError(
+                f"unsupported model {directory / 'tokenizer_config.json'}: "
+                f"{key} = {tokenizer.init_kwargs[key]!r} is not implemented; remove the key"
+            )
+    return tokenizer
+
+
+def _compile_control_pattern(tokenizer: Any) -> re.Pattern[str]:
+    """Match the special tokens, and the other added tokens that the chat template uses."""
+    template_tokens = tokenizer.chat_control_tokens or str(tokenizer.chat_template)
+    tokens = [
+        token.content
+        for token in tokenizer.added_tokens_decoder.values()
+        if token.special or (token.content in template_tokens and not token.content.isspace())
+    ]
+    return re.compile("|".join(map(re.escape, sorted(tokens, key=len, reverse=True))) or "(?!)")
+
+
+def _check_unicode(text: str) -> None:
+    try:
+        text.encode()
+    except UnicodeEncodeError as error:
+        raise UsageError(
+            f"the text has a lone surrogate at index {error.start}; send valid Unicode"
+        ) from error
+
+
+def _compute_digest(directory: Path) -> str:
+    """Saved streams hold this digest, so it depends on the files alone, and its input never changes."""
+    with report_file_errors(directory / "tokenizer.json", ValueError):
+        definition = (directory / "tokenizer.json").read_text(encoding="utf-8")
+    settings_path, template_path = directory / "tokenizer_config.json", directory / "chat_template.jinja"
+    settings = read_json_object(settings_path, is_required=False)
+    with report_file_errors(template_path, ValueError):
+        template = (
+            template_path.read_text("utf-8") if template_path.exists() else settings.get("chat_template")
+        )
+    with report_file_errors(settings_path, Exception):
+        if isinstance(template, list):
+            template = {entry["name"]: entry["template"] for entry in template}.get("default")
         special_tokens = {
             key: value["content"] if isinstance(value, dict) else value
             for key in ("bos_token", "eos_token", "unk_token", "pad_token")
             if (value := settings.get(key))
         }
-        environment = ImmutableSandboxedEnvironment(
-            trim_blocks=True, lstrip_blocks=True, extensions=["jinja2.ext.loopcontrols"]
-        )
-        environment.globals.update(
-            special_tokens,
-            raise_exception=_raise_template_error,
-            strftime_now=lambda pattern: datetime.now(UTC).strftime(pattern),
-        )
-        with report_file_errors(directory, TemplateError):
-            template_source = _read_chat_template(directory, settings)
-            self._template = environment.from_string(template_source)
-        self.digest = hashlib.sha256(
-            json.dumps([definition, template_source, special_tokens]).encode()
-        ).hexdigest()
-
-    def encode_text(self, text: str) -> list[int]:
-        """Encode a plain prompt, with the BOS token if the checkpoint's tokenizer adds one."""
-        return self._encode_string(text, add_special_tokens=True)
-
-    def encode_chat(self, messages: list[dict[str, str]]) -> list[int]:
-        try:
-            text = self._template.render(messages=messages, add_generation_prompt=True)
-        except TemplateError as error:
-            raise UsageError(f"the chat template rejects messages: {error}") from error
-        return self._encode_string(text, add_special_tokens=False)
-
-    def decode_tokens(self, token_ids: Sequence[int]) -> str:
-        if token_ids and token_ids[-1] in self._eos_token_ids:
-            token_ids = token_ids[:-1]
-        return str(self._backend.decode(list(token_ids), skip_special_tokens=False))
-
-    def create_decoder(self) -> "IncrementalDecoder":
-        return IncrementalDecoder(self._backend, self._eos_token_ids)
-
-    def _encode_string(self, text: str, add_special_tokens: bool) -> list[int]:
-        try:
-            text.encode()
-        except UnicodeEncodeError as error:
-            raise UsageError(
-                f"the text has a lone surrogate at index {error.start}; send valid Unicode"
-            ) from error
-        # Unlike encode, the batch call releases the GIL, so a long text does not stall a station's streams.
-        return list(self._backend.encode_batch_fast([text], add_special_tokens=add_special_tokens)[0].ids)
-
-
-class IncrementalDecoder:
-    """Produces the text of Tokenizer.decode_tokens one token at a time, in whole characters."""
-
-    def __init__(self, backend: tokenizers.Tokenizer, eos_token_ids: frozenset[int]) -> None:
-        self._backend = backend
-        self._eos_token_ids = eos_token_ids
-        self._stream = DecodeStream(skip_special_tokens=False)
-        self._incomplete_ids: list[int] = []
-        self._deferred_eos_id: int | None = None
-
-    def add_token(self, token_id: int) -> str:
-        """Return the newly complete text. An EOS token's text appears only once another token follows."""
-        text = "" if self._deferred_eos_id is None else self._decode_token(self._deferred_eos_id)
-        self._deferred_eos_id = token_id if token_id in self._eos_token_ids else None
-        return text + self._decode_token(token_id) if self._deferred_eos_id is None else text
-
-    def flush(self) -> str:
-        """Return the text that is still withheld, with U+FFFD for an incomplete character."""
-        token_ids, self._incomplete_ids = self._incomplete_ids, []
-        return str(self._backend.decode(token_ids, skip_special_tokens=False))
-
-    def _decode_token(self, token_id: int) -> str:
-        text = self._stream.step(self._backend, token_id)
-        self._incomplete_ids = [*self._incomplete_ids, token_id] if text is None else []
-        return text or ""
+    template = template or "{{ raise_exception('the model has no chat template; use /v1/completions') }}"
+    return hashlib.sha256(json.dumps([definition, template, special_tokens]).encode()).hexdigest()

@@ -36,6 +36,9 @@ class StreamRequest(msgspec.Struct, frozen=True, kw_only=True):
     """Saved for the HTTP API, which needs the original request's options on a resume."""
     idempotency_key: str | None = None
     body_digest: str = ""
+    skip_special_tokens: bool = False
+    continues_prompt: bool = False
+    """The reply's text continues the prompt's, and so keeps a leading space. A new chat message does not."""
 
 
 ErrorCode = Literal[

@@ -8,7 +8,9 @@ from orbitmesh.protocol.streams import FinishReason, StreamRequest
 
 class ReplyDecoder:
     def __init__(self, request: StreamRequest, tokenizer: Tokenizer, eos_token_ids: Collection[int]) -> None:
-        self._decoder = tokenizer.create_decoder()
+        self._decoder = tokenizer.create_decoder(
+            request.skip_special_tokens, request.prompt_token_ids if request.continues_prompt else ()
+        )
         self._stop_strings = [stop for stop in request.stop if stop]
         self._eos_token_ids = () if request.ignore_eos else eos_token_ids
         self._remaining_count = request.max_tokens

@@ -1,0 +1,172 @@
+"""Each field of OpenAI's and vLLM's requests is honored, has no effect, or gets a 400 that names it."""
+
+import httpx
+import msgspec
+import pytest
+from openai.types import completion_create_params
+from openai.types.chat import completion_create_params as chat_create_params
+
+from orbitmesh.api import schemas
+from tests.support.api_requests import CHAT_PATH, MESSAGES, assert_error, create_body, parse_events
+from tests.support.byte_fallback import get_token_ids
+from tests.support.fake_station import serve_fake_station
+
+COMPLETION_PATH = "/v1/completions"
+FIELDS_WITHOUT_EFFECT = {
+    "cache_salt": "salt",
+    "include_reasoning": False,
+    "length_penalty": 2.0,
+    "metadata": {"ship": "7"},
+    "parallel_tool_calls": False,
+    "prediction": {"type": "content", "content": "red"},
+    "priority": 3,
+    "prompt_cache_key": "key",
+    "prompt_cache_options": {"mode": "implicit"},
+    "prompt_cache_retention": "24h",
+    "request_id": "request",
+    "safety_identifier": "user",
+    "service_tier": "flex",
+    "session_id": "session",
+    "spaces_between_special_tokens": False,
+    "store": True,
+    "truncation_side": "left",
+    "user": "user",
+}
+UNSUPPORTED_PROMPT_FIELDS = {
+    "chat_template": "red",
+    "chat_template_kwargs": {"thinking": True},
+    "documents": [{"title": "red", "text": "blue"}],
+    "prompt_embeds": "AAAA",
+    "reasoning_effort": "high",
+    "tools": [{"type": "function", "function": {"name": "get_time"}}],
+    "truncate_prompt_tokens": 2,
+}
+UNSUPPORTED_GENERATION_FIELDS = {
+    "kv_transfer_params": {"do_remote_decode": True},
+    "logits_processors": ["module.Processor"],
+    "logprob_token_ids": [5],
+    "logprobs": 0,
+    "moderation": {"model": "any"},
+    "repetition_detection": {"max_pattern_size": 3, "min_count": 2},
+    "return_prompt_text": True,
+    "structural_tag": "{}",
+    "thinking_token_budget": 5,
+    "verbosity": "low",
+    "vllm_xargs": {"name": 1},
+    "watermarking": True,
+}
+
+
+@pytest.fixture(scope="module")
+def station(byte_fallback_model):
+    with serve_fake_station(byte_fallback_model) as station:
+        yield station
+
+
+@pytest.fixture(scope="module")
+def client(station):
+    with httpx.Client(base_url=station.url, timeout=30, verify=False) as client:
+        yield client
+
+
+def get_prompt_ids(station, client, **fields):
+    """Return the prompt's token ids, and assert that generation and /tokenize agree on them."""
+    path = CHAT_PATH if "messages" in fields else COMPLETION_PATH
+    client.post(path, json={"max_tokens": 1, **fields}).raise_for_status()
+    token_ids = client.post("/tokenize", json=fields).json()["tokens"]
+    assert token_ids == list(station.get_last_request().prompt_token_ids)
+    return token_ids
+
+
+def test_every_openai_field_is_classified():
+    openai_fields = {
+        *chat_create_params.CompletionCreateParamsBase.__annotations__,
+        *completion_create_params.CompletionCreateParamsBase.__annotations__,
+    }
+    parsed_fields = {*schemas.ChatBody.__struct_fields__, *schemas.CompletionBody.__struct_fields__}
+    assert openai_fields <= {*parsed_fields, *schemas.GENERATION_NEUTRAL_VALUES, *FIELDS_WITHOUT_EFFECT}
+
+
+@pytest.mark.parametrize("path", [CHAT_PATH, COMPLETION_PATH])
+def test_fields_without_effect_are_accepted(station, client, path):
+    requests = []
+    for fields in ({}, FIELDS_WITHOUT_EFFECT):
+        client.post(path, json=create_body(path, **fields)).raise_for_status()
+        requests.append(msgspec.structs.replace(station.get_last_request(), body_digest="", options=b""))
+    assert requests[0] == requests[1]
+
+
+@pytest.mark.parametrize(
+    ("name", "value"), (UNSUPPORTED_PROMPT_FIELDS | UNSUPPORTED_GENERATION_FIELDS).items()
+)
+def test_unsupported_field_is_named(client, name, value):
+    for path in (CHAT_PATH, COMPLETION_PATH):
+        assert_error(
+            client.post(path, json=create_body(path, **{name: value})), 400, "unsupported_value", name
+        )
+    response = client.post("/tokenize", json={"messages": MESSAGES, name: value})
+    if name in UNSUPPORTED_PROMPT_FIELDS:
+        assert_error(response, 400, "unsupported_value", name)
+    else:
+        assert response.status_code == 200
+
+
+@pytest.mark.parametrize(
+    "fields", [{"function_call": {"name": "get_time"}}, {"audio": {"id": "a"}}, {"refusal": "No."}]
+)
+def test_unsupported_message_field_is_named(client, fields):
+    response = client.post(CHAT_PATH, json=create_body(messages=[{"role": "assistant", **fields}]))
+    assert_error(response, 400, "invalid_value", "messages")
+    assert next(iter(fields)) in response.json()["error"]["message"]
+
+
+def test_add_special_tokens(station, client):
+    bos, red = get_token_ids(station.checkpoint.directory, "<s> ▁red")
+    assert get_prompt_ids(station, client, prompt="red") == [bos, red]
+    assert get_prompt_ids(station, client, prompt="red", add_special_tokens=False) == [red]
+    for content in ("red", "red</s>"):
+        messages = [{"role": "user", "content": content}]
+        expected = [bos, *get_prompt_ids(station, client, messages=messages)]
+        assert get_prompt_ids(station, client, messages=messages, add_special_tokens=True) == expected
+
+
+@pytest.mark.parametrize(
+    ("fields", "expected_suffix"),
+    [
+        ({}, "</s><|turn|>assistant"),
+        ({"add_generation_prompt": False}, "</s>"),
+        ({"continue_final_message": True}, ""),
+        ({"continue_final_message": True, "add_generation_prompt": False}, ""),
+    ],
+)
+def test_template_options_and_message_fields_reach_the_template(station, client, fields, expected_suffix):
+    messages = [{"role": "tool", "name": "clock", "content": "red"}, {"role": "assistant", "content": "blue"}]
+    text = "<s><|turn|>tool clock\nred</s><|turn|>assistant\nblue" + expected_suffix
+    expected = get_prompt_ids(station, client, prompt=text, add_special_tokens=False)
+    assert get_prompt_ids(station, client, messages=messages, **fields) == expected
+
+
+def test_contradictory_fields_are_refused(client):
+    body = create_body(continue_final_message=True, add_generation_prompt=True)
+    assert_error(client.post(CHAT_PATH, json=body), 400, "invalid_value", "continue_final_message")
+    body = {"prompt": "red", "messages": MESSAGES}
+    assert_error(client.post("/tokenize", json=body), 400, "invalid_value", "prompt")
+
+
+def test_more_control_tokens_than_the_context_holds_are_refused(client):
+    response = client.post("/tokenize", json={"messages": [{"role": "user", "content": "<s>" * 2049}]})
+    assert_error(response, 400, "context_length_exceeded", "messages")
+
+
+def test_tokenize_and_detokenize_options(client):
+    result = client.post("/tokenize", json={"prompt": "red", "return_token_strs": True}).json()
+    assert result["token_strs"] == ["<s>", "▁red"]
+    for fields, expected_text in [({}, "<s> red"), ({"skip_special_tokens": True}, "red")]:
+        response = client.post("/detokenize", json={"tokens": result["tokens"], **fields})
+        assert response.json() == {"prompt": expected_text}
+
+
+def test_continuous_usage_is_on_every_chunk(client):
+    body = create_body(stream=True, stream_options={"include_usage": True, "continuous_usage_stats": True})
+    *chunks, _ = parse_events(client.post(CHAT_PATH, json=body).text)
+    assert [chunk["usage"]["completion_tokens"] for chunk in chunks] == [1, 2, 3, 3]
