@@ -53,6 +53,12 @@ def test_empty_request_and_empty_transaction_succeed(execute):
     assert execute(Transaction()) == [TransactionResult(True, {})]
 
 
+def test_read_start_key_skips_lower_keys_under_its_own_prefix_only(execute):
+    execute(Transaction(writes=dict.fromkeys(["a", "b/1", "b/2", "b/3", "b/4", "c"], b"")))
+    transaction = Transaction(read_prefixes=("a", "b/", "c"), read_start_key="b/2", read_limit=2)
+    assert list(execute(transaction)[0].values) == ["a", "b/2", "b/3", "c"]
+
+
 def test_conditions_distinguish_absent_empty_and_other_values(execute):
     execute(Transaction(writes={"empty": b"", "full": b"\x00\xff"}))
     for key, actual in {"absent": None, "empty": b"", "full": b"\x00\xff"}.items():

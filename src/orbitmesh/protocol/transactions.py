@@ -19,6 +19,11 @@ class Transaction(msgspec.Struct, frozen=True, kw_only=True):
     """Read whether or not the conditions hold, before the writes apply."""
     read_limit: int = 0
     """The most entries to read under each prefix, lowest keys first. 0 means all."""
+    read_start_key: str = ""
+    """Under a prefix of this key, lower keys are not read."""
+
+    def get_first_read_key(self, prefix: str) -> str:
+        return self.read_start_key if self.read_start_key.startswith(prefix) else prefix
 
 
 class TransactionResult(msgspec.Struct, frozen=True):

@@ -118,9 +118,10 @@ def _encode_key(key: str) -> bytes:
     return (KEY_NAMESPACE + key).encode()
 
 
-def _encode_range(prefix: str) -> dict[str, Any]:
-    start, end = get_key_range(KEY_NAMESPACE + prefix)
-    return {"key": start, "range_end": end}
+def _encode_read(transaction: Transaction, prefix: str) -> dict[str, Any]:
+    start = _encode_key(transaction.get_first_read_key(prefix))
+    _, end = get_key_range(KEY_NAMESPACE + prefix)
+    return {"key": start, "range_end": end, "limit": transaction.read_limit}
 
 
 def _encode_deletions(transaction: Transaction) -> Iterator[dict[str, Any]]:
@@ -141,10 +142,7 @@ def _encode_transaction(transaction: Transaction) -> dict[str, Any]:
         else {"key": _encode_key(key), "target": "VALUE", "value": value}
         for key, value in transaction.conditions.items()
     ]
-    reads = [
-        {"request_range": {**_encode_range(prefix), "limit": transaction.read_limit}}
-        for prefix in transaction.read_prefixes
-    ]
+    reads = [{"request_range": _encode_read(transaction, prefix)} for prefix in transaction.read_prefixes]
     deletions = [{"request_delete_range": key_range} for key_range in _encode_deletions(transaction)]
     puts = [
         {"request_put": {"key": _encode_key(key), "value": value}}

@@ -53,9 +53,10 @@ class SqliteStore:
         execute = self._connection.execute
         rows: list[tuple[bytes, bytes]] = []
         for prefix in transaction.read_prefixes:
+            _, end = get_key_range(prefix)
             rows += execute(
                 "SELECT key, value FROM entries WHERE key >= ? AND key < ? ORDER BY key LIMIT ?",
-                (*get_key_range(prefix), transaction.read_limit or -1),
+                (transaction.get_first_read_key(prefix).encode(), end, transaction.read_limit or -1),
             )
         succeeded = all(self._get_value(key) == value for key, value in transaction.conditions.items())
         if succeeded:
