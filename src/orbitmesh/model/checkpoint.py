@@ -16,6 +16,7 @@ from orbitmesh.errors import UsageError
 from orbitmesh.model.arithmetic import Block
 from orbitmesh.model.blocks import BlockCatalog
 from orbitmesh.model.config import ConfigFile, ModelConfig, read_config_file, read_model_config
+from orbitmesh.model.identity import ModelIdentity, compute_identity
 from orbitmesh.model.packing import pack_blocks
 from orbitmesh.model.stand_in import STAND_IN_VERSION, create_stand_in
 from orbitmesh.model.tensors import TensorReader
@@ -36,6 +37,8 @@ class Checkpoint:
     directory: Path
     config: ModelConfig
     digest: str
+    """Covers the blocks' layout and the arithmetic, unlike identity."""
+    identity: ModelIdentity
     catalog: BlockCatalog
     tokenizer: Tokenizer
 
@@ -67,7 +70,8 @@ def load_checkpoint(directory_or_hub_id: str | Path | None) -> Checkpoint:
             f"vocab_size = {config.shape.vocabulary_size}; use the tokenizer that belongs to the weights"
         )
     catalog = BlockCatalog(pack_blocks(reader, config))
-    return Checkpoint(directory, config, _compute_model_digest(config, catalog), catalog, tokenizer)
+    identity = compute_identity(directory, reader, config)
+    return Checkpoint(directory, config, _compute_model_digest(config, catalog), identity, catalog, tokenizer)
 
 
 def fetch_config_file(directory_or_hub_id: str | Path) -> ConfigFile:

@@ -16,6 +16,7 @@ import numpy as np
 from orbitmesh.model.arithmetic import Block
 from orbitmesh.model.config import ModelConfig
 from orbitmesh.model.simd import LANE_COUNT
+from orbitmesh.model.source_weights import read_embedding, read_head, read_layer
 from orbitmesh.model.steps import get_attention_block_id, get_expert_block_id, get_router_block_id
 from orbitmesh.model.tensors import TensorReader
 
@@ -38,51 +39,19 @@ def pack_attention(
     return pack_tensors(gains, np.concatenate(groups, axis=1).reshape(-1, len(gains)), output)
 
 
-def _read_router_and_experts(
-    reader: TensorReader, config: ModelConfig, prefix: str
-) -> tuple[Block, list[list[Block]]]:
-    """Return the router's matrix and each expert's gate, up and down matrices."""
-    count, hidden_size, size = config.shape.expert_count, config.shape.hidden_size, config.shape.expert_size
-    if config.architecture == "granitemoe":
-        inputs = reader.read_tensor(f"{prefix}.input_linear.weight", count, 2 * size, hidden_size)
-        outputs = reader.read_tensor(f"{prefix}.output_linear.weight", count, hidden_size, size)
-        experts = [[*np.split(inputs[expert], 2), outputs[expert]] for expert in range(count)]
-        return reader.read_tensor(f"{prefix}.router.layer.weight", count, hidden_size), experts
-    shapes = {"w1": (size, hidden_size), "w3": (size, hidden_size), "w2": (hidden_size, size)}
-    experts = [
-        [
-            reader.read_tensor(f"{prefix}.experts.{expert}.{name}.weight", *shape)
-            for name, shape in shapes.items()
-        ]
-        for expert in range(count)
-    ]
-    return reader.read_tensor(f"{prefix}.gate.weight", count, hidden_size), experts
-
-
 def pack_blocks(reader: TensorReader, config: ModelConfig) -> Iterator[tuple[str, Block]]:
     """Yield the embedding, then each layer's attention, router and experts, then the head."""
-    shape, hidden_size = config.shape, config.shape.hidden_size
-    embedding = reader.read_tensor("model.embed_tokens.weight", shape.vocabulary_size, hidden_size)
+    embedding = read_embedding(reader, config)
     yield "embedding", embedding.ravel()
-    for layer in range(shape.layer_count):
-        prefix = f"model.layers.{layer}"
-        attention = pack_attention(
-            reader.read_tensor(f"{prefix}.input_layernorm.weight", hidden_size),
-            reader.read_tensor(f"{prefix}.self_attn.q_proj.weight", shape.query_size, hidden_size),
-            reader.read_tensor(f"{prefix}.self_attn.k_proj.weight", shape.kv_size, hidden_size),
-            reader.read_tensor(f"{prefix}.self_attn.v_proj.weight", shape.kv_size, hidden_size),
-            reader.read_tensor(f"{prefix}.self_attn.o_proj.weight", hidden_size, shape.query_size),
-            shape.head_group_count,
-        )
+    for layer in range(config.shape.layer_count):
+        weights = read_layer(reader, config, layer)
+        projections = weights.query, weights.key, weights.value, weights.output
+        attention = pack_attention(weights.attention_gains, *projections, config.shape.head_group_count)
         yield get_attention_block_id(layer), attention
-        gains = reader.read_tensor(f"{prefix}.post_attention_layernorm.weight", hidden_size)
-        router, experts = _read_router_and_experts(reader, config, f"{prefix}.block_sparse_moe")
-        yield get_router_block_id(layer), pack_tensors(gains, router)
-        for expert, matrices in enumerate(experts):
+        yield get_router_block_id(layer), pack_tensors(weights.router_gains, weights.router)
+        for expert, matrices in enumerate(weights.experts):
             yield get_expert_block_id(layer, expert), pack_tensors(*matrices)
-    is_tied = config.has_tied_embedding and "lm_head.weight" not in reader.unread_names
-    head = embedding if is_tied else reader.read_tensor("lm_head.weight", shape.vocabulary_size, hidden_size)
-    yield "head", pack_tensors(reader.read_tensor("model.norm.weight", hidden_size), head)
+    yield "head", pack_tensors(*read_head(reader, config, embedding))
     if reader.unread_names:
         raise reader.create_error(
             min(reader.unread_names), "is not part of the model that config.json describes"

@@ -34,6 +34,9 @@ class TensorReader:
         is_bfloat16 = set(self._dtypes.values()) == {"BF16"}
         self.block_dtype: np.dtype[Any] = np.dtype(np.uint16 if is_bfloat16 else np.float32)
 
+    def has_tensor(self, name: str) -> bool:
+        return name in self._files
+
     def read_tensor(self, name: str, *shape: int) -> NDArray[Any]:
         """Return the tensor as block_dtype, which represents every value exactly."""
         if name not in self._files:

@@ -4,6 +4,7 @@ from dataclasses import dataclass
 
 from orbitmesh.model.blocks import BlockCatalog
 from orbitmesh.model.config import ModelConfig
+from orbitmesh.model.identity import ModelIdentity
 from orbitmesh.model.kernels import Kernels
 from orbitmesh.orbit.contact_plan import ContactPlan
 from orbitmesh.scenario.costs import CostModel
@@ -19,5 +20,6 @@ class NodeContext:
     costs: CostModel
     model: ModelConfig
     model_digest: str
+    model_identity: ModelIdentity
     catalog: BlockCatalog
     kernels: Kernels

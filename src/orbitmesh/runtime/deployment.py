@@ -66,6 +66,7 @@ def create_deployment(
         costs=CostModel(node_scenario, checkpoint.config.shape),
         model=checkpoint.config,
         model_digest=checkpoint.digest,
+        model_identity=checkpoint.identity,
         catalog=checkpoint.catalog,
         kernels=Kernels(checkpoint.config),
     )
