@@ -73,6 +73,51 @@ from an unexpected source: every 5 s it decoded the 900 kB body of `GET /status`
 - Idempotency keys have a random prefix over HTTP. With keys derived from the seed, a second run against
   the same cluster would measure replays of the first.
 
+## Checks that could not fail
+
+The first verifier had two results, "violated" and "holds", so a history without evidence held. `chat` requested no
+traces, and promise 3 was then only "the epoch exists". Each promise now has a count of checked tokens, and is
+`not_checked` at 0.
+
+| Question | Options | Choice |
+| --- | --- | --- |
+| Does an unchecked promise fail the run? | Always: then every run without `--baseline` fails. Never: then deleting the replays passes | Only if the client should have had the evidence. Traces and baselines are the user's choice, and replays are not |
+| How many traces? | All: 2 to 3 kB per token on links, in the store and in the history. A share: a short run may draw none | 1% of `chat`'s requests, plus the first. The draw for it already existed, so no other draw moved. The cost in p99 was not measured |
+| A run in which no stream completes, such as `single` | Replay nothing; replay all unfinished streams, which restarts up to 400 prefills | Replay 4 of them, up to their acknowledged length |
+| Which baseline is comparable? | List the keys that must agree, which is how the placement and the board were missed | List the 4 keys that may differ |
+
+### A run that serves nothing
+
+Simulated on `strip` with 6 sessions, with plane 1 killed for good at 25 s of 150: no token arrived after the fault, and
+all four promises held. Three requests sat in "prefill" beyond their allowance without an error, and the others got errors
+and resumed. Promise 4 allows both, as far as a client can see.
+
+- A limit per request on the wait for a first token was rejected. A prefill may queue behind others for minutes and still
+  make progress, so the limit would fail correct runs under a surge or on a slow baseline.
+- Failing on any 10 s without a token was rejected too: a workload that pauses the store for 25 s asks for just that.
+- Chosen: an outage is an interval without a token for anyone, in which a request waited for 10 s plus its on-time
+  allowance. The run fails if the last outage never ends, or if outages take over half of it. This is a failure of the run
+  and no violation, so the fault seeds, whose faults may outlast the workload, do not see it.
+
+One station that hangs while the others serve still passes. It shows in the on-time share, and as a count of overdue
+prefills beside promise 4.
+
+## Stale machine code
+
+mypyc and Numba both inline constants of imported modules, and both caches were keyed on a module's own source. An
+experiment that changed `MAX_LATENESS_S` therefore measured the old value in compiled importers.
+
+| Key | Result |
+| --- | --- |
+| A list of dependencies | Goes stale itself, silently |
+| Every file of the package | Right, but each edit anywhere recompiles the kernels |
+| The globals that a function reads | Misses the operator overloads of `simd.py`, which no function names |
+| The import closure (chosen) | Right for both compilers. A regular expression finds the import statements, and only those are parsed |
+
+The digest is part of Numba's cache file names, and not its source stamp. With a stamp, Numba writes the new index before
+it overwrites the old data file, so a second process could load the old code in between (read in its source, not observed).
+`NUMBA_CACHE_LOCATOR_CLASSES` would be the public hook, but child processes inherit it, also those of another release.
+
 ## Known weaknesses
 
 - A stream counts as affected by a fault if a gap near it exceeds 1.5 times the median. Ordinary queueing

@@ -157,7 +157,7 @@ def test_incomparable_baseline_or_other_model_is_a_usage_error(tiny_model, stand
     history = create_test_history(tiny_model, [])
     with pytest.raises(UsageError, match=r"failure_probability = 0\.05"):
         list(check_slowdown(history, history))
-    with pytest.raises(UsageError, match="another workload"):
+    with pytest.raises(UsageError, match=r"workload\.duration_s = 30"):
         list(check_slowdown(history, create_test_history(tiny_model, [], 30, overrides=NO_FAILURES)))
     with pytest.raises(UsageError, match="--model"):
         check_history(history, stand_in)

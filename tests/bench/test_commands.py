@@ -40,9 +40,9 @@ def run_workload(tiny_model_directory, tmp_path):
     workload_path = tmp_path / "workload.toml"
     workload_path.write_text(WORKLOAD)
 
-    def run(command, output_name):
+    def run(command, output_name, *extra_options):
         options = ["--workload", workload_path, "--model", tiny_model_directory, "--return-trace", "--json"]
-        options += ["--output-directory", tmp_path / output_name]
+        options += ["--output-directory", tmp_path / output_name, *extra_options]
         result = subprocess.run([*COMMAND, command, "small", *options], capture_output=True, text=True)
         assert result.returncode == 0, result.stdout + result.stderr
         report = json.loads(result.stdout)
@@ -59,9 +59,15 @@ def test_simulation_is_reproducible(run_workload):
 
 
 def test_bench_records_a_history_that_verify_accepts_until_it_is_modified(run_workload):
-    path = run_workload("bench", "results")
-    assert invoke_command("verify", path).exit_code == 0
+    path = run_workload("bench", "results", "--seed=3", "--set=emulation.seed=10")
+    result = invoke_command("verify", path, "--json")
+    report = json.loads(result.stdout)
+    role_costs = report["cpu_ms_per_token_by_role"]
+    assert result.exit_code == 0 and report["steal_cores"] >= 0
+    assert set(role_costs) == {"satellite", "station", "controller", "store", "launcher"}
+    assert sum(role_costs.values()) == pytest.approx(report["cpu_ms_per_token"], abs=0.05)
     history = read_history(path)
+    assert history.scenario.emulation.seed == 13
     next(request for request in history.requests if request.token_ids).token_ids[0] += 1
     write_history(path, history)
     result = invoke_command("verify", path, "--json")

@@ -4,6 +4,7 @@ import pytest
 
 from orbitmesh.bench.figures import compute_figures
 from orbitmesh.bench.history import FaultRecord, StatusSample, read_history, write_history
+from orbitmesh.bench.report_html import collect_chart_data
 from orbitmesh.bench.results import Results
 from orbitmesh.errors import UsageError
 from tests.support.histories import create_request, create_test_history
@@ -70,12 +71,41 @@ def test_host_figures_use_wall_time_and_flag_lateness(tiny_model):
     assert (figures["host_cpu_cores"], figures["is_host_limited"], figures["migrated_bytes"]) == (3, True, 10)
 
 
+def test_cpu_per_token_and_steal_cover_the_sampled_time_after_the_warmup(tiny_model):
+    history = create_test_history(
+        tiny_model, [create_request(tiny_model, [9, 11, 12, 13, 20, 21])], warmup_s=10
+    )
+    history.header.driver = "processes"
+    history.samples.extend(
+        StatusSample(
+            time_s=time_s,
+            epoch=1,
+            migrated_bytes=0,
+            host_cpu_s=satellite_s + 1,
+            host_cpu_s_by_role={"satellite": satellite_s, "store": 1},
+            host_steal_s=steal_s,
+            memory_pss_bytes=None,
+        )
+        for time_s, satellite_s, steal_s in ((0, 0, 0), (10, 5, 30), (20, 5.2, 45))
+    )
+    figures = compute_figures(history, set())
+    assert (figures["cpu_ms_per_token"], figures["steal_cores"]) == (50, 1.5)
+    assert figures["cpu_ms_per_token_by_role"] == {"satellite": 50, "store": 0}
+
+
+def test_throughput_chart_counts_first_tokens_and_no_open_gaps(tiny_model):
+    requests = [create_request(tiny_model, [1], index, ended_s=10, **UNFINISHED) for index in range(5)]
+    history = create_test_history(tiny_model, requests, duration_s=10)
+    assert collect_chart_data(history).throughput == [(2.5, 1), (7.5, 0)]
+
+
 def test_results_compare_placements_in_a_self_contained_page(tiny_model, tmp_path):
     results = Results(tmp_path, run_count=2)
     for placement, requests in (("mesh", [create_request(tiny_model, [1, 2, 3])]), ("random", [])):
         history = create_test_history(tiny_model, requests)
         history.header.placement = placement
         history.faults.append(FaultRecord(time_s=2, fault={"action": "kill", "nodes": ["<script>"]}))
+        history.replays.extend(create_request(tiny_model, [1, 2, 3], is_replay=True) for _ in requests)
         write_history(results.get_history_path(placement), history)
         assert read_history(results.get_history_path(placement)) == history
         results.add_history(results.get_history_path(placement))
@@ -84,20 +114,23 @@ def test_results_compare_placements_in_a_self_contained_page(tiny_model, tmp_pat
     assert [report["itl_ms"]["p99"] for report in reports] == [1000, None]
     page = (tmp_path / "report.html").read_text()
     assert "<th>mesh</th><th>random</th>" in page and "<polyline" in page and 'class="fault"' in page
+    assert 'passed">mesh: PASSED.' in page and 'failed">random: FAILED. No token arrived.' in page
     assert "<script" not in page and "http" not in page
 
 
 @pytest.mark.parametrize(
     ("modify_text", "message"),
     [
-        (lambda text: text.replace('"version":1', '"version":2'), "version = 2"),
+        (lambda text: text.replace('"version":2', '"version":3'), "version = 3"),
         (lambda text: text.splitlines()[0], "footer record is missing"),
         (lambda text: text[:-20], "truncated"),
+        (lambda text: text.replace('"epochs":[1,1]', '"epochs":[1]'), "2 tokens and 1 epochs"),
+        (lambda text: text.replace('"is_replay":false', '"is_replay":true'), "no original record"),
     ],
 )
 def test_damaged_history_is_a_usage_error(tiny_model, tmp_path, modify_text, message):
     path = tmp_path / "history.jsonl"
-    write_history(path, create_test_history(tiny_model, []))
+    write_history(path, create_test_history(tiny_model, [create_request(tiny_model, [1, 2])]))
     path.write_text(modify_text(path.read_text()))
     with pytest.raises(UsageError, match=message):
         read_history(path)

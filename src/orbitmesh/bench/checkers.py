@@ -1,17 +1,21 @@
 """One checker per promise. Each takes a history and yields the violations that it finds."""
 
 import math
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from itertools import islice, pairwise
+from os.path import commonprefix
 
+from orbitmesh.api.errors import STATUS_BY_CODE
+from orbitmesh.bench.baseline import validate_baseline
 from orbitmesh.bench.gaps import collect_gaps, compute_percentile
-from orbitmesh.bench.history import ConnectionRecord, History, RequestRecord
+from orbitmesh.bench.history import ConnectionRecord, History, Outcome, RequestRecord
 from orbitmesh.bench.stream_client import REPLAY_WINDOW_S
 from orbitmesh.bench.traces import TraceValidator
 from orbitmesh.errors import UsageError
-from orbitmesh.model.checkpoint import Checkpoint
+from orbitmesh.model.checkpoint import ARITHMETIC_VERSION, Checkpoint
 from orbitmesh.model.reference import decode_requests
+from orbitmesh.model.tokenizer import Tokenizer
 from orbitmesh.scenario.nodes import NodeDirectory
 
 PROMISES = {
@@ -23,6 +27,7 @@ PROMISES = {
 }
 MAX_GAP_S = 10.0
 MAX_SLOWDOWN = 1.5
+REPLACEMENT_CHARACTER = "\ufffd"
 
 
 @dataclass(frozen=True)
@@ -38,18 +43,26 @@ Violations = dict[str, list[Violation]]
 
 
 def check_history(history: History, checkpoint: Checkpoint, baseline: History | None = None) -> Violations:
-    if checkpoint.digest != history.header.model_digest:
+    if has_current_arithmetic(history) and checkpoint.digest != history.header.model_digest:
         raise UsageError(
             f"model {checkpoint.directory} has digest {checkpoint.digest[:12]}, and the history was "
             f"recorded with {history.header.model_digest[:12]}; give that model with --model"
         )
     slowdown = {} if baseline is None else {"bounded_slowdown": list(check_slowdown(history, baseline))}
     return {
-        "reference_output": list(check_reference_output(history, checkpoint)),
+        "reference_output": [
+            *check_reference_output(history, checkpoint),
+            *check_text(history, checkpoint.tokenizer),
+        ],
         "saved_in_order": list(check_saved_in_order(history)),
         "single_epoch": list(check_single_epoch(history, checkpoint)),
         "resume_or_refuse": list(check_resume_or_refuse(history)),
     } | slowdown
+
+
+def has_current_arithmetic(history: History) -> bool:
+    """Model digests and state digests can be compared only within one version of the arithmetic."""
+    return history.header.arithmetic_version == ARITHMETIC_VERSION
 
 
 def check_reference_output(history: History, checkpoint: Checkpoint) -> Iterator[Violation]:
@@ -60,11 +73,28 @@ def check_reference_output(history: History, checkpoint: Checkpoint) -> Iterator
     )
     for request, (token_ids, digests) in zip(requests, replies, strict=True):
         received = list(zip(request.token_ids, request.state_digests, strict=True))
-        expected = list(zip(token_ids, digests, strict=True))
+        expected_digests = digests if has_current_arithmetic(history) else request.state_digests
+        expected = list(zip(token_ids, expected_digests, strict=True))
         if indexes := [index for index, token in enumerate(received) if token != expected[index]]:
             first = indexes[0]
             message = f"token {first} is {received[first]}, and the reference has {expected[first]}"
             yield Violation(request.request_id, message, len(indexes))
+    for request in (*history.requests, *history.replays):
+        if any(connection.code == "token_conflict" for connection in request.connections):
+            yield Violation(request.request_id, "token_conflict: two computations of one token differed")
+
+
+def check_text(history: History, tokenizer: Tokenizer) -> Iterator[Violation]:
+    """The text of every reply is that of its token ids."""
+    for request in history.requests:
+        if request.text is not None and not _is_text_correct(request, tokenizer):
+            expected = tokenizer.decode_tokens(request.token_ids)
+            index = len(commonprefix([request.text, expected]))  # noqa: RUF071 (they are not paths)
+            message = (
+                f"the text has {request.text[index : index + 20]!r} at character {index}, "
+                f"and the token ids decode to {expected[index : index + 20]!r}"
+            )
+            yield Violation(request.request_id, message)
 
 
 def check_saved_in_order(history: History) -> Iterator[Violation]:
@@ -79,10 +109,13 @@ def check_saved_in_order(history: History) -> Iterator[Violation]:
             yield Violation(request.request_id, f"a saved stream was rejected: {last_connection.code}")
     requests = {request.request_id: request for request in history.requests}
     for replay in history.replays:
-        expected, received = _list_tokens(requests[replay.request_id]), _list_tokens(replay)
-        if received != (expected if replay.outcome == "completed" else expected[: len(received)]):
+        request = requests[replay.request_id]
+        expected, received = _list_tokens(request), _list_tokens(replay)
+        if not _are_consistent(expected, request.outcome, received, replay.outcome):
             message = f"the {len(received)} replayed tokens differ from the {len(expected)} acknowledged ones"
             yield Violation(replay.request_id, message)
+        elif not _are_consistent(request.text or "", request.outcome, replay.text or "", replay.outcome):
+            yield Violation(replay.request_id, "the replayed text differs from the acknowledged text")
 
 
 def check_single_epoch(history: History, checkpoint: Checkpoint) -> Iterator[Violation]:
@@ -97,14 +130,24 @@ def check_single_epoch(history: History, checkpoint: Checkpoint) -> Iterator[Vio
 
 def check_resume_or_refuse(history: History) -> Iterator[Violation]:
     """No stream ends early without an error, and no connection stalls for more than 10 s without one."""
+    for request in (*history.requests, *history.replays):
+        for index, connection in enumerate(request.connections):
+            if _is_server_defect(connection):
+                yield Violation(request.request_id, f"connection {index} ended with {connection.code}")
+            elif connection.ending == "truncated":
+                yield Violation(
+                    request.request_id, f"connection {index} ended with neither [DONE] nor an error"
+                )
     for request in history.requests:
-        if request.outcome == "completed" and len(request.token_ids) != request.max_tokens:
-            message = f"[DONE] followed {len(request.token_ids)} tokens; max_tokens = {request.max_tokens}"
-            yield Violation(request.request_id, message)
+        token_count, max_tokens = len(request.token_ids), request.max_tokens or math.inf
+        if token_count > max_tokens or (request.outcome == "completed" and token_count != max_tokens):
+            yield Violation(
+                request.request_id, f"the reply has {token_count} tokens; max_tokens = {max_tokens}"
+            )
         arrival_times_s = iter(request.arrival_times_s)
         for index, connection in enumerate(request.connections):
             times_s = list(islice(arrival_times_s, connection.token_count))
-            if error := _find_connection_error(connection, times_s, index > 0 or request.is_replay):
+            if error := _find_stall(connection, times_s, index > 0 or request.is_replay):
                 yield Violation(request.request_id, f"connection {index} {error}")
             elif connection.ending == "stalled" and not _is_station_paused(history, connection):
                 message = f"connection {index} stalled, and its running station sent no error"
@@ -113,18 +156,40 @@ def check_resume_or_refuse(history: History) -> Iterator[Violation]:
 
 def check_slowdown(history: History, baseline: History) -> Iterator[Violation]:
     """The p99 inter-token latency is within 1.5 times that of the same workload without link failures."""
-    if (probability := baseline.scenario.links.failure_probability) != 0:
-        raise UsageError(
-            f"--baseline has links.failure_probability = {probability}; "
-            "record it with --set links.failure_probability=0"
-        )
-    if baseline.workload != history.workload:
-        raise UsageError("--baseline has another workload or seed; record both with the same options")
+    validate_baseline(history, baseline)
     p99_ms, baseline_p99_ms = (
         compute_percentile(collect_gaps(run).durations_ms, 99) for run in (history, baseline)
     )
     if p99_ms is None or baseline_p99_ms is None or p99_ms > MAX_SLOWDOWN * baseline_p99_ms:
         yield Violation(None, f"p99 ITL is {p99_ms} ms, and the baseline's is {baseline_p99_ms} ms")
+
+
+def _is_text_correct(request: RequestRecord, tokenizer: Tokenizer) -> bool:
+    """A reply that did not complete may lack its last character, if that is not yet whole."""
+    for token_count in range(len(request.token_ids), -1, -1):
+        expected = tokenizer.decode_tokens(request.token_ids[:token_count])
+        if request.text == expected:
+            return True
+        if request.outcome == "completed" or not expected.endswith(REPLACEMENT_CHARACTER):
+            break
+        if request.text == expected.rstrip(REPLACEMENT_CHARACTER):
+            return True
+    return False
+
+
+def _are_consistent(
+    first: Sequence[object], first_outcome: Outcome, second: Sequence[object], second_outcome: Outcome
+) -> bool:
+    """Return whether two readings of a stream are equal, or the shorter one is an incomplete prefix."""
+    length = min(len(first), len(second))
+    shorter_outcome = first_outcome if len(first) == length else second_outcome
+    return first[:length] == second[:length] and (len(first) == len(second) or shorter_outcome != "completed")
+
+
+def _is_server_defect(connection: ConnectionRecord) -> bool:
+    """Status 500 is a defect, and no refusal. token_conflict belongs to another promise."""
+    is_internal_error = connection.code == "500" or STATUS_BY_CODE.get(connection.code) == 500
+    return connection.ending == "malformed" or (is_internal_error and connection.code != "token_conflict")
 
 
 def _list_tokens(request: RequestRecord) -> list[tuple[int, str, int]]:
@@ -142,11 +207,7 @@ def _is_station_paused(history: History, connection: ConnectionRecord) -> bool:
     )
 
 
-def _find_connection_error(
-    connection: ConnectionRecord, times_s: list[float], is_resumed: bool
-) -> str | None:
-    if connection.ending == "truncated":
-        return "ended with neither [DONE] nor an error"
+def _find_stall(connection: ConnectionRecord, times_s: list[float], is_resumed: bool) -> str | None:
     if is_resumed and connection.started_s is not None:
         times_s = [time_s for time_s in times_s if time_s > connection.started_s + REPLAY_WINDOW_S]
     for start_s, end_s in pairwise([*times_s, connection.ended_s]):

@@ -32,13 +32,16 @@ class Conversation:
         while len(token_ids) + max_tokens > self._context_limit and len(self._messages) > 1:
             del self._messages[:2]
             token_ids = self._tokenizer.encode_chat(self._messages)
+        trace_share = self._workload.trace_share
+        is_sampled = random.random() < trace_share
         return ChatRequest(
             request_id=request_id,
             messages=list(self._messages),
             max_tokens=max(1, min(max_tokens, self._context_limit - len(token_ids))),
             prompt_token_ids=tuple(token_ids),
             ignore_eos=True,
-            return_trace=random.random() < self._workload.trace_share,
+            # The first request is always in the sample, so that a short run has one too.
+            return_trace=is_sampled or (request_id == 0 and trace_share > 0),
         )
 
     def finish_turn(self, reply: str) -> float:

@@ -27,6 +27,7 @@ def create_demo_workload(core_count: int) -> Workload:
         sessions=max(MIN_SESSION_COUNT, round(FULL_SESSION_COUNT * min(1, capacity_share))),
         duration_s=duration_s,
         ramp_s=duration_s / 2,
+        trace_share=0.01,
         turns=Turns(
             prompt_tokens=LogNormal(mean=8, sigma=0.5),
             output_tokens=LogNormal(mean=50, sigma=0.5),

@@ -1,6 +1,8 @@
 """Computes the figures of a history. docs/benchmarks.md defines each one."""
 
+import math
 from collections import Counter
+from collections.abc import Sequence
 from typing import Any
 
 import numpy as np
@@ -25,9 +27,7 @@ def compute_figures(history: History, incorrect_request_ids: set[int | None]) ->
         request.request_id not in incorrect_request_ids and is_on_time(request, history)
         for request in offered
     )
-    token_count = sum(
-        int(np.count_nonzero(np.array(request.arrival_times_s) > warmup_s)) for request in history.requests
-    )
+    (token_count,) = count_tokens(history, [warmup_s, math.inf])
     minutes = _compute_minutes(gaps, warmup_s, ended_s)
     stations = _compute_stations(history, gaps)
     return {
@@ -46,6 +46,13 @@ def compute_figures(history: History, incorrect_request_ids: set[int | None]) ->
         "stations": stations,
         "faults": [_compute_fault_figures(fault, gaps) for fault in history.faults],
     }
+
+
+def count_tokens(history: History, boundaries_s: Sequence[float]) -> list[int]:
+    """Return the number of tokens that arrived after each boundary, and no later than the next."""
+    arrivals_s = np.sort(np.concatenate([[], *(request.arrival_times_s for request in history.requests)]))
+    counts: list[int] = np.diff(np.searchsorted(arrivals_s, boundaries_s, side="right")).tolist()
+    return counts
 
 
 def collect_first_token_delays(history: History) -> NDArray[np.float64]:
@@ -134,15 +141,6 @@ def _find_worst_entry(entries: list[dict[str, Any]]) -> dict[str, Any]:
 def _compute_cluster_figures(history: History) -> dict[str, Any]:
     footer, samples = history.footer, history.samples
     utilizations = np.array(list(footer.utilizations.values()))
-    cpu_samples = [
-        (sample.time_s * history.scenario.emulation.time_scale, sample.host_cpu_s)
-        for sample in samples
-        if sample.host_cpu_s is not None and sample.time_s >= history.workload.warmup_s
-    ]
-    cpu_cores = None
-    if history.header.driver == "processes" and len(cpu_samples) > 1:
-        (start_s, start_cpu_s), (end_s, end_cpu_s) = cpu_samples[0], cpu_samples[-1]
-        cpu_cores = round((end_cpu_s - start_cpu_s) / (end_s - start_s), 2)
     return {
         "busiest_satellite_utilization": compute_percentile(utilizations, 100),
         "median_satellite_utilization": compute_percentile(utilizations, 50),
@@ -151,12 +149,37 @@ def _compute_cluster_figures(history: History) -> dict[str, Any]:
         "lateness_p99_ms": footer.lateness_p99_ms,
         "client_lateness_p99_ms": footer.client_lateness_p99_ms,
         "is_host_limited": (footer.lateness_p99_ms or 0) > HOST_LIMIT_LATENESS_MS,
-        "host_cpu_cores": cpu_cores,
+        **_compute_cpu_figures(history),
         "memory": [
             {"time_s": round(sample.time_s, 1), "pss_bytes": sample.memory_pss_bytes}
             for sample in samples
             if sample.memory_pss_bytes
         ],
+    }
+
+
+def _compute_cpu_figures(history: History) -> dict[str, Any]:
+    """Cover the time between the first and the last status sample after the warm-up."""
+    samples = [sample for sample in history.samples if sample.time_s >= history.workload.warmup_s]
+    if history.header.driver != "processes" or len(samples) < 2:
+        return dict.fromkeys(["host_cpu_cores", "steal_cores", "cpu_ms_per_token"]) | {
+            "cpu_ms_per_token_by_role": {}
+        }
+    first, last = samples[0], samples[-1]
+    wall_time_s = (last.time_s - first.time_s) * history.scenario.emulation.time_scale
+    thousand_tokens = count_tokens(history, [first.time_s, last.time_s])[0] / 1000
+
+    def compute_rate(start: float | None, end: float | None, divisor: float) -> float | None:
+        return None if start is None or end is None or divisor <= 0 else round((end - start) / divisor, 2)
+
+    return {
+        "host_cpu_cores": compute_rate(first.host_cpu_s, last.host_cpu_s, wall_time_s),
+        "steal_cores": compute_rate(first.host_steal_s, last.host_steal_s, wall_time_s),
+        "cpu_ms_per_token": compute_rate(first.host_cpu_s, last.host_cpu_s, thousand_tokens),
+        "cpu_ms_per_token_by_role": {
+            role: compute_rate(first.host_cpu_s_by_role.get(role, 0.0), cpu_s, thousand_tokens)
+            for role, cpu_s in last.host_cpu_s_by_role.items()
+        },
     }
 
 

@@ -14,7 +14,8 @@ from orbitmesh.errors import UsageError
 from orbitmesh.placement.plan import LanePlan
 from orbitmesh.scenario.settings import Scenario
 
-HISTORY_VERSION = 1
+HISTORY_VERSION = 2
+"""Version 1 lacks the fields that have a default of None or empty, and arithmetic_version."""
 
 Outcome = Literal["completed", "refused", "failed", "unfinished"]
 
@@ -25,6 +26,7 @@ class Header(msgspec.Struct, tag="header", kw_only=True):
     placement: str
     model_directory: str
     model_digest: str
+    arithmetic_version: int = 1
     orbit_time_s: float
     """The time into the orbit at which the run began."""
     scenario: dict[str, Any]
@@ -62,6 +64,7 @@ class RequestRecord(msgspec.Struct, tag="request", kw_only=True):
     state_digests: list[str] = []
     traces: list[msgspec.Raw] = []
     """Empty unless requested. Each stays encoded, as [[layer, block, satellite id, epoch]] or null."""
+    text: str | None = None
 
 
 class FaultRecord(msgspec.Struct, tag="fault", kw_only=True):
@@ -77,6 +80,8 @@ class StatusSample(msgspec.Struct, tag="sample", kw_only=True):
     epoch: int
     migrated_bytes: float
     host_cpu_s: float | None
+    host_cpu_s_by_role: dict[str, float] = {}
+    host_steal_s: float | None = None
     memory_pss_bytes: int | None
 
 
@@ -114,6 +119,9 @@ def create_history(records: list[Record]) -> History:
     if not (records and isinstance(records[0], Header) and isinstance(records[-1], Footer)):
         raise ValueError("the header or footer record is missing")
     requests = [record for record in records if isinstance(record, RequestRecord)]
+    request_ids = {request.request_id for request in requests if not request.is_replay}
+    for request in requests:
+        _validate_request(request, request_ids)
     return History(
         header=records[0],
         requests=[request for request in requests if not request.is_replay],
@@ -122,6 +130,18 @@ def create_history(records: list[Record]) -> History:
         samples=[record for record in records if isinstance(record, StatusSample)],
         footer=records[-1],
     )
+
+
+def _validate_request(request: RequestRecord, request_ids: set[int]) -> None:
+    if request.request_id not in request_ids:
+        raise ValueError(f"request {request.request_id} has a replay and no original record")
+    if not request.connections:
+        raise ValueError(f"request {request.request_id} has no connection")
+    token_count = sum(connection.token_count for connection in request.connections)
+    for name in ("arrival_times_s", "sequence_numbers", "token_ids", "epochs", "state_digests", "traces"):
+        length = len(getattr(request, name))
+        if length != token_count and (length or name != "traces"):
+            raise ValueError(f"request {request.request_id} has {token_count} tokens and {length} {name}")
 
 
 def encode_record(record: Record) -> bytes:
@@ -150,6 +170,6 @@ def _decode_records(lines: Iterable[bytes]) -> Iterator[Record]:
     decoder: msgspec.json.Decoder[Record] = msgspec.json.Decoder(Record)
     for line in lines:
         record = decoder.decode(line)
-        if isinstance(record, Header) and record.version != HISTORY_VERSION:
-            raise ValueError(f"version = {record.version}, and this program reads {HISTORY_VERSION}")
+        if isinstance(record, Header) and not 1 <= record.version <= HISTORY_VERSION:
+            raise ValueError(f"version = {record.version}, and this program reads 1 to {HISTORY_VERSION}")
         yield record

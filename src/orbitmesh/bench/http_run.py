@@ -110,7 +110,7 @@ class HttpRun:
         self._recorder.record_sample(ended_s, status)
         runner.start_replays()
         deadline_s = transport.get_time() + REPLAY_TIMEOUT_S
-        while runner.clients and transport.get_time() < deadline_s:
+        while runner.has_pending_replays() and transport.get_time() < deadline_s:
             await asyncio.sleep(TICK_INTERVAL_S)
         runner.stop_clients()
         plans = await self._admin.get_with_retries("/plans")

@@ -114,14 +114,18 @@ class HttpTransport:
                         ending = await self._read_events(response, listener)
                     else:
                         ending = await self._read_refusal(response)
-            except (aiohttp.ClientError, OSError, msgspec.DecodeError) as error:
+            except (aiohttp.ClientError, OSError) as error:
                 ending = Ending("broken", type(error).__name__, str(error))
+            except msgspec.DecodeError as error:
+                ending = Ending("malformed", type(error).__name__, str(error))
             listener.handle_end(ending)
 
         return Handle(self._loop.create_task(run_connection()).cancel)
 
     async def _read_refusal(self, response: aiohttp.ClientResponse) -> Ending:
-        error = CHUNK_DECODER.decode(await response.read()).error or ErrorBody(response.reason or "")
+        # A proxy or the HTTP server itself may answer in plain text.
+        body = await response.read() if response.content_type == "application/json" else b"{}"
+        error = CHUNK_DECODER.decode(body).error or ErrorBody(response.reason or "")
         retry_after = response.headers.get("Retry-After", "")
         return Ending(
             "refused" if is_retryable_status(response.status) else "rejected",

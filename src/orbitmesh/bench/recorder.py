@@ -8,7 +8,7 @@ import msgspec
 
 from orbitmesh.bench.history import Footer, Header, Record, StatusSample
 from orbitmesh.bench.workload import Workload
-from orbitmesh.model.checkpoint import Checkpoint
+from orbitmesh.model.checkpoint import ARITHMETIC_VERSION, Checkpoint
 from orbitmesh.placement.plan import LanePlan
 from orbitmesh.scenario.settings import Scenario
 
@@ -29,6 +29,8 @@ class SampledStatus(TypedDict):
     migrated_bytes: float
     lateness_p99_ms: float | None
     host_cpu_s: float
+    host_cpu_s_by_role: NotRequired[dict[str, float]]
+    host_steal_s: NotRequired[float]
     memory_pss_bytes: NotRequired[int]
     nodes: list[SampledNode]
 
@@ -53,6 +55,7 @@ class ClusterRecorder:
                 placement=status["placement"],
                 model_directory=str(checkpoint.directory.resolve()),
                 model_digest=checkpoint.digest,
+                arithmetic_version=ARITHMETIC_VERSION,
                 orbit_time_s=status["time"],
                 scenario=scenario.model_dump(mode="json"),
                 workload=self._workload.model_dump(mode="json"),
@@ -66,6 +69,8 @@ class ClusterRecorder:
                 epoch=status["epoch"],
                 migrated_bytes=status["migrated_bytes"],
                 host_cpu_s=status.get("host_cpu_s"),
+                host_cpu_s_by_role=status.get("host_cpu_s_by_role", {}),
+                host_steal_s=status.get("host_steal_s"),
                 memory_pss_bytes=status.get("memory_pss_bytes"),
             )
         )

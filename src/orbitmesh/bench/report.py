@@ -3,12 +3,14 @@
 from dataclasses import asdict
 from typing import Any
 
-from orbitmesh.bench.checkers import check_history
+from orbitmesh.bench.checkers import Violation, check_history
 from orbitmesh.bench.figures import compute_figures
 from orbitmesh.bench.history import History
+from orbitmesh.bench.outages import find_outages
+from orbitmesh.bench.verdict import Coverage, list_failures, measure_coverage
 from orbitmesh.model.checkpoint import Checkpoint
 
-REPORT_VERSION = 1
+REPORT_VERSION = 2
 MAX_EXAMPLE_COUNT = 10
 
 Report = dict[str, Any]
@@ -17,10 +19,13 @@ Report = dict[str, Any]
 def create_report(history: History, checkpoint: Checkpoint, baseline: History | None = None) -> Report:
     violations = check_history(history, checkpoint, baseline)
     all_violations = [violation for found in violations.values() for violation in found]
+    outages = find_outages(history)
+    failures = list(list_failures(history, violations, outages))
     header, scenario, workload = history.header, history.scenario, history.workload
     return {
         "version": REPORT_VERSION,
-        "passed": not all_violations,
+        "passed": not failures,
+        "failures": failures,
         "driver": header.driver,
         "scenario": scenario.name,
         "placement": header.placement,
@@ -35,8 +40,18 @@ def create_report(history: History, checkpoint: Checkpoint, baseline: History | 
         "wrong_token_count": sum(violation.token_count for violation in all_violations),
         "traced_token_count": sum(len(request.traces) for request in history.requests),
         **compute_figures(history, {violation.request_id for violation in all_violations}),
+        "outages": list(map(asdict, outages)),
         "promises": {
-            name: {"violation_count": len(found), "examples": list(map(asdict, found[:MAX_EXAMPLE_COUNT]))}
-            for name, found in violations.items()
+            name: _describe_promise(violations.get(name, []), coverage)
+            for name, coverage in measure_coverage(history, violations, outages).items()
         },
+    }
+
+
+def _describe_promise(violations: list[Violation], coverage: Coverage) -> dict[str, Any]:
+    return {
+        "status": "violated" if violations else "holds" if coverage.checked_token_count else "not_checked",
+        **asdict(coverage),
+        "violation_count": len(violations),
+        "examples": list(map(asdict, violations[:MAX_EXAMPLE_COUNT])),
     }

@@ -9,11 +9,11 @@ import numpy as np
 from numpy.typing import NDArray
 
 from orbitmesh.bench.charts import Chart, Marker, Point, Series, compute_layout
-from orbitmesh.bench.figures import collect_first_token_delays
+from orbitmesh.bench.figures import collect_first_token_delays, count_tokens
 from orbitmesh.bench.gaps import collect_gaps, compute_percentile
 from orbitmesh.bench.history import History
 from orbitmesh.bench.report import Report
-from orbitmesh.bench.report_text import create_tables, describe_run
+from orbitmesh.bench.report_text import create_tables, describe_run, describe_verdict
 
 PERCENTILE_TICKS = [(0, "0"), (0.30103, "50"), (1, "90"), (2, "99"), (3, "99.9"), (4, "99.99")]
 """The axis is -log10(1 - quantile), which gives the tail as much width as the body."""
@@ -42,6 +42,7 @@ def collect_chart_data(history: History) -> ChartData:
         (warmup_s + (index + 0.5) * width_s, gaps.durations_ms[indexes == index])
         for index in range(interval_count)
     ]
+    token_counts = count_tokens(history, np.linspace(warmup_s, ended_s, interval_count + 1).tolist())
     return ChartData(
         itl_distribution=_compute_distribution(gaps.durations_ms),
         first_token_distribution=_compute_distribution(collect_first_token_delays(history) / 1000),
@@ -56,7 +57,9 @@ def collect_chart_data(history: History) -> ChartData:
             )
             for percent in (50, 99)
         ],
-        throughput=[(time_s, len(values) / width_s) for time_s, values in intervals],
+        throughput=[
+            (time_s, count / width_s) for (time_s, _), count in zip(intervals, token_counts, strict=True)
+        ],
         epoch_markers=[
             Marker(sample.time_s, f"epoch {sample.epoch}", "epoch")
             for previous, sample in pairwise(history.samples)
@@ -101,6 +104,7 @@ def render_html(reports: Sequence[Report], chart_data: Sequence[ChartData]) -> s
     )
     return environment.get_template("report.html").render(
         description=describe_run(reports[0]),
+        verdicts=[(report["passed"], describe_verdict(report)) for report in reports],
         tables=create_tables(reports),
         charts=[compute_layout(chart) for chart in charts if any(series.points for series in chart.series)],
     )

@@ -2,6 +2,7 @@
 
 from collections.abc import Sequence
 from dataclasses import dataclass
+from typing import Any
 
 from rich.console import Console
 from rich.table import Table
@@ -26,6 +27,15 @@ def describe_run(report: Report) -> str:
     )
 
 
+def describe_verdict(report: Report) -> str:
+    sentences = [f"{report['placement']}: {'PASSED' if report['passed'] else 'FAILED'}.", *report["failures"]]
+    if names := [
+        PROMISES[name] for name, item in report["promises"].items() if item["status"] == "not_checked"
+    ]:
+        sentences.append(f"Not checked: {'; '.join(names)}.")
+    return " ".join(sentences)
+
+
 def create_tables(reports: Sequence[Report]) -> list[TextTable]:
     """Return the figures and promises, with a column per report, then the faults and violations."""
     placements = [report["placement"] for report in reports]
@@ -37,7 +47,7 @@ def create_tables(reports: Sequence[Report]) -> list[TextTable]:
         TextTable(
             ["Promise", *placements],
             [
-                [text, *(_format_verdict(report, name) for report in reports)]
+                [text, *(_format_promise(report["promises"][name]) for report in reports)]
                 for name, text in PROMISES.items()
             ],
         ),
@@ -55,6 +65,8 @@ def print_reports(reports: Sequence[Report]) -> None:
         for row in text_table.rows:
             table.add_row(*row)
         console.print(table)
+    for report in reports:
+        console.print(describe_verdict(report), style="bold", soft_wrap=True)
 
 
 def _format_number(value: float | None, unit: str = "", scale: float = 1, digits: int = 0) -> str:
@@ -69,6 +81,11 @@ def _format_figures(report: Report) -> dict[str, str]:
     minute, station, memory = report["worst_minute"], report["worst_station"], report["memory"]
     busiest, median = report["busiest_satellite_utilization"], report["median_satellite_utilization"]
     failures = ", ".join(f"{count} {name}" for name, count in report["connection_failures"].items())
+    role_costs = ", ".join(
+        f"{role} {_format_number(cpu_ms, digits=1)}"
+        for role, cpu_ms in report["cpu_ms_per_token_by_role"].items()
+    )
+    outages = [f"{outage['start_s']:.0f} to {outage['end_s']:.0f} s" for outage in report["outages"]]
     return {
         "p99 ITL": _format_number(report["itl_ms"]["p99"], " ms"),
         "On-time share": f"{_format_number(report['on_time_share'], '%', 100, 1)} "
@@ -80,6 +97,7 @@ def _format_figures(report: Report) -> dict[str, str]:
         "Wrong tokens": f"{report['wrong_token_count']:,} of {report['token_count']:,}",
         "Refusals / resumes": f"{report['refusal_count']:,} / {report['resume_count']:,}",
         "Connection failures": failures or "none",
+        "Outages": ", ".join(outages) or "none",
         "Worst minute, p99 ITL": f"{_format_number(minute['itl_p99_ms'], ' ms')} at {minute['start_s']:g} s",
         "Worst station, p99 ITL": f"{_format_number(station['itl_p99_ms'], ' ms')} at {station['name']}",
         "Busiest / median satellite": f"{_format_number(busiest, '%', 100)} / "
@@ -90,17 +108,19 @@ def _format_figures(report: Report) -> dict[str, str]:
         + (" (host-limited)" if report["is_host_limited"] else ""),
         "Client lateness p99": _format_number(report["client_lateness_p99_ms"], " ms", digits=2),
         "Host CPU": _format_number(report["host_cpu_cores"], " cores", digits=1),
+        "Hypervisor steal": _format_number(report["steal_cores"], " cores", digits=2),
+        "CPU per token": _format_number(report["cpu_ms_per_token"], " ms", digits=1),
+        "CPU per token by role (ms)": role_costs or "n/a",
         "Peak memory (PSS)": _format_number(
             max((sample["pss_bytes"] for sample in memory), default=None), " GB", 1e-9, 2
         ),
     }
 
 
-def _format_verdict(report: Report, promise: str) -> str:
-    if promise not in report["promises"]:
-        return "needs verify --baseline"
-    count = report["promises"][promise]["violation_count"]
-    return f"VIOLATED ({count})" if count else "holds"
+def _format_promise(promise: dict[str, Any]) -> str:
+    if promise["status"] == "violated":
+        return f"VIOLATED ({promise['violation_count']})"
+    return f"{promise['status'].replace('_', ' ')} ({promise['detail']})"
 
 
 def _create_fault_table(report: Report) -> TextTable:

@@ -18,6 +18,8 @@ from orbitmesh.scenario.settings import Scenario
 
 MAX_REPLAY_COUNT = 128
 """The limit for each of two groups of completed streams: those that were resumed, and the others."""
+MAX_UNFINISHED_REPLAY_COUNT = 4
+"""Reading an unfinished stream also restarts its generation."""
 REPLAY_TIMEOUT_S = 15.0
 MIN_RETRY_DELAY_S = 0.5
 
@@ -30,11 +32,13 @@ class Session:
 
 
 @dataclass(frozen=True)
-class CompletedStream:
+class SavedStream:
     request_id: int
     stream_id: str
     station: int
     sent_s: float
+    replay_token_limit: float
+    """The number of tokens after which a replay can stop, or inf to read until [DONE]."""
 
 
 class SessionRunner:
@@ -57,8 +61,10 @@ class SessionRunner:
         self._is_stopped = False
         self._request_ids = itertools.count()
         self._jitter_random = Random(workload.seed)
-        self._resumed_streams: deque[CompletedStream] = deque(maxlen=MAX_REPLAY_COUNT)
-        self._other_streams: deque[CompletedStream] = deque(maxlen=MAX_REPLAY_COUNT)
+        self._resumed_streams: deque[SavedStream] = deque(maxlen=MAX_REPLAY_COUNT)
+        self._other_streams: deque[SavedStream] = deque(maxlen=MAX_REPLAY_COUNT)
+        self._unfinished_streams: deque[SavedStream] = deque(maxlen=MAX_UNFINISHED_REPLAY_COUNT)
+        self._replayed_streams: dict[int, SavedStream] = {}
 
     def start_sessions(self) -> None:
         workload = self._workload
@@ -73,19 +79,28 @@ class SessionRunner:
             client.stop()
 
     def start_replays(self) -> None:
-        """Read the latest completed streams again, each at another station than the one that ended it."""
+        """Read the latest completed streams, or else unfinished ones, again at another station."""
         transport = self._transport
         oldest_s = transport.get_time() + REPLAY_TIMEOUT_S - self._scenario.service.retention_s
-        for stream in (*self._resumed_streams, *self._other_streams):
-            if stream.sent_s > oldest_s:
-                self.clients[stream.request_id] = StreamClient(
-                    transport,
-                    ChatRequest(stream.request_id, messages=[], max_tokens=None),
-                    (stream.station + 1) % transport.station_count,
-                    self._record_request,
-                    lambda _text: None,
-                    replayed_stream_id=stream.stream_id,
-                )
+        completed = [
+            item for item in (*self._resumed_streams, *self._other_streams) if item.sent_s > oldest_s
+        ]
+        for stream in completed or [item for item in self._unfinished_streams if item.sent_s > oldest_s]:
+            self._replayed_streams[stream.request_id] = stream
+            self.clients[stream.request_id] = StreamClient(
+                transport,
+                ChatRequest(stream.request_id, messages=[], max_tokens=None),
+                (stream.station + 1) % transport.station_count,
+                self._record_request,
+                lambda _text: None,
+                replayed_stream_id=stream.stream_id,
+            )
+
+    def has_pending_replays(self) -> bool:
+        return any(
+            len(client.record.token_ids) < self._replayed_streams[request_id].replay_token_limit
+            for request_id, client in self.clients.items()
+        )
 
     def describe_progress(self) -> str:
         return f"{len(self.clients)} streams, {self.token_count:,} tokens, {self.refusal_count} refusals"
@@ -130,8 +145,13 @@ class SessionRunner:
         elif record.outcome != "unfinished":
             pause_s = session.conversation.finish_turn(client.text)
             self._transport.call_at(record.ended_s + pause_s, self._send_request, session, None)
-        if record.outcome == "completed" and record.stream_id is not None:
-            streams = self._resumed_streams if len(record.connections) > 1 else self._other_streams
-            streams.append(
-                CompletedStream(record.request_id, record.stream_id, client.station, record.sent_s)
-            )
+        if record.stream_id is None:
+            return
+        token_count = math.inf if record.outcome == "completed" else len(record.token_ids)
+        stream = SavedStream(record.request_id, record.stream_id, client.station, record.sent_s, token_count)
+        if record.outcome != "completed":
+            self._unfinished_streams.append(stream)
+        elif len(record.connections) > 1:
+            self._resumed_streams.append(stream)
+        else:
+            self._other_streams.append(stream)

@@ -59,7 +59,7 @@ def simulate_workload(
             recorder.record_sample(time_s, simulation.get_status())
     runner.stop_clients()
     runner.start_replays()
-    while runner.clients and transport.get_time() < workload.duration_s + REPLAY_TIMEOUT_S:
+    while runner.has_pending_replays() and transport.get_time() < workload.duration_s + REPLAY_TIMEOUT_S:
         simulation.run_until(simulation.now + POLL_INTERVAL_S)
     runner.stop_clients()
     recorder.record_footer(workload.duration_s, simulation.get_plans())

@@ -149,4 +149,5 @@ class StreamClient:
 
     def _end_request(self, outcome: Outcome) -> None:
         self.record.outcome, self.record.ended_s = outcome, self._transport.get_time()
+        self.record.text = self.text
         self._on_end(self)

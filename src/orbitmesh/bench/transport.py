@@ -8,14 +8,14 @@ from orbitmesh.protocol.environment import Cancellable
 from orbitmesh.protocol.streams import Token
 
 EndingKind = Literal[
-    "done", "refused", "error", "rejected", "broken", "truncated", "silent", "stalled", "open"
+    "done", "refused", "error", "rejected", "broken", "malformed", "truncated", "silent", "stalled", "open"
 ]
 """How a connection ended.
 
 done: [DONE]. refused: a retryable status before the stream. error: an error object in the stream.
-rejected: a permanent status. broken: a transport failure. truncated: a well-formed response with
-neither [DONE] nor an error. silent: the client's silence timeout. stalled: the client's gap timeout.
-open: the client stopped at the end of the run.
+rejected: a permanent status. broken: a transport failure. malformed: a body or chunk that is not the
+API's JSON. truncated: a well-formed response with neither [DONE] nor an error. silent: the client's
+silence timeout. stalled: the client's gap timeout. open: the client stopped at the end of the run.
 """
 
 

@@ -18,7 +18,7 @@ DurationOption = Annotated[
         "--duration", help="Override the emulated seconds. Ramp and warm-up shrink to at most half."
     ),
 ]
-SeedOption = Annotated[int | None, typer.Option("--seed", help="Override the workload's seed.")]
+SeedOption = Annotated[int | None, typer.Option("--seed", help="Seed the workload and the link failures.")]
 TopicDriftOption = Annotated[
     float | None,
     typer.Option("--topic-drift", metavar="SECONDS", help="Change the most frequent topic at this interval."),

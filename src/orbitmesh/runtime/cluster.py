@@ -10,6 +10,7 @@ import numpy as np
 from orbitmesh.emulation.faults import Fault, create_fault_record
 from orbitmesh.errors import UsageError
 from orbitmesh.runtime.cluster_file import Host
+from orbitmesh.runtime.cpu_meter import CpuUsage, summarize_usages
 from orbitmesh.runtime.lateness import LatenessHistory, get_percentile_ms
 from orbitmesh.runtime.layout import Layout
 from orbitmesh.runtime.local_host import HostReport, LocalHost
@@ -33,7 +34,7 @@ class Cluster:
         self._layout = layout
         self._launch_id = secrets.token_hex(8)
         self._peer_reports: dict[str, HostReport] = {}
-        self._cpu_times_s: dict[str, float] = {}
+        self._cpu_usages: dict[str, CpuUsage] = {}
         self._lateness = LatenessHistory()
         self._status_builder = StatusBuilder(self.deployment, local_host.faults, self.plans)
         configuration = (
@@ -64,7 +65,7 @@ class Cluster:
     def get_status(self, lateness_since: float | None = None) -> dict[str, Any]:
         """Return the body of GET /status. Lateness covers the time since the cluster was ready by default."""
         reports = self._get_host_reports()
-        self._cpu_times_s[self._launch_id] = reports[self._layout.local_host.name].cpu_s
+        self._cpu_usages[self._launch_id] = reports[self._layout.local_host.name].cpu_usage
         histogram = self._lateness.get_histogram(
             self.ready_time if lateness_since is None else lateness_since
         )
@@ -74,8 +75,8 @@ class Cluster:
             "lateness_p50_ms": get_percentile_ms(histogram, 0.5),
             "event_count": int(histogram.sum()),
             "station_urls": self.get_station_urls(),
-            "host_cpu_cores": sum(report.cpu_cores for report in reports.values()),
-            "host_cpu_s": sum(self._cpu_times_s.values()),
+            "host_cpu_cores": sum(report.cpu_usage.recent_cores for report in reports.values()),
+            **summarize_usages(list(self._cpu_usages.values())),
             "hosts": [{"name": host.name, "reachable": host.name in reports} for host in self._layout.hosts],
         }
 
@@ -134,7 +135,7 @@ class Cluster:
         self.peer_states[host.name] = state
         if state.report:
             self._peer_reports[host.name] = state.report
-            self._cpu_times_s[state.launch_id] = state.report.cpu_s
+            self._cpu_usages[state.launch_id] = state.report.cpu_usage
             self._lateness.update_host(state.launch_id, np.array(state.report.lateness_counts))
         if self.local_host.has_started_nodes:
             for record in state.faults:

@@ -5,13 +5,12 @@ import contextlib
 import logging
 import os
 import socket
-import time
-from collections import deque
 
 import msgspec
 import psutil
 
 from orbitmesh.emulation.faults import ActiveFaults, FaultRecord, NodeState
+from orbitmesh.runtime.cpu_meter import CpuMeter, CpuUsage
 from orbitmesh.runtime.datagrams import send_fault_notice
 from orbitmesh.runtime.forking import fork_process
 from orbitmesh.runtime.node_programs import NodePrograms
@@ -20,7 +19,6 @@ from orbitmesh.runtime.supervisor import NodeCommand, Supervisor
 
 logger = logging.getLogger(__name__)
 
-CPU_WINDOW_SAMPLE_COUNT = 5
 FAULT_RETENTION_S = 5.0
 """Other hosts still learn of a fault for this long after its end, so that they miss no short one."""
 
@@ -29,8 +27,7 @@ class HostReport(msgspec.Struct, frozen=True):
     statuses: dict[int, NodeStatus]
     station_urls: dict[int, str]
     lateness_counts: list[int]
-    cpu_s: float
-    cpu_cores: float
+    cpu_usage: CpuUsage
 
 
 class LocalHost:
@@ -44,8 +41,7 @@ class LocalHost:
         self._book = programs.ports.address_book
         self._local_nodes = programs.ports.local_nodes
         self._stores = programs.deployment.context.nodes.stores
-        self._cpu_times_s: dict[int, float] = {}
-        self._cpu_samples = deque([(time.monotonic(), 0.0)], maxlen=CPU_WINDOW_SAMPLE_COUNT)
+        self._cpu_meter = CpuMeter()
         self._connection, supervisor_connection = socket.socketpair(type=socket.SOCK_SEQPACKET)
 
         def run_supervisor() -> None:
@@ -111,35 +107,28 @@ class LocalHost:
         }
 
     def get_report(self) -> HostReport:
-        (first_time, first_cpu_s), (last_time, cpu_s) = self._cpu_samples[0], self._cpu_samples[-1]
         return HostReport(
             statuses={node: self.get_node_status(node) for node in self._local_nodes},
             station_urls=self.get_station_urls(),
             lateness_counts=self._shared.get_lateness_histogram().tolist(),
-            cpu_s=cpu_s,
-            cpu_cores=(cpu_s - first_cpu_s) / (last_time - first_time or 1.0),
+            cpu_usage=self._cpu_meter.usage,
         )
 
     def sample_cpu_time(self) -> None:
-        previous_times_s, self._cpu_times_s = self._cpu_times_s, {}
-        total_s = self._cpu_samples[-1][1]
-        for pid in self._get_pids():
-            with contextlib.suppress(OSError):
-                # The clock id that clock_getcpuclockid(3) returns; far cheaper than parsing /proc.
-                self._cpu_times_s[pid] = time.clock_gettime(~pid << 3 | 2)
-                total_s += self._cpu_times_s[pid] - previous_times_s.get(pid, 0.0)
-        self._cpu_samples.append((time.monotonic(), total_s))
+        self._cpu_meter.sample_processes(self._get_roles_by_pid())
 
     def measure_memory(self) -> int:
         """Return the proportional set size of all local processes in bytes. Takes seconds at full size."""
         byte_count = 0
-        for pid in self._get_pids():
+        for pid in self._get_roles_by_pid():
             with contextlib.suppress(psutil.Error):
                 byte_count += psutil.Process(pid).memory_full_info().pss
         return byte_count
 
-    def _get_pids(self) -> list[int]:
-        return [os.getpid(), self._supervisor_pid, *filter(None, self._shared.pids)]
+    def _get_roles_by_pid(self) -> dict[int, str]:
+        get_role = self._programs.deployment.context.nodes.get_role
+        roles: dict[int, str] = {pid: get_role(node) for node, pid in enumerate(self._shared.pids) if pid}
+        return roles | {os.getpid(): "launcher", self._supervisor_pid: "launcher"}
 
     def _end_fault(self, record: FaultRecord) -> None:
         self.faults.remove_record(record)

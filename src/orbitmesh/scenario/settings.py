@@ -7,7 +7,6 @@ from pydantic import (
     ConfigDict,
     Field,
     NonNegativeFloat,
-    NonNegativeInt,
     PositiveFloat,
     PositiveInt,
 )
@@ -69,7 +68,7 @@ class CostModelSettings(Section):
 class EmulationSettings(Section):
     time_scale: PositiveFloat = 1.0
     start_time_s: NonNegativeFloat = 0.0
-    seed: NonNegativeInt = 0
+    seed: int = 0
 
 
 class StationSettings(Section):

@@ -45,6 +45,7 @@ def run_benchmark(
     if url is None:
         validate_fault_targets(workload, scenario)
     arguments = [scenario_name, *(f"--set={override}" for override in overrides)]
+    arguments.append(f"--set=emulation.seed={scenario.emulation.seed + workload.seed}")
     arguments += [
         f"--{option}={value}" for option, value in {"model": model, "store": store}.items() if value
     ]

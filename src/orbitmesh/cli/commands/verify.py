@@ -22,7 +22,7 @@ def verify_history(
         typer.Option(
             "--baseline",
             metavar="HISTORY",
-            help="The same workload with links.failure_probability=0, for the 1.5x promise.",
+            help="The same run with links.failure_probability=0, for the 1.5x promise.",
         ),
     ] = None,
     model: Annotated[
@@ -31,7 +31,7 @@ def verify_history(
     ] = None,
     as_json: options.JsonOption = False,
 ) -> None:
-    """Check a recorded history against each promise. The exit status is 1 if one is violated."""
+    """Check a recorded history against each promise. The exit status is 1 if the run fails."""
     from orbitmesh.bench.history import read_history
     from orbitmesh.bench.report import create_report
     from orbitmesh.bench.report_text import print_reports
