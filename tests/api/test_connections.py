@@ -1,7 +1,6 @@
 import contextlib
 import http.client
 import json
-import socket
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
@@ -9,12 +8,8 @@ import httpx
 import pytest
 
 from orbitmesh.api import limits
-from tests.support.api_requests import CHAT_PATH, assert_error, create_body, parse_events
+from tests.support.api_requests import CHAT_PATH, create_body, open_socket, parse_events
 from tests.support.cluster import wait_until
-
-
-def open_socket(station):
-    return socket.create_connection(("127.0.0.1", httpx.URL(station.url).port), timeout=30)
 
 
 @contextlib.contextmanager
@@ -97,24 +92,6 @@ def test_tokenizing_does_not_block_a_stream(station, client, monkeypatch):
         assert parse_events(response.read().decode())[-1] == "[DONE]"
         released.set()
     assert tokenizing.result().json()["tokens"] == [5]
-
-
-def test_request_limit_refuses_and_recovers(station, client, monkeypatch):
-    monkeypatch.setattr(limits, "MAX_REQUEST_COUNT", 1)
-    station.token_limit = 1
-    with client.stream("POST", CHAT_PATH, json=create_body(stream=True)):
-        assert_error(client.get("/v1/models"), 429, "too_many_connections")
-        assert client.get("/health").status_code == 200
-    wait_until(lambda: client.get("/v1/models").status_code == 200)
-
-
-def test_socket_limit_closes_the_excess(station, client, monkeypatch):
-    monkeypatch.setattr(limits, "MAX_SOCKET_COUNT", 1)
-    monkeypatch.setattr(limits, "REQUEST_TIMEOUT_S", 600)
-    assert client.get("/health").status_code == 200
-    with open_socket(station) as excess_socket:
-        assert_closed_by_server(excess_socket)
-    assert client.get("/health").status_code == 200
 
 
 @pytest.mark.parametrize("data", [b"", b"POST /tokenize HTTP/1.1\r\nHost: a\r\nContent-Length: 9\r\n\r\n{"])

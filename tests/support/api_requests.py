@@ -1,6 +1,9 @@
 """Request bodies and response parsing for tests of the HTTP API."""
 
 import json
+import socket
+
+import httpx
 
 CHAT_PATH = "/v1/chat/completions"
 MESSAGES = [{"role": "user", "content": "Hello"}]
@@ -9,6 +12,10 @@ BODY_BY_PATH = {CHAT_PATH: {"messages": MESSAGES}, "/v1/completions": {"prompt":
 
 def create_body(path=CHAT_PATH, **fields):
     return {"model": "any", "max_tokens": 3, **BODY_BY_PATH[path], **fields}
+
+
+def open_socket(station):
+    return socket.create_connection(("127.0.0.1", httpx.URL(station.url).port), timeout=30)
 
 
 def parse_events(text):

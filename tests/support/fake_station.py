@@ -87,6 +87,10 @@ class FakeStation:
             "kv_usage": 0.25,
             "prefix_query_tokens": 30,
             "prefix_hit_tokens": 20,
+            "saved_token_count": sum(stream.saved_count for stream in self.saved_streams.values()),
+            "is_store_reachable": self.is_healthy,
+            "store_request_count": 9,
+            "store_failure_count": 0,
         }
 
     def get_last_request(self):
@@ -136,7 +140,7 @@ class FakeStation:
                     listener.handle_error(self.failure)
                     return
                 await asyncio.sleep(0)
-                stream.saved_count += 1
+                stream.saved_count = max(stream.saved_count, index + 1)
             token = Token(index, 100 + index, 7, f"{index:04x}", trace)
             listener.handle_token(
                 token, get_token_text(index), "length" if index == token_count - 1 else None

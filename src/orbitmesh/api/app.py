@@ -1,7 +1,5 @@
 """The routes of a station's API, and the conversion of exceptions to OpenAI-shaped errors."""
 
-from collections.abc import Sequence
-
 from fastapi import FastAPI, Request, Response
 from fastapi.exceptions import RequestValidationError
 from starlette.exceptions import HTTPException
@@ -9,25 +7,27 @@ from starlette.exceptions import HTTPException
 from orbitmesh.api.connection import EnterNode
 from orbitmesh.api.endpoints import Endpoints
 from orbitmesh.api.errors import ApiError
+from orbitmesh.api.fair_sharing import LoopScheduler
 from orbitmesh.api.request_limiter import RequestLimiter
 from orbitmesh.api.station_interface import StationInterface
 
 
 def create_app(
-    station: StationInterface, api_keys: Sequence[str], enter_node: EnterNode, time_scale: float = 1.0
+    station: StationInterface, scheduler: LoopScheduler, enter_node: EnterNode, time_scale: float
 ) -> FastAPI:
-    """Create the API of a station that runs on the same event loop. With no api_keys, none is required."""
-    endpoints = Endpoints(station, api_keys, enter_node, time_scale)
+    """Create the API of a station that runs on the same event loop."""
+    endpoints = Endpoints(station, scheduler, enter_node, time_scale)
     app = FastAPI(openapi_url=None, redirect_slashes=False)
     for path in ("/v1/chat/completions", "/v1/completions"):
         app.post(path)(endpoints.create_completion)
         app.get(path + "/{completion_id}")(endpoints.resume_completion)
         app.delete(path + "/{completion_id}")(endpoints.delete_completion)
-    app.get("/v1/models")(endpoints.list_models)
+    app.api_route("/v1/models", methods=["GET", "HEAD"])(endpoints.list_models)
     app.post("/tokenize")(endpoints.tokenize_prompt)
     app.post("/detokenize")(endpoints.detokenize_tokens)
-    app.get("/health")(endpoints.check_health)
-    app.get("/metrics")(endpoints.render_metrics)
+    # HAProxy checks with OPTIONS by default, and uptime monitors with HEAD.
+    app.api_route("/health", methods=["GET", "HEAD", "OPTIONS"])(endpoints.check_health)
+    app.api_route("/metrics", methods=["GET", "HEAD"])(endpoints.render_metrics)
 
     async def handle_exception(request: Request, exception: Exception) -> Response:
         error = _convert_exception(request, exception)

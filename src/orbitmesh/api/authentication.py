@@ -7,6 +7,10 @@ from fastapi import Request
 
 from orbitmesh.api.errors import ApiError
 
+ANONYMOUS_CLIENT = "anonymous"
+"""The client of monitoring requests, and of requests without a valid key. No scope has this value."""
+MONITORING_PATHS = ("/health", "/metrics")
+
 
 def compute_scope(api_key: bytes) -> str:
     return hashlib.sha256(api_key).hexdigest()
@@ -16,13 +20,21 @@ class Authenticator:
     def __init__(self, api_keys: Sequence[str]) -> None:
         self._scopes = frozenset(compute_scope(api_key.encode()) for api_key in api_keys)
 
-    def authenticate_request(self, request: Request) -> str:
-        """Return the scope of the request's key. Without configured keys, all clients share one scope."""
+    def identify_client(self, path: str, authorization: bytes) -> str:
+        """Return the key's scope, or ANONYMOUS_CLIENT. Without configured keys, the scope is empty."""
+        if path in MONITORING_PATHS:
+            return ANONYMOUS_CLIENT
         if not self._scopes:
             return ""
-        scheme, _, api_key = request.headers.get("authorization", "").partition(" ")
+        scheme, _, api_key = authorization.partition(b" ")
         # Only digests are compared, so the time of the lookup reveals nothing about a key.
-        scope = compute_scope(api_key.strip().encode("latin-1"))
-        if scheme.lower() != "bearer" or scope not in self._scopes:
-            raise ApiError("invalid_api_key", "Missing or wrong API key; send 'Authorization: Bearer KEY'.")
-        return scope
+        scope = compute_scope(api_key.strip())
+        return scope if scheme.lower() == b"bearer" and scope in self._scopes else ANONYMOUS_CLIENT
+
+
+def authenticate_request(request: Request) -> str:
+    """Return the scope of the client that the HTTP protocol identified."""
+    client: str = request.state.client
+    if client == ANONYMOUS_CLIENT:
+        raise ApiError("invalid_api_key", "Missing or wrong API key; send 'Authorization: Bearer KEY'.")
+    return client

@@ -1,5 +1,6 @@
 """Reading and decoding of JSON request bodies within the size and nesting limits."""
 
+import codecs
 import re
 from typing import Any, TypeVar
 
@@ -18,8 +19,21 @@ _DEPTH_CHANGES[list(b"[{")] = 1
 _DEPTH_CHANGES[list(b"]}")] = -1
 
 
+def get_max_body_size(request: Request) -> int:
+    """Return the most bytes that read_body can return, or refuse the body by its headers."""
+    encoding = request.headers.get("content-encoding", "identity")
+    if encoding.lower() not in ("identity", ""):
+        message = f"Content-Encoding is {encoding!r}; send the body uncompressed."
+        raise ApiError("unsupported_encoding", message, "Content-Encoding")
+    if "transfer-encoding" in request.headers:
+        return limits.MAX_BODY_BYTES
+    byte_count = int(request.headers.get("content-length", 0))
+    _check_body_size(byte_count)
+    return byte_count
+
+
 async def read_body(request: Request) -> bytes:
-    _check_body_size(int(request.headers.get("content-length", 0)))
+    get_max_body_size(request)
     body = bytearray()
     try:
         async for data in request.stream():
@@ -27,7 +41,9 @@ async def read_body(request: Request) -> bytes:
             _check_body_size(len(body))
     except ClientDisconnect:
         raise ApiError("invalid_json", "The connection closed before the end of the body.") from None
-    return bytes(body)
+    if body.startswith((codecs.BOM_UTF16_LE, codecs.BOM_UTF16_BE)):
+        raise ApiError("invalid_json", "The body is encoded in UTF-16; send UTF-8.")
+    return bytes(body).removeprefix(codecs.BOM_UTF8)
 
 
 def _check_body_size(byte_count: int) -> None:

@@ -8,6 +8,10 @@ from typing import Any
 import uvicorn
 from fastapi import FastAPI
 
+MAX_ACCEPT_COUNT = 4
+"""Per iteration of the event loop. The other connections wait in the kernel's backlog."""
+LISTEN_BACKLOG = 4096
+
 
 class EmbeddedServer(uvicorn.Server):
     """Leaves signal handling to the process that hosts the server."""
@@ -16,15 +20,25 @@ class EmbeddedServer(uvicorn.Server):
     def capture_signals(self) -> Iterator[None]:
         yield
 
+    async def startup(self, sockets: list[socket.socket] | None = None) -> None:
+        await super().startup(sockets)
+        for listening_socket in sockets or ():
+            listening_socket.listen(LISTEN_BACKLOG)  # asyncio uses one value for both limits.
 
-async def serve_app(app: FastAPI, listening_socket: socket.socket, **options: Any) -> None:
-    """Serve until canceled. options are further arguments of uvicorn.Config."""
+
+async def serve_app(app: FastAPI, listening_socket: socket.socket, http: Any = "h11", **options: Any) -> None:
+    """Serve until canceled. http and options are arguments of uvicorn.Config.
+
+    The parser is h11, because httptools drops the body of a request that offers an upgrade to HTTP/2.
+    """
     config = uvicorn.Config(
         app,
+        http=http,
+        backlog=MAX_ACCEPT_COUNT,
         ws="none",
         lifespan="off",
         log_config=None,
-        log_level="warning",
+        log_level="error",  # Any client could cause a warning with each request.
         access_log=False,
         proxy_headers=False,
         **options,

@@ -21,6 +21,7 @@ STATUS_BY_CODE = {
     "method_not_allowed": 405,
     "model_changed": 410,
     "body_too_large": 413,
+    "unsupported_encoding": 415,
     "idempotency_conflict": 422,
     "overloaded": 429,
     "too_many_connections": 429,

@@ -1,6 +1,7 @@
 """Delivery of a connection's tokens as server-sent events."""
 
 import asyncio
+from collections.abc import Awaitable, Callable
 
 from starlette.types import Send
 
@@ -10,18 +11,26 @@ from orbitmesh.api.formatting import KEEP_ALIVE_COMMENT, CompletionFormatter, en
 from orbitmesh.protocol.streams import StreamError
 
 MAX_TOKENS_PER_WRITE = 16
-"""A long replay yields to the other streams after this many tokens."""
+"""A long replay waits for its client's next turn after this many tokens."""
 
 
 class EventStreamWriter:
     """One timer, re-armed only when it fires, covers keep-alive comments and slow readers."""
 
     def __init__(
-        self, connection: Connection, formatter: CompletionFormatter, send: Send, keep_alive_interval_s: float
+        self,
+        connection: Connection,
+        formatter: CompletionFormatter,
+        send: Send,
+        write_body: Callable[[bytes], Awaitable[None]],
+        wait_for_turn: Callable[[], Awaitable[None]],
+        keep_alive_interval_s: float,
     ) -> None:
         self._connection = connection
         self._formatter = formatter
         self._send = send
+        self._write_body = write_body
+        self._wait_for_turn = wait_for_turn
         self._interval_s = keep_alive_interval_s
         self._loop = asyncio.get_running_loop()
         self._last_write_time = self._loop.time()
@@ -57,7 +66,7 @@ class EventStreamWriter:
                 count = min(len(deliveries), MAX_TOKENS_PER_WRITE)
                 await self._write(b"".join([encode_token_event(*deliveries.popleft()) for _ in range(count)]))
                 if deliveries:
-                    await asyncio.sleep(0)
+                    await self._wait_for_turn()
             elif self._is_comment_due:
                 await self._write(KEEP_ALIVE_COMMENT)
             else:
@@ -66,7 +75,7 @@ class EventStreamWriter:
     async def _write(self, body: bytes) -> None:
         self._last_write_time = self._loop.time()
         self._is_writing = True
-        await self._send({"type": "http.response.body", "body": body, "more_body": True})
+        await self._write_body(body)
         self._is_writing = self._is_comment_due = False
 
     def _check_progress(self) -> None:

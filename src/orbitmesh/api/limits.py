@@ -12,10 +12,14 @@ MAX_IDEMPOTENCY_KEY_LENGTH = 255
 MAX_CHARACTERS_PER_TOKEN = 32
 """Text longer than this multiple of the context limit is refused without being tokenized."""
 
-MAX_REQUEST_COUNT = 2048
-"""Concurrent requests. Further ones get a 429."""
-MAX_SOCKET_COUNT = 4096
-"""Open sockets, idle ones included. Further ones are closed without a response."""
+MAX_REQUEST_COUNT = 4096
+"""Concurrent requests. One API key gets at most half of them."""
+MAX_BUFFERED_BYTES = 512 * 1024 * 1024
+"""Request bodies that await parsing, and whole responses that await a reader. One key gets at most half."""
+MAX_SOCKET_COUNT = 8192
+"""Open sockets. A further one replaces an idle one."""
+MAX_METRICS_TIME_SHARE = 0.05
+"""The share of the event loop's time for rendering /metrics."""
 
 KEEP_ALIVE_INTERVAL_S = 2.0
 REQUEST_TIMEOUT_S = 15.0

@@ -1,11 +1,15 @@
 """Prometheus metrics, with vLLM's names where the meaning is the same. Durations are emulated seconds."""
 
 from collections.abc import Iterator, Sequence
-from typing import Any
+from typing import Any, get_args
+from weakref import WeakValueDictionary
 
 from prometheus_client import CollectorRegistry, Counter, Gauge, Histogram, generate_latest
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector
+
+from orbitmesh.api.errors import STATUS_BY_CODE
+from orbitmesh.protocol.streams import FinishReason
 
 INTER_TOKEN_LATENCY_NAME = "vllm:inter_token_latency_seconds"
 OUTPUT_TOKENS_NAME = "vllm:generation_tokens"
@@ -23,6 +27,11 @@ _STATUS_METRICS = (
     (GaugeMetricFamily, "vllm:kv_cache_usage_perc", "kv_usage", "Used share of the KV memory, 0 to 1."),
     (CounterMetricFamily, "vllm:prefix_cache_queries", "prefix_query_tokens", "Prompt tokens looked up."),
     (CounterMetricFamily, "vllm:prefix_cache_hits", "prefix_hit_tokens", "Prompt tokens found in the cache."),
+    (CounterMetricFamily, OUTPUT_TOKENS_NAME, "saved_token_count", "Tokens that this station saved."),
+    (GaugeMetricFamily, "orbitmesh:ready", "is_ready", "1 if /health answers 200, otherwise 0."),
+    (GaugeMetricFamily, "orbitmesh:store_reachable", "is_store_reachable", "1 if the store confirms writes."),
+    (CounterMetricFamily, "orbitmesh:store_requests", "store_request_count", "Store requests, with probes."),
+    (CounterMetricFamily, "orbitmesh:store_failures", "store_failure_count", "Unconfirmed store requests."),
 )
 
 
@@ -45,7 +54,7 @@ class StationMetrics:
         self._model_name = model_name
         self._registry = registry = CollectorRegistry()
         self.inter_token_latency = self._create_histogram(
-            INTER_TOKEN_LATENCY_NAME, "Gap between consecutive new tokens of a connection.", _GAP_BUCKETS
+            INTER_TOKEN_LATENCY_NAME, "Gap between consecutive new tokens of a stream.", _GAP_BUCKETS
         )
         self.time_to_first_token = self._create_histogram(
             "vllm:time_to_first_token_seconds", "Time from a request to its first token.", _DURATION_BUCKETS
@@ -65,12 +74,21 @@ class StationMetrics:
         self.prompt_tokens = self._create_counter("vllm:prompt_tokens", "Prefilled tokens.").labels(
             model_name
         )
-        self.output_tokens = self._create_counter(OUTPUT_TOKENS_NAME, "New tokens.").labels(model_name)
         self._successes = self._create_counter(
             "vllm:request_success", "Finished requests.", "finished_reason"
         )
         self._errors = self._create_counter("orbitmesh:errors", "Errors sent to clients.", "code")
         self.open_requests = Gauge("orbitmesh:open_requests", "HTTP requests in progress.", registry=registry)
+        # increase() misses the first event of a series that was not scraped at 0.
+        for finish_reason in get_args(FinishReason):
+            self._successes.labels(model_name, finish_reason)
+        for code in STATUS_BY_CODE:
+            self._errors.labels(model_name, code)
+        self._stream_meters: WeakValueDictionary[str, StreamMeter] = WeakValueDictionary()
+
+    def get_stream_meter(self, stream_id: str, prompt_length: int, request_time: float) -> "StreamMeter":
+        """Return the meter that the stream's connections share while any of them holds it."""
+        return self._stream_meters.setdefault(stream_id, StreamMeter(self, prompt_length, request_time))
 
     def count_success(self, finish_reason: str) -> None:
         self._successes.labels(self._model_name, finish_reason).inc()
@@ -89,3 +107,33 @@ class StationMetrics:
 
     def _create_counter(self, name: str, description: str, *labels: str) -> Counter:
         return Counter(name, description, ["model_name", *labels], registry=self._registry)
+
+
+class StreamMeter:
+    """Measures each new token of a stream, and its end, once for all of its connections."""
+
+    def __init__(self, metrics: StationMetrics, prompt_length: int, request_time: float) -> None:
+        self._metrics = metrics
+        self._prompt_length = prompt_length
+        self._request_time = request_time
+        self._next_number = 0
+        self._last_token_time: float | None = None
+        self._is_finished = False
+
+    def record_token(self, sequence_number: int, now: float) -> None:
+        if sequence_number < self._next_number:
+            return
+        if self._last_token_time is not None:
+            self._metrics.inter_token_latency.observe(now - self._last_token_time)
+        elif sequence_number == 0:
+            self._metrics.time_to_first_token.observe(now - self._request_time)
+            self._metrics.prompt_tokens.inc(self._prompt_length)
+        self._next_number, self._last_token_time = sequence_number + 1, now
+
+    def record_finish(self, finish_reason: FinishReason, token_count: int, now: float) -> None:
+        if not self._is_finished:
+            self._is_finished = True
+            self._metrics.count_success(finish_reason)
+            self._metrics.request_latency.observe(now - self._request_time)
+            self._metrics.prompt_length.observe(self._prompt_length)
+            self._metrics.reply_length.observe(token_count)

@@ -1,36 +1,34 @@
 """The limit on concurrent requests."""
 
+import contextlib
+
 from starlette.types import ASGIApp, Receive, Scope, Send
 
 from orbitmesh.api import limits
+from orbitmesh.api.authentication import ANONYMOUS_CLIENT
 from orbitmesh.api.errors import ApiError
+from orbitmesh.api.fair_sharing import FairPool
 from orbitmesh.api.metrics import StationMetrics
-
-MONITORING_PATHS = ("/health", "/metrics")
 
 
 class RequestLimiter:
-    """ASGI middleware that passes send through unwrapped, so that it adds no work per chunk."""
+    """ASGI middleware that passes send through unwrapped, so that it adds no work per chunk.
+
+    Anonymous requests are not counted: their sockets are evicted first instead.
+    """
 
     def __init__(self, app: ASGIApp, metrics: StationMetrics) -> None:
         self._app = app
         self._metrics = metrics
-        self._request_count = 0
-        metrics.open_requests.set_function(lambda: self._request_count)
+        self._requests = FairPool(limits.MAX_REQUEST_COUNT, "open requests")
+        metrics.open_requests.set_function(lambda: self._requests.used_amount)
 
     async def __call__(self, scope: Scope, receive: Receive, send: Send) -> None:
-        if scope["type"] != "http" or scope["path"] in MONITORING_PATHS:
-            await self._app(scope, receive, send)
-        elif self._request_count >= limits.MAX_REQUEST_COUNT:
-            message = (
-                f"This station has {self._request_count} open requests; retry later or use another station."
-            )
-            error = ApiError("too_many_connections", message)
-            self._metrics.count_error(error.code)
-            await error.create_response()(scope, receive, send)
-        else:
-            self._request_count += 1
+        client, app = scope["state"]["client"], self._app
+        with contextlib.ExitStack() as stack:
             try:
-                await self._app(scope, receive, send)
-            finally:
-                self._request_count -= 1
+                stack.enter_context(self._requests.reserve_amount(client, int(client != ANONYMOUS_CLIENT)))
+            except ApiError as error:
+                self._metrics.count_error(error.code)
+                app = error.create_response()
+            await app(scope, receive, send)

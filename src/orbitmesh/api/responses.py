@@ -1,14 +1,17 @@
-"""The HTTP response to a new or resumed stream."""
+"""The HTTP responses whose size or duration depends on the request."""
 
 import asyncio
 from dataclasses import dataclass
+from functools import partial
 
 from fastapi import Response
 from starlette.types import Receive, Scope, Send
 
 from orbitmesh.api import limits
 from orbitmesh.api.connection import Connection, EnterNode, StreamOpener
+from orbitmesh.api.errors import ApiError
 from orbitmesh.api.event_stream import EventStreamWriter
+from orbitmesh.api.fair_sharing import FairPool, FairWorker, LoopScheduler
 from orbitmesh.api.formatting import CompletionFormatter
 from orbitmesh.api.metrics import StationMetrics
 from orbitmesh.scenario.nodes import NodeDirectory
@@ -21,14 +24,42 @@ class ResponseContext:
     model_name: str
     nodes: NodeDirectory
     time_scale: float
+    scheduler: LoopScheduler
+    worker: FairWorker
+    buffers: FairPool
+
+
+class BufferedResponse(Response):
+    """A JSON body that counts against its client's share of memory until the socket has accepted it."""
+
+    def __init__(self, context: ResponseContext, client: str, body: bytes) -> None:
+        super().__init__(body, media_type="application/json")
+        self._context = context
+        self._client = client
+
+    async def __call__(self, scope: Scope, receive: Receive, send: Send) -> None:
+        try:
+            with self._context.buffers.reserve_amount(self._client, len(self.body)):
+                await send({"type": "http.response.start", "status": 200, "headers": self.raw_headers})
+                await send({"type": "http.response.body", "body": self.body, "more_body": True})
+                await send({"type": "http.response.body"})  # Blocks while the write buffer is full.
+        except ApiError as error:
+            self._context.metrics.count_error(error.code)
+            response = error.create_response()
+            if stream_id := self.headers.get("X-Stream-Id"):
+                response.headers["X-Stream-Id"] = stream_id
+            await response(scope, receive, send)
 
 
 class CompletionResponse(Response):
     """Opens the stream, and chooses the status only once the station has admitted or refused it."""
 
-    def __init__(self, context: ResponseContext, open_stream: StreamOpener, is_streaming: bool) -> None:
+    def __init__(
+        self, context: ResponseContext, client: str, open_stream: StreamOpener, is_streaming: bool
+    ) -> None:
         super().__init__()
         self._context = context
+        self._client = client
         self._open_stream = open_stream
         self._is_streaming = is_streaming
 
@@ -51,13 +82,18 @@ class CompletionResponse(Response):
             formatter = CompletionFormatter(*connection.stream, context.model_name, context.nodes)
             if self._is_streaming:
                 interval_s = limits.KEEP_ALIVE_INTERVAL_S * min(1.0, context.time_scale)
-                await EventStreamWriter(connection, formatter, send, interval_s).write_response()
+                wait_for_turn = partial(context.scheduler.wait_for_turn, self._client)
+                write_body = scope["state"]["write_body"]
+                writer = EventStreamWriter(connection, formatter, send, write_body, wait_for_turn, interval_s)
+                await writer.write_response()
                 return
             if connection.finish:
                 # With traces, a long completion is tens of megabytes of JSON.
                 deliveries = list(connection.deliveries)
-                body = await asyncio.to_thread(formatter.encode_completion, deliveries, *connection.finish)
-                response = Response(body, media_type="application/json")
+                body = await context.worker.run_function(
+                    self._client, formatter.encode_completion, deliveries, *connection.finish
+                )
+                response = BufferedResponse(context, self._client, body)
             if response:
                 response.headers["X-Stream-Id"] = formatter.completion_id
         if response:

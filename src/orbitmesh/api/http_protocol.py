@@ -1,0 +1,178 @@
+"""One client socket. Adds what uvicorn lacks: fair scheduling, eviction, and read and write timeouts."""
+
+import asyncio
+import contextlib
+import resource
+import socket
+import struct
+from collections import OrderedDict, defaultdict
+from typing import Any
+from urllib.parse import urlsplit
+
+import h11
+from uvicorn.protocols.http.h11_impl import H11Protocol, RequestResponseCycle
+
+from orbitmesh.api import limits
+from orbitmesh.api.authentication import ANONYMOUS_CLIENT, Authenticator
+from orbitmesh.api.fair_sharing import LoopScheduler
+
+NEW_CLIENT = "new"
+"""The client of a socket before its first request."""
+READ_BYTES = 8192
+"""Bounds the time for parsing one read."""
+
+
+class SocketTable:
+    """At the limit, a new socket replaces the longest idle one of the client that has the most.
+
+    A socket is idle unless it carries a request of an authenticated client.
+    """
+
+    def __init__(self) -> None:
+        self._idle_sockets: defaultdict[str, OrderedDict[asyncio.Transport, None]] = defaultdict(OrderedDict)
+        self._clients: dict[asyncio.Transport, str] = {}
+
+    def add_socket(self, transport: asyncio.Transport) -> None:
+        self.update_socket(transport, NEW_CLIENT, is_idle=True)
+        descriptor_limit, _ = resource.getrlimit(resource.RLIMIT_NOFILE)
+        if len(self._clients) > min(limits.MAX_SOCKET_COUNT, descriptor_limit * 3 // 4):
+            idle_sockets = max(self._idle_sockets.values(), key=len)
+            evicted = next(iter(idle_sockets))
+            self.remove_socket(evicted)
+            evicted.abort()
+
+    def update_socket(self, transport: asyncio.Transport, client: str, is_idle: bool) -> None:
+        self.remove_socket(transport)
+        self._clients[transport] = client
+        if is_idle:
+            self._idle_sockets[client][transport] = None
+
+    def remove_socket(self, transport: asyncio.Transport) -> None:
+        if transport in self._clients:
+            self._idle_sockets[self._clients.pop(transport)].pop(transport, None)
+
+
+class LimitedHttpProtocol(H11Protocol, asyncio.BufferedProtocol):
+    def __init__(
+        self, authenticator: Authenticator, scheduler: LoopScheduler, sockets: SocketTable, **options: Any
+    ) -> None:
+        super().__init__(**options)
+        self._authenticator = authenticator
+        self._scheduler = scheduler
+        self._sockets = sockets
+        self._client = NEW_CLIENT
+        self._is_chunked = True
+        self._is_scheduled = False
+        self._should_resume_reading = False
+        self._read_timeout_s: float | None = None
+        self._read_timer: asyncio.TimerHandle | None = None
+        self._write_timer: asyncio.TimerHandle | None = None
+
+    def connection_made(self, transport: asyncio.Transport) -> None:  # type: ignore[override]
+        super().connection_made(transport)
+        # asyncio sets this itself only if the listening socket was created with an explicit protocol.
+        transport.get_extra_info("socket").setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        self._set_read_timeout(limits.REQUEST_TIMEOUT_S)
+        self._sockets.add_socket(transport)
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        super().connection_lost(exc)
+        self._sockets.remove_socket(self.transport)
+        _cancel_timer(self._read_timer)
+        _cancel_timer(self._write_timer)
+
+    def get_buffer(self, sizehint: int) -> bytearray:
+        self._buffer = bytearray(READ_BYTES)
+        return self._buffer
+
+    def buffer_updated(self, nbytes: int) -> None:
+        if self._is_scheduled:
+            self._should_resume_reading = True
+            self.flow.pause_reading()
+        self.data_received(bytes(self._buffer[:nbytes]))
+
+    def handle_events(self) -> None:
+        """Defer the parsing of received bytes, and so the start of a request, to the client's turn."""
+        if not self._is_scheduled:
+            self._is_scheduled = True
+            self._scheduler.schedule_callback(self._client, self._parse_input)
+
+    async def write_body(self, data: bytes) -> None:
+        """Send part of a response without Content-Length, at a fraction of the cost of ASGI and h11."""
+        if self.flow.write_paused:
+            await self.flow.drain()
+        if not self.transport.is_closing():
+            self.transport.write(b"%x\r\n%b\r\n" % (len(data), data) if self._is_chunked else data)
+
+    def on_response_complete(self) -> None:
+        if not self._is_chunked:
+            self._set_reset_on_close(False)
+        super().on_response_complete()
+        self._sockets.update_socket(self.transport, self._client, is_idle=True)
+
+    def send_400_response(self, msg: str) -> None:
+        with contextlib.suppress(h11.LocalProtocolError):  # A response has already begun.
+            super().send_400_response(msg)
+        self.transport.close()
+        if self.cycle:
+            self.cycle.disconnected = True
+
+    def pause_writing(self) -> None:
+        super().pause_writing()
+        self._write_timer = self.loop.call_later(limits.WRITE_TIMEOUT_S, self.transport.abort)
+
+    def resume_writing(self) -> None:
+        super().resume_writing()
+        _cancel_timer(self._write_timer)
+
+    def _parse_input(self) -> None:
+        self._is_scheduled = False
+        if self.transport.is_closing():
+            return
+        if self._should_resume_reading:
+            self._should_resume_reading = False
+            self.flow.resume_reading()
+        previous_cycle = self.cycle
+        super().handle_events()
+        if self.cycle is not previous_cycle:
+            self._begin_request(self.cycle)
+        if self.conn.their_state is h11.IDLE and not self.conn.trailing_data[0]:
+            self._set_read_timeout(limits.IDLE_TIMEOUT_S)
+        elif self.conn.their_state in (h11.IDLE, h11.SEND_BODY):
+            self._set_read_timeout(limits.REQUEST_TIMEOUT_S)
+        else:
+            self._set_read_timeout(None)
+
+    def _begin_request(self, cycle: RequestResponseCycle) -> None:
+        """Runs before the application sees the request."""
+        scope, headers = cycle.scope, dict(self.headers)
+        if scope["path"].startswith(("http://", "https://")):  # The absolute form of RFC 9112, section 3.2.2.
+            with contextlib.suppress(ValueError):
+                scope["path"] = urlsplit(scope["path"]).path
+        scope["path"] = scope["path"].rstrip("/") or "/"
+        if b"transfer-encoding" in headers and b"content-length" in headers:
+            cycle.keep_alive = False  # A proxy may disagree about the end of the body (section 6.1).
+        self._is_chunked = scope["http_version"] >= "1.1"
+        if not self._is_chunked:
+            self._set_reset_on_close(True)
+        self._client = self._authenticator.identify_client(scope["path"], headers.get(b"authorization", b""))
+        scope["state"].update(client=self._client, write_body=self.write_body)
+        self._sockets.update_socket(self.transport, self._client, is_idle=self._client == ANONYMOUS_CLIENT)
+
+    def _set_reset_on_close(self, is_enabled: bool) -> None:
+        """HTTP/1.0 has no chunks, so only a reset tells a cut stream from a complete one."""
+        linger = struct.pack("ii", is_enabled, 0)
+        self.transport.get_extra_info("socket").setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, linger)
+
+    def _set_read_timeout(self, timeout_s: float | None) -> None:
+        """Setting the same value again does not restart the timer."""
+        if timeout_s != self._read_timeout_s:
+            self._read_timeout_s = timeout_s
+            _cancel_timer(self._read_timer)
+            if timeout_s is not None:
+                self._read_timer = self.loop.call_later(timeout_s, self.transport.abort)
+
+
+def _cancel_timer(timer: asyncio.TimerHandle | None) -> None:
+    if timer is not None:
+        timer.cancel()
