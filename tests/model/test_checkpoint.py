@@ -7,6 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 import huggingface_hub
 import numpy as np
 import pytest
+import transformers
 from huggingface_hub.errors import LocalEntryNotFoundError
 from safetensors.numpy import load_file, save_file
 
@@ -19,8 +20,8 @@ def directory(tiny_model_directory, tmp_path):
     return shutil.copytree(tiny_model_directory, tmp_path / "model")
 
 
-def update_config(directory, **values):
-    path = directory / "config.json"
+def update_config(directory, file_name="config.json", **values):
+    path = directory / file_name
     path.write_text(json.dumps(json.loads(path.read_text()) | values))
 
 
@@ -37,7 +38,12 @@ def assert_rejected(model, expected_text):
         ({"model_type": "llama"}, "model_type = 'llama'"),
         ({"hidden_act": "gelu"}, "hidden_act = 'gelu'"),
         ({"attention_bias": True}, "attention_bias = True"),
-        ({"rope_scaling": {"type": "linear", "factor": 2}}, "rope_scaling = "),
+        ({"rope_scaling": {"type": "linear", "factor": 2}}, "rope_scaling.type = 'linear'"),
+        ({"rope_parameters": {"partial_rotary_factor": 0.5}}, "partial_rotary_factor = 0.5"),
+        ({"transformers_weights": "other.safetensors"}, "transformers_weights = "),
+        ({"per_layer_config": {"1": {"rms_norm_eps": 0.1}}}, "per_layer_config = "),
+        ({"is_causal": False}, "is_causal = False"),
+        ({"repetition_penalty": 1.2}, "config.json: repetition_penalty = 1.2"),
         ({"rope_parameters": {"rope_type": "yarn"}}, "rope_type = 'yarn'"),
         ({"quantization_config": {"bits": 4}}, "quantization_config = "),
         ({"num_experts_per_tok": 9}, "num_experts_per_tok = 9"),
@@ -81,6 +87,92 @@ def test_sliding_window_limits_the_context(directory):
 def test_generation_config_overrides_the_eos_ids(directory):
     (directory / "generation_config.json").write_text('{"eos_token_id": [2, 7]}')
     assert load_checkpoint(directory).config.eos_token_ids == {2, 7}
+
+
+@pytest.mark.parametrize(
+    "values",
+    [
+        {"repetition_penalty": 1.1},
+        {"no_repeat_ngram_size": 3},
+        {"suppress_tokens": [5]},
+        {"min_new_tokens": 4},
+        {"num_beams": 2},
+        {"stop_strings": ["end"]},
+        {"forced_bos_token_id": 0},
+    ],
+)
+def test_generation_setting_that_changes_greedy_output_is_named(directory, values):
+    (directory / "generation_config.json").write_text(json.dumps(values))
+    assert_rejected(directory, f"generation_config.json: {next(iter(values))} = ")
+
+
+def test_neutral_and_sampling_generation_settings_are_accepted(directory, tiny_model):
+    values = transformers.GenerationConfig._get_default_generation_params()
+    (directory / "generation_config.json").write_text(json.dumps(values | {"do_sample": True, "top_p": 0.9}))
+    assert load_checkpoint(directory).digest == tiny_model.digest
+
+
+def test_adapter_is_named(directory):
+    (directory / "adapter_config.json").write_text('{"peft_type": "LORA"}')
+    assert_rejected(directory, "adapter_config.json")
+
+
+@pytest.mark.parametrize(
+    "values",
+    [{"auto_map": {"AutoTokenizer": ["custom.Custom", None]}}, {"clean_up_tokenization_spaces": True}],
+)
+def test_unsupported_tokenizer_setting_is_named(directory, values):
+    update_config(directory, "tokenizer_config.json", **values)
+    assert_rejected(directory, f"tokenizer_config.json: {next(iter(values))} = ")
+
+
+def test_added_token_without_an_embedding_is_accepted(directory, tiny_model):
+    update_config(directory, "tokenizer_config.json", pad_token="[PAD]")
+    assert load_checkpoint(directory).digest == tiny_model.digest
+
+
+@pytest.mark.parametrize(
+    "values",
+    [
+        {"rope_scaling": {"type": "default"}},
+        {"rope_scaling": {"rope_type": "default", "factor": 1.0, "rope_theta": 77.0}},
+        {"rope_scaling": {}, "rope_parameters": {"rope_theta": 55.0, "partial_rotary_factor": 1.0}},
+        {"rope_scaling": {"type": "default"}, "rope_parameters": {"rope_theta": 55.0}, "rope_theta": 33.0},
+    ],
+)
+def test_configuration_is_read_as_in_transformers(directory, values):
+    update_config(directory, **values)
+    config, expected = load_checkpoint(directory).config, transformers.AutoConfig.from_pretrained(directory)
+    assert config.rope_theta == expected.rope_parameters["rope_theta"]
+
+
+def write_shards(directory, shards):
+    weight_map = {}
+    for index, tensors in enumerate(shards):
+        save_file(tensors, directory / f"model-{index}.safetensors")
+        weight_map |= dict.fromkeys(tensors, f"model-{index}.safetensors")
+    (directory / "model.safetensors.index.json").write_text(json.dumps({"weight_map": weight_map}))
+
+
+def test_single_file_wins_over_a_stale_index(directory, tiny_model):
+    tensors = load_file(directory / "model.safetensors")
+    write_shards(directory, [tensors | {"model.norm.weight": tensors["model.norm.weight"] + 1}])
+    assert load_checkpoint(directory).digest == tiny_model.digest
+
+
+def test_tensor_in_two_shards_is_named(directory):
+    tensors = load_file(directory / "model.safetensors")
+    write_shards(directory, [tensors, {"model.norm.weight": tensors["model.norm.weight"] + 1}])
+    (directory / "model.safetensors").unlink()
+    assert_rejected(directory, "model.norm.weight is stored twice")
+
+
+def test_rotary_buffers_are_ignored(directory, tiny_model):
+    path = directory / "model.safetensors"
+    save_file(
+        load_file(path) | {"model.layers.0.self_attn.rotary_emb.inv_freq": np.ones(1, np.float32)}, path
+    )
+    assert load_checkpoint(directory).digest == tiny_model.digest
 
 
 def test_digest_depends_on_the_configuration_but_not_the_directory(directory, tiny_model):

@@ -56,12 +56,21 @@ def test_command_on_a_generic_cpu_gives_the_same_digests(stand_in):
         ('{"prompt_token_ids": [5]}', "max_tokens"),
         ('{"prompt_token_ids": [32000], "max_tokens": 1}', "32000"),
         ('{"prompt_token_ids": [5], "max_tokens": 40000}', "40000"),
+        ('{"prompt_token_ids": [5], "max_tokens": 1, "Ignore_EOS": true}', "Ignore_EOS = True"),
+        ('{"prompt_token_ids": [5], "max_tokens": 1, "temperature": 0.7}', "temperature = 0.7"),
     ],
 )
 def test_command_names_a_bad_line(tiny_model_directory, line, expected_text):
     result = run_command("reference", "--model", tiny_model_directory, input_text=f"\n{line}\n")
     assert (result.returncode, result.stdout) == (2, "")
     assert "line 2" in result.stderr and expected_text in result.stderr
+
+
+def test_command_reads_a_file_saved_on_windows(tiny_model):
+    line = '\ufeff{"prompt_token_ids": [5], "max_tokens": 2, "temperature": 0, "seed": 1}\r\n\r\n'
+    result = run_command("reference", "--model", tiny_model.directory, input_text=line * 2)
+    expected = [reply._asdict() for reply in decode_requests(tiny_model, [([5], 2, False)] * 2)]
+    assert [json.loads(line) for line in result.stdout.splitlines()] == expected
 
 
 def test_model_create_writes_the_stand_in_and_overwrites_nothing(stand_in, tmp_path):

@@ -90,7 +90,14 @@ def test_sharded_checkpoint_written_by_transformers(config, dtype, tiny_model_di
             torch.nn.init.uniform_(parameter, 0.5, 1.5)
     model.save_pretrained(tmp_path, max_shard_size="1MB")
     shutil.copy(tiny_model_directory / "tokenizer.json", tmp_path)
-    assert_equal_to_transformers(load_checkpoint(tmp_path), [list(range(500, 540))], 30)
+    checkpoint = load_checkpoint(tmp_path)
+    assert_equal_to_transformers(checkpoint, [list(range(500, 540))], 30)
+
+    fused_directory = tmp_path / "fused"
+    model.save_pretrained(fused_directory, save_original_format=False)
+    shutil.copy(tiny_model_directory / "tokenizer.json", fused_directory)
+    assert b".experts.gate_up_proj" in (fused_directory / "model.safetensors").read_bytes()
+    assert load_checkpoint(fused_directory).digest == checkpoint.digest
 
 
 @pytest.mark.skipif("ORBITMESH_TEST_GRANITE" not in os.environ, reason="downloads 2.7 GB")

@@ -15,7 +15,13 @@ from huggingface_hub.errors import HFValidationError
 from orbitmesh.errors import UsageError
 from orbitmesh.model.arithmetic import Block
 from orbitmesh.model.blocks import BlockCatalog
-from orbitmesh.model.config import ConfigFile, ModelConfig, read_config_file, read_model_config
+from orbitmesh.model.config import (
+    CONFIG_FILE_NAMES,
+    ConfigFile,
+    ModelConfig,
+    read_config_file,
+    read_model_config,
+)
 from orbitmesh.model.identity import ModelIdentity, compute_identity
 from orbitmesh.model.packing import pack_blocks
 from orbitmesh.model.stand_in import STAND_IN_VERSION, create_stand_in
@@ -76,7 +82,7 @@ def load_checkpoint(directory_or_hub_id: str | Path | None) -> Checkpoint:
 
 def fetch_config_file(directory_or_hub_id: str | Path) -> ConfigFile:
     """Return the validated config.json without downloading any weights."""
-    return read_config_file(_fetch_files(directory_or_hub_id, ["config.json"]))
+    return read_config_file(_fetch_files(directory_or_hub_id, CONFIG_FILE_NAMES))
 
 
 def _check_memory(directory_or_hub_id: str | Path, config_file: ConfigFile) -> None:

@@ -19,11 +19,13 @@ from pydantic import (
 
 from orbitmesh.errors import UsageError
 from orbitmesh.model.files import read_json_object
+from orbitmesh.model.generation_config import check_generation_settings
 from orbitmesh.scenario.costs import ModelShape
 from orbitmesh.validation import describe_validation_error
 
 Architecture = Literal["mixtral", "granitemoe"]
 TiledSize = Annotated[int, Field(gt=0, multiple_of=16)]
+CONFIG_FILE_NAMES = ["config.json", "generation_config.json", "adapter_config.json"]
 DEFAULT_ROPE_THETA = {"mixtral": 1e6, "granitemoe": 1e4}
 
 
@@ -50,7 +52,12 @@ class RopeSettings(BaseModel):
     model_config = ConfigDict(extra="forbid")
 
     rope_type: Literal["default"] = "default"
+    type: Literal["default"] = "default"
     rope_theta: PositiveFloat | None = None
+    partial_rotary_factor: Literal[1] | None = None
+    # The default type does not read these.
+    factor: float | None = None
+    original_max_position_embeddings: int | None = None
 
 
 class ConfigFile(BaseModel):
@@ -75,15 +82,20 @@ class ConfigFile(BaseModel):
     sliding_window: PositiveInt | None = None
     rope_theta: PositiveFloat | None = None
     rope_parameters: RopeSettings | None = None
+    rope_scaling: RopeSettings | None = None
     embedding_multiplier: float = 1.0
     attention_multiplier: float = 1.0
     residual_multiplier: float = 1.0
     logits_scaling: PositiveFloat = 1.0
     hidden_act: Literal["silu"] = "silu"
     attention_bias: Literal[False] = False
-    partial_rotary_factor: Literal[1] = 1
-    rope_scaling: None = None
+    partial_rotary_factor: Literal[1] | None = None
+    is_causal: Literal[True] = True
+    attention_chunk_size: None = None
+    per_layer_config: None = None
     quantization_config: None = None
+    configuration_files: None = None
+    transformers_weights: None = None
     dtype: str | None = Field(default=None, validation_alias=AliasChoices("dtype", "torch_dtype"))
 
     @property
@@ -99,9 +111,17 @@ class ConfigFile(BaseModel):
 
 
 def read_config_file(directory: Path) -> ConfigFile:
-    path = directory / "config.json"
+    path, generation_path, adapter_path = (directory / name for name in CONFIG_FILE_NAMES)
+    if adapter_path.exists():
+        raise UsageError(
+            f"unsupported model {adapter_path}: adapters are not implemented; merge the adapter into the "
+            "weights with PEFT's merge_and_unload, or remove the file to serve the base model"
+        )
     values = read_json_object(path)
-    generation_values = read_json_object(directory / "generation_config.json", is_required=False)
+    if not generation_path.exists():
+        generation_path = path  # transformers then takes the generation settings from config.json.
+    generation_values = read_json_object(generation_path)
+    check_generation_settings(generation_path, generation_values)
     if generation_values.get("eos_token_id") is not None:
         values["eos_token_id"] = generation_values["eos_token_id"]
     try:
@@ -134,7 +154,13 @@ def read_model_config(directory: Path, name: str, block_dtype: np.dtype[Any]) ->
     file = read_config_file(directory)
     is_granite = file.model_type == "granitemoe"
     eos_token_ids = [file.eos_token_id] if isinstance(file.eos_token_id, int) else file.eos_token_id or []
-    rope_theta = (file.rope_parameters or RopeSettings()).rope_theta or file.rope_theta
+    # As in transformers, a rope_scaling that is not empty replaces all of rope_parameters.
+    rope = (
+        file.rope_scaling
+        if file.rope_scaling and file.rope_scaling.model_fields_set
+        else file.rope_parameters
+    )
+    rope_theta = (rope or RopeSettings()).rope_theta or file.rope_theta
     return ModelConfig(
         name=name,
         architecture=file.model_type,
