@@ -23,6 +23,7 @@ def test_health_follows_the_station(station, client):
     assert client.get("/health").status_code == 200
     station.is_healthy = False
     assert_error(client.get("/health"), 503, "not_ready")
+    assert station.find_unavailable_reason() in client.get("/health").json()["error"]["message"]
 
 
 def test_metrics_count_new_tokens_and_not_replays(client):

@@ -77,8 +77,8 @@ class FakeStation:
         self.tokenizer = self.checkpoint.tokenizer
         self.streams = self
 
-    def can_serve(self):
-        return self.is_healthy
+    def find_unavailable_reason(self):
+        return None if self.is_healthy else "the test disabled the station"
 
     def get_status(self):
         return {

@@ -108,9 +108,10 @@ class Endpoints:
         return await self._convert_body(request, self._parser.detokenize_body)
 
     async def check_health(self) -> Response:
-        if self._enter_node(self._station.can_serve):
+        reason = self._enter_node(self._station.find_unavailable_reason)
+        if reason is None:
             return JSONResponse({"status": "ok"})
-        message = "This station lacks the store, a plan or a satellite link; retry or use another station."
+        message = f"This station cannot produce a token: {reason}. Retry, or use another station."
         return ApiError("not_ready", message).create_response()
 
     async def render_metrics(self) -> Response:

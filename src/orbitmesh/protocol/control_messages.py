@@ -58,6 +58,20 @@ class ReportRequest(Message):
     """From a station to a satellite, which replies with a SatelliteReport."""
 
 
+class ReadinessRequest(LazyMessage):
+    """From a station to a satellite that the plan names."""
+
+    lane: int
+    epoch: int
+    plan_digest: bytes
+
+
+class ReadinessReply(LazyMessage):
+    plan_digest: bytes
+    is_ready: bool
+    """Whether the satellite has the plan, and the blocks that it may compute in it, backups included."""
+
+
 class StationReport(Message):
     """From a station to every controller."""
 
@@ -94,6 +108,8 @@ ControlMessage = (
     | AssignmentUpdate
     | PollSatellites
     | ReportRequest
+    | ReadinessRequest
+    | ReadinessReply
     | StationReport
     | ChunkRequest
     | BlockChunk

@@ -72,6 +72,8 @@ class RunOpened(LazyMessage):
     row_count: int
     """The number of leading positions whose rows the member holds in all its layers."""
     is_copying: bool
+    layer_row_count: int = 0
+    """The rows that the member holds, summed over its layers."""
 
 
 class RunRejected(Message):
@@ -100,6 +102,9 @@ class PrefillProgress(LazyMessage):
     row_count: int
     """The number of positions that have finished every layer, or 0 if the sender cannot know."""
     lateness_s: float
+    position: int = 0
+    step: int = 0
+    """The pass that starts at position has reached step."""
 
 
 class TokenReport(LazyMessage):

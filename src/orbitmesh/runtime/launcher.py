@@ -129,7 +129,7 @@ class Launcher:
         )
         start_delay_s = 2 * START_POLL_INTERVAL_S / clock.time_scale
         clock.advance_time(cluster.deployment.scenario.emulation.start_time_s - start_delay_s)
-        await wait_until(self._are_nodes_ready, "every station to be able to serve")
+        await wait_until(self._are_nodes_ready, "every station to be able to serve", self._get_unready_reason)
         cluster.ready_time = cluster.get_time()
         cluster.sample_counters()
         address, port = self._programs.ports.admin_address
@@ -145,6 +145,12 @@ class Launcher:
         return self._cluster.plans.get_latest_epoch() > 0 and all(
             status.is_ready or status.state not in ("starting", "running") for status in statuses
         )
+
+    def _get_unready_reason(self) -> str:
+        for node, status in self._cluster.get_node_statuses().items():
+            if reason := status.report.details.get("unavailable_reason"):
+                return f": at {self._cluster.deployment.context.nodes.get_name(node)}, {reason}"
+        return ""
 
     async def _follow_store(self) -> None:
         """Bootstrap the store, then record the plans that controllers commit to it."""

@@ -262,6 +262,8 @@ class Executor:
         self._arm_check(visit)
         if not visit.is_oldest():
             return
+        if visit.header.is_prefill:
+            self.forwarder.report_slow_pass(visit)
         if visit.share_end_time is None or visit.share_end_time <= self._environment.now:
             visit.check_count += 1
         if visit.is_blocked and run.row_copy:

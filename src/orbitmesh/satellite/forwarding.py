@@ -37,9 +37,9 @@ class Forwarder:
                 header.is_prefill
                 and index % math.ceil(len(visit.plan.stages) / MAX_REPORTING_STAGE_COUNT) == 0
             ):
-                self._report_progress(run, 0)
+                self._report_progress(visit, 0)
         else:
-            self._report_progress(run, header.position + len(header.token_ids))
+            self._report_progress(visit, header.position + len(header.token_ids))
 
     def start_next_pass(self, run: Run, is_sharded: bool) -> None:
         """Start the head stage's pending pass if the station's credit covers it."""
@@ -92,9 +92,21 @@ class Forwarder:
             absent_members=(),
         )
 
-    def _report_progress(self, run: Run, row_count: int) -> None:
-        now = self._environment.now
+    def report_slow_pass(self, visit: Visit) -> None:
+        """Report the steps of a prefill pass that gets too little board time to leave the stage soon."""
+        is_due = self._environment.now - visit.run.report_time >= PROGRESS_INTERVAL_S
+        if is_due and visit.step > max(visit.reported_step, visit.run.stage.first_step):
+            visit.reported_step = visit.step
+            self._send_progress(visit, 0)
+
+    def _report_progress(self, visit: Visit, row_count: int) -> None:
+        run, now = visit.run, self._environment.now
         if now - run.report_time >= PROGRESS_INTERVAL_S or row_count >= run.credit.end_position:
             run.report_time = now
-            progress = PrefillProgress(run.run_id, row_count, self._environment.lateness_s)
-            self._network.send(run.station, progress)
+            self._send_progress(visit, row_count)
+
+    def _send_progress(self, visit: Visit, row_count: int) -> None:
+        run, lateness_s = visit.run, self._environment.lateness_s
+        self._network.send(
+            run.station, PrefillProgress(run.run_id, row_count, lateness_s, visit.header.position, visit.step)
+        )

@@ -11,6 +11,8 @@ from orbitmesh.protocol.control_messages import (
     HeldLane,
     HeldPlan,
     LaneAssignment,
+    ReadinessReply,
+    ReadinessRequest,
     SatelliteReport,
 )
 from orbitmesh.protocol.environment import Disk, Environment
@@ -34,6 +36,7 @@ class Inventory:
     def __init__(self, environment: Environment, context: NodeContext, network: Network) -> None:
         self._environment = environment
         self._context = context
+        self._network = network
         self._store = BlockStore(environment.disk, context)
         self._server = BlockServer(network, context.catalog, self._store.read_block_range)
         self._fetcher = BlockFetcher(environment, context, network, self._store, self._update_missing_blocks)
@@ -48,6 +51,7 @@ class Inventory:
         self._missing_bytes: dict[bytes, int] = {}
         self._plan_miss_count = 0
         network.subscribe(AssignmentUpdate, self._handle_update)
+        network.subscribe(ReadinessRequest, self._report_readiness)
         self._load_disk()
 
     def get_plan(self, lane: int, epoch: int, digest: bytes) -> LanePlan | None:
@@ -73,6 +77,17 @@ class Inventory:
             "sent_chunk_count": self._server.sent_chunk_count,
             **self._fetcher.get_status(),
         }
+
+    def _report_readiness(self, station: int, request: ReadinessRequest) -> None:
+        plan = self.get_plan(request.lane, request.epoch, request.plan_digest)
+        if plan is None:
+            is_ready = False
+        elif self._assigned_blocks[plan.digest]:
+            is_ready = self.is_ready(plan)
+        else:
+            # A backup host holds its experts for its own lanes.
+            is_ready = not any(self._missing_bytes.values())
+        self._network.send(station, ReadinessReply(request.plan_digest, is_ready))
 
     def _load_disk(self) -> None:
         plans = read_manifest(self._environment.disk, self._context.model_digest)

@@ -120,7 +120,10 @@ class RunTable:
     def _report_rows(self, run: Run) -> None:
         run.report_time = self._environment.now
         row_count, source = run.get_row_count(), run.request.source
-        self._network.send(run.station, RunOpened(run.run_id, row_count, is_copying=run.row_copy is not None))
+        layer_row_count = sum(run.stream.layers[layer].row_count for layer in run.layers)
+        self._network.send(
+            run.station, RunOpened(run.run_id, row_count, run.row_copy is not None, layer_row_count)
+        )
         if run.partner is not None and source and row_count >= source.row_count:
             # A standby member sends nothing else that would end its absence.
             self._network.send(run.partner, Presence(run.run_id, is_present=True))

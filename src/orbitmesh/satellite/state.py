@@ -89,6 +89,7 @@ class Visit:
     """The step in progress."""
     check_timer: Cancellable | None = None
     check_count: int = 0
+    reported_step: int = 0
     probe_time: float | None = None
 
     def is_oldest(self) -> bool:

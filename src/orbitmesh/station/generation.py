@@ -25,6 +25,7 @@ from orbitmesh.station.lane_run import (
 )
 from orbitmesh.station.migration import Migration
 from orbitmesh.station.plan_directory import PlanDirectory
+from orbitmesh.station.prefill_progress import PrefillProgressFilter
 from orbitmesh.station.prefix_index import PrefixIndex
 from orbitmesh.station.stall_detector import PROGRESS_TIMEOUT_S, StallDetector
 from orbitmesh.station.token_sequence import TokenSequence
@@ -70,6 +71,7 @@ class Generation:
         self.is_stopped = False
         self._listener = listener
         self._stalls = StallDetector()
+        self.progress = PrefillProgressFilter()
         self._run: LaneRun | None = None
         self._migration: Migration | None = None
         self._lost_row_count = 0
@@ -78,7 +80,7 @@ class Generation:
         self._is_prefill_only = False
         self._is_decoding = False
         self._degraded_count = 0
-        self._best_row_count = -1
+        self._has_started = False
         self._repair_time = self._migration_time = self._open_time = 0.0
 
     @property
@@ -215,10 +217,11 @@ class Generation:
         else:
             self._close_run(run)
 
-    def handle_progress(self, run: LaneRun, row_count: int) -> None:
+    def handle_progress(self, run: LaneRun, row_count: int, is_new: bool) -> None:
         if run is not self._run or self._is_decoding:
             return
-        self._stalls.record_progress(self._environment.now)
+        if is_new:
+            self._stalls.record_progress(self._environment.now)
         self._stalls.expect_progress(self._environment.now)
         if self._is_prefill_only and row_count >= run.credit.end_position:
             self._close_run(run, is_handover=True)
@@ -304,16 +307,15 @@ class Generation:
                 self._close_runs()
                 return
         self._lost_row_count = 0
-        if self._best_row_count < 0:
+        if not self._has_started:
+            self._has_started = True
             services.count_event("prefix_query_tokens", len(self.token_ids))
             services.count_event("prefix_hit_tokens", position)
-        if position > self._best_row_count:
-            self._best_row_count = position
             self._stalls.record_progress(now)
         self._location = self._get_own_location(run.plan)
         services.prefixes.announce_stream(self.stream_id, run.plan.lane)
         if position >= run.credit.end_position and self._is_prefill_only:
-            self.handle_progress(run, position)
+            self.handle_progress(run, position, is_new=False)
             return
         self._set_load(run, prefill_count)
         self._stalls.expect_progress(now)

@@ -13,6 +13,7 @@ from orbitmesh.station.admission import AdmissionQueue
 from orbitmesh.station.congestion_window import CongestionWindow
 from orbitmesh.station.generation import Generation, GenerationServices
 from orbitmesh.station.lane_chooser import LaneChooser
+from orbitmesh.station.lane_health import LaneHealth
 from orbitmesh.station.lane_loads import RESERVED_ROWS, LoadTable
 from orbitmesh.station.lane_outlook import LaneOutlook
 from orbitmesh.station.lane_run import RunRegistry
@@ -35,6 +36,7 @@ class Generator:
         self._window = CongestionWindow(environment, network)
         self._prefixes = PrefixIndex(environment, context, network)
         self._directory = PlanDirectory(environment, context, network, checkpoint, self)
+        self.health = LaneHealth(environment, context, network, self._directory)
         self._services: GenerationServices | None = None
         self._admission = AdmissionQueue(environment, network, self._try_start, self._refuse_generation)
         self._running: deque[Generation] = deque()

@@ -20,6 +20,7 @@ from orbitmesh.protocol.data_messages import (
 from orbitmesh.protocol.environment import Cancellable, Environment
 from orbitmesh.protocol.streams import ErrorCode, StreamRequest
 from orbitmesh.routing.network import Network
+from orbitmesh.station.prefill_progress import PrefillProgressFilter, Role
 from orbitmesh.station.run_opening import RESEND_INTERVAL_S, RunOpening
 
 RunReply = RunOpened | RunRejected | RunFailed | PrefillProgress | TokenReport
@@ -57,13 +58,14 @@ class RunListener(Protocol):
     stream_id: str
     request: StreamRequest
     token_ids: list[int]
+    progress: PrefillProgressFilter
 
     def get_timeout_extension(self) -> float:
         """Return the time by which the members' replies may be later than usual."""
 
     def handle_opened(self, run: "LaneRun") -> None: ...
 
-    def handle_progress(self, run: "LaneRun", row_count: int) -> None: ...
+    def handle_progress(self, run: "LaneRun", row_count: int, is_new: bool) -> None: ...
 
     def handle_report(self, run: "LaneRun", report: TokenReport) -> None: ...
 
@@ -173,7 +175,13 @@ class LaneRun:
                 self.epochs = {self.plan.epoch}
             self._listener.handle_report(self, reply)
         elif isinstance(reply, PrefillProgress):
-            self._listener.handle_progress(self, reply.row_count)
+            if reply.row_count:
+                is_new = self._listener.progress.record_positions(reply.run_id, reply.row_count)
+            else:
+                is_new = self._listener.progress.record_step(
+                    self._get_role(satellite), reply.position, reply.step
+                )
+            self._listener.handle_progress(self, reply.row_count, is_new)
         elif isinstance(reply, RunFailed):
             # If the reports of earlier tokens are still missing, a restart repeats the failure after them.
             if reply.position < len(self._listener.token_ids):
@@ -186,10 +194,19 @@ class LaneRun:
             elif self._is_opening:
                 self._check_quorum()
         elif self._is_opening:
+            is_copy_reply = reply.is_copying or self.opening.is_copying(satellite)
             self.opening.record_reply(satellite, reply, self._environment.now)
-            if reply.is_copying:
-                self._listener.handle_progress(self, 0)
+            if is_copy_reply:
+                # Rows are of no use on a lane with a silent stage.
+                is_new = self.opening.has_all_stages and self._listener.progress.record_copy(
+                    self._get_role(satellite), reply.layer_row_count
+                )
+                self._listener.handle_progress(self, 0, is_new)
             self._check_quorum()
+
+    def _get_role(self, member: int) -> Role:
+        stage = self.plan.stages[self.plan.stage_indexes[member]]
+        return stage.first_step, stage.members.index(member)
 
     def _send_requests(self, location: RowLocation | None, members: Container[int]) -> None:
         now = self._environment.now

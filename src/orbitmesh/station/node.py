@@ -22,7 +22,14 @@ class Station:
         self.streams = StreamManager(environment, context, self.tokenizer, self._generator)
 
     def can_serve(self) -> bool:
-        return self._generator.is_ready and self.streams.is_store_reachable
+        return self.find_unavailable_reason() is None
+
+    def find_unavailable_reason(self) -> str | None:
+        """Return what is missing to produce and save a token now, or None."""
+        if not self.streams.is_store_reachable:
+            return "the store does not confirm writes"
+        return self._generator.health.find_unavailable_reason()
 
     def get_status(self) -> dict[str, Any]:
-        return {**self.network.get_status(), **self._generator.get_status(), **self.streams.get_status()}
+        status = {**self.network.get_status(), **self._generator.get_status(), **self.streams.get_status()}
+        return status | {"unavailable_reason": self.find_unavailable_reason()}

@@ -32,6 +32,10 @@ class RunOpening:
         return len(self._replies) == len(self._plan.stage_indexes)
 
     @property
+    def has_all_stages(self) -> bool:
+        return all(not self._replies.keys().isdisjoint(stage.members) for stage in self._plan.stages)
+
+    @property
     def row_count(self) -> int:
         """The number of leading positions whose rows some member of every stage holds."""
         return min(map(self._get_row_count, self._plan.stages))
@@ -40,6 +44,9 @@ class RunOpening:
         self._reply_times[member] = now
         if not self._is_finished(member):
             self._replies[member] = reply
+
+    def is_copying(self, member: int) -> bool:
+        return member in self._replies and self._replies[member].is_copying
 
     def is_reply_overdue(self, member: int, now: float) -> bool:
         reply_time = self._reply_times.get(member, -math.inf)

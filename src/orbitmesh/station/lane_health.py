@@ -1,0 +1,115 @@
+"""Whether some lane can produce a token for this station now, and what is missing otherwise."""
+
+import math
+from collections.abc import Iterator
+
+from orbitmesh.model import steps
+from orbitmesh.placement.plan import LanePlan
+from orbitmesh.protocol.context import NodeContext
+from orbitmesh.protocol.control_messages import ReadinessReply, ReadinessRequest
+from orbitmesh.protocol.data_messages import TokenReport
+from orbitmesh.protocol.environment import Environment
+from orbitmesh.routing.network import Network
+from orbitmesh.station.plan_directory import PlanDirectory
+
+ROUND_INTERVAL_S = 1.0
+"""Replies may take longer, because they count for REPLY_LIFETIME_S."""
+REPLY_LIFETIME_S = 3.0
+MIN_RENEWAL_S = 2.0
+MAX_REQUESTS_PER_S = 16
+"""An idle station renews its evidence less often on a lane with many satellites."""
+RENEWAL_TIMEOUT_S = 4.0
+SEARCH_LANE_COUNT = 4
+
+HostGroups = dict[tuple[int, ...], str]
+
+
+class LaneHealth:
+    """The evidence is a token, or a reply from a ready host of every block of one lane.
+
+    A station that receives tokens sends no requests. An idle one asks one lane, and the others if that fails.
+    """
+
+    def __init__(
+        self, environment: Environment, context: NodeContext, network: Network, directory: PlanDirectory
+    ) -> None:
+        self._environment = environment
+        self._nodes = context.nodes
+        self._network = network
+        self._directory = directory
+        self._renewal_time = -math.inf
+        self._lane_index = environment.node_id
+        self._failed_round_count = 0
+        self._asked_plans: dict[bytes, LanePlan] = {}
+        self._host_groups: dict[bytes, HostGroups] = {}
+        self._replies: dict[tuple[bytes, int], tuple[float, bool]] = {}
+        """By plan digest and satellite, the time of the reply and whether the satellite was ready."""
+        network.subscribe(TokenReport, self._record_token)
+        network.subscribe(ReadinessReply, self._record_reply)
+        environment.call_at(environment.now + ROUND_INTERVAL_S, self._run_round)
+
+    def find_unavailable_reason(self) -> str | None:
+        if not self._directory.lanes:
+            return "the station has not read a plan from the store"
+        if not self._network.has_usable_link:
+            return "the station has no link to a satellite"
+        if self._environment.now < self._renewal_time + RENEWAL_TIMEOUT_S:
+            return None
+        for plan in self._asked_plans.values():
+            for block_id, hosts in self._iterate_missing_blocks(plan):
+                states = ", ".join(self._describe_host(plan, host) for host in hosts)
+                return f"no lane is complete; lane {plan.lane} lacks {block_id}: {states}"
+        return "no lane is open and has replied"
+
+    def _record_token(self, _satellite: int, _report: TokenReport) -> None:
+        self._renewal_time = self._environment.now + MIN_RENEWAL_S
+
+    def _record_reply(self, satellite: int, reply: ReadinessReply) -> None:
+        now, plan = self._environment.now, self._asked_plans.get(reply.plan_digest)
+        self._replies[reply.plan_digest, satellite] = (now, reply.is_ready)
+        if plan and now >= self._renewal_time and not any(self._iterate_missing_blocks(plan)):
+            self._renewal_time = now + max(MIN_RENEWAL_S, len(plan.satellite_blocks) / MAX_REQUESTS_PER_S)
+            self._lane_index = plan.lane
+            self._replies.clear()
+
+    def _run_round(self) -> None:
+        now, lanes = self._environment.now, self._directory.lanes
+        self._environment.call_at(now + ROUND_INTERVAL_S, self._run_round)
+        if now < self._renewal_time or not lanes or not self._network.has_usable_link:
+            self._failed_round_count = 0
+            return
+        self._replies = {key: item for key, item in self._replies.items() if now - item[0] < REPLY_LIFETIME_S}
+        self._asked_plans = {key: plan for key, plan in self._asked_plans.items() if lanes[plan.lane] is plan}
+        self._host_groups = {key: self._host_groups[key] for key in self._asked_plans}
+        first_index = self._lane_index + max(self._failed_round_count - 1, 0) * SEARCH_LANE_COUNT
+        plans = [lanes[(first_index + offset) % len(lanes)] for offset in range(len(lanes))]
+        plans = [plan for plan in plans if plan.lane not in self._directory.draining_lanes]
+        for plan in plans[: SEARCH_LANE_COUNT if self._failed_round_count else 1]:
+            if plan.digest not in self._asked_plans:
+                self._asked_plans[plan.digest], self._host_groups[plan.digest] = plan, _get_host_groups(plan)
+            request = ReadinessRequest(plan.lane, plan.epoch, plan.digest)
+            if self._failed_round_count:
+                for satellite in sorted(plan.named_satellites):
+                    self._network.send(satellite, request)
+            else:
+                self._network.send_bundle(dict.fromkeys(plan.satellite_blocks, request))
+        self._failed_round_count += 1
+
+    def _iterate_missing_blocks(self, plan: LanePlan) -> Iterator[tuple[str, tuple[int, ...]]]:
+        for hosts, block_id in self._host_groups[plan.digest].items():
+            if not any(self._replies.get((plan.digest, host), (0.0, False))[1] for host in hosts):
+                yield block_id, hosts
+
+    def _describe_host(self, plan: LanePlan, host: int) -> str:
+        state = "lacks blocks or the plan" if (plan.digest, host) in self._replies else "does not reply"
+        return f"{self._nodes.get_name(host)} {state}"
+
+
+def _get_host_groups(plan: LanePlan) -> HostGroups:
+    """Return each group of satellites of which a pass needs one, with a block that only they may compute."""
+    layer_count = len(plan.expert_hosts)
+    groups = {stage.members: steps.get_step_block_id(stage.first_step, layer_count) for stage in plan.stages}
+    for layer, experts in enumerate(plan.expert_hosts):
+        for expert in range(len(experts)):
+            groups.setdefault(plan.get_replicas(layer, expert), steps.get_expert_block_id(layer, expert))
+    return groups

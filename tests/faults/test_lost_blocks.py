@@ -1,0 +1,65 @@
+"""While no satellite can compute some block, a prefill is refused in time and no station is healthy."""
+
+import pytest
+
+from tests.support.mesh_client import create_token_ids, open_stream
+from tests.support.mesh_cluster import RELIABLE_LINKS, MeshCluster
+
+HEALTH_TIMEOUT_S = 10
+
+
+def count_healthy_stations(cluster):
+    return sum(cluster.get_node(station).can_serve() for station in cluster.nodes.stations)
+
+
+def start_cluster(checkpoint, placement, *overrides):
+    cluster = MeshCluster(checkpoint, [*RELIABLE_LINKS, *overrides], placement)
+    cluster.wait_until(lambda: count_healthy_stations(cluster) == 3, HEALTH_TIMEOUT_S)
+    return cluster
+
+
+def get_expert_hosts(cluster, layer):
+    return {host for plan in cluster.initial_plan for host in plan.get_replicas(layer, 0)}
+
+
+@pytest.mark.parametrize(
+    ("placement", "layer", "prompt_length"),
+    [("mesh", 3, 200), ("mesh", 0, 200), ("spacemoe", 3, 200), ("spacemoe", 2, 2000)],
+)
+def test_stalled_prefill_is_refused(tiny_model, placement, layer, prompt_length):
+    cluster = start_cluster(tiny_model, placement, "board.gflops=7.28", "service.stage_count=4")
+    stream = open_stream(cluster, create_token_ids(prompt_length), 10)
+    cluster.run_for(1)
+    assert not stream.tokens
+    cluster.inject("kill", get_expert_hosts(cluster, layer))
+    stream.wait_for_end(12)
+    assert stream.error.code == "generation_stalled"
+
+
+@pytest.mark.parametrize("placement", ["mesh", "spacemoe"])
+def test_health_names_the_missing_block(tiny_model, placement):
+    cluster = start_cluster(tiny_model, placement)
+    hosts = get_expert_hosts(cluster, 3)
+    cluster.inject("kill", hosts, 15)
+    cluster.wait_until(lambda: count_healthy_stations(cluster) == 0, HEALTH_TIMEOUT_S)
+    reasons = [cluster.get_node(station).find_unavailable_reason() for station in cluster.nodes.stations]
+    assert any("lacks" in reason and "does not reply" in reason for reason in reasons)
+    cluster.wait_until(lambda: count_healthy_stations(cluster) == 3, 15 + HEALTH_TIMEOUT_S)
+    open_stream(cluster, create_token_ids(5), 3).check_reply()
+
+
+def test_health_fails_after_every_block_is_destroyed(tiny_model):
+    cluster = start_cluster(tiny_model, "mesh")
+    cluster.inject("wipe", cluster.nodes.satellites, 0.1)
+    cluster.wait_until(lambda: count_healthy_stations(cluster) == 0, HEALTH_TIMEOUT_S)
+    cluster.run_for(2)
+    assert "lacks blocks" in cluster.get_node(cluster.nodes.stations[0]).find_unavailable_reason()
+
+
+def test_health_holds_while_one_lane_is_lost(tiny_model):
+    cluster = start_cluster(tiny_model, "mesh")
+    for plan in cluster.initial_plan:
+        cluster.inject("kill", plan.stages[0].members, 8)
+        for _ in range(16):
+            cluster.run_for(0.5)
+            assert count_healthy_stations(cluster) == 3
