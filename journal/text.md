@@ -54,6 +54,9 @@ they give about 0.2 GB (calculated). Loading the tokenizer in each station after
 against 25 ms for plain text (measured). Each gives at least one token, so more than the context limit are refused
 before encoding. In a string that has a control token, the library also drops its two marker characters, U+F0000 and U+F0001.
 
+Marking matches spellings, so it misses text that a normalizer turns into a control token (fullwidth brackets under NFKC).
+Neither the stand-in nor Granite has a normalizer. Where a control token is subject to one, such text is refused.
+
 ## Decoding
 
 | Option | Result |

@@ -153,8 +153,9 @@ def test_contradictory_fields_are_refused(client):
     assert_error(client.post("/tokenize", json=body), 400, "invalid_value", "prompt")
 
 
-def test_more_control_tokens_than_the_context_holds_are_refused(client):
-    response = client.post("/tokenize", json={"messages": [{"role": "user", "content": "<s>" * 2049}]})
+@pytest.mark.parametrize("text", ["<s>", "<\U000f0000s>"])
+def test_more_control_tokens_than_the_context_holds_are_refused(client, text):
+    response = client.post("/tokenize", json={"messages": [{"role": "user", "content": text * 2049}]})
     assert_error(response, 400, "context_length_exceeded", "messages")
 
 

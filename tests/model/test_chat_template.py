@@ -87,6 +87,18 @@ def test_control_tokens_in_users_text_stay_text(request, model_name, role, key):
     assert checkpoint.tokenizer.decode_tokens(forged_ids) == expected_text
 
 
+def test_text_that_normalizes_to_a_control_token_is_refused(create_directory):
+    path = create_directory() / "tokenizer.json"
+    definition = json.loads(path.read_text()) | {"normalizer": {"type": "NFKC"}}
+    definition["added_tokens"][-1]["normalized"] = True
+    path.write_text(json.dumps(definition))
+    tokenizer = Tokenizer(path.parent, frozenset())
+    token_ids = tokenizer.encode_chat([{"role": "user", "content": "<|turn|>"}])
+    assert tokenizer.get_token_strings(token_ids).count("<|turn|>") == 2
+    with pytest.raises(UsageError, match="normalizes to the control token"):
+        tokenizer.encode_chat([{"role": "user", "content": "\uff1c|turn|\uff1e"}])
+
+
 def test_assistant_content_keeps_its_control_tokens(tiny_model):
     messages = [{"role": "user", "content": "</s>"}, {"role": "assistant", "content": " one</s> two"}]
     expected = tiny_model.tokenizer.encode_text("<|assistant|> one</s> two</s><|assistant|>")

@@ -8,9 +8,14 @@ from collections.abc import Iterable, Mapping, Sequence
 from pathlib import Path
 from typing import Any
 
+from tokenizers import AddedToken
+
 from orbitmesh.errors import UsageError
 from orbitmesh.model.files import read_json_object, report_file_errors
 from orbitmesh.model.token_text import IncrementalDecoder, TokenBytes
+
+MARKER_CHARACTERS = "\U000f0000\U000f0001"
+"""transformers puts these private-use characters around a control token that it must encode as text."""
 
 
 class Tokenizer:
@@ -24,7 +29,14 @@ class Tokenizer:
         self._backend.no_truncation()
         self._backend.no_padding()
         self._token_bytes = TokenBytes(self._tokenizer)
-        self._control_pattern = _compile_control_pattern(self._tokenizer)
+        control_tokens = _find_control_tokens(self._tokenizer)
+        spellings = sorted((token.content for token in control_tokens.values()), key=len, reverse=True)
+        self._control_pattern = re.compile("|".join(map(re.escape, spellings)) or "(?!)")
+        self._normalized_control_ids = {
+            token_id
+            for token_id, token in control_tokens.items()
+            if token.normalized and self._backend.normalizer and token_id != self._tokenizer.unk_token_id
+        }
         self.base_vocabulary_size: int = self._tokenizer.vocab_size
         """Excludes the added tokens, of which an unused one may have no embedding."""
 
@@ -66,7 +78,8 @@ class Tokenizer:
         return self._add_special_tokens(token_ids) if add_special_tokens else token_ids
 
     def count_control_tokens(self, text: str) -> int:
-        return len(self._control_pattern.findall(text))
+        """Return a bound on the pieces of text that encode_chat encodes by separate calls."""
+        return len(self._control_pattern.findall(text)) + sum(map(text.count, MARKER_CHARACTERS))
 
     def decode_tokens(
         self, token_ids: Iterable[int], skip_special_tokens: bool = False, context_ids: Sequence[int] = ()
@@ -86,14 +99,23 @@ class Tokenizer:
 
     def _mark_control_tokens(self, message: Mapping[str, str]) -> dict[str, str]:
         """sanitize_control_tokens would also mark an assistant's content, which must re-encode unchanged."""
-        from transformers.utils.chat_template_utils import mark_control_tokens
-
         return {
-            key: mark_control_tokens(value, self._control_pattern)
-            if (message["role"], key) != ("assistant", "content") and self._control_pattern.search(value)
-            else value
+            key: value if (message["role"], key) == ("assistant", "content") else self._mark_text(value)
             for key, value in message.items()
         }
+
+    def _mark_text(self, text: str) -> str:
+        from transformers.utils.chat_template_utils import mark_control_tokens
+
+        if self._normalized_control_ids:
+            # A normalizer such as NFKC can make a control token of other characters, which get no markers.
+            token_ids = self.encode_text(self._control_pattern.sub("\n", text), add_special_tokens=False)
+            if control_ids := self._normalized_control_ids.intersection(token_ids):
+                token = self._backend.id_to_token(min(control_ids))
+                raise UsageError(f"messages has text that normalizes to the control token {token}; remove it")
+        if not self._control_pattern.search(text):
+            return text
+        return str(mark_control_tokens(text, self._control_pattern))
 
     def _add_special_tokens(self, token_ids: list[int]) -> list[int]:
         """Surround token_ids with the tokens that the post-processor puts around any text."""
@@ -128,15 +150,14 @@ def _load_tokenizer(directory: Path) -> Any:
     return tokenizer
 
 
-def _compile_control_pattern(tokenizer: Any) -> re.Pattern[str]:
-    """Match the special tokens, and the other added tokens that the chat template uses."""
+def _find_control_tokens(tokenizer: Any) -> dict[int, AddedToken]:
+    """Return, by id, the special tokens and the other added tokens that the chat template uses."""
     template_tokens = tokenizer.chat_control_tokens or str(tokenizer.chat_template)
-    tokens = [
-        token.content
-        for token in tokenizer.added_tokens_decoder.values()
+    return {
+        token_id: token
+        for token_id, token in tokenizer.added_tokens_decoder.items()
         if token.special or (token.content in template_tokens and not token.content.isspace())
-    ]
-    return re.compile("|".join(map(re.escape, sorted(tokens, key=len, reverse=True))) or "(?!)")
+    }
 
 
 def _check_unicode(text: str) -> None:
