@@ -92,6 +92,16 @@ def test_text_must_be_that_of_the_token_ids(tiny_model, outcome, modify_text, st
     assert get_statuses(report)["reference_output"] == status
 
 
+@pytest.mark.parametrize(("field", "value", "wrong_count"), [("state_digests", "00", 0), ("token_ids", 1, 1)])
+def test_only_token_ids_are_compared_across_versions_of_the_arithmetic(tiny_model, field, value, wrong_count):
+    history = create_replayed_history(tiny_model)
+    history.header.arithmetic_version -= 1
+    getattr(history.requests[0], field)[2] = value
+    report = create_report(history, tiny_model)
+    assert report["wrong_token_count"] == wrong_count
+    assert report["promises"]["reference_output"]["detail"] == "3 tokens: ids"
+
+
 def test_replay_with_other_text_is_a_violation(tiny_model):
     history = create_replayed_history(tiny_model)
     history.requests[0].text = tiny_model.tokenizer.decode_tokens(history.requests[0].token_ids)

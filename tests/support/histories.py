@@ -5,7 +5,7 @@ from typing import Any
 
 from orbitmesh.bench.history import ConnectionRecord, Footer, Header, History, RequestRecord
 from orbitmesh.bench.workload import Workload
-from orbitmesh.model.checkpoint import Checkpoint
+from orbitmesh.model.checkpoint import ARITHMETIC_VERSION, Checkpoint
 from orbitmesh.model.reference import ReferenceDecoder
 from orbitmesh.model.steps import get_step_count
 from orbitmesh.placement.plan import LanePlan, Stage
@@ -73,7 +73,8 @@ def create_test_history(
         driver="simulator",
         placement="mesh",
         model_directory=str(checkpoint.directory),
-        model_digest=checkpoint.digest,
+        model_digest=checkpoint.identity.weights_digest,
+        arithmetic_version=ARITHMETIC_VERSION,
         orbit_time_s=0.0,
         scenario=load_scenario("lumara", overrides).model_dump(mode="json"),
         workload=Workload(sessions=1, duration_s=duration_s, warmup_s=warmup_s).model_dump(mode="json"),

@@ -43,9 +43,9 @@ Violations = dict[str, list[Violation]]
 
 
 def check_history(history: History, checkpoint: Checkpoint, baseline: History | None = None) -> Violations:
-    if has_current_arithmetic(history) and checkpoint.digest != history.header.model_digest:
+    if (digest := checkpoint.identity.weights_digest) != history.header.model_digest:
         raise UsageError(
-            f"model {checkpoint.directory} has digest {checkpoint.digest[:12]}, and the history was "
+            f"model {checkpoint.directory} has digest {digest[:12]}, and the history was "
             f"recorded with {history.header.model_digest[:12]}; give that model with --model"
         )
     slowdown = {} if baseline is None else {"bounded_slowdown": list(check_slowdown(history, baseline))}
@@ -61,7 +61,7 @@ def check_history(history: History, checkpoint: Checkpoint, baseline: History | 
 
 
 def has_current_arithmetic(history: History) -> bool:
-    """Model digests and state digests can be compared only within one version of the arithmetic."""
+    """State digests can be compared only within one version of the arithmetic."""
     return history.header.arithmetic_version == ARITHMETIC_VERSION
 
 

@@ -54,7 +54,7 @@ class ClusterRecorder:
                 driver=driver,
                 placement=status["placement"],
                 model_directory=str(checkpoint.directory.resolve()),
-                model_digest=checkpoint.digest,
+                model_digest=checkpoint.identity.weights_digest,
                 arithmetic_version=ARITHMETIC_VERSION,
                 orbit_time_s=status["time"],
                 scenario=scenario.model_dump(mode="json"),
