@@ -48,6 +48,40 @@ requests themselves and the socket writes:
 That leaves enough headroom, so nothing further was tried. Starlette's `StreamingResponse` was not timed: it fixes
 the status before the first event, and the status has to wait for admission so that a refusal is a 429 or 503.
 
+Later the writer stopped using ASGI for token chunks, and frames them itself, because the move to h11 (below) would
+otherwise have made every token dearer. Measured with 200 streams and 4 tokens per wake-up, alternating with 8b50e60:
+
+| Version | CPU per token, µs | 8b50e60 in the same runs |
+| --- | --- | --- |
+| h11 through ASGI | 86, 66, 69 | 64, 65, 61 |
+| Chunks written to the transport, and the token counter read from the station's status | 54, 62, 50 | 58, 66, 67 |
+
+Writing from within the station's callback would also save the task's wake-up. It was not built: an exception in one
+stream's formatting would then unwind through the station, and the API is about 1% of a station's 5 ms per token.
+
+## The HTTP parser
+
+`curl --http2` and Java's `HttpClient` offer `Upgrade: h2c` on a plain POST. httptools (llhttp) treats everything after
+the headers of such a request as the new protocol, so the body was lost, on the admin port too. Reading uvicorn's two
+protocols for more of that kind showed that the httptools one also sends chunk framing to HTTP/1.0 clients, which is what nginx
+long was by default, and parses a whole read of pipelined requests at once.
+
+| Option | Verdict |
+| --- | --- |
+| Keep httptools, and feed the request to a new parser without its `Upgrade` header | Not built. HTTP/1.0 and pipelining would each need another patch of uvicorn's state |
+| A server with HTTP/2 | Not built. The offer may be declined, and a proxy already provides HTTP/2 with TLS |
+| **uvicorn's h11 protocol** | Chosen. It handles all three, and limits headers itself. It is slower per request, which the [scheduler](fair-sharing.md) bounds |
+
+The correct HTTP/1.0 response has a trap: it ends by closing, so a killed station would look like a complete stream, and
+OpenAI's client takes a stream without `[DONE]` for a success. Such a socket now has `SO_LINGER` 0 until its response is
+complete. With nginx 1.31 and `proxy_http_version` 1.0 or 1.1, killing the station gives `curl` exit status 18.
+
+## Counting tokens
+
+Metrics were taken per connection, so two connections to a stream counted it twice, at one station or at two (60 tokens for 30,
+measured). Histograms now come from one meter per stream and station. The token counter is the number of tokens that the
+station saved, which the store makes unique across stations. It misses a token whose save succeeded but whose reply was lost.
+
 ## Slow readers
 
 A limit on buffered bytes or tokens was rejected without being built: a resume replays up to 2,048 tokens in one
