@@ -105,15 +105,6 @@ def test_assistant_content_keeps_its_control_tokens(tiny_model):
     assert tiny_model.tokenizer.encode_chat(messages)[-len(expected) :] == expected
 
 
-def test_digest_equals_that_in_streams_saved_by_0_1_0(tiny_model, tmp_path):
-    assert tiny_model.tokenizer.digest == "73aec2af0afff2034e3f0441ac6440450326a72c22631e09faa3aba44d62e666"
-    (tmp_path / "tokenizer.json").symlink_to(tiny_model.directory / "tokenizer.json")
-    assert (
-        Tokenizer(tmp_path, frozenset()).digest
-        == "77544c75cabcc2c99fb0735039bd503163e74fe8687b2b4cc4d4e5d2218c6e91"
-    )
-
-
 @pytest.mark.parametrize("setup", ["pass", "sys.modules['torch'] = None"], ids=["installed", "absent"])
 def test_pytorch_is_neither_imported_nor_missed(byte_fallback_model, setup, monkeypatch):
     monkeypatch.delenv("TRANSFORMERS_VERBOSITY", raising=False)

@@ -2,7 +2,6 @@
 
 import json
 import shutil
-from pathlib import Path
 
 import numpy as np
 import pytest
@@ -10,8 +9,7 @@ from safetensors.numpy import load_file, save_file
 
 from orbitmesh.model import checkpoint
 from orbitmesh.model.checkpoint import load_checkpoint
-
-MODEL_DIRECTORY = Path(__file__).parents[1] / "data/release-0.1.0/model"
+from tests.support.released_streams import MODEL_DIRECTORY
 
 
 @pytest.fixture
@@ -29,6 +27,14 @@ def test_identity_equals_the_digests_that_release_0_1_0_saved():
         "0fc76223191f4b6f",
         "b34da8a050a06cac",
     )
+
+
+def test_tokenizer_digest_without_a_chat_template_equals_that_of_release_0_1_0(
+    tiny_model_directory, tmp_path
+):
+    ignore = shutil.ignore_patterns("tokenizer_config.json")
+    directory = shutil.copytree(tiny_model_directory, tmp_path / "model", ignore=ignore)
+    assert load_checkpoint(directory).identity.tokenizer_digest[:16] == "77544c75cabcc2c9"
 
 
 def test_identity_ignores_the_arithmetic_version_and_unused_settings(directory, monkeypatch):

@@ -5,8 +5,8 @@ import re
 import msgspec
 import pytest
 
-from orbitmesh.protocol.transactions import Transaction
-from orbitmesh.station.retention import SWEEP_BATCH_SIZE
+from orbitmesh.model.identity import ModelIdentity
+from orbitmesh.station.streams.retention import SWEEP_BATCH_SIZE
 from tests.support.stream_cluster import REPLY, FakeStation, StreamCluster, create_request
 
 KEYED_REQUEST = create_request(idempotency_key="key", body_digest="body")
@@ -104,30 +104,21 @@ def test_invalid_resumes_are_refused(cluster, station):
         (station.resume_stream("\ud800/", scope="owner"), "stream_not_found"),
         (station.resume_stream(stream_id, 10, "owner"), "invalid_position"),
         (station.resume_stream(stream_id, -2, "owner"), "invalid_position"),
-        (FakeStation(cluster, model_digest="new").resume_stream(stream_id, scope="owner"), "model_changed"),
         (
-            FakeStation(cluster, tokenizer_digest="new").resume_stream(stream_id, scope="owner"),
+            FakeStation(cluster, identity=ModelIdentity("new", "tokenizer")).resume_stream(
+                stream_id, scope="owner"
+            ),
+            "model_changed",
+        ),
+        (
+            FakeStation(cluster, identity=ModelIdentity("model", "new")).resume_stream(
+                stream_id, scope="owner"
+            ),
             "model_changed",
         ),
     ]
     cluster.run_for(1)
     assert [(client.stream_id, client.ending) for client, _ in cases] == [(None, code) for _, code in cases]
-
-
-@pytest.mark.parametrize("damage", ["version", "token", "gap"])
-def test_unreadable_stream_is_refused(cluster, station, damage):
-    first = station.create_stream(create_request())
-    cluster.run_for(5)
-    prefix = f"streams/{first.stream_id}/"
-    transactions = {
-        "version": Transaction(writes={prefix + "request": msgspec.msgpack.encode({"format_version": 2})}),
-        "token": Transaction(writes={prefix + "tokens/00000003": b"\xc1"}),
-        "gap": Transaction(delete_prefixes=(prefix + "tokens/00000003",)),
-    }
-    cluster.store.execute([transactions[damage]])
-    second = station.resume_stream(first.stream_id)
-    cluster.run_for(1)
-    assert (second.tokens, second.ending) == ([], "model_changed")
 
 
 def test_racing_requests_with_one_idempotency_key_get_one_stream(cluster, station, other_station):

@@ -50,6 +50,7 @@ class FakeStream:
     request: StreamRequest
     saved_count: int = 0
     is_deleted: bool = False
+    held_text: str = ""
 
 
 @dataclass
@@ -129,12 +130,15 @@ class FakeStation:
             TraceEntry(index // 2, "expert-3" if index % 2 else "attention", index % 16, 7)
             for index in range(self.trace_length)
         )
+        replay_end = stream.saved_count
         for index in range(starting_after + 1, token_count):
+            if index == replay_end:
+                listener.handle_replay_end()
             if index >= stream.saved_count:
                 while index == self.token_limit and not self.failure and not stream.is_deleted:
                     await asyncio.sleep(0.01)
                 if stream.is_deleted:
-                    listener.handle_finish("cancelled", stream.saved_count)
+                    listener.handle_finish("cancelled", stream.saved_count, stream.held_text)
                     return
                 if index == self.token_limit:
                     listener.handle_error(self.failure)
@@ -145,7 +149,7 @@ class FakeStation:
             listener.handle_token(
                 token, get_token_text(index), "length" if index == token_count - 1 else None
             )
-        listener.handle_finish("length", token_count)
+        listener.handle_finish("length", token_count, "")
 
 
 @contextlib.contextmanager

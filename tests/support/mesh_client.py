@@ -39,7 +39,13 @@ class MeshConnection:
         self.tokens.append(token)
         self.times.append(self._cluster.now)
 
-    def handle_finish(self, finish_reason, token_count) -> None:
+    def call_when_drained(self, callback) -> None:
+        callback()
+
+    def handle_replay_end(self) -> None:
+        pass
+
+    def handle_finish(self, finish_reason, token_count, held_text) -> None:
         self.end_time = self._cluster.now
 
     def handle_error(self, error) -> None:

@@ -6,19 +6,18 @@ from itertools import count
 from random import Random
 from types import SimpleNamespace
 
+from orbitmesh.model.identity import ModelIdentity
 from orbitmesh.protocol.streams import StreamError, StreamRequest, Token, TraceEntry
 from orbitmesh.protocol.transactions import STORE_TIMEOUT_S, Transaction
 from orbitmesh.station.streams import StreamManager
 from orbitmesh.store.sqlite import SqliteStore
 
 EOS_TOKEN_ID = 256
+IDENTITY = ModelIdentity("model", "tokenizer")
 REPLY = "The quick brown fox jumps over the lazy dog. " * 10
 
 
 class ByteTokenizer:
-    def __init__(self, digest="tokenizer"):
-        self.digest = digest
-
     def create_decoder(self, skip_special_tokens, context_ids):
         decoder = codecs.getincrementaldecoder("utf-8")("replace")
         return SimpleNamespace(
@@ -32,15 +31,18 @@ def create_request(max_tokens=10, **fields):
 
 
 class StreamCluster:
-    def __init__(self, seed=0, retention_s=3600):
+    def __init__(self, seed=0, retention_s=3600, time_scale=1):
         self.now = 0.0
         self.random = Random(seed)
         self.retention_s = retention_s
+        self.time_scale = time_scale
         self.store = SqliteStore(":memory:")
         self.reply_token_ids = list(REPLY.encode())
         self.requests = []
         self.draw_store_behavior = lambda: (0.025, 0.05)
         """Returns the delays until a request applies and until its reply. None means never."""
+        self.violations = []
+        """The failed checks of clients and generators, whose AssertionError a station would catch."""
         self._events = []
         self._event_numbers = count()
 
@@ -53,9 +55,17 @@ class StreamCluster:
             self.now, _, callback, arguments = heapq.heappop(self._events)
             callback(*arguments)
         self.now = end
+        assert self.violations == []
+
+    def check_condition(self, condition, description):
+        if not condition:
+            self.violations.append(description)
+
+    def read_values(self, prefix):
+        return self.store.execute([Transaction(read_prefixes=(prefix,))])[0].values
 
     def read_keys(self, prefix):
-        return list(self.store.execute([Transaction(read_prefixes=(prefix,))])[0].values)
+        return list(self.read_values(prefix))
 
     def read_stream_keys(self):
         return [key for key in self.read_keys("") if not key.startswith("probes/")]
@@ -64,7 +74,7 @@ class StreamCluster:
 class FakeStation:
     """The Environment and the generator of one StreamManager. Its tokens have the epoch node_id."""
 
-    def __init__(self, cluster, node_id=1, model_digest="model", tokenizer_digest="tokenizer"):
+    def __init__(self, cluster, node_id=1, identity=IDENTITY, tokenizer=None, eos_token_id=EOS_TOKEN_ID):
         self.cluster = cluster
         self.node_id = node_id
         self.random = Random(cluster.random.random())
@@ -77,11 +87,14 @@ class FakeStation:
         self.generations = []
         self._started_at = cluster.now
         context = SimpleNamespace(
-            model_digest=model_digest,
-            model=SimpleNamespace(eos_token_ids=(EOS_TOKEN_ID,)),
-            scenario=SimpleNamespace(service=SimpleNamespace(retention_s=cluster.retention_s)),
+            model_identity=identity,
+            model=SimpleNamespace(eos_token_ids=(eos_token_id,)),
+            scenario=SimpleNamespace(
+                service=SimpleNamespace(retention_s=cluster.retention_s),
+                emulation=SimpleNamespace(time_scale=cluster.time_scale),
+            ),
         )
-        self.streams = StreamManager(self, context, ByteTokenizer(tokenizer_digest), self)
+        self.streams = StreamManager(self, context, tokenizer or ByteTokenizer(), self)
 
     @property
     def now(self):
@@ -89,7 +102,7 @@ class FakeStation:
 
     @property
     def wall_time(self):
-        return 1.8e9 + self.cluster.now
+        return 1.8e9 + self.cluster.now * self.cluster.time_scale
 
     def call_at(self, time, callback, *arguments):
         self.cluster.call_later(max(0, time - self.now), lambda: self.is_running and callback(*arguments))
@@ -107,7 +120,8 @@ class FakeStation:
             self.call_at(self.now + reply_delay_s, callback, results)
 
     def start_generation(self, stream_id, request, generated_token_ids, listener):
-        assert list(generated_token_ids) == self.cluster.reply_token_ids[: len(generated_token_ids)]
+        expected_ids = self.cluster.reply_token_ids[: len(generated_token_ids)]
+        self.cluster.check_condition(list(generated_token_ids) == expected_ids, "generated_token_ids")
         self.generations.append(FakeGeneration(self, request, len(generated_token_ids), listener))
         return self.generations[-1]
 
@@ -132,7 +146,9 @@ class FakeGeneration:
         station.call_at(station.now + station.admission_delay_s, self._admit_or_refuse)
 
     def confirm_saved(self, token_count):
-        assert self.confirmed_count <= token_count <= self.token_count
+        self._station.cluster.check_condition(
+            self.confirmed_count <= token_count <= self.token_count, "confirmed count"
+        )
         self.confirmed_count = token_count
 
     def stop(self):
@@ -167,23 +183,39 @@ class RecordingClient:
         self._cluster = cluster
         self.connection = self.stream_id = self.request = self.ending = self.ended_at = None
         self.tokens, self.texts, self.finish_reasons, self.token_times = [], [], [], []
+        self.held_text = None
+        self.is_reading = True
+        self.read_next_page = None
+        """The replay's callback while is_reading is False."""
 
     def handle_start(self, stream_id, request):
-        assert self.connection is not None and self.stream_id is None and self.ending is None
-        assert self._cluster.read_keys(f"streams/{stream_id}/request")
+        check = self._cluster.check_condition
+        check(self.connection is not None and self.stream_id is None and self.ending is None, "start order")
+        check(self._cluster.read_keys(f"streams/{stream_id}/request"), "unsaved request")
         self.stream_id, self.request = stream_id, request
 
     def handle_token(self, token, text, finish_reason):
-        assert self.stream_id is not None and self.ending is None
-        assert self._cluster.read_keys(f"streams/{self.stream_id}/tokens/{token.sequence_number:08d}")
-        assert not self.tokens or token.sequence_number == self.tokens[-1].sequence_number + 1
+        check, number = self._cluster.check_condition, token.sequence_number
+        check(self.stream_id is not None and self.ending is None, "token order")
+        check(self._cluster.read_keys(f"streams/{self.stream_id}/tokens/{number:08d}"), "unsaved token")
+        check(not self.tokens or number == self.tokens[-1].sequence_number + 1, "gap")
         self.tokens.append(token)
         self.texts.append(text)
         self.finish_reasons.append(finish_reason)
         self.token_times.append(self._cluster.now)
 
-    def handle_finish(self, finish_reason, token_count):
-        assert self.stream_id is not None
+    def call_when_drained(self, callback):
+        if self.is_reading:
+            callback()
+        else:
+            self.read_next_page = callback
+
+    def handle_replay_end(self):
+        self._cluster.check_condition(self.stream_id is not None and self.ending is None, "replay end order")
+
+    def handle_finish(self, finish_reason, token_count, held_text):
+        self._cluster.check_condition(self.stream_id is not None, "finish order")
+        self.held_text = held_text
         self._record_ending((finish_reason, token_count))
 
     def handle_error(self, error):
@@ -194,5 +226,5 @@ class RecordingClient:
         self.connection.cancel()
 
     def _record_ending(self, ending):
-        assert self.connection is not None and self.ending is None
+        self._cluster.check_condition(self.connection is not None and self.ending is None, "second ending")
         self.ending, self.ended_at = ending, self._cluster.now

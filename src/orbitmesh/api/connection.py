@@ -16,6 +16,9 @@ EnterNode = Callable[..., Any]
 
 StreamOpener = Callable[[StreamListener], Cancellable]
 
+_TOKEN_BYTES = 300
+_TRACE_ENTRY_BYTES = 130
+
 
 class Connection:
     """A StreamListener that buffers unformatted tokens, at most the request's max_tokens of them."""
@@ -25,11 +28,14 @@ class Connection:
     ) -> None:
         self.stream: tuple[str, StreamRequest] | None = None
         self.deliveries: deque[Delivery] = deque()
-        self.finish: tuple[FinishReason, int] | None = None
+        self.finish: tuple[FinishReason, int, str] | None = None
         self.error: ApiError | None = None
         self.is_closed = False
         """Whether the station has stopped calling this listener."""
+        self.replayed_bytes = 0
+        """An estimate of the memory of all replayed tokens, which no other connection shares."""
         self.changed = asyncio.Event()
+        self._read_next_page: Callable[[], None] | None = None
         self._enter_node = enter_node
         self._metrics = metrics
         self._time_scale = time_scale
@@ -42,8 +48,6 @@ class Connection:
     def handle_start(self, stream_id: str, request: StreamRequest) -> None:
         self.stream = stream_id, request
         self._metrics.queue_time.observe(self._get_time() - self._request_time)
-        # Tokens that arrive in the same event as the start were saved earlier, and are not measured.
-        self._loop.call_soon(self._end_replay, stream_id, len(request.prompt_token_ids))
         self.changed.set()
 
     def handle_token(self, token: Token, text: str, finish_reason: FinishReason | None) -> None:
@@ -51,9 +55,20 @@ class Connection:
         self.changed.set()
         if self._meter:
             self._meter.record_token(token.sequence_number, self._get_time())
+        else:
+            self.replayed_bytes += _TOKEN_BYTES + _TRACE_ENTRY_BYTES * len(token.trace or ())
 
-    def handle_finish(self, finish_reason: FinishReason, token_count: int) -> None:
-        self.finish = finish_reason, token_count
+    def call_when_drained(self, callback: Callable[[], None]) -> None:
+        self._read_next_page = callback
+        self.changed.set()
+
+    def handle_replay_end(self) -> None:
+        assert self.stream is not None
+        stream_id, prompt_length = self.stream[0], len(self.stream[1].prompt_token_ids)
+        self._meter = self._metrics.get_stream_meter(stream_id, prompt_length, self._request_time)
+
+    def handle_finish(self, finish_reason: FinishReason, token_count: int, held_text: str) -> None:
+        self.finish = finish_reason, token_count, held_text
         if self._meter:
             self._meter.record_finish(finish_reason, token_count, self._get_time())
         self._mark_closed()
@@ -72,17 +87,17 @@ class Connection:
         self.finish = None
 
     async def wait_for_change(self) -> None:
+        """Wait for the station. The caller has taken the tokens so far, so a replay may continue."""
+        if read_next_page := self._read_next_page:
+            self._read_next_page = None
+            self._enter_node(read_next_page)
         await self.changed.wait()
         self.changed.clear()
 
     def _mark_closed(self) -> None:
         self.is_closed = True
-        self._meter = None
+        self._meter = self._read_next_page = None
         self.changed.set()
-
-    def _end_replay(self, stream_id: str, prompt_length: int) -> None:
-        if not self.is_closed:
-            self._meter = self._metrics.get_stream_meter(stream_id, prompt_length, self._request_time)
 
     def _get_time(self) -> float:
         return self._loop.time() / self._time_scale

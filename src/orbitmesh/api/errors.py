@@ -20,6 +20,7 @@ STATUS_BY_CODE = {
     "stream_not_found": 404,
     "method_not_allowed": 405,
     "model_changed": 410,
+    "stream_damaged": 410,
     "body_too_large": 413,
     "unsupported_encoding": 415,
     "idempotency_conflict": 422,

@@ -67,21 +67,22 @@ class CompletionFormatter:
             chunk["usage"] = self._create_usage(token.sequence_number + 1)
         return encode_event(chunk)
 
-    def encode_final_events(self, finish_reason: FinishReason, token_count: int) -> bytes:
+    def encode_final_events(self, finish_reason: FinishReason, token_count: int, held_text: str) -> bytes:
         events = b""
         if finish_reason == "cancelled":  # The only reason that no token carries.
             events += encode_event(
-                {**self._header, "choices": [self._create_choice("delta", "", finish_reason)]}
+                {**self._header, "choices": [self._create_choice("delta", held_text, finish_reason)]}
             )
         if self._options.include_usage:
             events += encode_event({**self._header, "choices": [], "usage": self._create_usage(token_count)})
         return events + b"data: [DONE]\n\n"
 
     def encode_completion(
-        self, deliveries: Sequence[Delivery], finish_reason: FinishReason, token_count: int
+        self, deliveries: Sequence[Delivery], finish_reason: FinishReason, token_count: int, held_text: str
     ) -> bytes:
         tokens = [token for token, _, _ in deliveries]
-        choice = self._create_choice("message", "".join(text for _, text, _ in deliveries), finish_reason)
+        text = "".join(text for _, text, _ in deliveries) + held_text
+        choice = self._create_choice("message", text, finish_reason)
         completion: dict[str, Any] = {
             **self._header,
             "object": "chat.completion" if self._options.is_chat else "text_completion",

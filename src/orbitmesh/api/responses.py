@@ -1,6 +1,7 @@
 """The HTTP responses whose size or duration depends on the request."""
 
 import asyncio
+from contextlib import ExitStack
 from dataclasses import dataclass
 from functools import partial
 
@@ -68,14 +69,35 @@ class CompletionResponse(Response):
         connection = Connection(self._open_stream, context.enter_node, context.metrics, context.time_scale)
         watcher = asyncio.create_task(_close_on_disconnect(connection, receive))
         try:
-            while not connection.is_closed and not (self._is_streaming and connection.stream):
-                await connection.wait_for_change()
-            await self._send_result(connection, scope, receive, send)
+            with ExitStack() as reservations:
+                await self._wait_for_status(connection, reservations)
+                response = await self._send_events_or_create_response(connection, scope, send)
+            connection.close()  # Frees the tokens before a slow client reads the body.
+            if response:
+                await response(scope, receive, send)
         finally:
             watcher.cancel()
             connection.close()
 
-    async def _send_result(self, connection: Connection, scope: Scope, receive: Receive, send: Send) -> None:
+    async def _wait_for_status(self, connection: Connection, reservations: ExitStack) -> None:
+        """Count replayed tokens against the client's share: all for a JSON body, and one page for events."""
+        reserved_bytes = 0
+        while True:
+            try:
+                if byte_count := connection.replayed_bytes - reserved_bytes:
+                    reservations.enter_context(self._context.buffers.reserve_amount(self._client, byte_count))
+                    reserved_bytes += byte_count
+            except ApiError as error:
+                connection.close()
+                connection.stream, connection.error = None, error
+                self._context.metrics.count_error(error.code)
+            if connection.is_closed or (self._is_streaming and connection.stream):
+                return
+            await connection.wait_for_change()
+
+    async def _send_events_or_create_response(
+        self, connection: Connection, scope: Scope, send: Send
+    ) -> Response | None:
         context = self._context
         response: Response | None = connection.error.create_response() if connection.error else None
         if connection.stream:
@@ -86,7 +108,7 @@ class CompletionResponse(Response):
                 write_body = scope["state"]["write_body"]
                 writer = EventStreamWriter(connection, formatter, send, write_body, wait_for_turn, interval_s)
                 await writer.write_response()
-                return
+                return None
             if connection.finish:
                 # With traces, a long completion is tens of megabytes of JSON.
                 deliveries = list(connection.deliveries)
@@ -96,8 +118,7 @@ class CompletionResponse(Response):
                 response = BufferedResponse(context, self._client, body)
             if response:
                 response.headers["X-Stream-Id"] = formatter.completion_id
-        if response:
-            await response(scope, receive, send)
+        return response
 
 
 async def _close_on_disconnect(connection: Connection, receive: Receive) -> None:

@@ -58,7 +58,13 @@ class SimulatedConnection:
     def handle_token(self, token: Token, text: str, finish_reason: FinishReason | None) -> None:
         self._deliver_event(self._listener.handle_token, self._stream_id, token, text)
 
-    def handle_finish(self, finish_reason: FinishReason, token_count: int) -> None:
+    def call_when_drained(self, callback: Callable[[], None]) -> None:
+        callback()
+
+    def handle_replay_end(self) -> None:
+        pass
+
+    def handle_finish(self, finish_reason: FinishReason, token_count: int, held_text: str) -> None:
         self._deliver_event(self._listener.handle_end, Ending("done"))
 
     def handle_error(self, error: StreamError) -> None:

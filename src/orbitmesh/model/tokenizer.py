@@ -1,7 +1,5 @@
 """A checkpoint's tokenizer and chat template, as `transformers` loads and renders them."""
 
-import hashlib
-import json
 import os
 import re
 from collections.abc import Iterable, Mapping, Sequence
@@ -11,7 +9,7 @@ from typing import Any
 from tokenizers import AddedToken
 
 from orbitmesh.errors import UsageError
-from orbitmesh.model.files import read_json_object, report_file_errors
+from orbitmesh.model.files import report_file_errors
 from orbitmesh.model.token_text import IncrementalDecoder, TokenBytes
 
 MARKER_CHARACTERS = "\U000f0000\U000f0001"
@@ -23,7 +21,6 @@ class Tokenizer:
 
     def __init__(self, directory: Path, eos_token_ids: frozenset[int]) -> None:
         self._eos_token_ids = eos_token_ids
-        self.digest = _compute_digest(directory)
         self._tokenizer = _load_tokenizer(directory)
         self._backend = self._tokenizer.backend_tokenizer
         self._backend.no_truncation()
@@ -167,25 +164,3 @@ def _check_unicode(text: str) -> None:
         raise UsageError(
             f"the text has a lone surrogate at index {error.start}; send valid Unicode"
         ) from error
-
-
-def _compute_digest(directory: Path) -> str:
-    """Saved streams hold this digest, so it depends on the files alone, and its input never changes."""
-    with report_file_errors(directory / "tokenizer.json", ValueError):
-        definition = (directory / "tokenizer.json").read_text(encoding="utf-8")
-    settings_path, template_path = directory / "tokenizer_config.json", directory / "chat_template.jinja"
-    settings = read_json_object(settings_path, is_required=False)
-    with report_file_errors(template_path, ValueError):
-        template = (
-            template_path.read_text("utf-8") if template_path.exists() else settings.get("chat_template")
-        )
-    with report_file_errors(settings_path, Exception):
-        if isinstance(template, list):
-            template = {entry["name"]: entry["template"] for entry in template}.get("default")
-        special_tokens = {
-            key: value["content"] if isinstance(value, dict) else value
-            for key in ("bos_token", "eos_token", "unk_token", "pad_token")
-            if (value := settings.get(key))
-        }
-    template = template or "{{ raise_exception('the model has no chat template; use /v1/completions') }}"
-    return hashlib.sha256(json.dumps([definition, template, special_tokens]).encode()).hexdigest()

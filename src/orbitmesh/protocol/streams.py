@@ -1,5 +1,6 @@
 """The types that a station's HTTP API, stream manager and generator exchange."""
 
+from collections.abc import Callable
 from typing import Literal, Protocol
 
 import msgspec
@@ -55,6 +56,8 @@ ErrorCode = Literal[
     "model_changed",
     "invalid_position",
     "slow_reader",
+    "stream_damaged",
+    "internal_error",
 ]
 
 
@@ -76,7 +79,14 @@ class StreamListener(Protocol):
     def handle_token(self, token: Token, text: str, finish_reason: FinishReason | None) -> None:
         """Receive a saved token, the whole characters that it releases, and the reason if it is last."""
 
-    def handle_finish(self, finish_reason: FinishReason, token_count: int) -> None: ...
+    def call_when_drained(self, callback: Callable[[], None]) -> None:
+        """Call back, possibly at once, when the client has taken the tokens so far. A replay waits for it."""
+
+    def handle_replay_end(self) -> None:
+        """Learn that all further tokens are newly generated. Not called for a finished stream."""
+
+    def handle_finish(self, finish_reason: FinishReason, token_count: int, held_text: str) -> None:
+        """held_text is the text that a cancelled stream was holding for a possible stop string."""
 
     def handle_error(self, error: StreamError) -> None: ...
 

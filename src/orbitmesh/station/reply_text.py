@@ -1,4 +1,4 @@
-"""Derives each token's text and the finish reason from the token ids alone, so a replay is identical."""
+"""Derives each token's text and the finish reason from the token ids."""
 
 from collections.abc import Collection
 
@@ -14,7 +14,7 @@ class ReplyDecoder:
         self._stop_strings = [stop for stop in request.stop if stop]
         self._eos_token_ids = () if request.ignore_eos else eos_token_ids
         self._remaining_count = request.max_tokens
-        self._held_text = ""
+        self.held_text = ""
 
     def add_token(self, token_id: int) -> tuple[str, FinishReason | None]:
         """Return the text that the token releases, and the finish reason if it is the last token.
@@ -22,7 +22,7 @@ class ReplyDecoder:
         Text that could be the start of a stop string is held until a later token decides it.
         """
         self._remaining_count -= 1
-        text = self._held_text
+        text = self.held_text
         finish_reason: FinishReason | None = None
         if token_id in self._eos_token_ids:
             finish_reason = "stop"
@@ -36,7 +36,7 @@ class ReplyDecoder:
         if stop_indices:
             return text[: min(stop_indices)], "stop"
         held_index = len(text) if finish_reason else self._find_partial_stop(text)
-        self._held_text = text[held_index:]
+        self.held_text = text[held_index:]
         return text[:held_index], finish_reason
 
     def _find_partial_stop(self, text: str) -> int:

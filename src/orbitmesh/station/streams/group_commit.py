@@ -52,10 +52,14 @@ class GroupCommitter:
         transaction: Transaction,
         handle_result: Callable[[TransactionResult], None] | None = None,
         handle_error: Callable[[StreamError], None] | None = None,
+        deadline: float | None = None,
     ) -> None:
-        """Repeat the idempotent transaction until it has a result or times out, then call one handler."""
+        """Repeat the idempotent transaction until it has a result or times out, then call one handler.
+
+        deadline defaults to OPERATION_TIMEOUT_S from now.
+        """
         operation = _Operation(transaction, handle_result, handle_error)
-        self._deadlines[operation] = self._environment.now + OPERATION_TIMEOUT_S
+        self._deadlines[operation] = deadline or self._environment.now + OPERATION_TIMEOUT_S
         self._enqueue_operations([operation])
 
     def check_timeouts(self) -> None:

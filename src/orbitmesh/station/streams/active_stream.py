@@ -1,0 +1,270 @@
+"""An unfinished stream with connections at this station: generates tokens, saves them, then sends them."""
+
+import logging
+import math
+from collections.abc import Callable
+from functools import partial
+
+from orbitmesh.model.checkpoint import ARITHMETIC_VERSION
+from orbitmesh.protocol.checksums import DamagedValueError
+from orbitmesh.protocol.streams import StreamError, Token
+from orbitmesh.protocol.transactions import TransactionResult
+from orbitmesh.station.streams.connection import StreamConnection
+from orbitmesh.station.streams.entries import StreamEntries, get_page_size
+from orbitmesh.station.streams.errors import STREAM_NOT_FOUND, fail_on_exception
+from orbitmesh.station.streams.group_commit import STORE_UNAVAILABLE
+from orbitmesh.station.streams.records import SavedToken, StreamRecord
+from orbitmesh.station.streams.retention import ACTIVITY_INTERVAL_S
+from orbitmesh.station.streams.services import GenerationHandle, StreamServices
+
+GAP_TIMEOUT_S = 8.0
+"""Leaves a margin for the error to reach the client within the promised 10 s."""
+STATUS_POLL_INTERVAL_S = 2.0
+"""A stream that is saving no tokens checks this often for a DELETE at another station."""
+MAX_TOKENS_PER_SAVE = 32
+
+_STALLED = StreamError("generation_stalled", f"No token was generated for {GAP_TIMEOUT_S:g} s.")
+
+_logger = logging.getLogger(__name__)
+
+
+class ActiveStream:
+    """Has at most one save or read in flight, which continues from the last token known to be saved."""
+
+    def __init__(
+        self,
+        services: StreamServices,
+        stream_id: str,
+        record: StreamRecord,
+        handle_close: Callable[[str], object],
+    ) -> None:
+        self.connections: list[StreamConnection] = []
+        self._services = services
+        self._environment = services.environment
+        self._entries = StreamEntries(stream_id)
+        self._request = record.request
+        self._handle_close = handle_close
+        self._is_closed = False
+        self._saved_tokens: list[SavedToken] = []
+        self._last_entry: tuple[str, bytes] | None = None
+        """The key and stored value of the last of _saved_tokens."""
+        self._unsaved_tokens: list[SavedToken] = []
+        self._is_busy = False
+        self._needs_read = False
+        self._status_checked_at = self._environment.now
+        self._activity_saved_at = -math.inf
+        self._generation: GenerationHandle | None = None
+        self._is_admitted = False
+        self._decoder = services.create_decoder(record)
+        """Follows this station's generation, and before that starts, the saved tokens."""
+        self._decoded_count = 0
+        self._has_generated_last_token = False
+        self._generated_at: float | None = None
+
+    def add_connection(self, connection: StreamConnection) -> None:
+        """Take over a connection from its replay. The first one loads the tokens and resumes generation."""
+        self._register_connection(connection)
+        if self._generation is None or connection.next_number > len(self._saved_tokens):
+            self.read_from_store()
+        else:
+            self._update_connections()
+
+    def adopt_generation(self, generation: GenerationHandle, connection: StreamConnection) -> None:
+        """Begin a new stream with the admitted generation of its request."""
+        self._register_connection(connection)
+        self._generation = generation
+        self.handle_admitted()
+
+    def read_from_store(self) -> None:
+        """Learn of the tokens and the DELETE that other stations have saved."""
+        self._needs_read = True
+        self._submit_next_transaction()
+
+    @fail_on_exception
+    def check_timeouts(self) -> None:
+        now = self._environment.now
+        error = STORE_UNAVAILABLE if self._unsaved_tokens else _STALLED
+        for connection in list(self.connections):
+            last_token_at = connection.last_token_at
+            progress_at = self._generated_at if last_token_at is None else last_token_at
+            if progress_at is not None and now - progress_at >= GAP_TIMEOUT_S:
+                self._services.counters["stall_count"] += 1
+                connection.fail(error)
+        if not (self._is_busy or self._is_closed) and now - self._status_checked_at >= STATUS_POLL_INTERVAL_S:
+            self._status_checked_at = now
+            transaction = self._entries.build_check(self._renew_lease())
+            self._services.committer.submit_transaction(transaction, self._handle_poll, self.fail)
+
+    def fail(self, error: StreamError) -> None:
+        """End every connection. The saved stream stays resumable."""
+        for connection in list(self.connections):
+            connection.fail(error)
+
+    def handle_admitted(self) -> None:
+        self._is_admitted = True
+        self._update_connections()
+
+    @fail_on_exception
+    def handle_generated(self, token: Token) -> None:
+        if self._is_closed or self._has_generated_last_token:
+            return
+        self._generated_at = self._environment.now
+        text, finish_reason = self._decoder.add_token(token.token_id)
+        self._decoded_count += 1
+        self._has_generated_last_token = finish_reason is not None
+        held_text = "" if finish_reason else self._decoder.held_text
+        generated = SavedToken(token, text, finish_reason, held_text, ARITHMETIC_VERSION)
+        if token.sequence_number >= len(self._saved_tokens):
+            self._unsaved_tokens.append(generated)
+            self._submit_next_transaction()
+        elif self._verify_token(generated, self._saved_tokens[token.sequence_number]):
+            self._confirm_progress()
+
+    def handle_failed(self, error: StreamError) -> None:
+        self.fail(error)
+
+    def _register_connection(self, connection: StreamConnection) -> None:
+        self.connections.append(connection)
+        connection.handle_close = self._remove_connection
+
+    @fail_on_exception
+    def _remove_connection(self, connection: StreamConnection) -> None:
+        self.connections.remove(connection)
+        if not self.connections:
+            self._is_closed = True
+            self._handle_close(self._entries.stream_id)
+            # The generation refers to this stream, and a cycle needs a full collection.
+            generation, self._generation = self._generation, None
+            if generation is not None:
+                generation.stop()
+
+    def _update_connections(self, is_cancelled: bool = False) -> None:
+        last = self._saved_tokens[-1] if self._saved_tokens else None
+        if not (self._is_admitted or last or is_cancelled):
+            return
+        for connection in list(self.connections):
+            if not connection.is_live:
+                connection.send_start(self._entries.stream_id, self._request)
+                connection.send_tokens(self._saved_tokens, 0, None)
+                if self._generation is not None:
+                    connection.end_replay()
+            connection.send_tokens(self._saved_tokens, 0, self._environment.now)
+            if is_cancelled or (last and last.finish_reason):
+                connection.send_finish(last)
+
+    def _renew_lease(self) -> int | None:
+        """Return the end of a new lease if the next transaction should record one."""
+        if self._environment.now - self._activity_saved_at < ACTIVITY_INTERVAL_S:
+            return None
+        self._activity_saved_at = self._environment.now
+        return self._services.get_lease_end()
+
+    def _submit_next_transaction(self) -> None:
+        if self._is_busy or self._is_closed:
+            return
+        if self._needs_read:
+            self._is_busy, self._needs_read = True, False
+            self._read_page()
+        elif self._unsaved_tokens:
+            self._is_busy = True
+            self._status_checked_at = self._environment.now
+            tokens = self._unsaved_tokens[:MAX_TOKENS_PER_SAVE]
+            transaction = self._entries.build_append(self._last_entry, tokens, self._renew_lease())
+            self._services.committer.submit_transaction(
+                transaction, partial(self._handle_save, tokens, transaction.writes), self.fail
+            )
+
+    def _read_page(self) -> None:
+        transaction = self._entries.build_read_page(
+            max(0, len(self._saved_tokens) - 1), get_page_size(self._request)
+        )
+        if self._is_admitted:  # Admission bounds these reads, and a token waits for each.
+            self._services.committer.submit_transaction(transaction, self._handle_page, self.fail)
+        else:
+            self._services.reads.submit_read(self._request.scope, transaction, self._handle_page, self.fail)
+
+    @fail_on_exception
+    def _handle_save(
+        self, tokens: list[SavedToken], writes: dict[str, bytes], result: TransactionResult
+    ) -> None:
+        self._is_busy = False
+        if result.succeeded:
+            self._services.counters["saved_token_count"] += len(tokens)
+            del self._unsaved_tokens[: len(tokens)]
+            self._saved_tokens += tokens
+            self._record_last_entry(writes)
+            self._update_connections()
+            self._confirm_progress()
+        else:
+            # Another save was first, the stream has ended, or the store has lost the previous token.
+            self._needs_read = True
+            self._activity_saved_at = -math.inf
+        self._submit_next_transaction()
+
+    def _handle_poll(self, result: TransactionResult) -> None:
+        if not result.succeeded:
+            self.read_from_store()
+
+    @fail_on_exception
+    def _handle_page(self, result: TransactionResult) -> None:
+        if self._is_closed:
+            return
+        known_count = len(self._saved_tokens)
+        page = self._entries.decode_page(result.values, max(0, known_count - 1), get_page_size(self._request))
+        if page is None:
+            self.fail(STREAM_NOT_FOUND)
+            return
+        if self._last_entry and result.values.get(self._last_entry[0]) != self._last_entry[1]:
+            raise DamagedValueError(f"the store has lost token {known_count - 1} after confirming it")
+        for saved in page.tokens[1:] if known_count else page.tokens:
+            if self._unsaved_tokens and not self._verify_token(self._unsaved_tokens.pop(0), saved):
+                return
+            self._saved_tokens.append(saved)
+        self._record_last_entry(result.values)
+        self._update_connections(page.is_cancelled and not page.has_more)
+        self._confirm_progress()
+        if self._generation is None and not self._is_closed:
+            self._resume_decoder()
+            if not page.has_more:
+                self._start_generation()
+        self._is_busy = False
+        self._needs_read |= page.has_more
+        self._submit_next_transaction()
+
+    def _record_last_entry(self, values: dict[str, bytes]) -> None:
+        if self._saved_tokens:
+            key = self._entries.get_token_key(len(self._saved_tokens) - 1)
+            self._last_entry = key, values[key]
+
+    def _resume_decoder(self) -> None:
+        """Restore the decoder's state. The saved text stands, even if this release would decode otherwise."""
+        for saved in self._saved_tokens[self._decoded_count :]:
+            self._decoder.add_token(saved.token.token_id)
+            self._decoder.held_text = saved.held_text
+        self._decoded_count = len(self._saved_tokens)
+
+    def _start_generation(self) -> None:
+        token_ids = [saved.token.token_id for saved in self._saved_tokens]
+        self._generation = self._services.generator.start_generation(
+            self._entries.stream_id, self._request, token_ids, self
+        )
+
+    def _confirm_progress(self) -> None:
+        if self._generation is not None:
+            self._generation.confirm_saved(min(len(self._saved_tokens), self._decoded_count))
+
+    def _verify_token(self, generated: SavedToken, saved: SavedToken) -> bool:
+        own, other = generated.token, saved.token
+        are_digests_comparable = generated.arithmetic_version == saved.arithmetic_version
+        if own.token_id == other.token_id and (
+            own.state_digest == other.state_digest or not are_digests_comparable
+        ):
+            return True
+        message = (
+            f"Token {other.sequence_number} was saved with state digest {other.state_digest} in epoch "
+            f"{other.epoch}, but its token id or digest ({own.state_digest}) differs in epoch {own.epoch}."
+        )
+        _logger.critical("token conflict in stream %.8s: %s", self._entries.stream_id, message)
+        self._services.counters["token_conflict_count"] += 1
+        self.fail(StreamError("token_conflict", message))
+        return False

@@ -1,0 +1,171 @@
+"""The transactions on one stream, and the decoding of what they read. records.py lists the keys."""
+
+from collections.abc import Iterator, Mapping, Sequence
+from dataclasses import dataclass
+
+from orbitmesh.protocol.checksums import DamagedValueError
+from orbitmesh.protocol.streams import StreamRequest
+from orbitmesh.protocol.transactions import Transaction
+from orbitmesh.station.streams.records import (
+    SavedToken,
+    StreamRecord,
+    decode_record,
+    decode_token,
+    encode_struct,
+    encode_text,
+    get_retention_key,
+)
+
+TRACED_PAGE_TOKEN_COUNT = 128
+PAGE_TOKEN_COUNT = 512
+"""The most tokens that one transaction reads. A trace makes a token about 20 times larger."""
+_OPEN = b"open"
+_CANCELLED = b"cancelled"
+
+
+@dataclass(frozen=True)
+class TokenPage:
+    tokens: list[SavedToken]
+    has_more: bool
+    """The store may hold further tokens of the reply."""
+    is_cancelled: bool
+
+
+def get_page_size(request: StreamRequest | None) -> int:
+    """Return the number of tokens per read. request is None until it has been read."""
+    return TRACED_PAGE_TOKEN_COUNT if request is None or request.return_trace else PAGE_TOKEN_COUNT
+
+
+class StreamEntries:
+    """Each transaction may be repeated after an unknown outcome. Decoding raises DamagedValueError."""
+
+    def __init__(self, stream_id: str) -> None:
+        self.stream_id = stream_id
+        self.prefix = f"streams/{stream_id}/"
+        self.activity_key = self.prefix + "active"
+        self.request_key = self.prefix + "request"
+        self._status_key = self.prefix + "status"
+        self._shared_key = self.prefix + "shared"
+        self._token_prefix = self.prefix + "tokens/"
+
+    def get_token_key(self, sequence_number: int) -> str:
+        return f"{self._token_prefix}{sequence_number:08d}"
+
+    def build_create(
+        self, record: StreamRecord, idempotency_key: str | None, active_until: int
+    ) -> Transaction:
+        """Save the request, unless idempotency_key is taken. Reads that key, and does not claim it."""
+        retention_key = get_retention_key(self.stream_id, active_until)
+        idempotency_keys = (idempotency_key,) if idempotency_key else ()
+        return Transaction(
+            conditions=dict.fromkeys((self._status_key, *idempotency_keys)),
+            writes={
+                self.request_key: encode_struct(self.request_key, record),
+                self._status_key: _OPEN,
+                retention_key: encode_text(retention_key, ""),
+                **self._encode_activity(active_until),
+            },
+            read_prefixes=idempotency_keys,
+        )
+
+    def build_claim(self, idempotency_key: str, active_until: int) -> Transaction:
+        """Bind idempotency_key to the created stream, unless it is taken. Reads that key."""
+        retention_key = get_retention_key(self.stream_id, active_until)
+        return Transaction(
+            conditions={self._status_key: _OPEN, idempotency_key: None},
+            writes={
+                idempotency_key: encode_text(idempotency_key, self.stream_id),
+                retention_key: encode_text(retention_key, idempotency_key),
+            },
+            read_prefixes=(idempotency_key,),
+        )
+
+    def build_rollback(self, active_until: int, unclaimed_key: str | None = None) -> Transaction:
+        """Remove a refused request, unless unclaimed_key is taken. A later claim then fails."""
+        return Transaction(
+            conditions={unclaimed_key: None} if unclaimed_key else {},
+            delete_prefixes=(self.prefix, get_retention_key(self.stream_id, active_until)),
+        )
+
+    def build_release(self, idempotency_key: str, active_until: int) -> Transaction:
+        """Remove a refused request that holds idempotency_key, unless another client has received it."""
+        return Transaction(
+            conditions={
+                idempotency_key: encode_text(idempotency_key, self.stream_id),
+                self._shared_key: None,
+            },
+            delete_prefixes=(*self.build_rollback(active_until).delete_prefixes, idempotency_key),
+        )
+
+    def build_share(self, idempotency_key: str, saved_value: bytes) -> Transaction:
+        """Prevent the stream's release. Fails if the release came first."""
+        return Transaction(conditions={idempotency_key: saved_value}, writes={self._shared_key: b"true"})
+
+    def build_read_request(self) -> Transaction:
+        return Transaction(read_prefixes=(self.request_key,))
+
+    def build_read_page(
+        self, first_number: int, page_size: int, includes_request: bool = False
+    ) -> Transaction:
+        request_keys = (self.request_key,) if includes_request else ()
+        return Transaction(
+            read_prefixes=(*request_keys, self._status_key, self._token_prefix),
+            read_start_key=self.get_token_key(first_number),
+            read_limit=page_size,
+        )
+
+    def build_append(
+        self, previous: tuple[str, bytes] | None, tokens: Sequence[SavedToken], active_until: int | None
+    ) -> Transaction:
+        """Save consecutive tokens if the stream is open, and its last token's entry is previous."""
+        conditions = {self._status_key: _OPEN, self.get_token_key(tokens[0].token.sequence_number): None}
+        if previous is not None:
+            conditions[previous[0]] = previous[1]
+        return Transaction(
+            conditions=conditions, writes=self.encode_tokens(tokens) | self._encode_activity(active_until)
+        )
+
+    def build_check(self, active_until: int | None) -> Transaction:
+        """Succeed if the stream is open."""
+        return Transaction(conditions={self._status_key: _OPEN}, writes=self._encode_activity(active_until))
+
+    def build_cancel(self) -> Transaction:
+        return Transaction(conditions={self._status_key: _OPEN}, writes={self._status_key: _CANCELLED})
+
+    def encode_tokens(self, tokens: Sequence[SavedToken]) -> dict[str, bytes]:
+        keys = (self.get_token_key(saved.token.sequence_number) for saved in tokens)
+        return {key: encode_struct(key, saved) for key, saved in zip(keys, tokens, strict=True)}
+
+    def decode_record(self, values: Mapping[str, bytes]) -> StreamRecord | None:
+        """Return None if the stream does not exist."""
+        value = values.get(self.request_key)
+        return None if value is None else decode_record(self.request_key, value)
+
+    def decode_page(self, values: Mapping[str, bytes], first_number: int, page_size: int) -> TokenPage | None:
+        """Decode the result of build_read_page. Return None if the stream does not exist."""
+        status = values.get(self._status_key)
+        if status is None and not values:
+            return None
+        if status not in (_OPEN, _CANCELLED):
+            raise DamagedValueError(f"{self._status_key} is missing or malformed")
+        tokens = []
+        for key, value in self.iterate_token_entries(values, first_number):
+            tokens.append(decode_token(key, value))
+            if tokens[-1].finish_reason is not None:
+                return TokenPage(tokens, has_more=False, is_cancelled=False)
+        return TokenPage(tokens, len(tokens) == page_size, status == _CANCELLED)
+
+    def iterate_token_entries(
+        self, values: Mapping[str, bytes], first_number: int
+    ) -> Iterator[tuple[str, bytes]]:
+        """Yield the keys and values of the tokens among values, which must follow without a gap."""
+        keys = (key for key in values if key.startswith(self._token_prefix))
+        for sequence_number, key in enumerate(keys, first_number):
+            if key != self.get_token_key(sequence_number):
+                raise DamagedValueError(f"{self.get_token_key(sequence_number)} is missing")
+            yield key, values[key]
+
+    def _encode_activity(self, active_until: int | None) -> dict[str, bytes]:
+        if active_until is None:
+            return {}
+        return {self.activity_key: encode_text(self.activity_key, str(active_until))}

@@ -1,0 +1,125 @@
+"""Creates, resumes and deletes durable streams."""
+
+import re
+from collections.abc import Callable
+from functools import partial
+from typing import Any
+
+from orbitmesh.model.tokenizer import Tokenizer
+from orbitmesh.protocol.checksums import DamagedValueError
+from orbitmesh.protocol.context import NodeContext
+from orbitmesh.protocol.environment import Cancellable, Environment
+from orbitmesh.protocol.streams import StreamError, StreamListener, StreamRequest
+from orbitmesh.protocol.transactions import TransactionResult
+from orbitmesh.station.streams.active_stream import ActiveStream
+from orbitmesh.station.streams.connection import StreamConnection
+from orbitmesh.station.streams.creation import StreamCreation
+from orbitmesh.station.streams.entries import StreamEntries
+from orbitmesh.station.streams.errors import STREAM_NOT_FOUND, report_exception
+from orbitmesh.station.streams.format_migration import FormatMigration
+from orbitmesh.station.streams.records import MALFORMED_STREAM_ID, STREAM_ID_PATTERN, StreamRecord
+from orbitmesh.station.streams.replay import Replay
+from orbitmesh.station.streams.retention import RetentionSweeper
+from orbitmesh.station.streams.services import StreamServices, TokenGenerator
+
+TIMEOUT_CHECK_INTERVAL_S = 0.25
+
+_COUNTER_NAMES = ("saved_token_count", "token_conflict_count", "stall_count")
+
+CompletionCallback = Callable[[StreamError | None], None]
+
+
+class StreamManager:
+    """No listener or callback is called before the method that received it has returned."""
+
+    def __init__(
+        self, environment: Environment, context: NodeContext, tokenizer: Tokenizer, generator: TokenGenerator
+    ) -> None:
+        self._environment = environment
+        self._services = StreamServices(environment, context, tokenizer, generator)
+        self._committer = self._services.committer
+        self._streams: dict[str, ActiveStream] = {}
+        self._migration_callbacks: dict[str, list[CompletionCallback]] = {}
+        RetentionSweeper(environment, context.scenario.service.retention_s)
+        environment.call_at(environment.now, self._check_timeouts)
+
+    @property
+    def is_store_reachable(self) -> bool:
+        return self._committer.is_store_reachable
+
+    def create_stream(self, request: StreamRequest, listener: StreamListener) -> Cancellable:
+        """Start a stream, or replay the one that has the same Idempotency-Key. Cancel to disconnect."""
+        connection = StreamConnection(listener, starting_after=-1)
+        StreamCreation(self._services, self, request, connection).start()
+        return connection
+
+    def resume_stream(
+        self, stream_id: str, scope: str, starting_after: int, listener: StreamListener
+    ) -> Cancellable:
+        """Replay the saved tokens after starting_after (-1 for all), and continue. Cancel to disconnect."""
+        connection = StreamConnection(listener, starting_after)
+        Replay(self._services, self, _sanitize_stream_id(stream_id), scope, connection).read_page()
+        return connection
+
+    def delete_stream(self, stream_id: str, scope: str, callback: CompletionCallback) -> None:
+        """End the stream at every station. No token is saved after the callback receives None."""
+        entries = StreamEntries(_sanitize_stream_id(stream_id))
+
+        def cancel_stream(result: TransactionResult) -> None:
+            try:
+                record = entries.decode_record(result.values)
+            except DamagedValueError as error:
+                callback(report_exception(error))
+                return
+            if record is None or record.request.scope != scope:
+                callback(STREAM_NOT_FOUND)
+            else:
+                self._committer.submit_transaction(entries.build_cancel(), finish_connections, callback)
+
+        def finish_connections(_: TransactionResult) -> None:
+            if stream_id in self._streams:
+                self._streams[stream_id].read_from_store()
+            callback(None)
+
+        self._committer.submit_transaction(entries.build_read_request(), cancel_stream, callback)
+
+    def get_status(self) -> dict[str, Any]:
+        return {
+            "stream_count": len(self._streams),
+            "connection_count": sum(len(stream.connections) for stream in self._streams.values()),
+            "is_store_reachable": self.is_store_reachable,
+            "store_request_count": self._committer.request_count,
+            "store_failure_count": self._committer.failed_request_count,
+            **{name: self._services.counters[name] for name in _COUNTER_NAMES},
+        }
+
+    def get_active_stream(self, stream_id: str, record: StreamRecord) -> ActiveStream:
+        """Return the stream that this station's connections share. The caller must add a connection."""
+        if stream_id not in self._streams:
+            self._streams[stream_id] = ActiveStream(self._services, stream_id, record, self._streams.pop)
+        return self._streams[stream_id]
+
+    def migrate_stream(
+        self, entries: StreamEntries, saved_request: bytes, record: StreamRecord, callback: CompletionCallback
+    ) -> None:
+        """Rewrite a stream of format 1, once for all replays that wait for it."""
+        if entries.stream_id not in self._migration_callbacks:
+            handle_end = partial(self._finish_migration, entries.stream_id)
+            FormatMigration(self._services, entries, saved_request, record, handle_end)
+        self._migration_callbacks.setdefault(entries.stream_id, []).append(callback)
+
+    def _finish_migration(self, stream_id: str, error: StreamError | None) -> None:
+        for callback in self._migration_callbacks.pop(stream_id):
+            callback(error)
+
+    def _check_timeouts(self) -> None:
+        self._environment.call_at(self._environment.now + TIMEOUT_CHECK_INTERVAL_S, self._check_timeouts)
+        self._services.reads.check_timeouts()
+        self._committer.check_timeouts()
+        for stream in list(self._streams.values()):
+            stream.check_timeouts()
+
+
+def _sanitize_stream_id(stream_id: str) -> str:
+    """Map a client's malformed id to an id that no stream has."""
+    return stream_id if re.fullmatch(STREAM_ID_PATTERN, stream_id) else MALFORMED_STREAM_ID

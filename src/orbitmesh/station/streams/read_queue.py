@@ -1,0 +1,85 @@
+"""Bounds the reads of saved tokens that each API key has in flight."""
+
+from collections import defaultdict, deque
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from functools import partial
+from typing import TypeVar
+
+from orbitmesh.protocol.environment import Environment
+from orbitmesh.protocol.streams import StreamError
+from orbitmesh.protocol.transactions import Transaction, TransactionResult
+from orbitmesh.station.streams.group_commit import OPERATION_TIMEOUT_S, STORE_UNAVAILABLE, GroupCommitter
+
+MAX_READS_PER_SCOPE = 8
+
+_OVERLOADED = StreamError("overloaded", "This API key has too many replays in progress. Retry later.")
+
+Outcome = TypeVar("Outcome")
+
+
+@dataclass(frozen=True)
+class _Read:
+    transaction: Transaction
+    handle_result: Callable[[TransactionResult], None]
+    handle_error: Callable[[StreamError], None]
+    deadline: float
+
+
+@dataclass
+class _ScopeReads:
+    later_pages: deque[_Read] = field(default_factory=deque)
+    first_pages: deque[_Read] = field(default_factory=deque)
+    in_flight_count: int = 0
+
+
+class ReadQueue:
+    """Later pages go first, so that an overload refuses new replays instead of ending running ones."""
+
+    def __init__(self, environment: Environment, committer: GroupCommitter) -> None:
+        self._environment = environment
+        self._committer = committer
+        self._scopes: defaultdict[str, _ScopeReads] = defaultdict(_ScopeReads)
+
+    def submit_read(
+        self,
+        scope: str,
+        transaction: Transaction,
+        handle_result: Callable[[TransactionResult], None],
+        handle_error: Callable[[StreamError], None],
+        is_first_page: bool = False,
+    ) -> None:
+        """Call one handler within OPERATION_TIMEOUT_S, which includes the wait in the queue."""
+        reads = self._scopes[scope]
+        read = _Read(transaction, handle_result, handle_error, self._environment.now + OPERATION_TIMEOUT_S)
+        (reads.first_pages if is_first_page else reads.later_pages).append(read)
+        self._start_reads(reads)
+
+    def check_timeouts(self) -> None:
+        for reads in list(self._scopes.values()):
+            for queue in (reads.later_pages, reads.first_pages):
+                while queue and queue[0].deadline <= self._environment.now:
+                    self._report_timeout(queue.popleft(), STORE_UNAVAILABLE)
+
+    def _start_reads(self, reads: _ScopeReads) -> None:
+        while reads.in_flight_count < MAX_READS_PER_SCOPE and (
+            queue := reads.later_pages or reads.first_pages
+        ):
+            read = queue.popleft()
+            reads.in_flight_count += 1
+            self._committer.submit_transaction(
+                read.transaction,
+                partial(self._finish_read, reads, read.handle_result),
+                partial(self._finish_read, reads, partial(self._report_timeout, read)),
+                read.deadline,
+            )
+
+    def _finish_read(
+        self, reads: _ScopeReads, handle_outcome: Callable[[Outcome], None], outcome: Outcome
+    ) -> None:
+        reads.in_flight_count -= 1
+        handle_outcome(outcome)
+        self._start_reads(reads)
+
+    def _report_timeout(self, read: _Read, error: StreamError) -> None:
+        read.handle_error(_OVERLOADED if self._committer.is_store_reachable else error)

@@ -1,0 +1,68 @@
+"""What the streams of one station share."""
+
+from collections import Counter
+from collections.abc import Sequence
+from functools import cached_property
+from typing import Protocol
+
+import tokenizers
+
+from orbitmesh.model.tokenizer import Tokenizer
+from orbitmesh.protocol.context import NodeContext
+from orbitmesh.protocol.environment import Environment
+from orbitmesh.protocol.streams import FinishReason, GenerationListener, StreamRequest
+from orbitmesh.station.reply_text import ReplyDecoder
+from orbitmesh.station.streams.format_1_text import Format1Decoder
+from orbitmesh.station.streams.group_commit import GroupCommitter
+from orbitmesh.station.streams.read_queue import ReadQueue
+from orbitmesh.station.streams.records import StreamRecord
+from orbitmesh.station.streams.retention import get_lease_end
+
+
+class GenerationHandle(Protocol):
+    def confirm_saved(self, token_count: int) -> None: ...
+
+    def stop(self) -> None: ...
+
+
+class TokenGenerator(Protocol):
+    def start_generation(
+        self,
+        stream_id: str,
+        request: StreamRequest,
+        generated_token_ids: Sequence[int],
+        listener: GenerationListener,
+    ) -> GenerationHandle: ...
+
+
+class TextDecoder(Protocol):
+    held_text: str
+
+    def add_token(self, token_id: int) -> tuple[str, FinishReason | None]: ...
+
+
+class StreamServices:
+    def __init__(
+        self, environment: Environment, context: NodeContext, tokenizer: Tokenizer, generator: TokenGenerator
+    ) -> None:
+        self.environment = environment
+        self.identity = context.model_identity
+        self.generator = generator
+        self.committer = GroupCommitter(environment)
+        self.reads = ReadQueue(environment, self.committer)
+        self.counters: Counter[str] = Counter()
+        self._context = context
+        self._tokenizer = tokenizer
+
+    def get_lease_end(self) -> int:
+        return get_lease_end(self.environment.wall_time, self._context.scenario.emulation.time_scale)
+
+    def create_decoder(self, record: StreamRecord) -> TextDecoder:
+        eos_token_ids = self._context.model.eos_token_ids
+        if record.has_format_1_text:
+            return Format1Decoder(record.request, self._format_1_tokenizer, eos_token_ids)
+        return ReplyDecoder(record.request, self._tokenizer, eos_token_ids)
+
+    @cached_property
+    def _format_1_tokenizer(self) -> tokenizers.Tokenizer:
+        return tokenizers.Tokenizer.from_str(self.identity.tokenizer_definition)

@@ -1,0 +1,117 @@
+"""Replays read only what they send, no faster than their clients, and within their API key's share."""
+
+import pytest
+
+from tests.support.stream_cluster import FakeStation, StreamCluster, create_request
+
+TOKEN_COUNT = 2000
+
+
+@pytest.fixture
+def cluster():
+    cluster = StreamCluster()
+    cluster.reply_token_ids = [97 + number % 26 for number in range(TOKEN_COUNT + 5)]
+    return cluster
+
+
+@pytest.fixture
+def station(cluster):
+    station = FakeStation(cluster)
+    station.token_time_s = 0.002
+    return station
+
+
+@pytest.fixture
+def finished(cluster, station):
+    client = station.create_stream(create_request(TOKEN_COUNT, return_trace=True))
+    cluster.run_for(6)
+    assert client.ending == ("length", TOKEN_COUNT)
+    return client
+
+
+def record_token_reads(cluster):
+    """Return a list that receives the number of tokens read by each further store request."""
+    counts, execute = [], cluster.store.execute
+
+    def execute_and_count(transactions):
+        results = execute(transactions)
+        if transactions in cluster.requests[-64:]:
+            counts.append(sum("/tokens/" in key for result in results for key in result.values))
+        return results
+
+    cluster.store.execute = execute_and_count
+    return counts
+
+
+def test_resume_reads_only_the_tokens_from_its_position(cluster, station, finished):
+    counts = record_token_reads(cluster)
+    clients = [station.resume_stream(finished.stream_id, TOKEN_COUNT - 2) for _ in range(300)]
+    cluster.run_for(3)
+    assert all(
+        (client.tokens, client.ending) == (finished.tokens[-1:], finished.ending) for client in clients
+    )
+    assert sum(counts) == 2 * 300
+
+
+@pytest.mark.parametrize("return_trace", [False, True])
+@pytest.mark.parametrize("token_count", [127, 128, 129, 255, 639, 640])
+@pytest.mark.parametrize("ending", ["length", "cancelled", "suspended"])
+def test_replay_is_whole_at_page_boundaries(cluster, station, return_trace, token_count, ending):
+    max_tokens = token_count + (0 if ending == "length" else 3)
+    station.token_time_s = 0.1
+    first = station.create_stream(create_request(max_tokens, return_trace=return_trace))
+    cluster.run_for(0.16 + 0.1 * token_count)
+    if ending != "length":
+        first.disconnect()
+    if ending == "cancelled":
+        station.streams.delete_stream(first.stream_id, "", lambda _: None)
+        cluster.run_for(1)
+    second = station.resume_stream(first.stream_id)
+    cluster.run_for(3)
+    assert second.tokens[:token_count] == first.tokens
+    assert second.ending == (("cancelled", token_count) if ending == "cancelled" else ("length", max_tokens))
+    assert len(second.tokens) == second.ending[1]
+
+
+def test_unread_replay_holds_one_page(cluster, station, finished):
+    client = station.resume_stream(finished.stream_id)
+    client.is_reading = False
+    cluster.run_for(30)
+    assert 0 < len(client.tokens) <= 128
+    client.is_reading = True
+    client.read_next_page()
+    cluster.run_for(1)
+    assert (client.tokens, client.ending) == (finished.tokens, finished.ending)
+
+
+def test_concurrent_resumes_of_a_suspended_stream_load_it_once(cluster, station):
+    first = station.create_stream(create_request(TOKEN_COUNT))
+    cluster.run_for(4)
+    first.disconnect()
+    cluster.run_for(1)
+    saved_count = len(cluster.read_keys(f"streams/{first.stream_id}/tokens/"))
+    station.prefill_s = 3
+    counts = record_token_reads(cluster)
+    clients = [station.resume_stream(first.stream_id, saved_count - 1) for _ in range(100)]
+    cluster.run_for(5)
+    assert {client.ending for client in clients} == {("length", TOKEN_COUNT)}
+    assert sum(counts) < saved_count + 2 * len(clients)
+
+
+def test_flood_of_replays_is_bounded_and_delays_no_other_key(cluster, station, finished):
+    other = station.create_stream(create_request(scope="other"))
+    cluster.run_for(1)
+    counts = record_token_reads(cluster)
+    flood = [station.resume_stream(finished.stream_id, TOKEN_COUNT - 200) for _ in range(700)]
+    for client in flood:
+        client.handle_token = lambda *_: None
+    cluster.run_for(0.5)
+    replay = station.resume_stream(other.stream_id, scope="other")
+    cluster.run_for(0.06)
+    assert replay.ending == other.ending
+    cluster.run_for(9)
+    assert max(counts) <= 8 * 128 + 10
+    assert {(client.stream_id, client.ending) for client in flood} == {
+        (finished.stream_id, finished.ending),
+        (None, "overloaded"),
+    }

@@ -1,0 +1,226 @@
+"""Streams whose saved entries are damaged, lost, refused or still in use."""
+
+import logging
+
+import msgspec
+import pytest
+
+from orbitmesh.protocol.transactions import Transaction
+from tests.support.stream_cluster import REPLY, ByteTokenizer, FakeStation, StreamCluster, create_request
+
+KEYED_REQUEST = create_request(max_tokens=3, idempotency_key="key", body_digest="body")
+OTHER_BODY_REQUEST = msgspec.structs.replace(KEYED_REQUEST, body_digest="other")
+
+
+@pytest.fixture
+def cluster():
+    return StreamCluster(retention_s=100)
+
+
+@pytest.fixture
+def station(cluster):
+    return FakeStation(cluster)
+
+
+def flip_bit(value, index):
+    return (int.from_bytes(value) ^ (1 << index)).to_bytes(len(value))
+
+
+@pytest.mark.parametrize("entry", ["/request", "/status", "/tokens/00000001", "idempotency/"])
+def test_every_flipped_bit_is_detected(entry, caplog):
+    cluster = StreamCluster()
+    station = FakeStation(cluster)
+    caplog.set_level(logging.CRITICAL)
+    station.create_stream(KEYED_REQUEST)
+    cluster.run_for(2)
+    ((key, value),) = [item for item in cluster.read_values("").items() if entry in item[0]]
+    for index in range(8 * len(value)):
+        cluster.store.execute([Transaction(writes={key: flip_bit(value, index)})])
+        client = station.create_stream(KEYED_REQUEST)
+        cluster.run_for(0.17)
+        assert (client.tokens, client.ending) == ([], "stream_damaged")
+
+
+@pytest.mark.parametrize("damage", ["version", "gap", "moved"])
+def test_unreadable_stream_is_refused(cluster, station, damage):
+    first = station.create_stream(create_request())
+    cluster.run_for(5)
+    prefix = f"streams/{first.stream_id}/"
+    key, next_key = prefix + "tokens/00000003", prefix + "tokens/00000004"
+    transactions = {
+        "version": Transaction(writes={prefix + "request": msgspec.msgpack.encode({"format_version": 3})}),
+        "gap": Transaction(delete_prefixes=(key,)),
+        "moved": Transaction(writes={key: cluster.read_values(next_key)[next_key]}),
+    }
+    cluster.store.execute([transactions[damage]])
+    second = station.resume_stream(first.stream_id)
+    cluster.run_for(1)
+    assert (second.tokens, second.ending) == ([], "stream_damaged")
+
+
+def test_damaged_token_before_starting_after_is_not_given_to_the_generator(cluster, station):
+    first = station.create_stream(create_request())
+    cluster.run_for(1.5)
+    first.disconnect()
+    key = f"streams/{first.stream_id}/tokens/00000001"
+    value = cluster.read_values(key)[key].replace(b"\x01h", b"\x01i")
+    cluster.store.execute([Transaction(writes={key: value})])
+    second = station.resume_stream(first.stream_id, starting_after=5)
+    cluster.run_for(5)
+    assert (second.ending, len(station.generations)) == ("stream_damaged", 1)
+
+
+@pytest.mark.parametrize("damage", ["lease", "retention_value", "retention_key"])
+def test_damaged_retention_entries_delete_nothing_early_and_stop_no_sweep(cluster, station, damage):
+    station.prefill_s = 200
+    client = station.create_stream(create_request(max_tokens=1))
+    cluster.run_for(201)
+    (retention_key,) = cluster.read_keys("retention/")
+    writes = {
+        "lease": {f"streams/{client.stream_id}/active": b"\x00"},
+        "retention_value": {retention_key: b"streams/"},
+        "retention_key": {"retention/0000x": b"streams/"},
+    }
+    cluster.store.execute([Transaction(writes=writes[damage])])
+    cluster.run_for(90)
+    later = station.create_stream(create_request(max_tokens=1))
+    assert cluster.read_keys(f"streams/{client.stream_id}/tokens/")
+    cluster.run_for(210)
+    assert later.ending == ("length", 1)
+    assert all(later.stream_id in key for key in cluster.read_stream_keys())
+
+
+@pytest.mark.parametrize("lost_count", [1, 3])
+def test_token_is_not_saved_after_the_store_has_lost_its_predecessor(cluster, station, lost_count):
+    client = station.create_stream(create_request(max_tokens=50))
+    cluster.run_for(1.1)
+    keys = cluster.read_keys(f"streams/{client.stream_id}/tokens/")
+    cluster.store.execute([Transaction(delete_prefixes=tuple(keys[-lost_count:]))])
+    cluster.run_for(20)
+    assert (len(client.tokens), client.ending) == (len(keys), "stream_damaged")
+    assert cluster.read_keys(f"streams/{client.stream_id}/tokens/") == keys[:-lost_count]
+
+
+@pytest.mark.parametrize("time_scale", [0.1, 1, 6, 100])
+@pytest.mark.parametrize("prefill_s", [0.2, 100])
+def test_retention_never_deletes_a_running_stream(time_scale, prefill_s):
+    cluster = StreamCluster(retention_s=1, time_scale=time_scale)
+    station = FakeStation(cluster)
+    station.prefill_s, station.token_time_s = prefill_s, 2
+    client = station.create_stream(create_request(max_tokens=200))
+    cluster.run_for(900)
+    assert client.ending == ("length", 200)
+    assert cluster.read_stream_keys() == []
+
+
+@pytest.mark.parametrize("is_remote", [False, True])
+def test_delete_releases_the_text_held_for_a_stop_string(cluster, station, is_remote):
+    first = station.create_stream(create_request(max_tokens=50, stop=("quick!",)))
+    cluster.run_for(1.5)
+    (FakeStation(cluster) if is_remote else station).streams.delete_stream(
+        first.stream_id, "", lambda _: None
+    )
+    cluster.run_for(3)
+    second = station.resume_stream(first.stream_id, starting_after=6)
+    cluster.run_for(1)
+    assert first.ending == second.ending == ("cancelled", 7)
+    assert ("".join(first.texts), first.held_text, second.held_text) == ("The ", "qui", "qui")
+
+
+@pytest.mark.parametrize("late_delay_s", [None, 0.025, 5, 12])
+@pytest.mark.parametrize("outage_start_s", [0, 0.04])
+def test_request_refused_during_a_store_outage_leaves_its_idempotency_key_free(
+    cluster, station, outage_start_s, late_delay_s
+):
+    """The outage hits the save of the request, or the claim of its key. Either may apply late."""
+    cluster.draw_store_behavior = lambda: (
+        (late_delay_s, None) if outage_start_s <= cluster.now < 20 else (0.025, 0.05)
+    )
+    refused = station.create_stream(KEYED_REQUEST)
+    cluster.run_for(24)
+    retry = FakeStation(cluster).create_stream(OTHER_BODY_REQUEST)
+    cluster.run_for(20)
+    repetition = station.create_stream(OTHER_BODY_REQUEST)
+    cluster.run_for(1)
+    assert (refused.stream_id, refused.ending) == (None, "store_unavailable")
+    assert retry.ending == ("length", 3)
+    assert repetition.stream_id == retry.stream_id
+
+
+def test_idempotency_key_is_free_if_the_station_dies_after_the_refusal(cluster, station):
+    healthy_behavior, cluster.draw_store_behavior = cluster.draw_store_behavior, lambda: (9, None)
+    refused = station.create_stream(KEYED_REQUEST)
+    cluster.run_for(8.5)
+    station.is_running, cluster.draw_store_behavior = False, healthy_behavior
+    cluster.run_for(1)
+    retry = FakeStation(cluster).create_stream(OTHER_BODY_REQUEST)
+    cluster.run_for(2)
+    assert (refused.ending, retry.ending) == ("store_unavailable", ("length", 3))
+
+
+def test_saved_text_stands_when_the_decoder_changes(cluster, station):
+    class UppercaseTokenizer(ByteTokenizer):
+        def create_decoder(self, *arguments):
+            decoder = super().create_decoder(*arguments)
+            add_token = decoder.add_token
+            decoder.add_token = lambda token_id: add_token(token_id).upper()
+            return decoder
+
+    first = station.create_stream(create_request(max_tokens=12, stop=("HE", "quit")))
+    cluster.run_for(1.3)
+    first.disconnect()
+    second = FakeStation(cluster, tokenizer=UppercaseTokenizer()).resume_stream(first.stream_id)
+    cluster.run_for(5)
+    assert ("".join(second.texts), second.ending) == ("The quICK BR", ("length", 12))
+
+
+def test_state_digests_are_compared_only_within_one_arithmetic_version(cluster, station, monkeypatch):
+    station.token_time_s = 0.001
+    first = station.create_stream(create_request())
+    cluster.run_for(0.1)
+    upgraded_station = FakeStation(cluster, node_id=2)
+    upgraded_station.digest_suffix, upgraded_station.prefill_s = "-new", 0.5
+    second = upgraded_station.resume_stream(first.stream_id)
+    cluster.run_for(0.1035)
+    first.disconnect()
+    cluster.run_for(0.2)
+    monkeypatch.setattr("orbitmesh.station.streams.active_stream.ARITHMETIC_VERSION", 1000)
+    cluster.run_for(5)
+    assert second.ending == ("length", 10)
+    assert (second.tokens[0].state_digest, second.tokens[-1].state_digest) == ("digest-0", "digest-9-new")
+
+
+@pytest.mark.parametrize("source", ["decoder", "listener", "generator"])
+def test_exception_ends_only_its_own_stream(cluster, source, caplog):
+    prompt = "private text"
+
+    def raise_error(*_):
+        raise ValueError(prompt)
+
+    class FailingTokenizer(ByteTokenizer):
+        is_failing = False
+
+        def create_decoder(self, *arguments):
+            decoder = super().create_decoder(*arguments)
+            if self.is_failing:
+                decoder.add_token = raise_error
+            return decoder
+
+    tokenizer = FailingTokenizer()
+    station = FakeStation(cluster, tokenizer=tokenizer)
+    bystander = station.create_stream(create_request(max_tokens=20))
+    suspended = station.create_stream(create_request())
+    cluster.run_for(0.5)
+    suspended.disconnect()
+    tokenizer.is_failing = source == "decoder"
+    if source == "generator":
+        station.start_generation = raise_error
+    clients = [station.create_stream(create_request()), station.resume_stream(suspended.stream_id)]
+    if source == "listener":
+        for client in clients:
+            client.handle_token = raise_error
+    cluster.run_for(5)
+    assert [client.ending for client in clients] == ["internal_error"] * 2
+    assert "".join(bystander.texts) == REPLY[:20]
+    assert all(generation.is_stopped for generation in station.generations)
+    assert "ValueError" in caplog.text and prompt not in caplog.text

@@ -1,0 +1,115 @@
+"""Streams that release 0.1.0 saved replay with the same chunks, and continue."""
+
+import itertools
+from contextlib import closing
+
+import httpx
+import pytest
+import tokenizers
+
+from orbitmesh.model.checkpoint import load_checkpoint
+from orbitmesh.model.identity import ModelIdentity
+from orbitmesh.model.reference import ReferenceDecoder
+from orbitmesh.protocol.transactions import Transaction
+from orbitmesh.station.streams.format_1_text import Format1Decoder
+from orbitmesh.store.sqlite import SqliteStore
+from tests.support.api_requests import parse_events
+from tests.support.cluster import start_cluster
+from tests.support.released_streams import ENTRIES, MODEL_DIRECTORY, STREAMS
+from tests.support.stream_cluster import FakeStation, StreamCluster, create_request
+
+
+@pytest.fixture(scope="module")
+def model():
+    return load_checkpoint(MODEL_DIRECTORY)
+
+
+@pytest.fixture
+def cluster():
+    cluster = StreamCluster(retention_s=1e10)
+    cluster.store.execute([Transaction(writes=ENTRIES)])
+    return cluster
+
+
+def create_station(cluster, model):
+    return FakeStation(cluster, identity=model.identity, tokenizer=model.tokenizer, eos_token_id=2)
+
+
+def get_stream_id(name):
+    return STREAMS[name]["id"].partition("-")[2]
+
+
+def get_texts(chunks):
+    return [chunk["choices"][0]["text"] for chunk in chunks]
+
+
+@pytest.mark.parametrize("interruption_s", [0.06, 0.11, 0.16, 0.21])
+def test_interrupted_and_racing_migrations_give_the_same_text(cluster, model, interruption_s):
+    stream_id = get_stream_id("long")
+    killed_station = create_station(cluster, model)
+    killed_station.resume_stream(stream_id)
+    cluster.run_for(interruption_s)
+    killed_station.is_running = False
+    clients = []
+    for station in [create_station(cluster, model) for _ in range(3)]:
+        clients += [station.resume_stream(stream_id) for _ in range(2)]
+        cluster.run_for(0.04)
+    cluster.run_for(1)
+    for client in clients:
+        assert (client.texts, client.ending) == (get_texts(STREAMS["long"]["chunks"]), ("length", 140))
+
+
+def test_stream_of_another_model_is_refused_and_not_rewritten(cluster):
+    client = FakeStation(cluster, identity=ModelIdentity("other", "other")).resume_stream(
+        get_stream_id("eos")
+    )
+    cluster.run_for(1)
+    assert client.ending == "model_changed"
+    assert cluster.read_values("").items() >= ENTRIES.items()
+
+
+def test_old_streams_expire_whether_or_not_they_were_migrated(cluster, model):
+    create_station(cluster, model).resume_stream(get_stream_id("eos"))
+    cluster.run_for(1)
+    cluster.retention_s = 1
+    create_station(cluster, model)
+    cluster.run_for(30)
+    assert cluster.read_stream_keys() == []
+
+
+def test_invalid_byte_that_crashed_the_old_decoder_becomes_a_replacement_character(model):
+    tokenizer = tokenizers.Tokenizer.from_str(model.identity.tokenizer_definition)
+    pieces = ["▁red", "<0xE6>", "<0xB9>", "<0x96>", "<0x80>", "▁river", "▁lake"]
+    decoder = Format1Decoder(create_request(), tokenizer, ())
+    texts = [decoder.add_token(tokenizer.token_to_id(piece))[0] for piece in pieces]
+    assert texts == ["red", "", "", "湖", "", "\ufffd river", " lake"]
+
+
+def test_cluster_replays_and_continues_the_old_streams(model, tmp_path):
+    path = tmp_path / "state/store-0/store.sqlite"
+    with closing(SqliteStore(path)) as store:
+        store.execute([Transaction(writes=ENTRIES)])
+    (tmp_path / "state/lock").touch()
+    with start_cluster(tmp_path, MODEL_DIRECTORY, "--set", "service.retention_s=1e10") as cluster:
+        check_old_streams(model, STREAMS, cluster.station_urls)
+
+
+def check_old_streams(model, streams, station_urls):
+    for (name, stream), url in zip(streams.items(), itertools.cycle(station_urls)):
+        expected_chunks, body = stream["chunks"], stream["body"]
+        resume = httpx.get(f"{url}{stream['path']}/{stream['id']}?stream=true", timeout=60)
+        repetition = httpx.post(
+            url + stream["path"], json=body, headers={"Idempotency-Key": name}, timeout=60
+        )
+        *chunks, done = parse_events(resume.text)
+        assert (done, parse_events(repetition.text)) == ("[DONE]", [*chunks, done])
+        if name == "cancelled":
+            assert get_texts(chunks)[-1] == " moon moon"
+            chunks[-1]["choices"][0]["text"] = ""  # Release 0.1.0 dropped the held text.
+        for chunk, expected_chunk in zip(chunks, expected_chunks, strict=name != "suspended"):
+            assert chunk.items() >= expected_chunk.items()
+        if name == "suspended":
+            token_ids = [chunk["choices"][0]["token_ids"][0] for chunk in chunks]
+            assert token_ids == ReferenceDecoder(model).decode(body["prompt"], 60, True).token_ids
+            tokenizer = tokenizers.Tokenizer.from_str(model.identity.tokenizer_definition)
+            assert "".join(get_texts(chunks[:20])) == tokenizer.decode(token_ids[:20], False)

@@ -1,0 +1,13 @@
+"""The streams that release 0.1.0 saved, and what its clients received."""
+
+import base64
+import gzip
+import json
+from pathlib import Path
+
+_DIRECTORY = Path(__file__).parents[1] / "data/release-0.1.0"
+_FIXTURE = json.loads(gzip.decompress((_DIRECTORY / "streams.json.gz").read_bytes()))
+
+MODEL_DIRECTORY = _DIRECTORY / "model"
+ENTRIES = {key: base64.b64decode(value) for key, value in _FIXTURE["entries"].items()}
+STREAMS = _FIXTURE["streams"]
