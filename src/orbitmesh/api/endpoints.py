@@ -127,7 +127,8 @@ class Endpoints:
         self._next_metrics = None
         start_time, start_cpu_time = time.monotonic(), time.thread_time()
         status = self._enter_node(self._station.get_status)
-        text = self.metrics.render_text({**status, "is_ready": self._enter_node(self._station.can_serve)})
+        is_ready = self._enter_node(self._station.find_unavailable_reason) is None
+        text = self.metrics.render_text({**status, "is_ready": is_ready})
         self._next_metrics_time = (
             start_time + (time.thread_time() - start_cpu_time) / limits.MAX_METRICS_TIME_SHARE
         )
