@@ -69,6 +69,12 @@ def test_truncated_or_missing_file(directory, name):
     assert_rejected(directory, name)
 
 
+@pytest.mark.parametrize("name", ["tokenizer_config.json", "special_tokens_map.json", "chat_template.jinja"])
+def test_damaged_tokenizer_file_is_named(directory, name):
+    (directory / name).write_bytes(b"{\xff")
+    assert_rejected(directory, f"{name} is unreadable")
+
+
 @pytest.mark.parametrize(
     ("tensor", "expected_text"),
     [(np.full(64, np.nan, np.float32), "NaN"), (np.ones(64, np.int8), "dtype I8")],

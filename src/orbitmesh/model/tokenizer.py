@@ -1,5 +1,6 @@
 """A checkpoint's tokenizer and chat template, as `transformers` loads and renders them."""
 
+import json
 import os
 import re
 from collections.abc import Iterable, Mapping, Sequence
@@ -12,6 +13,12 @@ from orbitmesh.errors import UsageError
 from orbitmesh.model.files import report_file_errors
 from orbitmesh.model.token_text import IncrementalDecoder, TokenBytes
 
+OPTIONAL_FILE_NAMES = [
+    "tokenizer_config.json",
+    "special_tokens_map.json",
+    "added_tokens.json",
+    "chat_template.jinja",
+]
 MARKER_CHARACTERS = "\U000f0000\U000f0001"
 """transformers puts these private-use characters around a control token that it must encode as text."""
 
@@ -127,6 +134,7 @@ def _load_tokenizer(directory: Path) -> Any:
     # AutoTokenizer selects this class for both architectures, but imports PyTorch if it is installed.
     from transformers import TokenizersBackend
 
+    _check_files(directory)
     # The tokenizers library raises a plain Exception for a malformed file.
     with report_file_errors(directory / "tokenizer.json", Exception):
         tokenizer: Any = TokenizersBackend.from_pretrained(directory, local_files_only=True)
@@ -145,6 +153,16 @@ def _load_tokenizer(directory: Path) -> Any:
                 f"{key} = {tokenizer.init_kwargs[key]!r} is not implemented; remove the key"
             )
     return tokenizer
+
+
+def _check_files(directory: Path) -> None:
+    """Name an unreadable file, which the errors of transformers do not."""
+    optional_paths = filter(Path.exists, map(directory.joinpath, OPTIONAL_FILE_NAMES))
+    for path in [directory / "tokenizer.json", *optional_paths]:
+        with report_file_errors(path, ValueError):
+            text = path.read_text(encoding="utf-8")
+            if path.suffix == ".json":
+                json.loads(text)
 
 
 def _find_control_tokens(tokenizer: Any) -> dict[int, AddedToken]:
