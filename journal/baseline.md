@@ -1,6 +1,6 @@
 # The baseline
 
-The tag `baseline` is commit `cf38af95447e1902e1fc62dd0e48b470267ba4c3`, the first that completed the main job.
+The baseline is commit `cf38af95447e1902e1fc62dd0e48b470267ba4c3`, the first that completed the main job.
 Earlier commits had the whole system but collapsed under its load ([host-cost.md](host-cost.md)). The baseline
 therefore already has sharded pairs, the overlap and the mypyc build. The gains of those are in their own entries.
 

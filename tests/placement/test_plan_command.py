@@ -35,6 +35,20 @@ def test_json_has_drains_for_the_lanes_without_pair_links(tiny_model_directory: 
     assert report["roofline_token_time_s"] < report["median_token_time_s"] < report["board_time_s"]
 
 
+def test_token_time_percentiles_rise_with_link_failures(tiny_model_directory: Path) -> None:
+    forecasts = [
+        json.loads(
+            run_command(tiny_model_directory, "--json", f"--set=links.failure_probability={probability}")
+        )["with_failures"]
+        for probability in (0, 0.05, 0.5)
+    ]
+    for key in ("p50_token_time_s", "p99_token_time_s", "cut_share"):
+        assert forecasts[0][key] <= forecasts[1][key] < forecasts[2][key], key
+    assert forecasts[0]["cut_share"] == 0
+    assert forecasts[0]["p99_token_time_s"] < forecasts[1]["p99_token_time_s"]
+    assert f"p99 {forecasts[1]['p99_token_time_s'] * 1e3:.0f} ms" in run_command(tiny_model_directory)
+
+
 def test_unknown_lane_is_a_usage_error(tiny_model_directory: Path) -> None:
     with pytest.raises(UsageError, match="--lane 999 does not exist"):
         run_command(tiny_model_directory, "--lane=999")

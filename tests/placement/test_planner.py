@@ -156,14 +156,14 @@ def test_spacemoe_gives_frequent_experts_the_nearest_satellites_of_the_subnet() 
     inputs = create_inputs("lumara")
     (lane,) = inputs.create_plan("spacemoe")
     all_hosts = [host for layer in lane.expert_hosts for hosts in layer for host in hosts]
-    assert len(set(all_hosts) - lane.stage_indexes.keys()) == 2 * 32 * 8
+    assert len(set(all_hosts)) == 2 * 32 * 8
     assert (lane.decode_mode, lane.stages[-1].first_step) == ("primary", 65)
     for layer, index in enumerate(lane.layer_stage_indexes):
         gateway = lane.stages[index].members[0]
         order = (-inputs.activations[layer].diagonal()).argsort(kind="stable")
         hosts = [lane.expert_hosts[layer][expert][0] for expert in order]
         assert {satellite % 32 for satellite in (gateway, *hosts)} == {layer}
-        assert hosts == sorted(hosts, key=lambda host: abs(host - gateway))
+        assert [abs(host - gateway) // 32 for host in hosts] == [1, 1, 2, 2, 3, 3, 4, 4]
 
 
 @pytest.mark.parametrize(

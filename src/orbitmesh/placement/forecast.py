@@ -3,11 +3,13 @@
 from dataclasses import dataclass
 from functools import lru_cache
 
+import numpy as np
+
 from orbitmesh.orbit.contact_plan import ContactPlan
 from orbitmesh.orbit.geometry import FloatArray
 from orbitmesh.orbit.link_graph import IntArray
 from orbitmesh.placement.activations import get_probabilities
-from orbitmesh.placement.paths import PathFinder
+from orbitmesh.placement.paths import BoolArray, PathFinder
 from orbitmesh.placement.plan import LanePlan
 from orbitmesh.placement.step_times import TYPICAL_CONTEXT_LENGTH, StepTimes
 from orbitmesh.placement.timing import LaneTiming
@@ -53,6 +55,15 @@ class LaneForecaster:
         )
         self._get_timing = lru_cache(_CACHED_PLAN_COUNT)(
             lambda plan: LaneTiming(plan, probabilities, costs.shape.top_k, has_overlap)
+        )
+
+    def sample_token_times(self, lane_plan: LanePlan, time: float, is_link_down: BoolArray) -> FloatArray:
+        """Return the token time for each row of is_link_down [sample, link]; inf if that cuts the lane."""
+        link_delays = np.where(is_link_down, np.inf, self._get_link_delays(time))
+        return (
+            self._get_timing(lane_plan)
+            .get_pass_times(StepTimes(self._costs), self._paths, link_delays)
+            .token_time_s
         )
 
     def estimate_lane(

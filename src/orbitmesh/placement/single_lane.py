@@ -1,6 +1,6 @@
 """The baselines with one lane, whose gateways send every expert's work to another satellite."""
 
-from itertools import pairwise
+from itertools import compress, pairwise
 
 import numpy as np
 
@@ -64,7 +64,12 @@ class SingleLanePlanner:
                 get_expert_layers(stage.first_step, stage.end_step)
             )
         loads = get_probabilities(shape, activations).diagonal(axis1=1, axis2=2)
-        return self._create_plan(stages, np.array(ranks), np.argsort(-loads, axis=1, kind="stable"))
+        # The paper has neither standbys nor a head stage, so their satellites stay free for experts.
+        ignored_bytes = self._ledger.used_bytes.copy()
+        ignored_bytes[[stage.members[0] for stage in compress(stages, is_gateway)]] = 0
+        return self._create_plan(
+            stages, np.array(ranks), np.argsort(-loads, axis=1, kind="stable"), ignored_bytes
+        )
 
     def create_random_plan(self) -> Plan:
         random, shape = np.random.default_rng(0), self._costs.shape
@@ -110,11 +115,18 @@ class SingleLanePlanner:
                 self._ledger.add_blocks(member, block_ids)
         return stages
 
-    def _create_plan(self, stages: tuple[Stage, ...], ranks: FloatArray, expert_orders: IntArray) -> Plan:
+    def _create_plan(
+        self,
+        stages: tuple[Stage, ...],
+        ranks: FloatArray,
+        expert_orders: IntArray,
+        ignored_bytes: FloatArray | float = 0.0,
+    ) -> Plan:
         """Give each expert one host, then a second in another plane where memory allows.
 
         ranks [layer, satellite] orders the hosts, and expert_orders [layer, index] the experts. The
         emptiest satellites come first, so experts share a satellite only when the shell is too small.
+        ignored_bytes [satellite] do not count for that order.
         """
         grid, shape = self._grid, self._costs.shape
         planes = np.arange(grid.satellite_count) // grid.slot_count
@@ -125,9 +137,13 @@ class SingleLanePlanner:
             for layer, expert_order in enumerate(expert_orders.tolist()):
                 for expert in expert_order:
                     replicas, block_id = hosts[layer][expert], steps.get_expert_block_id(layer, expert)
-                    used_bytes = np.where(np.isin(planes, planes[replicas]), np.inf, self._ledger.used_bytes)
+                    is_full = (
+                        self._ledger.used_bytes + self._costs.expert_bytes > self._costs.weight_capacity_bytes
+                    )
+                    is_excluded = is_full | np.isin(planes, planes[replicas])
+                    used_bytes = np.where(is_excluded, np.inf, self._ledger.used_bytes - ignored_bytes)
                     host = int(np.where(used_bytes == used_bytes.min(), ranks[layer], np.inf).argmin())
-                    if self._ledger.can_hold(host, {block_id}):
+                    if not is_excluded[host]:
                         self._ledger.add_blocks(host, {block_id})
                         replicas.append(host)
                     elif not replicas:

@@ -22,6 +22,8 @@ class StepTimes:
         self.attention_shard_s = (
             self.attention_s * math.ceil(shape.head_group_count / 2) / shape.head_group_count
         )
+        self.state_link_s = costs.get_transmission_time(costs.state_bytes)
+        self.row_link_s = costs.get_transmission_time(costs.kv_row_bytes)
         self.layer_s = self.attention_s + self.router_s + shape.top_k * self.expert_s
         self.pass_s = shape.layer_count * self.layer_s + self.head_s
 
@@ -35,7 +37,7 @@ def get_exchange_wait(work_s: float, delay_s: FloatArray, has_overlap: bool) -> 
 
 
 def get_chunk_time(costs: CostModel, chunk_size: int, position: int = TYPICAL_CONTEXT_LENGTH) -> float:
-    """Return the board time of chunk_size positions from position through all layers."""
+    """Return the board time of chunk_size positions from position through all layers, at the link's pace."""
     shape = costs.shape
     active_expert_count = shape.expert_count * (1 - (1 - shape.top_k / shape.expert_count) ** chunk_size)
     flops, bytes_read = costs.get_expert_work(1)
@@ -45,4 +47,4 @@ def get_chunk_time(costs: CostModel, chunk_size: int, position: int = TYPICAL_CO
         costs.get_router_work(chunk_size),
         experts_work,
     )
-    return shape.layer_count * sum(costs.get_duration(work) for work in works)
+    return shape.layer_count * max(sum(map(costs.get_duration, works)), costs.get_mirror_interval(chunk_size))

@@ -2,6 +2,7 @@
 
 from dataclasses import dataclass
 from itertools import groupby
+from math import ceil
 
 import numpy as np
 
@@ -17,6 +18,7 @@ from orbitmesh.scenario.costs import BYTES_PER_MB, CostModel
 from orbitmesh.scenario.settings import Scenario
 
 DRAIN_HORIZON_S = 900
+_FAILURE_SAMPLE_COUNT = 2048
 _DRAIN_INTERVAL_S = 15
 _DRAIN_SLOWDOWN = 1.05
 """A lane is listed as draining while its forecast exceeds the median lane's by this factor."""
@@ -39,6 +41,17 @@ class LaneSummary:
 
 
 @dataclass(frozen=True)
+class FailureForecast:
+    """One stream's token time on the lanes that are not draining, over seeded draws of link failures."""
+
+    failure_probability: float
+    cut_share: float
+    """The share of draws that cut a satellite of the lane off. The percentiles cover the other draws."""
+    p50_token_time_s: float | None
+    p99_token_time_s: float | None
+
+
+@dataclass(frozen=True)
 class PlanSummary:
     version: int
     time_s: float
@@ -47,6 +60,8 @@ class PlanSummary:
     weight_capacity_mb: float
     max_weight_mb: float
     median_token_time_s: float
+    """Without link failures."""
+    with_failures: FailureForecast
     board_time_s: float
     design_stream_count: int
     roofline_token_time_s: float
@@ -79,6 +94,9 @@ def summarize_plan(
     ]
     board_time_s = StepTimes(costs).pass_s
     loads = get_probabilities(costs.shape, activations).diagonal(axis1=1, axis2=2)
+    drains = _find_drains(plan, forecaster, start_s)
+    draining_lanes = {drain.lane for drain in drains if drain.start_s == start_s}
+    open_lanes = tuple(lane for lane in plan if lane.lane not in draining_lanes) or plan
     return PlanSummary(
         version=1,
         time_s=start_s,
@@ -87,14 +105,28 @@ def summarize_plan(
         weight_capacity_mb=scenario.board.weight_memory_mb,
         max_weight_mb=float(used_bytes.max()) / BYTES_PER_MB,
         median_token_time_s=float(np.median([lane.estimate.token_time_s for lane in lanes])),
+        with_failures=_forecast_failures(open_lanes, scenario, forecaster, len(contact_plan.links)),
         board_time_s=board_time_s,
         design_stream_count=round(STREAMS_PER_SATELLITE * satellite_count),
         roofline_token_time_s=STREAMS_PER_SATELLITE * board_time_s,
         roofline_tokens_per_s=satellite_count / board_time_s,
         activation_shares=(loads / costs.shape.top_k).round(4).tolist(),
         lanes=lanes,
-        drains=_find_drains(plan, forecaster, start_s),
+        drains=drains,
     )
+
+
+def _forecast_failures(
+    lanes: Plan, scenario: Scenario, forecaster: LaneForecaster, link_count: int
+) -> FailureForecast:
+    random, probability = np.random.default_rng(0), scenario.links.failure_probability
+    start_s, shape = scenario.emulation.start_time_s, (ceil(_FAILURE_SAMPLE_COUNT / len(lanes)), link_count)
+    times = np.concatenate(
+        [forecaster.sample_token_times(lane, start_s, random.random(shape) < probability) for lane in lanes]
+    )
+    finite_times = times[np.isfinite(times)]
+    p50_s, p99_s = np.quantile(finite_times, (0.5, 0.99)).tolist() if finite_times.size else (None, None)
+    return FailureForecast(probability, 1 - finite_times.size / times.size, p50_s, p99_s)
 
 
 def _find_drains(plan: Plan, forecaster: LaneForecaster, start_s: float) -> list[PolarDrain]:

@@ -11,6 +11,7 @@ from orbitmesh.placement.expert_times import ExpertTimes
 from orbitmesh.placement.paths import PathFinder
 from orbitmesh.placement.plan import LanePlan
 from orbitmesh.placement.step_times import StepTimes, get_exchange_wait
+from orbitmesh.scenario.costs import DECODE_LINK_SHARE
 
 
 class PassTimes(NamedTuple):
@@ -99,16 +100,22 @@ class LaneTiming:
         hop_s = np.where(
             is_sharded | is_detoured, np.maximum(first_hop_s, last_hop_s), (first_hop_s + last_hop_s) / 2
         )
+        # A member sends half of the KV rows: of each pass if sharded, and otherwise of every second pass.
+        link_s = self._attention_counts * times.row_link_s / np.where(is_sharded, 2, self._server_counts)
+        link_s += is_sharded * (self._attention_counts + self._router_counts) * times.state_link_s
+        occupancy_s = np.maximum(np.where(is_sharded, sharded_s, occupancy_s), link_s / DECODE_LINK_SHARE)
         return PassTimes(
             token_time_s=(stage_s + (first_hop_s if self._is_primary else hop_s)).sum(axis=1),
-            bottleneck_s=np.where(is_sharded, sharded_s, occupancy_s).max(axis=1),
+            bottleneck_s=occupancy_s.max(axis=1),
             longest_stage_s=stage_s.max(axis=1),
             solo_stage_count=(self._can_shard & ~is_sharded).sum(axis=1),
         )
 
     def _get_sharded_times(self, times: StepTimes, exchange_s: FloatArray) -> FloatArray:
         experts = self._sharded_experts
-        attention_wait_s = get_exchange_wait(times.attention_s, exchange_s, self._has_overlap)
+        attention_wait_s = get_exchange_wait(
+            times.attention_s, exchange_s + times.row_link_s / 2, self._has_overlap
+        )
         experts_wait_s = get_exchange_wait(self._top_k * times.expert_s, exchange_s, self._has_overlap)
         sharded_s: FloatArray = (
             self._attention_counts * (times.attention_shard_s + attention_wait_s)

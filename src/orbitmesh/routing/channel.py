@@ -17,7 +17,10 @@ LAZY_BUDGET_SHARE: Final = 0.125
 TIMER_SLACK_S: Final = 0.003
 """The timer may fire this long after a deadline, which saves replacing it for a small difference."""
 RETRANSMISSION_MARGIN_S: Final = 0.010
-"""Covers TIMER_SLACK_S, host lateness and a frame ahead of the acknowledgement on the reverse link."""
+"""Covers TIMER_SLACK_S, host lateness and a frame ahead of the acknowledgement on the reverse link. On a slow
+link, the margin is the time of the largest frame."""
+GROUND_FRAME_BYTES: Final = 250_000
+"""About the largest frame on a ground link: a chunk of a block, or a bundle of long prompts."""
 DELAY_CACHE_S: Final = 1.0
 """A link's delay changes by at most tens of microseconds in this time."""
 SILENCE_TIMEOUT_S: Final = 0.2
@@ -64,6 +67,11 @@ class Channel:
         self._contact_plan = context.contact_plan
         budget_s = context.scenario.service.on_time_budget_s
         self._lazy_delay_s: float = min(MAX_LAZY_DELAY_S, LAZY_BUDGET_SHARE * budget_s)
+        is_ground = max(neighbor, environment.node_id) in context.nodes.stations
+        frame_bytes = GROUND_FRAME_BYTES if is_ground else context.scenario.links.max_frame_bytes
+        self._margin_s: float = max(
+            RETRANSMISSION_MARGIN_S, context.costs.get_transmission_time(frame_bytes, is_ground)
+        )
         self._neighbor = neighbor
         self._counters = counters
         self._handle_silence_change = handle_silence_change
@@ -157,7 +165,7 @@ class Channel:
         if now >= self._delay_expiry_time:
             self._delay_s = self._contact_plan.get_delay(self._environment.node_id, self._neighbor, now)
             self._delay_expiry_time = now + DELAY_CACHE_S
-        timeout_s = 2 * self._delay_s + ACKNOWLEDGEMENT_DELAY_S + RETRANSMISSION_MARGIN_S
+        timeout_s = 2 * self._delay_s + ACKNOWLEDGEMENT_DELAY_S + self._margin_s
         return timeout_s + self._get_excess_delay() if self._excess_delay_s else timeout_s
 
     def _get_excess_delay(self) -> float:

@@ -19,6 +19,8 @@ from orbitmesh.satellite.state import Visit
 DECODE_TIMEOUT_S: Final = 0.1
 PREFILL_TIMEOUT_S: Final = 1.0
 """Time allowed for queueing on a host, beyond the round trip and twice the work, before a retry."""
+TYPICAL_HOP_COUNT: Final = 4
+"""The work includes the transmission of the states on this many links."""
 ROUND_COUNT: Final = 3
 FAILURE_PENALTY_S: Final = 2.0
 PENALTY_DECAY_S: Final = 3.0
@@ -141,6 +143,7 @@ class ExpertDispatcher:
         dispatch.send_times[host] = self._environment.now
         self._network.send(host, request)
         duration = len(experts) * self._costs.get_duration(self._costs.get_expert_work(len(rows)))
+        duration += TYPICAL_HOP_COUNT * self._costs.get_transmission_time(len(rows) * self._costs.state_bytes)
         timeout = (PREFILL_TIMEOUT_S if is_prefill else DECODE_TIMEOUT_S) + 2 * duration
         return self._get_round_trip(host) + timeout * dispatch.attempt_counts[experts[0]]
 

@@ -21,7 +21,7 @@ from orbitmesh.satellite.kv_cache import KvCache, StreamRows
 from orbitmesh.satellite.message_checks import MessageChecks
 
 CHUNK_BYTES: Final = 480 * 1024
-"""The full size of one reply. It delays a token's frame on the same link by at most 4 ms at 1 Gbit/s."""
+"""The largest full size of one reply. A slow link takes fewer rows."""
 WINDOW_SIZE: Final = 12
 LATE_WINDOW_SIZE: Final = 1
 """The window on a saturated host, where relayed chunks would take the CPU from tokens."""
@@ -50,7 +50,9 @@ class RowTransfers:
     ) -> None:
         self.environment = environment
         self.network = network
-        self.chunk_row_count = max(1, CHUNK_BYTES // context.costs.kv_row_bytes)
+        self.chunk_row_count = min(
+            max(1, CHUNK_BYTES // context.costs.kv_row_bytes), context.costs.background_row_count
+        )
         self.copies: dict[int, RowCopy] = {}
         self.copied_row_count = 0
         self.timeout_times: dict[int, float] = {}
@@ -122,7 +124,8 @@ class RowTransfers:
         is_pending = part.digest_row_count < part.end_row
         token_ids = tuple(stream.token_ids[positions].tolist()) if is_pending else ()
         reply = RowsReply(part.request_id, len(rows), rows.tobytes(), token_ids)
-        self.network.send(requester, reply, is_bulk=len(rows) > MAX_PRIORITY_ROW_COUNT)
+        is_bulk = len(rows) > MAX_PRIORITY_ROW_COUNT or len(rows) == self.chunk_row_count
+        self.network.send(requester, reply, is_bulk=is_bulk)
 
     def _handle_reply(self, _holder: int, reply: RowsReply) -> None:
         copy = self.copies.get(reply.request_id)

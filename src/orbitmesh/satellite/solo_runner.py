@@ -59,6 +59,9 @@ class SoloRunner(Runner):
             else:
                 duration += self._run_head(visit)
             visit.step += 1
+        if visit.header.is_prefill and visit.run.partner is not None:
+            row_count = len(layers) * len(visit.header.token_ids)
+            duration = max(duration, self._context.costs.get_mirror_interval(row_count))
         is_whole_stage = first_step == stage.first_step and visit.step == stage.end_step
         if self._queue and is_whole_stage and not visit.header.is_prefill:
             handle_done = bind(self._publish_rows, visit, layers)

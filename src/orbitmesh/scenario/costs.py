@@ -9,6 +9,11 @@ FRAME_HEADER_BYTES: Final = 64
 FRAME_METADATA_BYTES: Final = 32_768
 """The part of a frame that is reserved for its header, route, message fields and trace."""
 BYTES_PER_MB: Final = 10**6
+BACKGROUND_FRAME_S: Final = 0.004
+"""A prefill's or a copy's frame delays a token on the same link by this time, or by one KV row."""
+PREFILL_LINK_SHARE: Final = 0.4
+DECODE_LINK_SHARE: Final = 0.5
+"""The shares of a pair's link that are planned for each kind of pass, so that its queue stays short."""
 
 Work = tuple[float, float]
 """(flops, bytes_read)"""
@@ -69,6 +74,9 @@ class CostModel:
         """Whether reading a weight takes longer than one position's arithmetic with it."""
         self._link_bytes_per_s = scenario.links.rate_mbit_s * 1e6 / 8
         self._ground_bytes_per_s = scenario.ground.rate_mbit_s * 1e6 / 8
+        self.background_row_count: int = max(
+            1, int(BACKGROUND_FRAME_S * self._link_bytes_per_s) // self.kv_row_bytes
+        )
         self._block_bytes = {
             "embedding": self.embedding_bytes,
             "attention": self.attention_bytes,
@@ -109,6 +117,10 @@ class CostModel:
 
     def get_transmission_time(self, byte_count: float, is_ground: bool = False) -> float:
         return byte_count / (self._ground_bytes_per_s if is_ground else self._link_bytes_per_s)
+
+    def get_mirror_interval(self, row_count: int) -> float:
+        """Return the least time in which a member may prefill, and so mirror, row_count KV rows."""
+        return self.get_transmission_time(row_count * self.kv_row_bytes) / PREFILL_LINK_SHARE
 
     def get_block_bytes(self, block_id: str) -> int:
         """Return the full size of "embedding", "head" or "layer-L-KIND[-E]"."""

@@ -14,7 +14,7 @@ from orbitmesh.station.lane_loads import (
     STREAMS,
     LoadTable,
 )
-from orbitmesh.station.lane_outlook import NEAR_SAMPLE_COUNT, SAMPLE_COUNT, LaneOutlook
+from orbitmesh.station.lane_outlook import NEAR_SAMPLE_COUNT, SAMPLE_COUNT, SAMPLE_INTERVAL_S, LaneOutlook
 from orbitmesh.station.lane_run import RowLocation
 
 Costs = NDArray[np.float64]
@@ -148,8 +148,7 @@ class LaneChooser:
             return None
         outlook = self.outlook
         copy_time = outlook.row_copy_time / 4
-        cached_count = demand.token_count - demand.prefill_count
-        copy_times = np.sqrt(self._get_hop_counts(demand)) * cached_count * copy_time
+        copy_times = self._get_copy_times(demand)
         prefill_times = self.get_prefill_times(demand.prefill_count, demand.token_count) + copy_times
         handover_times = demand.token_count * copy_time + 4 * outlook.route_delay + outlook.token_time[:, 0]
         separate_times = np.where(is_usable, prefill_times + handover_times, np.inf)
@@ -195,9 +194,18 @@ class LaneChooser:
         row_hop_counts = hop_counts * (demand.token_count - demand.prefill_count)
         penalties = COPY_PENALTY * (hop_counts > 0) + COPY_PENALTY_PER_ROW_HOP * row_hop_counts
         # tanh bounds the penalty and still prefers the nearer of two distant lanes.
-        return self._get_decode_costs(demand, 1, SAMPLE_COUNT) * (
-            1 + MAX_COPY_PENALTY * np.tanh(penalties / MAX_COPY_PENALTY)
+        penalties = MAX_COPY_PENALTY * np.tanh(penalties / MAX_COPY_PENALTY)
+        # On slow links a copy takes a large share of the time for which the outlook holds.
+        copy_shares = self._get_copy_times(demand) / (SAMPLE_COUNT * SAMPLE_INTERVAL_S)
+        costs: Costs = self._get_decode_costs(demand, 1, SAMPLE_COUNT) * (
+            1 + np.maximum(penalties, copy_shares)
         )
+        return costs
+
+    def _get_copy_times(self, demand: Demand) -> Costs:
+        cached_count = demand.token_count - demand.prefill_count
+        times: Costs = np.sqrt(self._get_hop_counts(demand)) * cached_count * self.outlook.row_copy_time / 4
+        return times
 
     def _get_stream_limits(self) -> Costs:
         outlook = self.outlook

@@ -9,7 +9,7 @@ from orbitmesh.cli.scenario_choice import choose_scenario
 from orbitmesh.errors import UsageError
 
 if TYPE_CHECKING:
-    from orbitmesh.placement.summary import PlanSummary
+    from orbitmesh.placement.summary import FailureForecast, PlanSummary
     from orbitmesh.scenario.nodes import NodeDirectory
 
 _LISTED_DRAIN_COUNT = 12
@@ -68,11 +68,23 @@ def _print_overview(summary: "PlanSummary") -> None:
         f"on {summary.used_satellite_count} of {summary.satellite_count} satellites\n"
         f"Execution:  {plan.decode_mode} decoding, prefill chunk size {plan.prefill_chunk_size}\n"
         f"Weights:    up to {summary.max_weight_mb:.0f} of {summary.weight_capacity_mb:g} MB per satellite\n"
-        f"Token time: {summary.median_token_time_s * 1e3:.0f} ms for one stream on the median lane\n"
+        f"Token time: {_describe_failures(summary.with_failures)}\n"
+        f"            {summary.median_token_time_s * 1e3:.0f} ms on the median lane with no link down\n"
         f"Roofline:   {summary.board_time_s * 1e3:.0f} ms of board time per token, so at most "
         f"{summary.roofline_tokens_per_s:.0f} tokens/s, or {summary.roofline_token_time_s * 1e3:.0f} ms "
         f"per token for {summary.design_stream_count} streams"
     )
+
+
+def _describe_failures(forecast: "FailureForecast") -> str:
+    condition = f"with {forecast.failure_probability * 100:g}% of links down"
+    if forecast.p50_token_time_s is None or forecast.p99_token_time_s is None:
+        return f"unknown {condition}, because every draw cuts a satellite of the lane off"
+    p50_ms, p99_ms = forecast.p50_token_time_s * 1e3, forecast.p99_token_time_s * 1e3
+    text = f"p50 {p50_ms:.0f} ms, p99 {p99_ms:.0f} ms for one stream {condition}"
+    if forecast.cut_share:
+        text += f",\n            without the {forecast.cut_share:.2%} of draws that cut a satellite off"
+    return text
 
 
 def _print_lane(summary: "PlanSummary", lane: int, nodes: "NodeDirectory") -> None:
