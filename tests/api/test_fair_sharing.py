@@ -122,13 +122,15 @@ def test_request_waits_for_one_tokenization_of_another_key(start_station, monkey
         return [5]
 
     monkeypatch.setattr(station.tokenizer, "encode_text", encode_text)
-    with ThreadPoolExecutor(11) as pool:
+    body = b'{"prompt": "second"}'
+    head = b"POST /tokenize HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer b\r\nContent-Length: %d\r\n\r\n"
+    with ThreadPoolExecutor(10) as pool, open_socket(station) as second_socket:
         results = [pool.submit(first.post, "/tokenize", json={"prompt": "first"}) for _ in range(10)]
         wait_until(lambda: count_open_requests(second) == 10)
-        results.append(pool.submit(second.post, "/tokenize", json={"prompt": "second"}))
+        second_socket.sendall(head % len(body) + body)  # In one segment, so it is queued once it is open.
         wait_until(lambda: count_open_requests(second) == 11)
-        wait_until(lambda: count_open_requests(second) == 11)  # The body follows the headers.
         released.set()
+        assert second_socket.recv(100).startswith(b"HTTP/1.1 200")
     assert {result.result().status_code for result in results} == {200}
     assert prompts.index("second") <= 2
 
