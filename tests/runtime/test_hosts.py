@@ -61,7 +61,7 @@ def test_unsafe_or_incomplete_options_are_refused(tmp_path, changes, message):
     options = dict.fromkeys(LaunchOptions.__dataclass_fields__)
     options |= {"cluster_file": write_cluster_file(tmp_path), "host_name": "a", "cluster_key": CLUSTER_KEY}
     with pytest.raises(UsageError, match=message):
-        create_layout(load_scenario("small"), (), LaunchOptions(**options | changes))
+        create_layout(load_scenario("small"), (), LaunchOptions(**options | changes), "etcd")
 
 
 def test_cluster_survives_the_replacement_of_a_host(tmp_path, tiny_model_directory):

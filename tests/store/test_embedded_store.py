@@ -95,8 +95,8 @@ def test_second_process_cannot_open_the_database(store, client):
 
 def test_other_schema_version_and_damaged_file_are_refused(tmp_path):
     with closing(sqlite3.connect(tmp_path / "newer")) as connection:
-        connection.execute("PRAGMA user_version = 2")
-    with pytest.raises(UsageError, match="schema version is 2, expected 1"):
+        connection.execute("PRAGMA user_version = 3")
+    with pytest.raises(UsageError, match="schema version is 3, expected at most 2"):
         SqliteStore(tmp_path / "newer")
     (tmp_path / "damaged").write_bytes(b"x" * 4096)
     with pytest.raises(UsageError, match="not a database"):

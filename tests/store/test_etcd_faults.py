@@ -1,58 +1,105 @@
+"""Real etcd members with current, old, empty and damaged disks."""
+
 import asyncio
+import os
 import shutil
 import signal
-from contextlib import aclosing, closing
+from contextlib import closing
+from random import Random
 
 import pytest
 
 from orbitmesh.protocol.transactions import Transaction
-from orbitmesh.store import etcd_client
+from orbitmesh.store import etcd_client, etcd_maintenance
 from orbitmesh.store.client import create_store_client
-from orbitmesh.store.etcd_gateway import EtcdGateway
-from orbitmesh.store.etcd_members import promote_member
-from orbitmesh.store.interface import StoreUnavailableError
+from orbitmesh.store.etcd_log import LogPosition, read_log_position
+from orbitmesh.store.etcd_members import QUOTA_VARIABLE, create_command
+from orbitmesh.store.interface import StaleStoreError, StoreFullError, StoreUnavailableError
 from tests.support.store_processes import EtcdCluster, execute_with_retries, stop_process
 
 READ_ALL = Transaction(read_prefixes=("",))
+SEEDS = range(*map(int, os.environ.get("ORBITMESH_DISK_SEEDS", "0:1").split(":")))
 
 
 @pytest.fixture
-def run():
+def runner():
     with asyncio.Runner() as runner:
-        yield runner.run
+        yield runner
 
 
 @pytest.fixture
-def cluster(request, tmp_path, run):
-    with closing(EtcdCluster(tmp_path, getattr(request, "param", ()))) as cluster:
-        run(cluster.start_all_members())
+def run(runner):
+    return runner.run
+
+
+@pytest.fixture
+def cluster(request, tmp_path, runner, monkeypatch):
+    if quota_bytes := getattr(request, "param", None):
+        monkeypatch.setenv(QUOTA_VARIABLE, str(quota_bytes))
+    with closing(EtcdCluster(tmp_path)) as cluster:
+        runner.run(cluster.start_all_members())
+        maintenance = runner.get_loop().create_task(cluster.maintain_members())
         yield cluster
+        assert not maintenance.done()
 
 
 @pytest.fixture
 def client(cluster, run):
-    client = create_store_client(cluster.url, None, cluster.tls)
+    client = create_store_client(cluster.url, None, cluster.tls, cluster.witness)
     yield client
     run(client.close())
 
 
-async def call_member(cluster, member, method, arguments):
-    async with aclosing(EtcdGateway([member.client_address], cluster.tls)) as gateway:
-        return await gateway.call_method(method, arguments)
-
-
-def write_key(run, client, key):
-    run(execute_with_retries(client, Transaction(writes={key: b"1"})))
+def write_key(run, client, key, value=b"1"):
+    run(execute_with_retries(client, Transaction(writes={key: value})))
 
 
 def read_keys(run, client):
     return set(run(execute_with_retries(client, READ_ALL)).values)
 
 
+def copy_disk(cluster, member):
+    cluster.processes[member].send_signal(signal.SIGSTOP)
+    shutil.rmtree(cluster.directory / f"{member.name}-copy", ignore_errors=True)
+    shutil.copytree(cluster.directory / member.name, cluster.directory / f"{member.name}-copy")
+    cluster.processes[member].send_signal(signal.SIGCONT)
+
+
+def change_disk(cluster, member, disk):
+    stop_process(cluster.processes[member])
+    directory = cluster.directory / member.name
+    if disk != "current":
+        shutil.rmtree(directory / "etcd/member" if disk == "empty" else directory, ignore_errors=True)
+    if disk == "old":
+        shutil.copytree(cluster.directory / f"{member.name}-copy", directory)
+
+
+async def wait_for_condition(condition):
+    async with asyncio.timeout(60):
+        while not condition():
+            await asyncio.sleep(0.05)
+
+
+async def get_waiting_reason(cluster, member):
+    cluster.waiting_reasons.clear()
+    start = asyncio.create_task(cluster.wait_for_proof(member))
+    await wait_for_condition(lambda: start.done() or member in cluster.waiting_reasons)
+    assert start.cancel(), f"{member.name} started"
+    return cluster.waiting_reasons[member]
+
+
+async def start_members(cluster, members, delays_s=(0, 0, 0)):
+    async def start_member(member, delay_s):
+        await asyncio.sleep(delay_s)
+        await cluster.start_member(member)
+
+    await asyncio.gather(*map(start_member, members, delays_s))
+
+
 def test_paused_leader_lost_quorum_and_full_restart_lose_nothing(cluster, client, run):
     write_key(run, client, "first")
     statuses = {
-        member: run(call_member(cluster, member, "maintenance/status", {})) for member in cluster.members
+        member: run(cluster.call_member(member, "maintenance/status", {})) for member in cluster.members
     }
     leader = next(
         member for member, status in statuses.items() if status["leader"] == status["header"]["member_id"]
@@ -71,58 +118,200 @@ def test_paused_leader_lost_quorum_and_full_restart_lose_nothing(cluster, client
     assert read_keys(run, client) == {"first", "second"}
 
 
-def test_member_with_an_old_or_empty_disk_is_a_learner_until_it_catches_up(cluster, client, run):
-    old, wiped, other = cluster.members
-    directory = cluster.directory
-    cluster.processes[old].send_signal(signal.SIGSTOP)
-    shutil.copytree(directory / old.name, directory / "backup")
-    cluster.processes[old].send_signal(signal.SIGCONT)
-    write_key(run, client, "first")
-    stop_process(cluster.processes[old])
-    shutil.rmtree(directory / old.name)
-    (directory / "backup").rename(directory / old.name)
-    write_key(run, client, "second")
-
-    run(asyncio.wait_for(cluster.prepare_command(old), 60))
-    with pytest.raises(TimeoutError):
-        run(asyncio.wait_for(promote_member(old, cluster.members, cluster.tls), 0.5))
-    run(call_member(cluster, other, "kv/range", {"key": b"any"}))
-    entries = run(call_member(cluster, other, "cluster/member/list", {}))["members"]
-    assert [entry["peerURLs"] for entry in entries if entry.get("isLearner")] == [[old.peer_url]]
-    run(cluster.start_member(old))
-
-    stop_process(cluster.processes[wiped])
-    shutil.rmtree(directory / wiped.name)
-    run(cluster.start_member(wiped))
-    stop_process(cluster.processes[other])
-    write_key(run, client, "third")
-    assert read_keys(run, client) == {"first", "second", "third"}
-
-
-def test_wiped_member_does_not_start_without_the_quorum_of_the_others(cluster, run):
+@pytest.mark.parametrize("disk", ["old", "empty"])
+def test_stale_members_wait_for_the_only_current_one(cluster, client, run, disk):
+    lagging, current, stale = cluster.members
+    copy_disk(cluster, stale)
+    stop_process(cluster.processes[lagging])
+    write_key(run, client, "saved")
     cluster.close()
-    shutil.rmtree(cluster.directory / cluster.members[0].name)
-    with pytest.raises(TimeoutError):
-        run(asyncio.wait_for(cluster.prepare_command(cluster.members[0]), 0.5))
+    change_disk(cluster, stale, disk)
+    for member in (lagging, stale):
+        assert "behind that of store-1" in run(get_waiting_reason(cluster, member))
+    cluster.unreachable_hosts = {current}
+    assert "the host of store-1" in run(get_waiting_reason(cluster, lagging))
+
+    cluster.unreachable_hosts = set()
+    run(cluster.start_all_members())
+    stop_process(cluster.processes[current])
+    assert read_keys(run, client) == {"saved"}
 
 
-@pytest.mark.parametrize("cluster", [("--quota-backend-bytes=1000000",)], indirect=True)
-def test_history_is_compacted_and_a_full_store_refuses_writes(cluster, client, run, monkeypatch):
+def test_restart_keeps_the_previous_data_and_survives_the_loss_of_another_disk(cluster, client, run):
+    _, restarted, wiped = cluster.members
+    write_key(run, client, "saved")
+    stop_process(cluster.processes[restarted])
+    disk = cluster.get_disk(restarted)
+    position = disk.read_report().position
+    os.close(run(cluster.wait_for_proof(restarted))[1])
+    assert disk.read_report().previous_position == position > LogPosition()
+
+    change_disk(cluster, wiped, "wiped")
+    run(start_members(cluster, [restarted, wiped]))
+    assert read_keys(run, client) == {"saved"}
+    run(wait_for_condition(lambda: disk.get_previous_inode() is None))
+
+
+def test_one_member_restarts_while_another_stays_down(cluster, client, run):
+    down, restarted, _ = cluster.members
+    stop_process(cluster.processes[down])
+    write_key(run, client, "saved")
+    stop_process(cluster.processes[restarted])
+    run(cluster.start_member(restarted))
+    assert read_keys(run, client) == {"saved"}
+
+
+def test_rollback_of_every_disk_is_refused_until_it_is_accepted(cluster, client, run):
+    write_key(run, client, "first")
+    for member in cluster.members:
+        copy_disk(cluster, member)
+    write_key(run, client, "second")
+    copied_index = max(read_log_position(path).entry_index for path in cluster.directory.glob("*-copy/etcd"))
+    run(wait_for_condition(lambda: cluster.witness.table.get_evidence().log_index > copied_index))
+    cluster.close()
+    for member in cluster.members:
+        change_disk(cluster, member, "old")
+    for member in cluster.members:
+        assert "every member's disk is old or empty" in run(get_waiting_reason(cluster, member))
+
+    cluster.is_loss_accepted = True
+    ranking = sorted(cluster.members, key=lambda member: cluster.get_disk(member).read_report().position)
+    run(start_members(cluster, ranking[1:]))
+    for transaction in (READ_ALL, Transaction(writes={"refused": b"1"})):
+        with pytest.raises(StaleStoreError, match="rolled back or emptied"):
+            run(client.execute([transaction]))
+    run(client.accept_stale_store())
+    cluster.is_loss_accepted = False
+    run(cluster.start_member(ranking[0]))
+    write_key(run, client, "third")
+    assert read_keys(run, client) == {"first", "third"}
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_random_disks_and_orders_of_return_lose_nothing(cluster, client, run, seed):
+    random, confirmed_keys = Random(seed), set()
+    for member in cluster.members:
+        copy_disk(cluster, member)
+
+    async def write_until_cancelled(prefix):
+        while True:
+            key = f"{prefix}/{len(confirmed_keys)}"
+            await execute_with_retries(client, Transaction(writes={key: b"1"}))
+            confirmed_keys.add(key)
+
+    async def run_round(round_index):
+        members = random.sample(cluster.members, 3)
+        writers = [asyncio.create_task(write_until_cancelled(f"{round_index}/{index}")) for index in range(4)]
+        # Every confirmed write is on two disks, or on the two that remain while members[0] is down.
+        has_lagging_member = random.random() < 0.5
+        if has_lagging_member:
+            stop_process(cluster.processes[members[0]])
+        key_count = len(confirmed_keys)
+        await wait_for_condition(lambda: len(confirmed_keys) > key_count + 20)
+        stopped_members = members[: random.choice([2, 3])]
+        for member in stopped_members:
+            cluster.processes[member].kill()
+        for member in stopped_members:
+            is_lost = member == members[1] or (member == members[0] and has_lagging_member)
+            change_disk(cluster, member, random.choice(["old", "empty", "wiped"]) if is_lost else "current")
+        await start_members(cluster, stopped_members, [random.uniform(0, 1) for _ in stopped_members])
+        for writer in writers:
+            writer.cancel()
+
+    for round_index in range(3):
+        run(run_round(round_index))
+        assert confirmed_keys <= read_keys(run, client)
+
+
+@pytest.mark.parametrize("is_learner", [False, True])
+def test_member_that_release_0_1_0_left_removed_or_as_a_learner_votes_again(cluster, client, run, is_learner):
+    member, other, third = cluster.members
+    write_key(run, client, "saved")
+    member_id = run(cluster.call_member(member, "maintenance/status", {}))["header"]["member_id"]
+    stop_process(cluster.processes[member])
+
+    async def change_membership(method, arguments):
+        async with asyncio.timeout(60):
+            while True:  # etcd refuses changes during the first 5 s of its connections.
+                try:
+                    return await cluster.call_member(other, f"cluster/member/{method}", arguments)
+                except StoreUnavailableError:
+                    await asyncio.sleep(0.2)
+
+    async def wait_for_three_voters():
+        while True:
+            entries = (await change_membership("list", {}))["members"]
+            if [entry.get("isLearner") for entry in entries] == [None] * 3:
+                return
+            await asyncio.sleep(0.1)
+
+    write_key(run, client, "saved")
+    run(change_membership("remove", {"ID": member_id}))
+    if is_learner:
+        run(change_membership("add", {"peerURLs": [member.peer_url], "isLearner": True}))
+    cluster.close()
+    change_disk(cluster, third, "wiped")
+    run(cluster.start_all_members())
+    run(asyncio.wait_for(wait_for_three_voters(), 60))
+    stop_process(cluster.processes[other])
+    assert read_keys(run, client) == {"saved"}
+
+
+def test_log_position_ends_before_a_damaged_record(cluster, client, run):
+    member = cluster.members[0]
+    write_key(run, client, "first", b"the first value")
+    write_key(run, client, "second")
+    run(cluster.start_member(member))
+    status = run(cluster.call_member(member, "maintenance/status", {}))
+    cluster.close()
+    data_directory = cluster.get_disk(member).data_directory
+    position = read_log_position(data_directory)
+    assert position == (int(status["raftTerm"]), int(status["raftIndex"]))
+    (segment,) = data_directory.glob("member/wal/*.wal")
+    segment.write_bytes(segment.read_bytes().replace(b"the first value", b"the first walue"))
+    assert 0 < read_log_position(data_directory).entry_index <= position.entry_index - 2
+    run(cluster.start_all_members())
+    assert read_keys(run, client) == {"first", "second"}
+
+
+def test_history_is_compacted(cluster, client, run, monkeypatch):
     monkeypatch.setattr(etcd_client, "COMPACTION_INTERVAL_S", 0.05)
     write_key(run, client, "first")
     write_key(run, client, "first")
 
     async def read_first_revision_until_error():
         while True:
-            await call_member(cluster, cluster.members[0], "kv/range", {"key": b"any", "revision": 1})
+            await cluster.call_member(cluster.members[0], "kv/range", {"key": b"any", "revision": 1})
             await asyncio.sleep(0.05)
 
     with pytest.raises(StoreUnavailableError, match="compacted"):
         run(asyncio.wait_for(read_first_revision_until_error(), 30))
 
-    confirmed_keys = {"first"}
-    with pytest.raises(StoreUnavailableError, match="space exceeded"):
+
+@pytest.mark.parametrize("cluster", [2_000_000], indirect=True)
+def test_full_store_refuses_writes_until_deletions_free_it(cluster, client, run, monkeypatch):
+    monkeypatch.setattr(etcd_maintenance, "RECLAIM_INTERVAL_S", 0.0)
+    confirmed_keys = set()
+    with pytest.raises(StoreFullError, match="space exceeded"):
         for index in range(200):
             run(client.execute([Transaction(writes={f"large/{index}": bytes(300_000)})]))
             confirmed_keys.add(f"large/{index}")
     assert confirmed_keys <= read_keys(run, client)
+    run(execute_with_retries(client, Transaction(delete_prefixes=("large/",))))
+    write_key(run, client, "small")
+    assert read_keys(run, client) == {"small"}
+
+
+@pytest.mark.parametrize(
+    ("version", "prefix"), [("3.5.21", "--experimental-"), ("3.6.0", "--"), ("3.7.0-rc.1", "--")]
+)
+def test_options_match_the_release_of_etcd(tmp_path, monkeypatch, version, prefix):
+    program = tmp_path / "etcd"
+    program.write_text(f"#!/bin/sh\necho 'etcd Version: {version}'\n")
+    program.chmod(0o700)
+    monkeypatch.setenv("PATH", str(tmp_path))
+    cluster = EtcdCluster(tmp_path)
+    command = create_command(cluster.members[0], tmp_path, cluster.tls)
+    assert [option for option in command if "-san-" in option or option.startswith("--experimental")] == [
+        f"{prefix}peer-skip-client-san-verification=true"
+    ]

@@ -21,12 +21,12 @@ STATION_PORT_COUNT = 16
 Result = TypeVar("Result")
 
 
-def wait_until(get_result: Callable[[], Result], timeout_s: float = 60.0) -> Result:
+def wait_until(get_result: Callable[[], Result], timeout_s: float = 60.0, interval_s: float = 0.05) -> Result:
     """Return the first truthy result."""
     deadline = time.monotonic() + timeout_s
     while not (result := get_result()):
         assert time.monotonic() < deadline, f"the condition did not hold within timeout_s={timeout_s}"
-        time.sleep(0.05)
+        time.sleep(interval_s)
     return result
 
 

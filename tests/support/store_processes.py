@@ -1,16 +1,22 @@
 """Real store processes on loopback ports, for tests."""
 
 import asyncio
+import os
 import socket
 import subprocess
 import sys
-from contextlib import ExitStack
+from contextlib import ExitStack, aclosing
 from pathlib import Path
 
 from orbitmesh.protocol.transactions import Transaction, TransactionResult
-from orbitmesh.store.etcd_members import EtcdMember, get_etcd_url, prepare_member, promote_member
+from orbitmesh.store.etcd_client import check_store_version
+from orbitmesh.store.etcd_gateway import EtcdGateway
+from orbitmesh.store.etcd_maintenance import MemberMaintainer
+from orbitmesh.store.etcd_members import EtcdMember, MemberDisk, MemberReport, get_etcd_url
+from orbitmesh.store.etcd_start import MemberStarter
 from orbitmesh.store.interface import StoreClient, StoreUnavailableError
 from orbitmesh.store.tls import write_host_credentials
+from orbitmesh.store.witness import Witness
 
 CLUSTER_KEY = b"a cluster key for tests"
 _SERVER_PROGRAM = """
@@ -56,10 +62,13 @@ class EmbeddedStoreProcess:
 
 
 class EtcdCluster:
-    def __init__(self, directory: Path, options: tuple[str, ...] = ()) -> None:
+    def __init__(self, directory: Path) -> None:
         self.directory = directory
         self.tls = write_host_credentials(CLUSTER_KEY, "127.0.0.1", directory / "tls")
-        self._options = options
+        self.witness = Witness()
+        self.unreachable_hosts: set[EtcdMember] = set()
+        self.is_loss_accepted = False
+        self.waiting_reasons: dict[EtcdMember, str] = {}
         with ExitStack() as stack:
             sockets = [stack.enter_context(socket.create_server(("127.0.0.1", 0))) for _ in range(6)]
             ports = [each.getsockname()[1] for each in sockets]
@@ -67,13 +76,43 @@ class EtcdCluster:
         self.url = get_etcd_url(self.members)
         self.processes: dict[EtcdMember, subprocess.Popen] = {}
 
-    async def prepare_command(self, member: EtcdMember) -> list[str]:
-        return await prepare_member(member, self.members, self.directory / member.name, self.tls)
+    def get_disk(self, member: EtcdMember) -> MemberDisk:
+        return MemberDisk(self.directory / member.name)
+
+    async def request_report(self, member: EtcdMember) -> MemberReport | None:
+        return None if member in self.unreachable_hosts else self.get_disk(member).read_report()
+
+    async def call_member(self, member: EtcdMember, method: str, arguments: dict) -> dict:
+        async with aclosing(EtcdGateway([member.client_address], self.tls)) as gateway:
+            return await gateway.call_method(method, arguments)
+
+    async def wait_for_proof(self, member: EtcdMember) -> tuple[list[str], int]:
+        starter = MemberStarter(
+            *(member, self.members, self.get_disk(member), self.tls, self.witness.table),
+            *(self.request_report, lambda: self.is_loss_accepted),
+        )
+        return await starter.wait_for_proof(lambda reason: self.waiting_reasons.update({member: reason}))
 
     async def start_member(self, member: EtcdMember) -> None:
-        async with asyncio.timeout(60):
-            self.processes[member] = subprocess.Popen([*await self.prepare_command(member), *self._options])
-            await promote_member(member, self.members, self.tls)
+        """Return once the member serves. Like the supervisor, restart it if it exits."""
+        async with asyncio.timeout(60), aclosing(EtcdGateway([member.client_address], self.tls)) as gateway:
+            while True:
+                if member not in self.processes or self.processes[member].poll() is not None:
+                    command, descriptor = await self.wait_for_proof(member)
+                    self.processes[member] = subprocess.Popen(command, pass_fds=[descriptor])
+                    os.close(descriptor)
+                try:
+                    await check_store_version(gateway, Witness().table)
+                    return
+                except StoreUnavailableError:
+                    await asyncio.sleep(0.05)
+
+    async def maintain_members(self) -> None:
+        async with asyncio.TaskGroup() as group:
+            for member in self.members:
+                peers = [each for each in self.members if each != member]
+                maintainer = MemberMaintainer(member, peers, self.get_disk(member), self.tls, self.witness)
+                group.create_task(maintainer.maintain_member())
 
     async def start_all_members(self) -> None:
         await asyncio.gather(*map(self.start_member, self.members))

@@ -30,7 +30,7 @@ class Disk(Protocol):
         """Return those of the bytes from start to end that exist."""
 
     def write_file(self, name: str, data: bytes) -> None:
-        """Replace the file atomically. The write may be lost in a crash."""
+        """Replace the file atomically, and return once it survives a power loss."""
 
     def delete_file(self, name: str) -> None: ...
 

@@ -29,6 +29,8 @@ class Cluster:
         self.exchange = PeerExchange(layout, self._get_peer_state, self._handle_peer_state)
         self.peer_states: dict[str, PeerState] = {}
         self.is_prepared = False
+        self.store_error: str | None = None
+        """Why the launcher's last request to the store failed."""
         self.ready_time: float | None = None
         self._programs = programs
         self._layout = layout
@@ -74,6 +76,7 @@ class Cluster:
             "lateness_p99_ms": get_percentile_ms(histogram, 0.99),
             "lateness_p50_ms": get_percentile_ms(histogram, 0.5),
             "event_count": int(histogram.sum()),
+            "store_error": self.store_error,
             "station_urls": self.get_station_urls(),
             "host_cpu_cores": sum(report.cpu_usage.recent_cores for report in reports.values()),
             **summarize_usages(list(self._cpu_usages.values())),
@@ -119,6 +122,7 @@ class Cluster:
             self.is_prepared,
             list(self.local_host.recent_faults.values()),
             self.local_host.get_report() if is_report_requested else None,
+            self._programs.store.witness.table.get_evidence(),
             self.clock.get_time(),
         )
 
@@ -130,6 +134,7 @@ class Cluster:
                 f"host {host.name!r} runs another scenario, model, placement, store or cluster file; "
                 "start every host with the same options"
             )
+        self._programs.store.witness.record_evidence(state.store_evidence)
         # The peer's reading is already in the past, so following it never overtakes the fastest clock.
         self.clock.advance_time(state.time)
         self.peer_states[host.name] = state

@@ -1,5 +1,6 @@
 """The implementations of a node's disk."""
 
+import os
 from pathlib import Path
 from urllib.parse import quote, unquote
 
@@ -8,6 +9,24 @@ from orbitmesh.satellite.block_store import BLOCK_FILE_PREFIX
 COMPARISON_BYTES = 2**20
 TEMPORARY_NAME = "#partial"
 """Cannot collide with a node's file, whose name is percent-encoded."""
+
+
+def replace_file(path: Path, data: bytes, temporary_path: Path) -> None:
+    """Replace the file atomically, and return once it survives a power loss."""
+    with temporary_path.open("wb") as file:
+        file.write(data)
+        file.flush()
+        os.fsync(file.fileno())
+    temporary_path.replace(path)
+    sync_directory(path.parent)
+
+
+def sync_directory(directory: Path) -> None:
+    descriptor = os.open(directory, os.O_RDONLY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)
 
 
 class MemoryDisk:
@@ -54,9 +73,7 @@ class DirectoryDisk:
             return b""
 
     def write_file(self, name: str, data: bytes) -> None:
-        temporary_path = self._directory / TEMPORARY_NAME
-        temporary_path.write_bytes(data)
-        temporary_path.replace(self._get_path(name))
+        replace_file(self._get_path(name), data, self._directory / TEMPORARY_NAME)
 
     def delete_file(self, name: str) -> None:
         self._get_path(name).unlink(missing_ok=True)
@@ -90,6 +107,7 @@ class DeduplicatingDisk(DirectoryDisk):
                 path.replace(shared_path)
         path.unlink(missing_ok=True)
         path.hardlink_to(shared_path)
+        sync_directory(self._directory)
 
     def _is_shared(self, name: str, data: bytes) -> bool:
         return all(

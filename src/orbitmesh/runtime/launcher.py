@@ -1,7 +1,6 @@
 """`orbitmesh up`: prepares one host, starts its nodes and serves the admin API until a signal."""
 
 import asyncio
-import contextlib
 import logging
 import os
 import signal
@@ -17,6 +16,7 @@ from orbitmesh.runtime.capacity import check_disk, check_memory
 from orbitmesh.runtime.cluster import Cluster
 from orbitmesh.runtime.deployment import create_deployment
 from orbitmesh.runtime.heap import freeze_heap
+from orbitmesh.runtime.host_store import HostStore
 from orbitmesh.runtime.layout import Layout, create_layout
 from orbitmesh.runtime.local_host import LocalHost
 from orbitmesh.runtime.logs import configure_logging
@@ -26,8 +26,7 @@ from orbitmesh.runtime.ports import HostPorts
 from orbitmesh.runtime.shared_memory import SharedMemory
 from orbitmesh.runtime.state_directory import StateDirectory
 from orbitmesh.scenario.settings import Scenario
-from orbitmesh.store.client import StoreUnavailableError
-from orbitmesh.store.etcd_members import promote_member
+from orbitmesh.store.interface import StaleStoreError, StoreClient, StoreFullError, StoreUnavailableError
 
 logger = logging.getLogger(__name__)
 
@@ -40,15 +39,17 @@ def run_launcher(scenario: Scenario, options: LaunchOptions) -> None:
     configure_logging("launcher", options.log_level)
     os.umask(0o077)
     state = StateDirectory(options.state_directory)
+    store = state.choose_store(options.store, is_single_host=options.cluster_file is None)
     deployment = create_deployment(scenario, load_checkpoint(options.model), options.placement)
     nodes = deployment.context.nodes
-    layout = create_layout(scenario, deployment.initial_plan, options)
+    layout = create_layout(scenario, deployment.initial_plan, options, store)
     ports = HostPorts(nodes, layout, options, state)
     check_memory(deployment, layout.local_nodes)
     if state.manifest.preloaded_digest != deployment.get_digest():
         check_disk(deployment, options.state_directory)
     shared = SharedMemory(scenario, nodes.stores.stop)
-    programs = NodePrograms(deployment, options, ports, state, shared)
+    host_store = HostStore(nodes, layout, ports, state, options.accept_stale_store)
+    programs = NodePrograms(deployment, options, ports, state, shared, host_store)
     if not IS_COMPILED:
         logger.warning("running from source, which uses more CPU; install with a C compiler to avoid that")
     freeze_heap()
@@ -77,7 +78,7 @@ class Launcher:
         self._local_host = local_host
         self._cluster = Cluster(programs, layout, local_host)
         self._is_store_bootstrapped = False
-        self._store_error = "no reply"
+        self._is_store_usable = False
 
     async def run_until_signal(self) -> None:
         stop_event = asyncio.Event()
@@ -88,12 +89,12 @@ class Launcher:
         coroutines = [
             self._local_host.send_commands(),
             self._local_host.watch_supervisor(),
-            self._cluster.exchange.exchange_states(),
+            self._cluster.exchange.exchange_states(self._programs.store.create_report_route),
             serve_admin_api(self._cluster, socket.create_server(ports.admin_address), api_key),
             self._start_cluster(),
             self._follow_store(),
             self._sample_counters(),
-            *(self._promote_member(node) for node in ports.etcd_members if node in self._layout.local_nodes),
+            self._programs.store.maintain_store(),
         ]
         try:
             async with asyncio.TaskGroup() as group:
@@ -115,13 +116,14 @@ class Launcher:
         digest = cluster.deployment.get_digest()
         self._local_host.start_nodes(not is_rejoining and state.manifest.preloaded_digest != digest)
         await wait_until(self._local_host.have_nodes_prepared, "the node processes")
-        state.manifest.preloaded_digest = digest
-        state.save_manifest()
         await wait_until(
-            lambda: self._is_store_bootstrapped,
+            lambda: self._is_store_usable,
             f"the store at {self._programs.ports.store_url}",
-            lambda: f": {self._store_error}",
+            lambda: f": {cluster.store_error or 'no reply'}",
         )
+        state.manifest.preloaded_digest = digest
+        state.manifest.store = self._layout.store
+        state.save_manifest()
         cluster.is_prepared = True
         await wait_until(
             lambda: clock.is_started or all(peer.is_prepared for peer in cluster.peer_states.values()),
@@ -155,39 +157,43 @@ class Launcher:
     async def _follow_store(self) -> None:
         """Bootstrap the store, then record the plans that controllers commit to it."""
         await wait_until(lambda: self._local_host.has_started_nodes, "the start of the nodes")
-        store = self._programs.create_store_client()
+        store = self._programs.store.create_client()
         plans = self._cluster.plans
         try:
             while True:
                 try:
                     if not self._is_store_bootstrapped:
-                        await store.execute(self._cluster.deployment.create_bootstrap_transactions())
-                        self._is_store_bootstrapped = True
+                        await self._bootstrap_store(store)
                     if plans.is_stale((await store.execute([plans.create_revision_transaction()]))[0]):
                         plans.add_plans((await store.execute([plans.create_read_transaction()]))[0])
+                    self._cluster.store_error = None
                 except StoreUnavailableError as error:
-                    self._store_error = str(error)
+                    self._report_store_error(error)
                 await asyncio.sleep(
                     POLL_INTERVAL_S if self._cluster.ready_time is None else SAMPLE_INTERVAL_S
                 )
         finally:
             await store.close()
 
+    async def _bootstrap_store(self, store: StoreClient) -> None:
+        host_store = self._programs.store
+        if host_store.is_loss_accepted():
+            await store.accept_stale_store()
+        await store.execute(self._cluster.deployment.create_bootstrap_transactions())
+        host_store.set_loss_accepted(False)  # A later rollback needs a new decision.
+        self._is_store_bootstrapped = self._is_store_usable = True
+
+    def _report_store_error(self, error: StoreUnavailableError) -> None:
+        if isinstance(error, StoreFullError):
+            self._is_store_usable = True  # Only running stations can delete the streams that fill it.
+        if isinstance(error, StaleStoreError):
+            if not self._is_store_usable and not self._programs.store.is_loss_accepted():
+                raise UsageError(f"--store is {self._layout.store}: {error}") from error
+            if str(error) != self._cluster.store_error:
+                logger.error("%s", error)
+        self._cluster.store_error = str(error)
+
     async def _sample_counters(self) -> None:
         while True:
             self._cluster.sample_counters()
             await asyncio.sleep(SAMPLE_INTERVAL_S)
-
-    async def _promote_member(self, node: int) -> None:
-        """Make a local etcd member a voter after each of its starts."""
-        members, tls = self._programs.ports.etcd_members, self._programs.ports.store_tls
-        assert tls is not None
-        promoted_incarnation = 0
-        while True:
-            await asyncio.sleep(POLL_INTERVAL_S)
-            status = self._local_host.get_node_status(node)
-            if status.state == "running" and status.incarnation != promoted_incarnation:
-                # UsageError means that a later start is replacing the member.
-                with contextlib.suppress(UsageError):
-                    await promote_member(members[node], list(members.values()), tls)
-                promoted_incarnation = status.incarnation

@@ -27,6 +27,8 @@ class Layout:
     local_host: Host
     node_hosts: dict[int, Host]
     """Every node that has a process."""
+    store: str
+    """The value of --store, with its default resolved."""
     api_address: str
     cluster_key: bytes | None
     """None without a cluster file, in which case the kernel chooses the internal ports."""
@@ -50,7 +52,7 @@ class Layout:
         return addresses
 
 
-def create_layout(scenario: Scenario, plan: Plan, options: LaunchOptions) -> Layout:
+def create_layout(scenario: Scenario, plan: Plan, options: LaunchOptions, store: str) -> Layout:
     if options.cluster_file is None:
         if options.host_name is not None:
             raise UsageError(f"--host is {options.host_name!r} without a cluster file; add --cluster FILE")
@@ -70,7 +72,7 @@ def create_layout(scenario: Scenario, plan: Plan, options: LaunchOptions) -> Lay
             f"the API address is {api_address}, which is not loopback; set --api-key or ORBITMESH_API_KEY"
         )
     return Layout(
-        hosts, local_host, assign_nodes(scenario, plan, hosts, options.store), api_address, cluster_key
+        hosts, local_host, assign_nodes(scenario, plan, hosts, store), store, api_address, cluster_key
     )
 
 

@@ -7,12 +7,14 @@ import time
 from dataclasses import dataclass
 
 from orbitmesh.api.server import serve_api
+from orbitmesh.emulation.node_report import NodeReport
 from orbitmesh.model.checkpoint import LARGE_MODEL_BYTES
 from orbitmesh.runtime.datagrams import DatagramEndpoint
 from orbitmesh.runtime.deployment import Deployment
 from orbitmesh.runtime.disks import DeduplicatingDisk, DirectoryDisk
 from orbitmesh.runtime.forking import fork_process
 from orbitmesh.runtime.ground_driver import GroundDriver
+from orbitmesh.runtime.host_store import HostStore
 from orbitmesh.runtime.logs import configure_logging
 from orbitmesh.runtime.options import LaunchOptions
 from orbitmesh.runtime.ports import HostPorts
@@ -21,9 +23,6 @@ from orbitmesh.runtime.shared_memory import SharedMemory
 from orbitmesh.runtime.state_directory import StateDirectory
 from orbitmesh.runtime.status import NodeStatus
 from orbitmesh.station.node import Station
-from orbitmesh.store.client import StoreClient, create_store_client
-from orbitmesh.store.etcd_members import prepare_member
-from orbitmesh.store.server import serve_store
 
 START_POLL_INTERVAL_S = 0.25
 LISTEN_BACKLOG = 2048
@@ -38,15 +37,13 @@ class NodePrograms:
     ports: HostPorts
     state: StateDirectory
     shared: SharedMemory
+    store: HostStore
 
     def get_name(self, node: int) -> str:
         return self.deployment.context.nodes.get_name(node)
 
     def wipe_disk(self, node: int) -> None:
         self.state.wipe_node_directory(self.get_name(node))
-
-    def create_store_client(self) -> StoreClient:
-        return create_store_client(self.ports.store_url, self.ports.store_key, self.ports.store_tls)
 
     def run_node(self, node: int, should_preload: bool) -> None:
         configure_logging(self.get_name(node), self.options.log_level)
@@ -82,7 +79,9 @@ class NodePrograms:
             time.sleep(min(remaining_s * clock.time_scale, START_POLL_INTERVAL_S))
 
     async def _run_ground_node(self, node: int, endpoint: DatagramEndpoint, disk: DirectoryDisk) -> None:
-        driver = GroundDriver(node, self.deployment, self.shared, endpoint, disk, self.create_store_client())
+        driver = GroundDriver(
+            node, self.deployment, self.shared, endpoint, disk, self.store.create_client(node)
+        )
         if isinstance(station := driver.environment.node, Station):
             server = serve_api(
                 station,
@@ -95,16 +94,18 @@ class NodePrograms:
         await driver.failure
 
     def _run_store(self, node: int) -> None:
-        directory = self.state.get_node_directory(self.get_name(node))
+        def report_reason(reason: str) -> None:
+            report = NodeReport(details={"waiting_reason": reason})
+            self.shared.statuses.write_value(node, NodeStatus("starting", os.getpid(), report=report))
+
         status = NodeStatus("running", os.getpid(), time.time_ns(), is_ready=True)
-        if (members := self.ports.etcd_members) and (tls := self.ports.store_tls):
-            command = asyncio.run(prepare_member(members[node], list(members.values()), directory, tls))
+        if self.ports.etcd_members:
+            command = self.store.wait_for_member_start(node, report_reason)
             self.shared.statuses.write_value(node, status)
             os.execv(command[0], command)
-        directory.mkdir(exist_ok=True)
         server_socket = self._create_server_socket(node)
         self.shared.statuses.write_value(node, status)
-        asyncio.run(serve_store(directory / "store.sqlite", server_socket, self.ports.store_key))
+        self.store.run_embedded_store(node, server_socket)
 
     def _create_server_socket(self, node: int) -> socket.socket:
         return socket.create_server(self.ports.listen_addresses[node], backlog=LISTEN_BACKLOG)

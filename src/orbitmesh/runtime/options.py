@@ -17,7 +17,9 @@ class LaunchOptions:
     port: int
     admin_port: int
     state_directory: Path
-    store: str
+    store: str | None
+    """None means the state directory's store."""
+    accept_stale_store: bool
     store_tls: TlsFiles | None
     """The operator's files for an etcds:// store."""
     bind_address: str | None

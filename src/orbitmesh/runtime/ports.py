@@ -14,7 +14,7 @@ from orbitmesh.runtime.options import EMBEDDED_STORE, LOOPBACK_ADDRESS, MANAGED_
 from orbitmesh.runtime.state_directory import StateDirectory
 from orbitmesh.scenario.nodes import NodeDirectory
 from orbitmesh.store.client import create_store_client
-from orbitmesh.store.etcd_members import EtcdMember, find_etcd_program, get_etcd_url
+from orbitmesh.store.etcd_members import EtcdMember, find_etcd_program, get_etcd_url, get_quota_bytes
 from orbitmesh.store.tls import write_host_credentials
 
 STORE_KEY_BYTES = 16
@@ -70,7 +70,12 @@ class HostPorts:
         return address[0], reservation.getsockname()[1]
 
     def _reserve_store_ports(self, options: LaunchOptions, state: StateDirectory) -> str:
-        layout, stores, store = self._layout, self._nodes.stores, options.store
+        layout, stores, store = self._layout, self._nodes.stores, self._layout.store
+        if options.store_tls and not store.startswith("etcds://"):
+            raise UsageError(
+                f"--store is {store!r}, which does not use --store-ca, --store-certificate or --store-key; "
+                "use etcds://HOST:PORT,... or omit them"
+            )
         if store == EMBEDDED_STORE:
             host = layout.node_hosts[stores[0]]
             address = (host.address, host.base_port + STORE_PORT_OFFSET if layout.cluster_key else 0)
@@ -85,6 +90,7 @@ class HostPorts:
             create_store_client(store, None, options.store_tls)  # Validates the options without connecting.
             return store
         find_etcd_program()
+        get_quota_bytes()
         if not layout.cluster_key and not state.manifest.etcd_port:
             state.manifest.etcd_port = find_free_ports(2 * len(stores))
             state.save_manifest()

@@ -1,17 +1,34 @@
-"""The launcher's directory, which holds one subdirectory per node."""
+"""The launcher's directory, which holds one subdirectory per node, and remembers its store."""
 
 import fcntl
+import logging
+import mmap
 import os
+import re
 import shutil
+from collections import Counter
+from contextlib import suppress
 from pathlib import Path
 
 import msgspec
 
 from orbitmesh.errors import UsageError
+from orbitmesh.runtime.disks import replace_file
+from orbitmesh.runtime.options import EMBEDDED_STORE, MANAGED_ETCD_STORE
+from orbitmesh.store.etcd_members import DATA_DIRECTORY_NAME
 
-STATE_VERSION = 1
+logger = logging.getLogger(__name__)
+
+STATE_VERSION = 2
 MANIFEST_NAME = "state.json"
 LOCK_NAME = "lock"
+DATABASE_NAME = "store.sqlite"
+WITNESS_NAME = "store-witness"
+_STORE_DATA_PATTERNS = {
+    EMBEDDED_STORE: f"store-*/{DATABASE_NAME}",
+    MANAGED_ETCD_STORE: f"store-*/{DATA_DIRECTORY_NAME}*",
+}
+_ETCD_MEMBER_PATTERN = re.compile(rb'"peerURLs":\["https://127\.0\.0\.1:(\d+)"\],"name":"store-(\d)"')
 
 
 class Manifest(msgspec.Struct):
@@ -20,6 +37,8 @@ class Manifest(msgspec.Struct):
     """The deployment whose first placement the satellites' disks have received."""
     etcd_port: int = 0
     """The first etcd port on a single host. etcd records its ports, so they cannot change between starts."""
+    store: str = ""
+    """The --store of the last start that reached its store. Version 1 did not record it."""
 
 
 class StateDirectory:
@@ -39,10 +58,39 @@ class StateDirectory:
         except OSError as error:
             raise self._create_error(f"{error.strerror}; use a writable directory") from error
         self.manifest = self._read_manifest()
-        self.save_manifest()
+        self.manifest.version = STATE_VERSION
+        self.manifest.etcd_port = self.manifest.etcd_port or self._recover_etcd_port()
+
+    def choose_store(self, store: str | None, is_single_host: bool) -> str:
+        """Return the value of --store, which defaults to the directory's store and may not contradict it."""
+        known_stores = [self.manifest.store] if self.manifest.store else self._find_stores_with_data()
+        if store is None:
+            was_external = is_single_host and self.manifest.preloaded_digest and not known_stores
+            if len(known_stores) > 1 or was_external:
+                raise self._create_error("it does not record which store has its streams; give --store")
+            return known_stores[0] if known_stores else EMBEDDED_STORE
+        # The addresses of an operator's cluster may change. The witnesses refuse one that lacks the data.
+        if known_stores and not any(
+            each == store or ("://" in each and "://" in store) for each in known_stores
+        ):
+            raise self._create_error(
+                f"its streams are in --store {known_stores[0]}, not {store}; "
+                "omit --store, or use another directory"
+            )
+        return store
 
     def get_node_directory(self, name: str) -> Path:
         return self._path / name
+
+    def get_database_path(self, name: str) -> Path:
+        return self._path / name / DATABASE_NAME
+
+    def get_witness_path(self, name: str = "") -> Path:
+        """Return the witness file of the node name, or else the launcher's."""
+        return self._path / name / WITNESS_NAME
+
+    def list_witness_paths(self) -> list[Path]:
+        return [self.get_witness_path(), *self._path.glob(f"*/{WITNESS_NAME}")]
 
     def get_shared_block_directory(self) -> Path:
         return self._path / "blocks"
@@ -56,24 +104,39 @@ class StateDirectory:
 
     def save_manifest(self) -> None:
         temporary_path = self._path / f"{MANIFEST_NAME}.partial"
-        with temporary_path.open("wb") as file:
-            file.write(msgspec.json.encode(self.manifest))
-            file.flush()
-            os.fsync(file.fileno())
-        temporary_path.replace(self._path / MANIFEST_NAME)
+        replace_file(self._path / MANIFEST_NAME, msgspec.json.encode(self.manifest), temporary_path)
 
     def _read_manifest(self) -> Manifest:
         try:
             manifest = msgspec.json.decode((self._path / MANIFEST_NAME).read_bytes(), type=Manifest)
         except FileNotFoundError:
             return Manifest()
-        except msgspec.DecodeError as error:
-            raise self._create_error(f"{MANIFEST_NAME} is damaged ({error}); delete that file") from error
-        if manifest.version != STATE_VERSION:
+        except (msgspec.DecodeError, UnicodeDecodeError) as error:
+            logger.warning("%s is damaged (%s); rebuilding it from the other files", MANIFEST_NAME, error)
+            return Manifest()
+        if not 1 <= manifest.version <= STATE_VERSION:
             raise self._create_error(
-                f"its version is {manifest.version}, not {STATE_VERSION}; use another one"
+                f"its version is {manifest.version}, and this release opens 1 to {STATE_VERSION}; "
+                "use the release that wrote it"
             )
         return manifest
+
+    def _find_stores_with_data(self) -> list[str]:
+        stores = [store for store, pattern in _STORE_DATA_PATTERNS.items() if any(self._path.glob(pattern))]
+        return stores or ([MANAGED_ETCD_STORE] if self.manifest.etcd_port else [])
+
+    def _recover_etcd_port(self) -> int:
+        """Return the first port according to the member lists in the etcd databases, or 0 without any."""
+        first_ports: Counter[int] = Counter()
+        for path in self._path.glob(f"{_STORE_DATA_PATTERNS[MANAGED_ETCD_STORE]}/member/snap/db"):
+            with (
+                suppress(ValueError),  # An empty file cannot be mapped.
+                path.open("rb") as file,
+                mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ) as data,
+            ):
+                members = set(_ETCD_MEMBER_PATTERN.findall(data))
+                first_ports.update(int(peer_port) - 2 * int(index) - 1 for peer_port, index in members)
+        return max(first_ports, key=first_ports.__getitem__, default=0)
 
     def _create_error(self, reason: str) -> UsageError:
         return UsageError(f"--state-directory is {self._path}: {reason}")

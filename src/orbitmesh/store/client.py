@@ -7,13 +7,16 @@ from orbitmesh.store.embedded_client import EmbeddedStoreClient
 from orbitmesh.store.etcd_client import EtcdStoreClient
 from orbitmesh.store.interface import StoreClient, StoreUnavailableError
 from orbitmesh.store.tls import TlsFiles
+from orbitmesh.store.witness import Witness
 
 __all__ = ["StoreClient", "StoreUnavailableError", "create_store_client"]
 
 _ADDRESS_PATTERN = re.compile(r"([\w.-]+|\[[0-9a-fA-F:]+\]):([0-9]{1,5})")
 
 
-def create_store_client(url: str, key: bytes | None, tls: TlsFiles | None = None) -> StoreClient:
+def create_store_client(
+    url: str, key: bytes | None, tls: TlsFiles | None = None, witness: Witness | None = None
+) -> StoreClient:
     """Return a client, which connects at its first request. embedded:// uses key; etcds:// uses tls."""
     scheme, _, address_list = url.partition("://")
     addresses = address_list.split(",")
@@ -23,7 +26,7 @@ def create_store_client(url: str, key: bytes | None, tls: TlsFiles | None = None
         if scheme == "etcds" and tls is None:
             raise UsageError(f"--store is {url!r}; add --store-ca, --store-certificate and --store-key")
         if scheme in ("etcd", "etcds"):
-            return EtcdStoreClient(addresses, tls if scheme == "etcds" else None)
+            return EtcdStoreClient(addresses, tls if scheme == "etcds" else None, witness or Witness())
         if scheme == "embedded" and len(endpoints) == 1:
-            return EmbeddedStoreClient(*endpoints[0], key)
+            return EmbeddedStoreClient(*endpoints[0], key, witness or Witness())
     raise UsageError(f"--store is {url!r}; use etcds://HOST:PORT,HOST:PORT,... or the same with etcd://")

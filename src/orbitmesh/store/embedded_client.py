@@ -6,8 +6,9 @@ from itertools import count
 import msgspec
 
 from orbitmesh.protocol.transactions import STORE_TIMEOUT_S, Transaction, TransactionResult
-from orbitmesh.store.interface import StoreUnavailableError
+from orbitmesh.store.interface import StaleStoreError, StoreUnavailableError, StoreVersion
 from orbitmesh.store.wire import CONNECTION_ERRORS, Reply, Request, authenticate_peer, read_frame, write_frame
+from orbitmesh.store.witness import Evidence, Witness
 
 _decode_reply = msgspec.msgpack.Decoder(Reply).decode
 
@@ -19,12 +20,14 @@ class _Connection:
         self._replies: dict[int, asyncio.Future[Reply]] = {}
         self.reader_task = asyncio.create_task(self._read_replies(reader))
 
-    async def send_request(self, transactions: list[Transaction]) -> Reply:
+    async def send_request(
+        self, transactions: list[Transaction], min_version: StoreVersion, should_accept_stale: bool
+    ) -> Reply:
         request_id = next(self._request_ids)
         reply: asyncio.Future[Reply] = asyncio.get_running_loop().create_future()
         self._replies[request_id] = reply
         try:
-            write_frame(self._writer, Request(request_id, transactions))
+            write_frame(self._writer, Request(request_id, transactions, min_version, should_accept_stale))
             return await reply
         finally:
             del self._replies[request_id]
@@ -42,31 +45,44 @@ class _Connection:
         except CONNECTION_ERRORS as error:
             for request_id, future in self._replies.items():
                 if not future.done():
-                    future.set_result(Reply(request_id, [], f"connection lost: {error}"))
+                    future.set_result(Reply(request_id, [], error=f"connection lost: {error}"))
         finally:
             self.abort()
 
 
 class EmbeddedStoreClient:
-    def __init__(self, host: str, port: int, key: bytes | None) -> None:
+    def __init__(self, host: str, port: int, key: bytes | None, witness: Witness) -> None:
         self._host = host
         self._port = port
         self._key = key
+        self._witness = witness
         self._connection: _Connection | None = None
         self._connect_lock = asyncio.Lock()
 
     async def execute(self, transactions: list[Transaction]) -> list[TransactionResult]:
+        return await self._send_request(transactions, should_accept_stale=False)
+
+    async def accept_stale_store(self) -> None:
+        await self._send_request([], should_accept_stale=True)
+
+    async def _send_request(
+        self, transactions: list[Transaction], should_accept_stale: bool
+    ) -> list[TransactionResult]:
         connection = None
         try:
             async with asyncio.timeout(STORE_TIMEOUT_S):
                 connection = await self._get_connection()
-                reply = await connection.send_request(transactions)
+                min_version = self._witness.table.get_version()
+                reply = await connection.send_request(transactions, min_version, should_accept_stale)
         except CONNECTION_ERRORS as error:
             if connection is not None:
                 connection.abort()  # TCP would take minutes to notice a host that lost power.
             raise StoreUnavailableError(f"store at {self._host}:{self._port}: {error!r}") from error
         if reply.error is not None:
             raise StoreUnavailableError(f"store at {self._host}:{self._port}: {reply.error}")
+        if reply.version < min_version:
+            raise StaleStoreError(reply.version, min_version)
+        self._witness.record_evidence(Evidence(*reply.version))
         return reply.results
 
     async def close(self) -> None:

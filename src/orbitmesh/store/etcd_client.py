@@ -8,8 +8,9 @@ from typing import Any
 
 from orbitmesh.protocol.transactions import Transaction, TransactionResult
 from orbitmesh.store.etcd_gateway import EtcdGateway
-from orbitmesh.store.interface import StoreUnavailableError, get_key_range
+from orbitmesh.store.interface import StaleStoreError, StoreUnavailableError, StoreVersion, get_key_range
 from orbitmesh.store.tls import TlsFiles
+from orbitmesh.store.witness import Evidence, EvidenceTable, Witness
 
 KEY_NAMESPACE = "orbitmesh/v1/"
 MAX_OPERATIONS = 128
@@ -18,12 +19,18 @@ MAX_BATCH_BYTES = 1_000_000
 """Below etcd's default --max-request-bytes of 1.5 MiB."""
 COMPACTION_INTERVAL_S = 300.0
 _OPERATION_OVERHEAD_BYTES = 64
-_QUOTA_CHECK: dict[str, Any] = {"request_put": {"key": b"orbitmesh/quota-check"}}
-"""etcd applies its space quota only to requests that have a put outside their nested transactions."""
+_GENERATION_KEY = b"orbitmesh/generation"
+_REVISION_KEY = b"orbitmesh/revision"
+"""Every request that writes also puts this key, so that its modification revision is the store's revision.
+
+The put is outside the nested transactions, because older etcd releases apply their quota only there.
+"""
+_VERSION_READS = [{"request_range": {"key": key}} for key in (_GENERATION_KEY, _REVISION_KEY)]
 
 
 class EtcdStoreClient:
-    def __init__(self, addresses: Sequence[str], tls: TlsFiles | None) -> None:
+    def __init__(self, addresses: Sequence[str], tls: TlsFiles | None, witness: Witness) -> None:
+        self._witness = witness
         self._addresses = addresses
         self._tls = tls
         self._gateway = EtcdGateway(addresses, tls)
@@ -36,20 +43,44 @@ class EtcdStoreClient:
         results: list[TransactionResult] = []
         for batch in split_transactions(transactions):
             operations = [{"request_txn": _encode_transaction(transaction)} for transaction in batch]
-            if any(transaction.writes for transaction in batch):
-                operations.append(_QUOTA_CHECK)
-            reply = await self._gateway.call_method("kv/txn", {"success": operations})
+            has_writes = any(transaction.writes for transaction in batch)
+            reply = await self._call_with_version_check(operations, has_writes)
             self._revision = int(reply["header"]["revision"])
             results += [
                 _decode_result(response["response_txn"]) for response in reply["responses"][: len(batch)]
             ]
         return results
 
+    async def accept_stale_store(self) -> None:
+        min_version = self._witness.table.get_version()
+        with suppress(StaleStoreError):
+            await check_store_version(self._gateway, self._witness.table)
+            return
+        generation = b"%d" % (min_version.generation + 1)
+        await self._gateway.call_method("kv/put", {"key": _GENERATION_KEY, "value": generation})
+
     async def close(self) -> None:
         if self._compaction_task is not None:
             self._compaction_task.cancel()
             await asyncio.wait([self._compaction_task])
         await self._gateway.aclose()
+
+    async def _call_with_version_check(self, operations: list[dict[str, Any]], has_writes: bool) -> Any:
+        """Run the operations atomically with a check that the store has the witnessed version."""
+        if has_writes:
+            operations = [*operations, {"request_put": {"key": _REVISION_KEY}}]
+        while True:
+            min_version = self._witness.table.get_version()
+            comparisons = _encode_version_comparisons(min_version)
+            request = {"compare": comparisons, "success": operations, "failure": _VERSION_READS}
+            reply = await self._gateway.call_method("kv/txn", request)
+            if reply.get("succeeded"):
+                break
+            # Unless the store is stale, it has a later generation, in which the request is repeated.
+            self._witness.record_evidence(Evidence(*_decode_version(reply, min_version)))
+        if has_writes:
+            self._witness.record_evidence(Evidence(min_version.generation, int(reply["header"]["revision"])))
+        return reply
 
     async def _compact_periodically(self) -> None:
         """Discard the revisions that are older than one interval. Fails if another client was first."""
@@ -59,6 +90,35 @@ class EtcdStoreClient:
                 await asyncio.sleep(COMPACTION_INTERVAL_S)
                 with suppress(StoreUnavailableError):
                     await gateway.call_method("kv/compaction", {"revision": revision})
+
+
+async def check_store_version(gateway: EtcdGateway, evidence: EvidenceTable) -> StoreVersion:
+    """Return once the gateway's member has applied all that is committed. Raises StaleStoreError."""
+    min_version = evidence.get_version()
+    return _decode_version(await gateway.call_method("kv/txn", {"success": _VERSION_READS}), min_version)
+
+
+def _encode_version_comparisons(min_version: StoreVersion) -> list[dict[str, Any]]:
+    generation = b"%d" % min_version.generation if min_version.generation else None
+    return [
+        _encode_comparison(_GENERATION_KEY, generation),
+        {
+            "key": _REVISION_KEY,
+            "target": "MOD",
+            "result": "GREATER",
+            "mod_revision": min_version.revision - 1,
+        },
+    ]
+
+
+def _decode_version(reply: dict[str, Any], min_version: StoreVersion) -> StoreVersion:
+    generation, revision = (each["response_range"].get("kvs", [{}])[0] for each in reply["responses"])
+    version = StoreVersion(
+        int(b64decode(generation.get("value", "")) or 0), int(revision.get("mod_revision", 0))
+    )
+    if version < min_version:
+        raise StaleStoreError(version, min_version)
+    return version
 
 
 class _Batch:
@@ -135,12 +195,15 @@ def _encode_deletions(transaction: Transaction) -> Iterator[dict[str, Any]]:
         yield {"key": start, "range_end": end}
 
 
+def _encode_comparison(key: bytes, value: bytes | None) -> dict[str, Any]:
+    if value is None:
+        return {"key": key, "target": "VERSION", "version": 0}
+    return {"key": key, "target": "VALUE", "value": value}
+
+
 def _encode_transaction(transaction: Transaction) -> dict[str, Any]:
     comparisons = [
-        {"key": _encode_key(key), "target": "VERSION", "version": 0}
-        if value is None
-        else {"key": _encode_key(key), "target": "VALUE", "value": value}
-        for key, value in transaction.conditions.items()
+        _encode_comparison(_encode_key(key), value) for key, value in transaction.conditions.items()
     ]
     reads = [{"request_range": _encode_read(transaction, prefix)} for prefix in transaction.read_prefixes]
     deletions = [{"request_delete_range": key_range} for key_range in _encode_deletions(transaction)]

@@ -7,7 +7,7 @@ from typing import Any
 import aiohttp
 import msgspec
 
-from orbitmesh.store.interface import StoreUnavailableError
+from orbitmesh.store.interface import StoreFullError, StoreUnavailableError
 from orbitmesh.store.tls import TlsFiles
 
 CALL_TIMEOUT_S = 1.5
@@ -18,7 +18,10 @@ _HEADERS = {"Grpc-Metadata-Hasleader": "true"}
 
 
 class EtcdGateway:
-    def __init__(self, addresses: Sequence[str], tls: TlsFiles | None) -> None:
+    def __init__(
+        self, addresses: Sequence[str], tls: TlsFiles | None, timeout_s: float | None = None
+    ) -> None:
+        self._timeout_s = timeout_s or CALL_TIMEOUT_S
         self._addresses = addresses
         self._scheme = "https" if tls else "http"
         self._ssl_context = tls.create_client_context() if tls else None
@@ -32,7 +35,7 @@ class EtcdGateway:
         never sent, because a repeated transaction could report that its own write made it fail.
         """
         if self._session is None:
-            timeout = aiohttp.ClientTimeout(total=CALL_TIMEOUT_S)
+            timeout = aiohttp.ClientTimeout(total=self._timeout_s)
             connector = aiohttp.TCPConnector(ssl=self._ssl_context or True)
             self._session = aiohttp.ClientSession(connector=connector, timeout=timeout, headers=_HEADERS)
         body = msgspec.json.encode(arguments)
@@ -52,8 +55,23 @@ class EtcdGateway:
                 self._member_index = (index + 1) % len(self._addresses)
             if not isinstance(failure, aiohttp.ClientConnectorError):
                 break
-        raise StoreUnavailableError(f"etcd call {url} failed: {str(failure) or repr(failure)}")
+        error_type = StoreFullError if "database space exceeded" in str(failure) else StoreUnavailableError
+        raise error_type(f"etcd call {url} failed: {str(failure) or repr(failure)}")
 
     async def aclose(self) -> None:
         if self._session is not None:
             await self._session.close()
+
+
+async def request_peer_members(peer_url: str, tls: TlsFiles) -> list[dict[str, Any]]:
+    """Return a member's list of members. Unlike the client port, the peer port answers without a quorum."""
+    try:
+        async with (
+            aiohttp.ClientSession(timeout=aiohttp.ClientTimeout(total=CALL_TIMEOUT_S)) as session,
+            session.get(f"{peer_url}/members", ssl=tls.create_client_context()) as response,
+        ):
+            return msgspec.json.decode(await response.read(), type=list[dict[str, Any]] | None) or []
+    except (aiohttp.ClientError, TimeoutError, msgspec.DecodeError) as error:
+        raise StoreUnavailableError(
+            f"the member at {peer_url}, whose log it needs, does not answer"
+        ) from error

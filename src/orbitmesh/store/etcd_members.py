@@ -1,28 +1,23 @@
-"""Starts, restarts and re-adds the etcd members that a launcher supervises.
+"""The etcd members that a launcher starts: their addresses, command lines and disks."""
 
-For each start of a member, the launcher runs the command from prepare_member, then awaits promote_member.
-"""
-
-import asyncio
-import logging
+import fcntl
+import os
 import shutil
-from collections.abc import Awaitable, Callable, Sequence
-from contextlib import aclosing
+import subprocess
+from collections.abc import Sequence
+from contextlib import suppress
 from dataclasses import dataclass
-from functools import partial
 from pathlib import Path
-from typing import Any, TypeVar
+
+import msgspec
 
 from orbitmesh.errors import UsageError
-from orbitmesh.store.etcd_gateway import EtcdGateway
-from orbitmesh.store.interface import StoreUnavailableError
+from orbitmesh.store.etcd_log import LogPosition, read_log_position
 from orbitmesh.store.tls import TlsFiles
 
-QUOTA_BYTES = 8 * 2**30
-RETRY_DELAY_S = 0.1
-
-_Result = TypeVar("_Result")
-_logger = logging.getLogger(__name__)
+DEFAULT_QUOTA_BYTES = 8 * 2**30
+QUOTA_VARIABLE = "ORBITMESH_ETCD_QUOTA_BYTES"
+DATA_DIRECTORY_NAME = "etcd"
 
 
 @dataclass(frozen=True)
@@ -42,6 +37,92 @@ class EtcdMember:
         return f"https://{self.host}:{self.peer_port}"
 
 
+class MemberReport(msgspec.Struct, frozen=True):
+    is_running: bool
+    """Whether a process holds the member's lock: it may vote, or is about to."""
+    position: LogPosition
+    previous_position: LogPosition
+
+    @property
+    def best_position(self) -> LogPosition:
+        return max(self.position, self.previous_position)
+
+
+class MemberDisk:
+    """A member's data, and its previous data, which is kept until an empty replacement has caught up."""
+
+    def __init__(self, directory: Path) -> None:
+        self.data_directory = directory / DATA_DIRECTORY_NAME
+        self._previous_directory = directory / f"{DATA_DIRECTORY_NAME}.previous"
+        self._directory = directory
+        self._lock_path = directory.with_name(f"{directory.name}.lock")
+
+    def acquire_lock(self) -> int:
+        """Return a descriptor that marks the member as running until it is closed. etcd inherits it."""
+        self._directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+        descriptor = self._open_lock()
+        fcntl.flock(descriptor, fcntl.LOCK_EX)
+        os.set_inheritable(descriptor, True)
+        return descriptor
+
+    def read_report(self) -> MemberReport:
+        directories = (self.data_directory, self._previous_directory)
+        while True:  # Repeat if the member renames its directories meanwhile.
+            inodes = list(map(_get_inode, directories))
+            with suppress(FileNotFoundError):
+                positions = list(map(read_log_position, directories))
+                if inodes == list(map(_get_inode, directories)):
+                    return MemberReport(self._is_locked(), *positions)
+
+    def activate_best_data(self) -> None:
+        report = self.read_report()
+        if report.previous_position > report.position:
+            self._delete_directory(self.data_directory)
+            self._previous_directory.rename(self.data_directory)
+
+    def deactivate_data(self) -> None:
+        """Leave the data directory absent, and the better of the two copies as the previous data."""
+        report = self.read_report()
+        if report.position > report.previous_position:
+            self._delete_directory(self._previous_directory)
+            self.data_directory.rename(self._previous_directory)
+        self._delete_directory(self.data_directory)
+
+    def get_previous_inode(self) -> int | None:
+        return _get_inode(self._previous_directory)
+
+    def delete_previous_data(self) -> None:
+        self._delete_directory(self._previous_directory)
+
+    def _delete_directory(self, directory: Path) -> None:
+        """Rename it first, so that a crash leaves no partial copy that looks valid."""
+        deleted_directory = directory.with_name(f"{directory.name}.deleted")
+        shutil.rmtree(deleted_directory, ignore_errors=True)
+        with suppress(FileNotFoundError):
+            directory.rename(deleted_directory)
+        shutil.rmtree(deleted_directory, ignore_errors=True)
+
+    def _open_lock(self) -> int:
+        return os.open(self._lock_path, os.O_CREAT | os.O_RDWR, 0o600)
+
+    def _is_locked(self) -> bool:
+        descriptor = self._open_lock()
+        try:
+            fcntl.flock(descriptor, fcntl.LOCK_SH | fcntl.LOCK_NB)
+        except BlockingIOError:
+            return True
+        finally:
+            os.close(descriptor)
+        return False
+
+
+def _get_inode(path: Path) -> int | None:
+    try:
+        return path.stat().st_ino
+    except FileNotFoundError:
+        return None
+
+
 def get_etcd_url(members: Sequence[EtcdMember]) -> str:
     """Return the URL for create_store_client."""
     return "etcds://" + ",".join(member.client_address for member in members)
@@ -54,48 +135,18 @@ def find_etcd_program() -> str:
     return program
 
 
-async def prepare_member(
-    member: EtcdMember, members: Sequence[EtcdMember], directory: Path, tls: TlsFiles
-) -> list[str]:
-    """Return the command that starts a stopped member, whose state directory is directory.
-
-    A member cannot tell an old disk from a current one, and must not vote with an old log. So whenever
-    the others have a quorum, it discards its data and returns as a learner. Otherwise it starts from
-    its data, because the quorum needs it. If that has been wiped, this waits for the others' quorum.
-    """
-    command = [find_etcd_program(), *_get_options(member, directory / "etcd", tls)]
-    directory.mkdir(mode=0o700, parents=True, exist_ok=True)
-    started_marker = directory.with_name(f"{directory.name}.started")  # Outside what a wipe erases.
-    is_wiped = started_marker.exists() and not (directory / "etcd").exists()
-    initial_cluster = {each.name: each.peer_url for each in members}
-    state = "new"
-    async with aclosing(_create_peer_gateway(member, members, tls)) as gateway:
-        if is_wiped or await _has_quorum(gateway, len(members) - 1):
-            _logger.info("re-adding etcd member %s as a learner", member.name)
-            peer_urls = await _retry_call(partial(_add_learner, gateway, member, directory / "etcd"))
-            initial_cluster = {name: url for name, url in initial_cluster.items() if url in peer_urls}
-            state = "existing"
-    started_marker.touch(mode=0o600)
-    peers = ",".join(f"{name}={url}" for name, url in initial_cluster.items())
-    return [*command, f"--initial-cluster={peers}", f"--initial-cluster-state={state}"]
+def get_quota_bytes() -> int:
+    value = os.environ.get(QUOTA_VARIABLE, str(DEFAULT_QUOTA_BYTES))
+    if not value.isdecimal() or int(value) == 0:
+        raise UsageError(f"{QUOTA_VARIABLE} is {value!r}; use a positive number of bytes")
+    return int(value)
 
 
-async def promote_member(member: EtcdMember, members: Sequence[EtcdMember], tls: TlsFiles) -> None:
-    """Return once the started member votes. etcd promotes a learner only after it has caught up."""
-
-    async def promote_learner() -> None:
-        entry = await _find_member(gateway, member)
-        if entry is None:
-            raise UsageError(f"etcd member {member.name} is not in its cluster; restart it to add it again")
-        if entry.get("isLearner"):
-            await gateway.call_method("cluster/member/promote", {"ID": entry["ID"]})
-
-    async with aclosing(_create_peer_gateway(member, members, tls)) as gateway:
-        await _retry_call(promote_learner)
-
-
-def _get_options(member: EtcdMember, data_directory: Path, tls: TlsFiles) -> list[str]:
+def create_command(member: EtcdMember, data_directory: Path, tls: TlsFiles) -> list[str]:
+    """Return the command line, without the options that describe the initial cluster."""
+    program = find_etcd_program()
     return [
+        program,
         f"--name={member.name}",
         f"--data-dir={data_directory}",
         f"--listen-client-urls=https://{member.client_address}",
@@ -113,8 +164,8 @@ def _get_options(member: EtcdMember, data_directory: Path, tls: TlsFiles) -> lis
             )
         ),
         # The source address of a host with several addresses can differ from the one in its certificate.
-        "--experimental-peer-skip-client-san-verification=true",
-        f"--quota-backend-bytes={QUOTA_BYTES}",
+        f"--{'experimental-' * (_read_version(program) < (3, 6))}peer-skip-client-san-verification=true",
+        f"--quota-backend-bytes={get_quota_bytes()}",
         "--snapshot-count=10000",
         "--heartbeat-interval=50",
         "--election-timeout=500",
@@ -124,48 +175,7 @@ def _get_options(member: EtcdMember, data_directory: Path, tls: TlsFiles) -> lis
     ]
 
 
-def _create_peer_gateway(member: EtcdMember, members: Sequence[EtcdMember], tls: TlsFiles) -> EtcdGateway:
-    return EtcdGateway([each.client_address for each in members if each != member], tls)
-
-
-async def _retry_call(call: Callable[[], Awaitable[_Result]]) -> _Result:
-    while True:
-        try:
-            return await call()
-        except StoreUnavailableError as error:
-            _logger.debug("retrying an etcd membership change: %s", error)
-            await asyncio.sleep(RETRY_DELAY_S)
-
-
-async def _read_linearizably(gateway: EtcdGateway) -> None:
-    """Return once the gateway's current member has applied all that a quorum has committed."""
-    await gateway.call_method("kv/range", {"key": b"quorum"})
-
-
-async def _has_quorum(gateway: EtcdGateway, peer_count: int) -> bool:
-    for _ in range(peer_count):
-        try:
-            await _read_linearizably(gateway)
-        except StoreUnavailableError:
-            continue
-        return True
-    return False
-
-
-async def _find_member(gateway: EtcdGateway, member: EtcdMember) -> dict[str, Any] | None:
-    await _read_linearizably(gateway)  # etcd 3.4 answers a member list from local state.
-    entries = (await gateway.call_method("cluster/member/list", {}))["members"]
-    return next((entry for entry in entries if member.peer_url in entry["peerURLs"]), None)
-
-
-async def _add_learner(gateway: EtcdGateway, member: EtcdMember, data_directory: Path) -> set[str]:
-    """Replace the member with an empty learner, and return the peer URLs of the resulting cluster."""
-    entry = await _find_member(gateway, member)
-    if entry is not None:
-        await gateway.call_method("cluster/member/remove", {"ID": entry["ID"]})
-    if data_directory.exists():
-        shutil.rmtree(data_directory)
-    reply = await gateway.call_method(
-        "cluster/member/add", {"peerURLs": [member.peer_url], "isLearner": True}
-    )
-    return {url for entry in reply["members"] for url in entry["peerURLs"]}
+def _read_version(program: str) -> tuple[int, ...]:
+    """Return (major, minor) from the first line of the output, such as "etcd Version: 3.4.23"."""
+    output = subprocess.run([program, "--version"], capture_output=True, text=True, check=True).stdout
+    return tuple(map(int, output.split()[2].split(".")[:2]))

@@ -1,12 +1,39 @@
 """What the store's back ends have in common."""
 
-from typing import Protocol
+from typing import NamedTuple, Protocol
 
 from orbitmesh.protocol.transactions import Transaction, TransactionResult
+
+ACCEPT_OPTION = "--accept-stale-store"
+
+
+class StoreVersion(NamedTuple):
+    generation: int = 0
+    """Incremented when an operator accepts a stale store, which supersedes every earlier version."""
+    revision: int = 0
+    """Increases with every write."""
+
+    def __str__(self) -> str:
+        return f"{self.revision} of generation {self.generation}"
 
 
 class StoreUnavailableError(Exception):
     """The request failed or timed out. Each of its transactions may or may not apply, even later."""
+
+
+class StoreFullError(StoreUnavailableError):
+    """etcd has reached its quota. It still serves reads and deletions."""
+
+
+class StaleStoreError(StoreUnavailableError):
+    """The store lacks writes that it has confirmed, and did not run the request."""
+
+    def __init__(self, version: StoreVersion, witnessed_version: StoreVersion) -> None:
+        super().__init__(
+            f"the store was rolled back or emptied: it is at revision {version}, and has confirmed "
+            f"{witnessed_version}; put its current disk back, or restart with {ACCEPT_OPTION} "
+            "to accept the loss of the later writes"
+        )
 
 
 class StoreClient(Protocol):
@@ -15,6 +42,9 @@ class StoreClient(Protocol):
 
         Calls may overlap, and overlapping calls have no order. Raises StoreUnavailableError.
         """
+
+    async def accept_stale_store(self) -> None:
+        """Start a new generation with the store's present data, if it is behind the witnessed version."""
 
     async def close(self) -> None: ...
 

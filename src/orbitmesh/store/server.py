@@ -63,6 +63,7 @@ class _StoreServer:
     def _commit_group(self, group: list[tuple[Request, asyncio.StreamWriter]]) -> None:
         """Block the event loop during the sync. The requests that arrive meanwhile are the next group."""
         try:
+            group = [(request, writer) for request, writer in group if self._check_version(request, writer)]
             results = iter(
                 self._store.execute([each for request, _ in group for each in request.transactions])
             )
@@ -71,8 +72,18 @@ class _StoreServer:
                 _logger.error("cannot commit: %s", error)
             self._is_failing = True
             for request, writer in group:
-                write_frame(writer, Reply(request.request_id, [], str(error)))
+                write_frame(writer, Reply(request.request_id, [], error=str(error)))
             return
         self._is_failing = False
         for request, writer in group:
-            write_frame(writer, Reply(request.request_id, list(islice(results, len(request.transactions)))))
+            request_results = list(islice(results, len(request.transactions)))
+            write_frame(writer, Reply(request.request_id, request_results, self._store.version))
+
+    def _check_version(self, request: Request, writer: asyncio.StreamWriter) -> bool:
+        """Return whether the request may run, and refuse it otherwise."""
+        if self._store.version < request.min_version and request.should_accept_stale:
+            self._store.start_generation(request.min_version.generation + 1)
+        if self._store.version < request.min_version:
+            write_frame(writer, Reply(request.request_id, [], self._store.version))
+            return False
+        return True

@@ -1,14 +1,15 @@
 """The embedded back end: an ordered key-value map in one SQLite file, with full sync."""
 
 import sqlite3
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
 from pathlib import Path
 
 from orbitmesh.errors import UsageError
 from orbitmesh.protocol.transactions import Transaction, TransactionResult
-from orbitmesh.store.interface import StoreUnavailableError, get_key_range
+from orbitmesh.store.interface import StoreUnavailableError, StoreVersion, get_key_range
 
-SCHEMA_VERSION = 1
+SCHEMA_VERSION = 2
 
 
 class SqliteStore:
@@ -20,6 +21,7 @@ class SqliteStore:
         self._connection = sqlite3.connect(path, isolation_level=None, timeout=1.0)
         try:
             self._prepare_schema()
+            self.version = StoreVersion(*self._connection.execute("SELECT * FROM version").fetchone())
         except sqlite3.Error as error:
             self.close()
             raise UsageError(
@@ -28,26 +30,48 @@ class SqliteStore:
 
     def execute(self, transactions: Sequence[Transaction]) -> list[TransactionResult]:
         """Run the transactions in order, with one sync for all. Raises StoreUnavailableError."""
-        try:
-            with self._connection:
-                self._connection.execute("BEGIN")
-                return [self._apply_transaction(transaction) for transaction in transactions]
-        except sqlite3.Error as error:
-            raise StoreUnavailableError(f"SQLite failed: {error}") from error
+        with self._commit_changes(self.version.generation):
+            return [self._apply_transaction(transaction) for transaction in transactions]
+
+    def start_generation(self, generation: int) -> None:
+        with self._commit_changes(generation):
+            pass
 
     def close(self) -> None:
         self._connection.close()
 
+    @contextmanager
+    def _commit_changes(self, generation: int) -> Iterator[None]:
+        """Commit the block's changes together with the version that they make."""
+        change_count = self._connection.total_changes
+        try:
+            with self._connection:
+                self._connection.execute("BEGIN")
+                yield
+                is_changed = self._connection.total_changes != change_count
+                version = StoreVersion(generation, self.version.revision + is_changed)
+                if version != self.version:
+                    self._connection.execute("UPDATE version SET generation = ?, revision = ?", version)
+        except sqlite3.Error as error:
+            raise StoreUnavailableError(f"SQLite failed: {error}") from error
+        self.version = version
+
     def _prepare_schema(self) -> None:
         self._connection.execute("PRAGMA locking_mode = EXCLUSIVE")
         (version,) = self._connection.execute("PRAGMA user_version").fetchone()
-        if version not in (0, SCHEMA_VERSION):
-            raise sqlite3.DatabaseError(f"schema version is {version}, expected {SCHEMA_VERSION}")
+        if not 0 <= version <= SCHEMA_VERSION:
+            raise sqlite3.DatabaseError(f"schema version is {version}, expected at most {SCHEMA_VERSION}")
         self._connection.execute("PRAGMA journal_mode = WAL")
         self._connection.execute("PRAGMA synchronous = FULL")
-        if version == 0:
-            self._connection.execute("CREATE TABLE IF NOT EXISTS entries (key BLOB PRIMARY KEY, value BLOB)")
-            self._connection.execute(f"PRAGMA user_version = {SCHEMA_VERSION}")
+        if version < SCHEMA_VERSION:
+            self._connection.executescript(f"""
+                BEGIN;
+                CREATE TABLE IF NOT EXISTS entries (key BLOB PRIMARY KEY, value BLOB);
+                CREATE TABLE version (generation INTEGER, revision INTEGER);
+                INSERT INTO version VALUES (0, 0);
+                PRAGMA user_version = {SCHEMA_VERSION};
+                COMMIT;
+            """)
 
     def _apply_transaction(self, transaction: Transaction) -> TransactionResult:
         execute = self._connection.execute

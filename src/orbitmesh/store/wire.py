@@ -8,8 +8,9 @@ from typing import Literal
 import msgspec
 
 from orbitmesh.protocol.transactions import Transaction, TransactionResult
+from orbitmesh.store.interface import StoreVersion
 
-PROTOCOL_NAME = b"orbitmesh-store-1"
+PROTOCOL_NAME = b"orbitmesh-store-2"
 MAX_FRAME_BYTES = 256 * 2**20
 _NONCE_BYTES = 16
 _LENGTH_BYTES = 4
@@ -21,11 +22,15 @@ CONNECTION_ERRORS = (OSError, EOFError, msgspec.DecodeError)
 class Request(msgspec.Struct, array_like=True):
     request_id: int
     transactions: list[Transaction]
+    min_version: StoreVersion
+    """A store that is behind it runs nothing, and replies with its own version."""
+    should_accept_stale: bool = False
 
 
 class Reply(msgspec.Struct, array_like=True):
     request_id: int
     results: list[TransactionResult]
+    version: StoreVersion = StoreVersion()
     error: str | None = None
 
 

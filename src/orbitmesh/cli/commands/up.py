@@ -24,8 +24,20 @@ def start_cluster(
     model: ModelOption = None,
     placement: PlacementOption = "mesh",
     store: Annotated[
-        str, typer.Option(help="embedded, etcd (starts three members), etcds://HOST:PORT,... or etcd://...")
-    ] = "embedded",
+        str | None,
+        typer.Option(
+            help="embedded, etcd (starts three members), etcds://HOST:PORT,... or etcd://... "
+            "Default: that of the state directory, or embedded in a new one."
+        ),
+    ] = None,
+    accept_stale_store: Annotated[
+        bool,
+        typer.Option(
+            "--accept-stale-store",
+            help="Start although the store may lack confirmed writes, such as after restoring a copy. "
+            "Those writes are lost.",
+        ),
+    ] = False,
     store_ca: Annotated[
         Path | None, typer.Option(envvar="ORBITMESH_STORE_CA", help="The CA file for etcds://.")
     ] = None,
@@ -65,11 +77,8 @@ def start_cluster(
     store_tls = None
     if store_ca and store_certificate and store_key:
         store_tls = TlsFiles(store_ca, store_certificate, store_key)
-    if (store_ca or store_certificate or store_key) and not store.startswith("etcds://"):
-        raise UsageError(
-            f"--store is {store!r}, which does not use --store-ca, --store-certificate or --store-key; "
-            "use etcds://HOST:PORT,... or omit them"
-        )
+    elif store_ca or store_certificate or store_key:
+        raise UsageError("--store-ca, --store-certificate and --store-key belong together; give all or none")
     options = LaunchOptions(
         model=model,
         placement=placement,
@@ -77,6 +86,7 @@ def start_cluster(
         admin_port=admin_port,
         state_directory=state_directory,
         store=store,
+        accept_stale_store=accept_stale_store,
         store_tls=store_tls,
         bind_address=bind,
         cluster_file=cluster,

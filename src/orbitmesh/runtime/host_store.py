@@ -1,0 +1,142 @@
+"""A host's part of the store: its members, its clients and its evidence of the store's version."""
+
+import asyncio
+import logging
+import mmap
+import socket
+import time
+from collections.abc import Callable
+
+import aiohttp
+import msgspec
+from aiohttp import web
+
+from orbitmesh.runtime.layout import Layout
+from orbitmesh.runtime.ports import HostPorts
+from orbitmesh.runtime.signed_requests import create_signed_route, send_signed_request
+from orbitmesh.runtime.state_directory import StateDirectory
+from orbitmesh.scenario.nodes import NodeDirectory
+from orbitmesh.store.client import StoreClient, create_store_client
+from orbitmesh.store.etcd_maintenance import MemberMaintainer
+from orbitmesh.store.etcd_members import EtcdMember, MemberDisk, MemberReport
+from orbitmesh.store.etcd_start import MemberStarter
+from orbitmesh.store.server import serve_store
+from orbitmesh.store.witness import EvidenceTable, Witness, read_evidence
+
+logger = logging.getLogger(__name__)
+
+MEMBER_REPORT_PATH = "/v1/member"
+MEMBER_REPORT_TIMEOUT_S = 10.0
+EVIDENCE_SYNC_INTERVAL_S = 1.0
+WAIT_WARNING_DELAY_S = 5.0
+
+
+class HostStore:
+    """The launcher creates it before it forks, so every process of the host shares the evidence."""
+
+    def __init__(
+        self,
+        nodes: NodeDirectory,
+        layout: Layout,
+        ports: HostPorts,
+        state: StateDirectory,
+        is_loss_accepted: bool,
+    ) -> None:
+        self._nodes = nodes
+        self._layout = layout
+        self._ports = ports
+        self._state = state
+        self._members = list(ports.etcd_members.values())
+        self._member_hosts = {member: layout.node_hosts[node] for node, member in ports.etcd_members.items()}
+        self._client_nodes = [*nodes.stations, *nodes.controllers]
+        self._evidence = EvidenceTable(len(self._client_nodes) + 1)
+        self.witness = Witness(self._evidence, len(self._client_nodes), state.get_witness_path())
+        """For the launcher's process only."""
+        for path in state.list_witness_paths():
+            self.witness.record_evidence(read_evidence(path))
+        self._accept_flag = mmap.mmap(-1, 1)
+        self.set_loss_accepted(is_loss_accepted)
+
+    def is_loss_accepted(self) -> bool:
+        return bool(self._accept_flag[0])
+
+    def set_loss_accepted(self, is_accepted: bool) -> None:
+        self._accept_flag[0] = is_accepted
+
+    def create_client(self, node: int | None = None) -> StoreClient:
+        """Return the client of a station or controller, or else the launcher's."""
+        witness = self.witness
+        if node is not None:
+            path = self._state.get_witness_path(self._nodes.get_name(node))
+            witness = Witness(self._evidence, self._client_nodes.index(node), path)
+        ports = self._ports
+        return create_store_client(ports.store_url, ports.store_key, ports.store_tls, witness)
+
+    def run_embedded_store(self, node: int, listening_socket: socket.socket) -> None:
+        path = self._state.get_database_path(self._nodes.get_name(node))
+        asyncio.run(serve_store(path, listening_socket, self._ports.store_key))
+
+    def wait_for_member_start(self, node: int, report_reason: Callable[[str], None]) -> list[str]:
+        """Return the command of the node's etcd member, once it may vote. This process must execute it."""
+        member, tls = self._ports.etcd_members[node], self._ports.store_tls
+        assert tls is not None
+        warning_time = time.monotonic() + WAIT_WARNING_DELAY_S
+        logged_reason = ""
+
+        def log_reason(reason: str) -> None:
+            nonlocal logged_reason
+            report_reason(reason)
+            if reason != logged_reason and time.monotonic() > warning_time:
+                logger.warning("%s does not start: %s", member.name, reason)
+                logged_reason = reason
+
+        starter = MemberStarter(
+            member,
+            self._members,
+            self._get_disk(member.name),
+            tls,
+            self._evidence,
+            self._request_report,
+            self.is_loss_accepted,
+        )
+        return asyncio.run(starter.wait_for_proof(log_reason))[0]
+
+    async def maintain_store(self) -> None:
+        """Maintain the local members and keep the evidence durable, in the launcher, until cancelled."""
+        async with asyncio.TaskGroup() as group:
+            for member, host in self._member_hosts.items():
+                if host == self._layout.local_host and (tls := self._ports.store_tls):
+                    peers = [each for each in self._members if each != member]
+                    maintainer = MemberMaintainer(
+                        member, peers, self._get_disk(member.name), tls, self.witness
+                    )
+                    group.create_task(maintainer.maintain_member())
+            while True:
+                self.witness.record_evidence(self._evidence.get_evidence())
+                await asyncio.to_thread(self.witness.sync_file)
+                await asyncio.sleep(EVIDENCE_SYNC_INTERVAL_S)
+
+    def create_report_route(self, cluster_key: bytes) -> web.RouteDef:
+        async def create_reply(body: bytes) -> bytes:
+            member = self._members[msgspec.msgpack.decode(body, type=int)]
+            return msgspec.msgpack.encode(await self._read_report(member))
+
+        return create_signed_route(cluster_key, MEMBER_REPORT_PATH, create_reply)
+
+    async def _request_report(self, member: EtcdMember) -> MemberReport | None:
+        host, cluster_key = self._member_hosts[member], self._layout.cluster_key
+        if cluster_key is None or host == self._layout.local_host:
+            return await self._read_report(member)
+        body = msgspec.msgpack.encode(self._members.index(member))
+        try:
+            async with asyncio.timeout(MEMBER_REPORT_TIMEOUT_S), aiohttp.ClientSession() as session:
+                reply = await send_signed_request(session, cluster_key, host, MEMBER_REPORT_PATH, body)
+        except (aiohttp.ClientError, OSError):
+            return None
+        return msgspec.msgpack.decode(reply, type=MemberReport)
+
+    async def _read_report(self, member: EtcdMember) -> MemberReport:
+        return await asyncio.to_thread(self._get_disk(member.name).read_report)
+
+    def _get_disk(self, name: str) -> MemberDisk:
+        return MemberDisk(self._state.get_node_directory(name))

@@ -1,0 +1,96 @@
+"""Reads how far a stopped etcd member's Raft log reaches, which etcd's API cannot report without a quorum.
+
+A segment of the write-ahead log is a series of frames: a little-endian 64-bit length, a protobuf record with
+a type, a running CRC-32C and data, and padding to 8 bytes. This module never writes to the log.
+"""
+
+import struct
+from collections.abc import Iterator
+from contextlib import suppress
+from pathlib import Path
+from typing import NamedTuple
+
+import google_crc32c
+
+_ENTRY_RECORD, _STATE_RECORD, _CHECKSUM_RECORD, _SNAPSHOT_RECORD = 2, 3, 4, 5
+_FRAME_HEADER = struct.Struct("<Q")
+_LENGTH_MASK = 2**56 - 1
+_CACHED_SEGMENT_COUNT = 8
+
+
+class LogPosition(NamedTuple):
+    """The last entry of a log. As in a Raft election, the greatest position holds every committed entry."""
+
+    term: int = 0
+    entry_index: int = 0
+
+
+_segment_cache: dict[tuple[Path, int], tuple[LogPosition, LogPosition]] = {}
+
+
+def read_log_position(data_directory: Path) -> LogPosition:
+    """Return the position of the log's intact part, or (0, 0) if the log or the database is missing."""
+    position = LogPosition()
+    if not (data_directory / "member/snap/db").exists():
+        return position
+    for path in sorted(data_directory.glob("member/wal/*.wal"), reverse=True):
+        segment = path.read_bytes()
+        cache_key = (path, google_crc32c.value(segment))
+        if len(_segment_cache) > _CACHED_SEGMENT_COUNT:
+            _segment_cache.clear()
+        positions = _segment_cache[cache_key] = _segment_cache.get(cache_key) or _scan_segment(segment)
+        position = max(position, *positions)
+        if positions[0].entry_index:
+            break
+    return position
+
+
+def _scan_segment(segment: bytes) -> tuple[LogPosition, LogPosition]:
+    """Return the positions of the last entry and of the last snapshot that a commit index covers."""
+    last_entry = b""
+    snapshot = committed_snapshot = LogPosition()
+    for record_type, data in _read_records(segment):
+        if record_type == _ENTRY_RECORD:
+            last_entry = data
+        elif record_type == _SNAPSHOT_RECORD:
+            numbers, _ = _decode_message(data)
+            snapshot = LogPosition(term=numbers.get(2, 0), entry_index=numbers.get(1, 0))
+        elif record_type == _STATE_RECORD and snapshot > committed_snapshot:
+            commit_index = _decode_message(data)[0].get(3, 0)
+            committed_snapshot = snapshot if commit_index >= snapshot.entry_index else committed_snapshot
+    numbers, _ = _decode_message(last_entry)
+    return LogPosition(term=numbers.get(2, 0), entry_index=numbers.get(3, 0)), committed_snapshot
+
+
+def _read_records(segment: bytes) -> Iterator[tuple[int, bytes]]:
+    """Yield (type, data) up to the preallocated zeros, or the first torn or damaged record."""
+    offset = checksum = 0
+    with suppress(struct.error, IndexError):
+        while length := _FRAME_HEADER.unpack_from(segment, offset)[0] & _LENGTH_MASK:
+            offset += _FRAME_HEADER.size
+            numbers, data = _decode_message(segment[offset : offset + length])
+            offset += length + -length % 8
+            record_type, expected_checksum = numbers.get(1, 0), numbers.get(2, 0)
+            is_seed = record_type == _CHECKSUM_RECORD
+            checksum = expected_checksum if is_seed else google_crc32c.extend(checksum, data)
+            if checksum != expected_checksum:
+                return
+            yield record_type, data
+
+
+def _decode_message(message: bytes) -> tuple[dict[int, int], bytes]:
+    """Return the leading integer fields of a protobuf message by number, and its first bytes field."""
+    numbers: dict[int, int] = {}
+    offset = 0
+    while offset < len(message):
+        tag = message[offset]
+        value = shift = 0
+        while message[offset := offset + 1] & 0x80 and shift < 64:
+            value |= (message[offset] & 0x7F) << shift
+            shift += 7
+        value |= message[offset] << shift
+        offset += 1
+        if tag & 0x07:
+            return numbers, message[offset : offset + value]
+        numbers[tag >> 3] = value
+    return numbers, b""

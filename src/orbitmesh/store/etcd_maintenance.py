@@ -1,0 +1,82 @@
+"""What a launcher does for each of its etcd members while the member runs."""
+
+import asyncio
+import logging
+import time
+from contextlib import aclosing
+
+from orbitmesh.store.etcd_client import check_store_version
+from orbitmesh.store.etcd_gateway import EtcdGateway
+from orbitmesh.store.etcd_members import EtcdMember, MemberDisk, get_quota_bytes
+from orbitmesh.store.interface import StoreUnavailableError
+from orbitmesh.store.tls import TlsFiles
+from orbitmesh.store.witness import Evidence, Witness
+
+MAINTENANCE_INTERVAL_S = 0.5
+RECLAIM_INTERVAL_S = 5.0
+RECLAIM_TIMEOUT_S = 600.0
+RESUME_QUOTA_SHARE = 0.9
+"""A full store accepts writes again once its data fits in this share of the quota."""
+
+_logger = logging.getLogger(__name__)
+
+
+class MemberMaintainer:
+    def __init__(
+        self, member: EtcdMember, peers: list[EtcdMember], disk: MemberDisk, tls: TlsFiles, witness: Witness
+    ) -> None:
+        self._member = member
+        self._disk = disk
+        self._witness = witness
+        self._gateway = EtcdGateway([member.client_address], tls)
+        self._reclaim_gateway = EtcdGateway([member.client_address], tls, RECLAIM_TIMEOUT_S)
+        self._peer_gateway = EtcdGateway([peer.client_address for peer in peers], tls)
+        self._next_reclaim_time = 0.0
+
+    async def maintain_member(self) -> None:
+        """Run until cancelled."""
+        async with aclosing(self._gateway), aclosing(self._reclaim_gateway), aclosing(self._peer_gateway):
+            while True:
+                try:
+                    await self._check_member()
+                except StoreUnavailableError as error:
+                    _logger.debug("cannot maintain %s: %s", self._member.name, error)
+                await asyncio.sleep(MAINTENANCE_INTERVAL_S)
+
+    async def _check_member(self) -> None:
+        previous_inode = self._disk.get_previous_inode()
+        status = await self._gateway.call_method("maintenance/status", {})
+        if status.get("isLearner"):  # Left by release 0.1.0.
+            arguments = {"ID": status["header"]["member_id"]}
+            await self._peer_gateway.call_method("cluster/member/promote", arguments)
+        version = await check_store_version(self._gateway, self._witness.table)
+        self._witness.record_evidence(Evidence(*version, int(status.get("raftIndex", 0))))
+        if previous_inode is not None and previous_inode == self._disk.get_previous_inode():
+            await asyncio.to_thread(self._disk.delete_previous_data)
+        is_full = any("NOSPACE" in error for error in status.get("errors", ()))
+        if is_full and time.monotonic() >= self._next_reclaim_time:
+            self._next_reclaim_time = time.monotonic() + RECLAIM_INTERVAL_S
+            await self._reclaim_space()
+
+    async def _reclaim_space(self) -> None:
+        """Free the history and the deleted streams. Another member that is still full raises a new alarm."""
+        call_method = self._reclaim_gateway.call_method
+        revision = (await call_method("maintenance/status", {}))["header"]["revision"]
+        try:
+            await call_method("kv/compaction", {"revision": revision, "physical": True})
+        except StoreUnavailableError as error:
+            _logger.debug("no compaction, as when the revision is already compacted: %s", error)
+        status = await call_method("maintenance/status", {})
+        limit_bytes = int(RESUME_QUOTA_SHARE * get_quota_bytes())
+        if (used_bytes := int(status["dbSizeInUse"])) > limit_bytes:
+            _logger.error(
+                "%s is full: it holds %d bytes, and accepts writes at %d; waiting for streams to expire",
+                *(self._member.name, used_bytes, limit_bytes),
+            )
+            return
+        if int(status["dbSize"]) > limit_bytes:
+            await call_method("maintenance/defragment", {})
+        for alarm in (await call_method("maintenance/alarm", {"action": "GET"})).get("alarms", ()):
+            if alarm["alarm"] == "NOSPACE":
+                await call_method("maintenance/alarm", {**alarm, "action": "DEACTIVATE"})
+        _logger.warning("%s was full, and accepts writes again", self._member.name)

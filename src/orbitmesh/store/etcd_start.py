@@ -1,0 +1,164 @@
+"""Decides when a stopped etcd member may vote again, and with which data.
+
+Raft assumes that a member remembers what it acknowledged, and a member cannot tell an old disk from a
+current one. It starts only with a proof that what it may have forgotten cannot be lost:
+
+- Both other members serve. Then each holds every committed entry, and the member starts empty.
+- Or all three disks have been compared. The members with the most advanced log start from it. If those are
+  no quorum, one other member starts empty. An empty member cannot be elected, so it votes for them.
+
+Members keep their ids, so there are always three voters. journal/store.md has the alternatives.
+"""
+
+import asyncio
+import os
+import random
+from collections.abc import Awaitable, Callable, Mapping, Sequence
+from contextlib import AsyncExitStack, aclosing
+from dataclasses import dataclass
+from typing import Any
+
+from orbitmesh.store.etcd_client import check_store_version
+from orbitmesh.store.etcd_gateway import EtcdGateway, request_peer_members
+from orbitmesh.store.etcd_members import EtcdMember, MemberDisk, MemberReport, create_command
+from orbitmesh.store.interface import ACCEPT_OPTION, StaleStoreError, StoreUnavailableError
+from orbitmesh.store.tls import TlsFiles
+from orbitmesh.store.witness import EvidenceTable
+
+RETRY_DELAY_RANGE_S = (0.1, 0.3)
+"""Random, because two members that take their locks at the same time both release them."""
+
+
+class UnprovenStartError(Exception):
+    """The member must not start yet. The message says what it waits for."""
+
+
+def choose_source(name: str, reports: Mapping[str, MemberReport], committed_index: int) -> str:
+    """Return the member whose log the member name starts with, in a cluster that has no quorum."""
+    best_position = max(report.best_position for report in reports.values())
+    if best_position.entry_index < committed_index:
+        raise UnprovenStartError(
+            f"every member's disk is old or empty: entry {committed_index} was committed, and the longest "
+            f"log ends at {best_position.entry_index}; put a current copy back, or restart every host with "
+            f"{ACCEPT_OPTION} to accept the loss"
+        )
+    if reports[name].best_position == best_position:
+        return name
+    holder = next(other for other, report in reports.items() if report.best_position == best_position)
+    running = [other for other, report in reports.items() if report.is_running and other != name]
+    # Two members that are behind could elect each other.
+    if not running or any(reports[other].position < best_position for other in running):
+        raise UnprovenStartError(f"its log is behind that of {holder}; waiting for {holder} to serve")
+    return running[0]
+
+
+@dataclass(frozen=True)
+class MemberStarter:
+    member: EtcdMember
+    members: Sequence[EtcdMember]
+    disk: MemberDisk
+    tls: TlsFiles
+    evidence: EvidenceTable
+    request_report: Callable[[EtcdMember], Awaitable[MemberReport | None]]
+    """Reads any member's disk now. None means that its host does not answer."""
+    is_loss_accepted: Callable[[], bool]
+
+    async def wait_for_proof(self, report_reason: Callable[[str], None]) -> tuple[list[str], int]:
+        """Return the command that starts the member, and the lock descriptor that its process must hold."""
+        command = create_command(self.member, self.disk.data_directory, self.tls)
+        while True:
+            try:
+                # With the lock, the check is repeated, because it must see the other members' locks.
+                if not await self._are_peers_serving():
+                    await self._find_source()
+                descriptor = self.disk.acquire_lock()
+                try:
+                    return [*command, *await self._prepare_start()], descriptor
+                except BaseException:
+                    os.close(descriptor)
+                    raise
+            except (UnprovenStartError, StoreUnavailableError) as error:
+                report_reason(str(error))
+            await asyncio.sleep(random.uniform(*RETRY_DELAY_RANGE_S))
+
+    @property
+    def _peers(self) -> list[EtcdMember]:
+        return [each for each in self.members if each != self.member]
+
+    async def _prepare_start(self) -> list[str]:
+        if await self._are_peers_serving():
+            entries = await self._prepare_peers()
+        elif (source := await self._find_source()) is None:
+            self.disk.activate_best_data()
+            return _get_cluster_options(self.members, "new")  # etcd ignores them unless its disk is empty.
+        else:
+            entries = source
+        self.disk.deactivate_data()
+        return _get_cluster_options([each for each in self.members if find_entry(entries, each)], "existing")
+
+    async def _are_peers_serving(self) -> bool:
+        """Return whether both have applied all that is committed. Raises StaleStoreError."""
+        for peer in self._peers:
+            async with aclosing(EtcdGateway([peer.client_address], self.tls)) as gateway:
+                try:
+                    await check_store_version(gateway, self.evidence)
+                except StaleStoreError:
+                    raise
+                except StoreUnavailableError:
+                    return False
+        return True
+
+    async def _prepare_peers(self) -> list[dict[str, Any]]:
+        """Move the leadership, because a leader never resends acknowledged entries. Return the members."""
+        async with AsyncExitStack() as stack:
+            gateways = [
+                await stack.enter_async_context(aclosing(EtcdGateway([peer.client_address], self.tls)))
+                for peer in self._peers
+            ]
+            statuses = [await gateway.call_method("maintenance/status", {}) for gateway in gateways]
+            member_ids = [status["header"]["member_id"] for status in statuses]
+            leader_index = int(statuses[0].get("leader") == member_ids[1])
+            leader = gateways[leader_index]
+            entries: list[dict[str, Any]] = (await leader.call_method("cluster/member/list", {}))["members"]
+            if find_entry(entries, self.member) is None:
+                # Release 0.1.0 removed a member at each restart, and may have been stopped just then.
+                arguments = {"peerURLs": [self.member.peer_url], "isLearner": True}
+                entries = (await leader.call_method("cluster/member/add", arguments))["members"]
+            arguments = {"targetID": member_ids[1 - leader_index]}
+            await leader.call_method("maintenance/transfer-leadership", arguments)
+            for gateway in gateways:
+                await check_store_version(gateway, self.evidence)
+            return entries
+
+    async def _find_source(self) -> list[dict[str, Any]] | None:
+        """Return None to start from the member's own disk, or else the member list of the one to copy."""
+        is_loss_accepted = self.is_loss_accepted()
+        reports: dict[str, MemberReport] = {}
+        replies = await asyncio.gather(*map(self.request_report, self.members))
+        for member, report in zip(self.members, replies, strict=True):
+            if report is not None:
+                reports[member.name] = report
+            elif not is_loss_accepted:
+                raise UnprovenStartError(
+                    f"there is no quorum, and the host of {member.name}, which may have the only current "
+                    f"disk, does not answer; start or replace it, or restart this host with {ACCEPT_OPTION}"
+                )
+        committed_index = 0 if is_loss_accepted else self.evidence.get_evidence().log_index
+        source_name = choose_source(self.member.name, reports, committed_index)
+        if source_name == self.member.name:
+            return None
+        source = next(each for each in self.members if each.name == source_name)
+        entries = await request_peer_members(source.peer_url, self.tls)
+        entry = find_entry(entries, self.member)
+        if entry is None or entry.get("isLearner"):
+            raise UnprovenStartError("it is not a voter; waiting for the quorum of the other members")
+        return entries
+
+
+def find_entry(entries: Sequence[dict[str, Any]], member: EtcdMember) -> dict[str, Any] | None:
+    return next((entry for entry in entries if member.peer_url in entry["peerURLs"]), None)
+
+
+def _get_cluster_options(members: Sequence[EtcdMember], state: str) -> list[str]:
+    peers = ",".join(f"{member.name}={member.peer_url}" for member in members)
+    return [f"--initial-cluster={peers}", f"--initial-cluster-state={state}"]

@@ -1,0 +1,133 @@
+"""Old, empty and full stores under `orbitmesh up`, seen through its HTTP APIs."""
+
+import asyncio
+import json
+import shutil
+import signal
+from contextlib import aclosing
+
+import httpx
+import pytest
+
+from orbitmesh.store.etcd_gateway import EtcdGateway
+from orbitmesh.store.tls import TlsFiles
+from tests.support.cluster import READY_TIMEOUT_S, RunningCluster, start_cluster, wait_until
+
+REQUEST = {"prompt": [5, 6, 7], "max_tokens": 4, "ignore_eos": True}
+
+
+def create_stream(cluster):
+    url = f"{cluster.station_urls[0]}/v1/completions"
+    return wait_until(
+        lambda: (reply := httpx.post(url, json=REQUEST, timeout=60)).is_success and reply
+    ).json()
+
+
+def replay_stream(cluster, stream):
+    return httpx.get(f"{cluster.station_urls[1]}/v1/completions/{stream['id']}", timeout=60)
+
+
+def wait_for_replay(cluster, stream):
+    reply = wait_until(lambda: (reply := replay_stream(cluster, stream)).status_code != 503 and reply)
+    return reply.raise_for_status().json()["choices"]
+
+
+def kill_nodes(cluster, names, duration_s):
+    cluster.inject_fault("kill", duration_s, nodes=names)
+    wait_until(lambda: not any(cluster.get_node(name)["pid"] for name in names))
+
+
+def get_start_error(directory, model_directory, *arguments):
+    with RunningCluster(directory, model_directory, arguments) as cluster:
+        assert wait_until(lambda: cluster.process.stdout.readline() or "exited", READY_TIMEOUT_S) == "exited"
+        assert cluster.process.wait() == 2
+        return cluster.log_path.read_text().splitlines()[-1]
+
+
+def test_stale_embedded_store_is_refused_until_it_is_accepted(tmp_path, tiny_model_directory):
+    state, copy = tmp_path / "state", tmp_path / "copy"
+    with start_cluster(tmp_path, tiny_model_directory) as cluster:
+        early_stream = create_stream(cluster)
+    shutil.copytree(state / "store-0", copy)
+    with start_cluster(tmp_path, tiny_model_directory) as cluster:
+        late_stream = create_stream(cluster)
+        # The stations lose their memory and their disks together with the store.
+        stations = [node["name"] for node in cluster.get_status()["nodes"] if node["role"] == "station"]
+        cluster.inject_fault("wipe", 1, nodes=[*stations, "controller-0", "controller-1"])
+        cluster.inject_fault("pause", 1, nodes=["store-0"])
+        shutil.rmtree(state / "store-0")
+        kill_nodes(cluster, ["store-0"], 1)
+        cluster.wait_for_state("store-0", "running")
+        cluster.wait_for_state("station-01", "running")
+        wait_until(lambda: "rolled back or emptied" in (cluster.get_status().get("store_error") or ""), 20)
+        assert replay_stream(cluster, late_stream).status_code == 503
+        assert httpx.get(f"{cluster.station_urls[1]}/health").status_code == 503
+        cluster.stop(signal.SIGKILL)
+
+    shutil.rmtree(state / "store-0")
+    shutil.copytree(copy, state / "store-0")
+    error = get_start_error(tmp_path, tiny_model_directory)
+    assert "rolled back or emptied" in error and "--accept-stale-store" in error
+    with start_cluster(tmp_path, tiny_model_directory, "--accept-stale-store") as cluster:
+        assert wait_for_replay(cluster, early_stream) == early_stream["choices"]
+        assert replay_stream(cluster, late_stream).status_code == 404
+        create_stream(cluster)
+
+
+@pytest.fixture
+def etcd_cluster(tmp_path, tiny_model_directory):
+    with start_cluster(tmp_path, tiny_model_directory, "--store", "etcd") as cluster:
+        yield cluster
+
+
+def test_stale_etcd_members_do_not_outvote_the_intact_one(etcd_cluster):
+    cluster = etcd_cluster
+    kill_nodes(cluster, ["store-0"], 8)
+    stream = create_stream(cluster)
+    assert cluster.get_node("store-0")["state"] == "killed"
+    kill_nodes(cluster, ["store-1"], 14)
+    kill_nodes(cluster, ["store-2"], 4)
+    shutil.rmtree(cluster.state_directory / "store-2/etcd/member")
+    assert wait_for_replay(cluster, stream) == stream["choices"]
+
+
+def test_etcd_survives_a_wipe_while_another_member_rejoins(etcd_cluster):
+    cluster = etcd_cluster
+    stream = create_stream(cluster)
+    kill_nodes(cluster, ["store-1"], 6)
+    wait_until(lambda: not (cluster.state_directory / "store-1/etcd/member").exists(), interval_s=0.001)
+    cluster.inject_fault("wipe", 1, nodes=["store-2"])
+    cluster.wait_for_state("store-2", "running")
+    create_stream(cluster)
+    assert wait_for_replay(cluster, stream) == stream["choices"]
+
+
+def test_directory_remembers_its_store_even_without_its_manifest(
+    etcd_cluster, tmp_path, tiny_model_directory
+):
+    stream = create_stream(etcd_cluster)
+    etcd_cluster.stop()
+    assert "--store etcd, not embedded" in get_start_error(tmp_path, tiny_model_directory, "--store=embedded")
+    (etcd_cluster.state_directory / "state.json").write_bytes(b'{"version": \xff')
+    with start_cluster(tmp_path, tiny_model_directory) as cluster:
+        assert wait_for_replay(cluster, stream) == stream["choices"]
+
+
+def test_etcd_with_a_space_alarm_starts_and_serves_again(etcd_cluster, tmp_path, tiny_model_directory):
+    state = etcd_cluster.state_directory
+    address = f"127.0.0.1:{json.loads((state / 'state.json').read_bytes())['etcd_port']}"
+    tls = TlsFiles(*(state / "tls" / name for name in ("ca.pem", "certificate.pem", "key.pem")))
+
+    async def raise_alarm():
+        async with aclosing(EtcdGateway([address], tls)) as gateway:
+            member_id = (await gateway.call_method("maintenance/status", {}))["header"]["member_id"]
+            arguments = {"action": "ACTIVATE", "alarm": "NOSPACE", "memberID": member_id}
+            await gateway.call_method("maintenance/alarm", arguments)
+
+    stream = create_stream(etcd_cluster)
+    etcd_cluster.process.send_signal(signal.SIGSTOP)
+    asyncio.run(raise_alarm())
+    etcd_cluster.stop(signal.SIGKILL)
+    with start_cluster(tmp_path, tiny_model_directory, "--store", "etcd") as cluster:
+        create_stream(cluster)
+        assert wait_for_replay(cluster, stream) == stream["choices"]
