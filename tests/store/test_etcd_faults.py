@@ -118,6 +118,12 @@ def test_paused_leader_lost_quorum_and_full_restart_lose_nothing(cluster, client
     assert read_keys(run, client) == {"first", "second"}
 
 
+def test_first_start_succeeds_when_one_member_is_early(tmp_path, run):
+    with closing(EtcdCluster(tmp_path)) as cluster:
+        run(start_members(cluster, cluster.members, [0, 1, 1]))
+        assert len(run(cluster.call_member(cluster.members[2], "cluster/member/list", {}))["members"]) == 3
+
+
 @pytest.mark.parametrize("disk", ["old", "empty"])
 def test_stale_members_wait_for_the_only_current_one(cluster, client, run, disk):
     lagging, current, stale = cluster.members

@@ -63,14 +63,14 @@ class EtcdGateway:
             await self._session.close()
 
 
-async def request_peer_members(peer_url: str, tls: TlsFiles) -> list[dict[str, Any]]:
-    """Return a member's list of members. Unlike the client port, the peer port answers without a quorum."""
+async def request_peer_port(peer_url: str, path: str, tls: TlsFiles) -> Any:
+    """Return the JSON at path. Unlike a member's client port, its peer port answers without a quorum."""
     try:
         async with (
             aiohttp.ClientSession(timeout=aiohttp.ClientTimeout(total=CALL_TIMEOUT_S)) as session,
-            session.get(f"{peer_url}/members", ssl=tls.create_client_context()) as response,
+            session.get(f"{peer_url}{path}", ssl=tls.create_client_context()) as response,
         ):
-            return msgspec.json.decode(await response.read(), type=list[dict[str, Any]] | None) or []
+            return msgspec.json.decode(await response.read())
     except (aiohttp.ClientError, TimeoutError, msgspec.DecodeError) as error:
         raise StoreUnavailableError(
             f"the member at {peer_url}, whose log it needs, does not answer"

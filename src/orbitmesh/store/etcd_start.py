@@ -19,7 +19,7 @@ from dataclasses import dataclass
 from typing import Any
 
 from orbitmesh.store.etcd_client import check_store_version
-from orbitmesh.store.etcd_gateway import EtcdGateway, request_peer_members
+from orbitmesh.store.etcd_gateway import EtcdGateway, request_peer_port
 from orbitmesh.store.etcd_members import EtcdMember, MemberDisk, MemberReport, create_command
 from orbitmesh.store.interface import ACCEPT_OPTION, StaleStoreError, StoreUnavailableError
 from orbitmesh.store.tls import TlsFiles
@@ -148,7 +148,9 @@ class MemberStarter:
         if source_name == self.member.name:
             return None
         source = next(each for each in self.members if each.name == source_name)
-        entries = await request_peer_members(source.peer_url, self.tls)
+        if (await request_peer_port(source.peer_url, "/version", self.tls))["etcdcluster"] == "not_decided":
+            return None  # No member can join before the first election. The source still wins that.
+        entries: list[dict[str, Any]] = await request_peer_port(source.peer_url, "/members", self.tls) or []
         entry = find_entry(entries, self.member)
         if entry is None or entry.get("isLearner"):
             raise UnprovenStartError("it is not a voter; waiting for the quorum of the other members")
