@@ -60,8 +60,8 @@ def test_stale_embedded_store_is_refused_until_it_is_accepted(tmp_path, tiny_mod
         cluster.wait_for_state("store-0", "running")
         cluster.wait_for_state("station-01", "running")
         wait_until(lambda: "rolled back or emptied" in (cluster.get_status().get("store_error") or ""), 20)
-        assert replay_stream(cluster, late_stream).status_code == 503
-        assert httpx.get(f"{cluster.station_urls[1]}/health").status_code == 503
+        for reply in (replay_stream(cluster, late_stream), httpx.get(f"{cluster.station_urls[1]}/health")):
+            assert reply.status_code == 503 and "rolled back or emptied" in reply.text
         cluster.stop(signal.SIGKILL)
 
     shutil.rmtree(state / "store-0")

@@ -80,6 +80,7 @@ class FakeStation:
         self.random = Random(cluster.random.random())
         self.is_running = True
         self.refusal = None
+        self.store_refusal = None
         self.admission_delay_s = 0.0
         self.prefill_s = 0.2
         self.token_time_s = 0.2

@@ -52,6 +52,7 @@ class EmulatedEnvironment(NodeClock):
         self.random = random
         self.disk = disk
         self.lateness_s = 0.0
+        self.store_refusal: str | None = None
         self._driver = driver
         self._has_links = node_id < context.nodes.stations.stop
         self._board = Board(self, context.costs)

@@ -44,6 +44,8 @@ class Environment(Protocol):
     random: Random
     """Seeded in the simulator, unpredictable in a real process. Differs after each restart."""
     disk: Disk
+    store_refusal: str | None
+    """Why the store refuses requests, if it is stale or full."""
     lateness_s: float
     """How long after their emulated times the node's recent events ran, as a moving average over events.
 

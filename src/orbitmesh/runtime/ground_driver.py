@@ -12,7 +12,7 @@ from orbitmesh.runtime.deployment import Deployment
 from orbitmesh.runtime.process_driver import ProcessDriver
 from orbitmesh.runtime.shared_memory import SharedMemory
 from orbitmesh.station.node import Station
-from orbitmesh.store.client import StoreClient, StoreUnavailableError
+from orbitmesh.store.interface import StoreClient, StoreRefusedError, StoreUnavailableError
 
 logger = logging.getLogger(__name__)
 Result = TypeVar("Result")
@@ -70,8 +70,12 @@ class GroundDriver(ProcessDriver):
     async def _request_store(self, transactions: list[Transaction], callback: StoreCallback) -> None:
         try:
             results = await self._store.execute(transactions)
+            if any(transaction.writes for transaction in transactions):
+                self.environment.store_refusal = None
         except StoreUnavailableError as error:
             logger.debug("store request failed: %s", error)
+            if isinstance(error, StoreRefusedError):
+                self.environment.store_refusal = str(error)
             results = None
         self.enter_node(callback, results)
 

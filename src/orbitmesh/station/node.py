@@ -18,6 +18,7 @@ class Station:
         self.handle_frame = network.handle_frame
         self.handle_terrestrial = network.handle_terrestrial
         self.handle_link_change = network.handle_link_change
+        self._environment = environment
         self._generator = Generator(environment, context, network, checkpoint)
         self.streams = StreamManager(environment, context, self.tokenizer, self._generator)
 
@@ -27,7 +28,7 @@ class Station:
     def find_unavailable_reason(self) -> str | None:
         """Return what is missing to produce and save a token now, or None."""
         if not self.streams.is_store_reachable:
-            return "the store does not confirm writes"
+            return self._environment.store_refusal or "the store does not confirm writes"
         return self._generator.health.find_unavailable_reason()
 
     def get_status(self) -> dict[str, Any]:

@@ -55,8 +55,9 @@ class EtcdGateway:
                 self._member_index = (index + 1) % len(self._addresses)
             if not isinstance(failure, aiohttp.ClientConnectorError):
                 break
-        error_type = StoreFullError if "database space exceeded" in str(failure) else StoreUnavailableError
-        raise error_type(f"etcd call {url} failed: {str(failure) or repr(failure)}")
+        if "database space exceeded" in str(failure):
+            raise StoreFullError("the store is full (database space exceeded) until streams expire")
+        raise StoreUnavailableError(f"etcd call {url} failed: {str(failure) or repr(failure)}")
 
     async def aclose(self) -> None:
         if self._session is not None:

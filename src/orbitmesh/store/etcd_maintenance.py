@@ -14,6 +14,8 @@ from orbitmesh.store.witness import Evidence, Witness
 
 MAINTENANCE_INTERVAL_S = 0.5
 RECLAIM_INTERVAL_S = 5.0
+MAX_RECLAIM_TIME_SHARE = 0.2
+"""A member serves nothing while it defragments, and the sweeps need it."""
 RECLAIM_TIMEOUT_S = 600.0
 RESUME_QUOTA_SHARE = 0.9
 """A full store accepts writes again once its data fits in this share of the quota."""
@@ -54,9 +56,10 @@ class MemberMaintainer:
         if previous_inode is not None and previous_inode == self._disk.get_previous_inode():
             await asyncio.to_thread(self._disk.delete_previous_data)
         is_full = any("NOSPACE" in error for error in status.get("errors", ()))
-        if is_full and time.monotonic() >= self._next_reclaim_time:
-            self._next_reclaim_time = time.monotonic() + RECLAIM_INTERVAL_S
+        if is_full and (start_time := time.monotonic()) >= self._next_reclaim_time:
             await self._reclaim_space()
+            interval_s = max(RECLAIM_INTERVAL_S, (time.monotonic() - start_time) / MAX_RECLAIM_TIME_SHARE)
+            self._next_reclaim_time = start_time + interval_s
 
     async def _reclaim_space(self) -> None:
         """Free the history and the deleted streams. Another member that is still full raises a new alarm."""
@@ -66,16 +69,16 @@ class MemberMaintainer:
             await call_method("kv/compaction", {"revision": revision, "physical": True})
         except StoreUnavailableError as error:
             _logger.debug("no compaction, as when the revision is already compacted: %s", error)
+        # dbSizeInUse cannot predict the result: it counts freed pages until a later commit.
+        await call_method("maintenance/defragment", {})
         status = await call_method("maintenance/status", {})
         limit_bytes = int(RESUME_QUOTA_SHARE * get_quota_bytes())
-        if (used_bytes := int(status["dbSizeInUse"])) > limit_bytes:
+        if (used_bytes := int(status["dbSize"])) > limit_bytes:
             _logger.error(
                 "%s is full: it holds %d bytes, and accepts writes at %d; waiting for streams to expire",
                 *(self._member.name, used_bytes, limit_bytes),
             )
             return
-        if int(status["dbSize"]) > limit_bytes:
-            await call_method("maintenance/defragment", {})
         for alarm in (await call_method("maintenance/alarm", {"action": "GET"})).get("alarms", ()):
             if alarm["alarm"] == "NOSPACE":
                 await call_method("maintenance/alarm", {**alarm, "action": "DEACTIVATE"})

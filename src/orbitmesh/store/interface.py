@@ -21,11 +21,15 @@ class StoreUnavailableError(Exception):
     """The request failed or timed out. Each of its transactions may or may not apply, even later."""
 
 
-class StoreFullError(StoreUnavailableError):
+class StoreRefusedError(StoreUnavailableError):
+    """A lasting refusal. Its message names the cause and no address, so clients of the API may see it."""
+
+
+class StoreFullError(StoreRefusedError):
     """etcd has reached its quota. It still serves reads and deletions."""
 
 
-class StaleStoreError(StoreUnavailableError):
+class StaleStoreError(StoreRefusedError):
     """The store lacks writes that it has confirmed, and did not run the request."""
 
     def __init__(self, version: StoreVersion, witnessed_version: StoreVersion) -> None:

@@ -47,6 +47,11 @@ class GroupCommitter:
         """Whether a write was confirmed recently. Reads do not count: a full store still serves them."""
         return self._environment.now - self._written_at < REACHABILITY_TIMEOUT_S
 
+    def get_unavailable_error(self) -> StreamError:
+        if refusal := self._environment.store_refusal:
+            return StreamError("store_unavailable", f"The request was refused, because {refusal}.")
+        return STORE_UNAVAILABLE
+
     def submit_transaction(
         self,
         transaction: Transaction,
@@ -68,7 +73,7 @@ class GroupCommitter:
         for operation in [operation for operation, deadline in self._deadlines.items() if deadline <= now]:
             del self._deadlines[operation]
             if operation.handle_error is not None:
-                operation.handle_error(STORE_UNAVAILABLE)
+                operation.handle_error(self.get_unavailable_error())
         interval_s = PROBE_INTERVAL_S if self.is_store_reachable else RETRY_DELAY_S
         if now - max(self._written_at, self._probed_at) >= interval_s:
             self._probed_at = now

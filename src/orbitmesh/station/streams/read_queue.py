@@ -9,7 +9,7 @@ from typing import TypeVar
 from orbitmesh.protocol.environment import Environment
 from orbitmesh.protocol.streams import StreamError
 from orbitmesh.protocol.transactions import Transaction, TransactionResult
-from orbitmesh.station.streams.group_commit import OPERATION_TIMEOUT_S, STORE_UNAVAILABLE, GroupCommitter
+from orbitmesh.station.streams.group_commit import OPERATION_TIMEOUT_S, GroupCommitter
 
 MAX_READS_PER_SCOPE = 8
 
@@ -59,7 +59,7 @@ class ReadQueue:
         for reads in list(self._scopes.values()):
             for queue in (reads.later_pages, reads.first_pages):
                 while queue and queue[0].deadline <= self._environment.now:
-                    self._report_timeout(queue.popleft(), STORE_UNAVAILABLE)
+                    self._report_timeout(queue.popleft(), self._committer.get_unavailable_error())
 
     def _start_reads(self, reads: _ScopeReads) -> None:
         while reads.in_flight_count < MAX_READS_PER_SCOPE and (
