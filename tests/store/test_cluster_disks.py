@@ -4,6 +4,8 @@ import asyncio
 import json
 import shutil
 import signal
+import subprocess
+import sys
 from contextlib import aclosing
 
 import httpx
@@ -131,3 +133,25 @@ def test_etcd_with_a_space_alarm_starts_and_serves_again(etcd_cluster, tmp_path,
     with start_cluster(tmp_path, tiny_model_directory, "--store", "etcd") as cluster:
         create_stream(cluster)
         assert wait_for_replay(cluster, stream) == stream["choices"]
+
+
+def test_backup_of_the_embedded_store_restores_into_etcd(tmp_path, tiny_model_directory):
+    def run_command(name, directory):
+        command = [sys.executable, "-m", "orbitmesh", name, tmp_path / "backup"]
+        return subprocess.run(
+            [*command, "--state-directory", directory / "state"], capture_output=True, text=True
+        )
+
+    with start_cluster(tmp_path, tiny_model_directory) as cluster:
+        early_stream = create_stream(cluster)
+        assert run_command("backup", tmp_path).returncode == 0
+        late_stream = create_stream(cluster)
+        assert "another cluster is using it" in run_command("restore", tmp_path).stderr
+    assert (tmp_path / "backup").stat().st_mode & 0o077 == 0
+    assert "no cluster is running" in run_command("backup", tmp_path).stderr
+    assert run_command("restore", tmp_path / "new").returncode == 0
+    with start_cluster(tmp_path / "new", tiny_model_directory, "--store", "etcd") as cluster:
+        assert wait_for_replay(cluster, early_stream) == early_stream["choices"]
+        assert replay_stream(cluster, late_stream).status_code == 404
+        assert not (cluster.state_directory / "pending-restore").exists()
+        assert run_command("backup", tmp_path / "new").returncode == 0

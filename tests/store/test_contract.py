@@ -6,8 +6,10 @@ from random import Random
 
 import pytest
 
+from orbitmesh.errors import UsageError
 from orbitmesh.protocol.transactions import Transaction, TransactionResult
-from orbitmesh.store import etcd_gateway
+from orbitmesh.store import etcd_client, etcd_gateway
+from orbitmesh.store.backup import load_backup, write_backup
 from orbitmesh.store.client import create_store_client
 from tests.support.store_processes import EmbeddedStoreProcess, EtcdCluster, execute_with_retries
 
@@ -133,3 +135,41 @@ def test_dependent_transactions_match_a_sequential_model(execute):
             }
             model |= transaction.writes
     assert read_prefix(execute) == model
+
+
+def test_snapshot_is_of_one_moment_while_writes_continue(client, runner, execute, monkeypatch):
+    monkeypatch.setattr(etcd_client, "SNAPSHOT_PAGE_SIZE", 3)
+    random = Random(0)
+    keys = ["", "s", "é", *(f"streams/{random.getrandbits(12):x}" for _ in range(400))]
+    entries = {key: random.randbytes(1000) for key in keys}
+    execute(*(Transaction(writes={key: value}) for key, value in entries.items()))
+
+    async def read_pages():
+        pages = []
+        async for page in client.read_snapshot():
+            pages.append(page)
+            await client.execute([Transaction(delete_prefixes=("streams/",), writes={"z": b"later"})])
+        return pages
+
+    pages = runner.run(read_pages())
+    assert len(pages) > 2
+    assert sorted(entry for page in pages for entry in page.items()) == sorted(entries.items())
+
+
+def test_restore_replaces_the_streams_and_keeps_the_plans(client, runner, execute, tmp_path):
+    path = tmp_path / "backup"
+    execute(Transaction(writes={"control/v1/plan": b"old", "streams/a": b"1", "streams/empty": b""}))
+    with path.open("wb") as file:
+        assert runner.run(write_backup(client, file)) == 2
+    later_entries = {"a": b"1", "control/v1/plan": b"new", "retention/b": b"", "streams/b": b"2"}
+    execute(Transaction(delete_prefixes=("",), writes=later_entries))
+
+    data = path.read_bytes()
+    for damaged_data in (b"", data[:-1], data[:-5] + bytes([data[-5] ^ 1]) + data[-4:], b"SQLite format 3"):
+        (tmp_path / "damaged").write_bytes(damaged_data)
+        with pytest.raises(UsageError, match="is unreadable"):
+            runner.run(load_backup(client, tmp_path / "damaged"))
+    assert read_prefix(execute) == later_entries
+
+    runner.run(load_backup(client, path))
+    assert read_prefix(execute) == {"control/v1/plan": b"new", "streams/a": b"1", "streams/empty": b""}

@@ -1,9 +1,12 @@
 """Arguments and options that several commands share. Each command supplies the default value."""
 
+from pathlib import Path
 from typing import Annotated, Literal
 
 import typer
 
+DEFAULT_STATE_DIRECTORY = Path("orbitmesh-state")
+StateDirectoryOption = Annotated[Path, typer.Option(help="Holds the store and each node's disk.")]
 DEFAULT_ADMIN_URL = "http://127.0.0.1:8080"
 
 ScenarioArgument = Annotated[

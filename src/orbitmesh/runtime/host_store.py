@@ -6,22 +6,26 @@ import mmap
 import socket
 import time
 from collections.abc import Callable
+from dataclasses import astuple
 
 import aiohttp
 import msgspec
 from aiohttp import web
 
+from orbitmesh.errors import UsageError
+from orbitmesh.runtime.disks import sync_directory
 from orbitmesh.runtime.layout import Layout
 from orbitmesh.runtime.ports import HostPorts
 from orbitmesh.runtime.signed_requests import create_signed_route, send_signed_request
-from orbitmesh.runtime.state_directory import StateDirectory
+from orbitmesh.runtime.state_directory import StateDirectory, StoreAccess
 from orbitmesh.scenario.nodes import NodeDirectory
+from orbitmesh.store.backup import load_backup
 from orbitmesh.store.client import StoreClient, create_store_client
 from orbitmesh.store.etcd_maintenance import MemberMaintainer
 from orbitmesh.store.etcd_members import EtcdMember, MemberDisk, MemberReport
 from orbitmesh.store.etcd_start import MemberStarter
 from orbitmesh.store.server import serve_store
-from orbitmesh.store.witness import EvidenceTable, Witness, read_evidence
+from orbitmesh.store.witness import EvidenceTable, Witness
 
 logger = logging.getLogger(__name__)
 
@@ -52,16 +56,32 @@ class HostStore:
         self._evidence = EvidenceTable(len(self._client_nodes) + 1)
         self.witness = Witness(self._evidence, len(self._client_nodes), state.get_witness_path())
         """For the launcher's process only."""
-        for path in state.list_witness_paths():
-            self.witness.record_evidence(read_evidence(path))
+        self.witness.record_evidence(state.read_evidence())
+        tls_paths = [str(path.absolute()) for path in astuple(ports.store_tls)] if ports.store_tls else []
+        state.save_store_access(StoreAccess(ports.store_url, ports.store_key, tls_paths))
         self._accept_flag = mmap.mmap(-1, 1)
-        self.set_loss_accepted(is_loss_accepted)
+        self._accept_flag[0] = is_loss_accepted or state.get_pending_restore_path().exists()
 
     def is_loss_accepted(self) -> bool:
         return bool(self._accept_flag[0])
 
-    def set_loss_accepted(self, is_accepted: bool) -> None:
-        self._accept_flag[0] = is_accepted
+    async def apply_operator_decisions(self, store: StoreClient, is_cluster_running: bool) -> None:
+        """Accept a stale store and load a pending backup, once per launch. Raises StoreUnavailableError."""
+        if not self.is_loss_accepted():
+            return
+        backup_path = self._state.get_pending_restore_path()
+        if backup_path.exists() and is_cluster_running:
+            raise UsageError(
+                f"{backup_path} would replace the streams while other hosts serve them; "
+                "stop every host first, or delete that file"
+            )
+        await store.accept_stale_store()
+        if backup_path.exists():
+            logger.warning("replacing the store's streams with %s", backup_path)
+            await load_backup(store, backup_path)
+            backup_path.unlink()
+            sync_directory(backup_path.parent)
+        self._accept_flag[0] = False
 
     def create_client(self, node: int | None = None) -> StoreClient:
         """Return the client of a station or controller, or else the launcher's."""

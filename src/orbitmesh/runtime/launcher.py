@@ -176,15 +176,13 @@ class Launcher:
             await store.close()
 
     async def _bootstrap_store(self, store: StoreClient) -> None:
-        host_store = self._programs.store
-        if host_store.is_loss_accepted():
-            await store.accept_stale_store()
+        await self._programs.store.apply_operator_decisions(store, self._cluster.clock.is_started)
         await store.execute(self._cluster.deployment.create_bootstrap_transactions())
-        host_store.set_loss_accepted(False)  # A later rollback needs a new decision.
         self._is_store_bootstrapped = self._is_store_usable = True
 
     def _report_store_error(self, error: StoreUnavailableError) -> None:
-        if isinstance(error, StoreFullError):
+        is_restoring = self._programs.state.get_pending_restore_path().exists()
+        if isinstance(error, StoreFullError) and not is_restoring:
             self._is_store_usable = True  # Only running stations can delete the streams that fill it.
         if isinstance(error, StaleStoreError):
             if not self._is_store_usable and not self._programs.store.is_loss_accepted():

@@ -1,6 +1,7 @@
 """Binds every port of a host before any node starts, so that a conflict is one clear error."""
 
 import contextlib
+import hmac
 import random
 import resource
 import secrets
@@ -55,11 +56,13 @@ class HostPorts:
         self.store_url = self._reserve_store_ports(options, state)
         self.udp_sockets: dict[int, socket.socket] = {}
         self.address_book = self._bind_node_sockets()
-        self.store_key = layout.cluster_key or secrets.token_bytes(STORE_KEY_BYTES)
+        secret = layout.cluster_key or secrets.token_bytes(STORE_KEY_BYTES)
+        self.store_key = hmac.digest(secret, b"orbitmesh embedded store", "sha256")
+        """Derived, because it is written to the state directory."""
         self.store_tls = options.store_tls
         if self.etcd_members:
             self.store_tls = write_host_credentials(
-                self.store_key, layout.local_host.address, state.get_tls_directory()
+                secret, layout.local_host.address, state.get_tls_directory()
             )
         if layout.cluster_key:
             self._reserve_port("hosts.base_port", (layout.local_host.address, layout.local_host.base_port))

@@ -8,6 +8,7 @@ import re
 import shutil
 from collections import Counter
 from contextlib import suppress
+from functools import reduce
 from pathlib import Path
 
 import msgspec
@@ -16,6 +17,7 @@ from orbitmesh.errors import UsageError
 from orbitmesh.runtime.disks import replace_file
 from orbitmesh.runtime.options import EMBEDDED_STORE, MANAGED_ETCD_STORE
 from orbitmesh.store.etcd_members import DATA_DIRECTORY_NAME
+from orbitmesh.store.witness import Evidence, read_evidence
 
 logger = logging.getLogger(__name__)
 
@@ -24,6 +26,8 @@ MANIFEST_NAME = "state.json"
 LOCK_NAME = "lock"
 DATABASE_NAME = "store.sqlite"
 WITNESS_NAME = "store-witness"
+STORE_ACCESS_NAME = "store-access.json"
+PENDING_RESTORE_NAME = "pending-restore"
 _STORE_DATA_PATTERNS = {
     EMBEDDED_STORE: f"store-*/{DATABASE_NAME}",
     MANAGED_ETCD_STORE: f"store-*/{DATA_DIRECTORY_NAME}*",
@@ -39,6 +43,33 @@ class Manifest(msgspec.Struct):
     """The first etcd port on a single host. etcd records its ports, so they cannot change between starts."""
     store: str = ""
     """The --store of the last start that reached its store. Version 1 did not record it."""
+
+
+class StoreAccess(msgspec.Struct):
+    """How the directory's owner reaches the store of the running launcher."""
+
+    url: str
+    key: bytes
+    tls_paths: list[str]
+
+
+def read_store_access(path: Path) -> StoreAccess:
+    try:
+        with (path / LOCK_NAME).open() as lock_file:
+            with suppress(BlockingIOError):
+                fcntl.flock(lock_file, fcntl.LOCK_SH | fcntl.LOCK_NB)
+                raise ProcessLookupError("it is not locked")
+            return msgspec.json.decode((path / STORE_ACCESS_NAME).read_bytes(), type=StoreAccess)
+    except (OSError, msgspec.DecodeError) as error:
+        raise UsageError(
+            f"--state-directory is {path}: no cluster is running there ({error}); give that of `orbitmesh up`"
+        ) from error
+
+
+def read_host_evidence(path: Path) -> Evidence:
+    """Merge the witness files of the launcher and of every node in the state directory at path."""
+    witness_paths = [path / WITNESS_NAME, *path.glob(f"*/{WITNESS_NAME}")]
+    return reduce(Evidence.merge_with, map(read_evidence, witness_paths))
 
 
 class StateDirectory:
@@ -89,8 +120,11 @@ class StateDirectory:
         """Return the witness file of the node name, or else the launcher's."""
         return self._path / name / WITNESS_NAME
 
-    def list_witness_paths(self) -> list[Path]:
-        return [self.get_witness_path(), *self._path.glob(f"*/{WITNESS_NAME}")]
+    def read_evidence(self) -> Evidence:
+        return read_host_evidence(self._path)
+
+    def get_pending_restore_path(self) -> Path:
+        return self._path / PENDING_RESTORE_NAME
 
     def get_shared_block_directory(self) -> Path:
         return self._path / "blocks"
@@ -103,8 +137,13 @@ class StateDirectory:
             shutil.rmtree(directory)
 
     def save_manifest(self) -> None:
-        temporary_path = self._path / f"{MANIFEST_NAME}.partial"
-        replace_file(self._path / MANIFEST_NAME, msgspec.json.encode(self.manifest), temporary_path)
+        self._write_json(MANIFEST_NAME, self.manifest)
+
+    def save_store_access(self, access: StoreAccess) -> None:
+        self._write_json(STORE_ACCESS_NAME, access)
+
+    def _write_json(self, name: str, value: msgspec.Struct) -> None:
+        replace_file(self._path / name, msgspec.json.encode(value), self._path / f"{name}.partial")
 
     def _read_manifest(self) -> Manifest:
         try:

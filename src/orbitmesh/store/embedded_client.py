@@ -1,12 +1,13 @@
 """The client of the embedded store: overlapping requests on one connection, which it reopens on demand."""
 
 import asyncio
+from collections.abc import AsyncIterator
 from itertools import count
 
 import msgspec
 
 from orbitmesh.protocol.transactions import STORE_TIMEOUT_S, Transaction, TransactionResult
-from orbitmesh.store.interface import StaleStoreError, StoreUnavailableError, StoreVersion
+from orbitmesh.store.interface import StaleStoreError, StoreUnavailableError
 from orbitmesh.store.wire import CONNECTION_ERRORS, Reply, Request, authenticate_peer, read_frame, write_frame
 from orbitmesh.store.witness import Evidence, Witness
 
@@ -16,18 +17,15 @@ _decode_reply = msgspec.msgpack.Decoder(Reply).decode
 class _Connection:
     def __init__(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         self._writer = writer
-        self._request_ids = count()
         self._replies: dict[int, asyncio.Future[Reply]] = {}
         self.reader_task = asyncio.create_task(self._read_replies(reader))
 
-    async def send_request(
-        self, transactions: list[Transaction], min_version: StoreVersion, should_accept_stale: bool
-    ) -> Reply:
-        request_id = next(self._request_ids)
+    async def send_request(self, request: Request) -> Reply:
+        request_id = request.request_id
         reply: asyncio.Future[Reply] = asyncio.get_running_loop().create_future()
         self._replies[request_id] = reply
         try:
-            write_frame(self._writer, Request(request_id, transactions, min_version, should_accept_stale))
+            write_frame(self._writer, request)
             return await reply
         finally:
             del self._replies[request_id]
@@ -57,23 +55,34 @@ class EmbeddedStoreClient:
         self._key = key
         self._witness = witness
         self._connection: _Connection | None = None
+        self._request_ids = count()
         self._connect_lock = asyncio.Lock()
 
     async def execute(self, transactions: list[Transaction]) -> list[TransactionResult]:
-        return await self._send_request(transactions, should_accept_stale=False)
+        return await self._send_request(transactions)
+
+    async def read_snapshot(self) -> AsyncIterator[dict[str, bytes]]:
+        client = EmbeddedStoreClient(self._host, self._port, self._key, self._witness)
+        try:
+            while page := (await client._send_request([], should_read_snapshot=True))[0].values:
+                connection = client._connection
+                yield page
+                if connection is None or connection.reader_task.done():
+                    raise StoreUnavailableError("the snapshot ended with its connection")
+        finally:
+            await client.close()
 
     async def accept_stale_store(self) -> None:
         await self._send_request([], should_accept_stale=True)
 
-    async def _send_request(
-        self, transactions: list[Transaction], should_accept_stale: bool
-    ) -> list[TransactionResult]:
+    async def _send_request(self, transactions: list[Transaction], **flags: bool) -> list[TransactionResult]:
         connection = None
         try:
             async with asyncio.timeout(STORE_TIMEOUT_S):
                 connection = await self._get_connection()
                 min_version = self._witness.table.get_version()
-                reply = await connection.send_request(transactions, min_version, should_accept_stale)
+                request = Request(next(self._request_ids), transactions, min_version, **flags)
+                reply = await connection.send_request(request)
         except CONNECTION_ERRORS as error:
             if connection is not None:
                 connection.abort()  # TCP would take minutes to notice a host that lost power.

@@ -2,7 +2,7 @@
 
 import asyncio
 from base64 import b64decode
-from collections.abc import Iterator, Sequence
+from collections.abc import AsyncIterator, Iterator, Sequence
 from contextlib import aclosing, suppress
 from typing import Any
 
@@ -18,6 +18,8 @@ MAX_OPERATIONS = 128
 MAX_BATCH_BYTES = 1_000_000
 """Below etcd's default --max-request-bytes of 1.5 MiB."""
 COMPACTION_INTERVAL_S = 300.0
+SNAPSHOT_PAGE_SIZE = 1000
+SNAPSHOT_TIMEOUT_S = 30.0
 _OPERATION_OVERHEAD_BYTES = 64
 _GENERATION_KEY = b"orbitmesh/generation"
 _REVISION_KEY = b"orbitmesh/revision"
@@ -50,6 +52,27 @@ class EtcdStoreClient:
                 _decode_result(response["response_txn"]) for response in reply["responses"][: len(batch)]
             ]
         return results
+
+    async def read_snapshot(self) -> AsyncIterator[dict[str, bytes]]:
+        """etcd visits every key of a range, whatever the limit, so a large range is split by key prefix."""
+        revision = (await self._call_with_version_check(_VERSION_READS, False))["header"]["revision"]
+        start, prefix_length = _encode_key(""), len(KEY_NAMESPACE)
+        async with aclosing(EtcdGateway(self._addresses, self._tls, SNAPSHOT_TIMEOUT_S)) as gateway:
+            while prefix_length >= len(KEY_NAMESPACE):
+                end = start[:prefix_length] + b"\xff"
+                arguments = {
+                    "key": start,
+                    "range_end": end,
+                    "limit": SNAPSHOT_PAGE_SIZE,
+                    "revision": revision,
+                }
+                reply = await gateway.call_method("kv/range", arguments)
+                yield dict(map(_decode_entry, reply.get("kvs", ())))
+                if reply.get("more"):
+                    start = b64decode(reply["kvs"][-1]["key"]) + b"\x00"
+                    prefix_length += int(reply["count"]) > 16 * SNAPSHOT_PAGE_SIZE
+                else:
+                    start, prefix_length = end, prefix_length - 1
 
     async def accept_stale_store(self) -> None:
         min_version = self._witness.table.get_version()
@@ -214,10 +237,14 @@ def _encode_transaction(transaction: Transaction) -> dict[str, Any]:
     return {"compare": comparisons, "success": [*reads, *deletions, *puts], "failure": reads}
 
 
+def _decode_entry(entry: dict[str, str]) -> tuple[str, bytes]:
+    return b64decode(entry["key"]).decode().removeprefix(KEY_NAMESPACE), b64decode(entry.get("value", ""))
+
+
 def _decode_result(reply: dict[str, Any]) -> TransactionResult:
     """Decode a nested transaction's reply, in which the gateway omits false and empty fields."""
     entries = sorted(
-        (b64decode(entry["key"]).decode().removeprefix(KEY_NAMESPACE), b64decode(entry.get("value", "")))
+        _decode_entry(entry)
         for response in reply.get("responses", ())
         for entry in response.get("response_range", {}).get("kvs", ())
     )

@@ -1,5 +1,6 @@
 """What the store's back ends have in common."""
 
+from collections.abc import AsyncIterator
 from typing import NamedTuple, Protocol
 
 from orbitmesh.protocol.transactions import Transaction, TransactionResult
@@ -46,6 +47,9 @@ class StoreClient(Protocol):
 
         Calls may overlap, and overlapping calls have no order. Raises StoreUnavailableError.
         """
+
+    def read_snapshot(self) -> AsyncIterator[dict[str, bytes]]:
+        """Yield all entries as of one moment, in pages. Raises StoreUnavailableError."""
 
     async def accept_stale_store(self) -> None:
         """Start a new generation with the store's present data, if it is behind the witnessed version."""

@@ -3,13 +3,15 @@
 import asyncio
 import logging
 import socket
+import sqlite3
+from collections.abc import Iterator
 from contextlib import closing
 from itertools import islice
 from pathlib import Path
 
 import msgspec
 
-from orbitmesh.protocol.transactions import STORE_TIMEOUT_S
+from orbitmesh.protocol.transactions import STORE_TIMEOUT_S, TransactionResult
 from orbitmesh.store.interface import StoreUnavailableError
 from orbitmesh.store.sqlite import SqliteStore
 from orbitmesh.store.wire import CONNECTION_ERRORS, Reply, Request, authenticate_peer, read_frame, write_frame
@@ -46,19 +48,31 @@ class _StoreServer:
                     self._commit_group(group)
 
     async def _read_requests(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        snapshot = self._store.read_snapshot()
         try:
             # asyncio sets this option only if the listening socket was created with IPPROTO_TCP.
             writer.get_extra_info("socket").setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
             async with asyncio.timeout(STORE_TIMEOUT_S):
                 await authenticate_peer(reader, writer, self._key, "server")
             while True:
-                await self._queue.put((_decode_request(await read_frame(reader)), writer))
+                request = _decode_request(await read_frame(reader))
+                if request.should_read_snapshot:
+                    write_frame(writer, self._read_page(request, snapshot))
+                else:
+                    await self._queue.put((request, writer))
                 await writer.drain()  # A client that does not read its replies delays only itself.
         except CONNECTION_ERRORS as error:
             level = logging.WARNING if isinstance(error, PermissionError) else logging.DEBUG
             _logger.log(level, "closed the connection from %s: %s", writer.get_extra_info("peername"), error)
         finally:
             writer.close()
+            snapshot.close()
+
+    def _read_page(self, request: Request, snapshot: Iterator[dict[str, bytes]]) -> Reply:
+        try:
+            return Reply(request.request_id, [TransactionResult(True, next(snapshot))], self._store.version)
+        except (sqlite3.Error, UnicodeDecodeError, StopIteration) as error:
+            return Reply(request.request_id, [], error=f"cannot read the snapshot: {error!r}")
 
     def _commit_group(self, group: list[tuple[Request, asyncio.StreamWriter]]) -> None:
         """Block the event loop during the sync. The requests that arrive meanwhile are the next group."""

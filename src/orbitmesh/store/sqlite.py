@@ -1,8 +1,9 @@
 """The embedded back end: an ordered key-value map in one SQLite file, with full sync."""
 
+import fcntl
 import sqlite3
-from collections.abc import Iterator, Sequence
-from contextlib import contextmanager
+from collections.abc import Generator, Iterator, Sequence
+from contextlib import ExitStack, closing, contextmanager
 from pathlib import Path
 
 from orbitmesh.errors import UsageError
@@ -10,16 +11,19 @@ from orbitmesh.protocol.transactions import Transaction, TransactionResult
 from orbitmesh.store.interface import StoreUnavailableError, StoreVersion, get_key_range
 
 SCHEMA_VERSION = 2
+SNAPSHOT_PAGE_BYTES = 2**17
 
 
 class SqliteStore:
     def __init__(self, path: Path | str) -> None:
         """Open or create the database at path, or a volatile one if path is ":memory:"."""
-        if path != ":memory:":
-            Path(path).parent.mkdir(mode=0o700, parents=True, exist_ok=True)
-            Path(path).touch(mode=0o600)  # SQLite gives its log the mode of the database.
-        self._connection = sqlite3.connect(path, isolation_level=None, timeout=1.0)
+        self._path = path
+        self._resources = ExitStack()
         try:
+            if path != ":memory:":
+                self._lock_database(Path(path))
+            self._connection = sqlite3.connect(path, isolation_level=None, timeout=1.0)
+            self._resources.callback(self._connection.close)
             self._prepare_schema()
             self.version = StoreVersion(*self._connection.execute("SELECT * FROM version").fetchone())
         except sqlite3.Error as error:
@@ -37,8 +41,34 @@ class SqliteStore:
         with self._commit_changes(generation):
             pass
 
+    def read_snapshot(self) -> Generator[dict[str, bytes], None, None]:
+        """Yield the entries as of the first page, while writes continue, and then an empty page."""
+        with closing(sqlite3.connect(self._path)) as connection:
+            page: dict[str, bytes] = {}
+            byte_count = 0
+            for key, value in connection.execute("SELECT key, value FROM entries"):
+                if byte_count > SNAPSHOT_PAGE_BYTES:
+                    yield page
+                    page, byte_count = {}, 0
+                page[key.decode()] = value
+                byte_count += len(key) + len(value)
+            if page:
+                yield page
+        yield {}
+
     def close(self) -> None:
-        self._connection.close()
+        self._resources.close()
+
+    def _lock_database(self, path: Path) -> None:
+        """Exclude other stores. SQLite's exclusive mode would also exclude the readers of snapshots."""
+        path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
+        path.touch(mode=0o600)  # SQLite gives its log the mode of the database.
+        lock_path = path.with_suffix(".lock")
+        lock_path.touch(mode=0o600)
+        try:
+            fcntl.flock(self._resources.enter_context(lock_path.open()), fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError as error:
+            raise sqlite3.OperationalError("it is locked by another process") from error
 
     @contextmanager
     def _commit_changes(self, generation: int) -> Iterator[None]:
@@ -57,7 +87,6 @@ class SqliteStore:
         self.version = version
 
     def _prepare_schema(self) -> None:
-        self._connection.execute("PRAGMA locking_mode = EXCLUSIVE")
         (version,) = self._connection.execute("PRAGMA user_version").fetchone()
         if not 0 <= version <= SCHEMA_VERSION:
             raise sqlite3.DatabaseError(f"schema version is {version}, expected at most {SCHEMA_VERSION}")

@@ -25,6 +25,8 @@ class Request(msgspec.Struct, array_like=True):
     min_version: StoreVersion
     """A store that is behind it runs nothing, and replies with its own version."""
     should_accept_stale: bool = False
+    should_read_snapshot: bool = False
+    """The result is then the next page of the connection's snapshot. The last page is empty."""
 
 
 class Reply(msgspec.Struct, array_like=True):

@@ -5,7 +5,14 @@ from typing import Annotated, Literal
 
 import typer
 
-from orbitmesh.cli.options import ModelOption, PlacementOption, ScenarioArgument, SetOption
+from orbitmesh.cli.options import (
+    DEFAULT_STATE_DIRECTORY,
+    ModelOption,
+    PlacementOption,
+    ScenarioArgument,
+    SetOption,
+    StateDirectoryOption,
+)
 from orbitmesh.cli.scenario_choice import choose_scenario
 from orbitmesh.errors import UsageError
 
@@ -18,9 +25,7 @@ def start_cluster(
     scenario: ScenarioArgument = None,
     port: Annotated[int, typer.Option(min=1, max=65535, help="Station i listens on this port + i.")] = 8000,
     admin_port: Annotated[int, typer.Option(min=1, max=65535, help="The admin API and dashboard.")] = 8080,
-    state_directory: Annotated[Path, typer.Option(help="Holds the store and each node's disk.")] = Path(
-        "orbitmesh-state"
-    ),
+    state_directory: StateDirectoryOption = DEFAULT_STATE_DIRECTORY,
     model: ModelOption = None,
     placement: PlacementOption = "mesh",
     store: Annotated[
