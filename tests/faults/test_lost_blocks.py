@@ -24,9 +24,10 @@ def get_expert_hosts(cluster, layer):
 
 @pytest.mark.parametrize(
     ("placement", "layer", "prompt_length"),
-    [("mesh", 3, 200), ("mesh", 0, 200), ("spacemoe", 3, 200), ("spacemoe", 2, 2000)],
+    [("mesh", 3, 200), ("mesh", 0, 200), ("spacemoe", 2, 200), ("spacemoe", 2, 2000)],
 )
 def test_stalled_prefill_is_refused(tiny_model, placement, layer, prompt_length):
+    """A remote expert of the last layer would not do: positions that do not choose it still finish."""
     cluster = start_cluster(tiny_model, placement, "board.gflops=7.28", "service.stage_count=4")
     stream = open_stream(cluster, create_token_ids(prompt_length), 10)
     cluster.run_for(1)

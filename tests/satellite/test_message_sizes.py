@@ -44,7 +44,8 @@ def test_mirror_is_split_into_frames(tiny_model, monkeypatch):
     cluster = start_mesh(tiny_model, (plan,), "cost_model.activation_bytes=64")
     mirrors = record_messages(monkeypatch, Mirror)
     open_stream(cluster, create_token_ids(3), 10).check_reply()
-    assert {tuple(mirror.rows) for mirror in mirrors if mirror.position == 8} == {(0,), (1,), (2,), (3,)}
+    layers = {tuple(mirror.rows) for mirror in mirrors if mirror.position == 8 and mirror.rows}
+    assert layers == {(0,), (1,), (2,), (3,)}
     assert cluster.sum_statuses("restart_total", cluster.nodes.stations) == 0
 
 

@@ -10,7 +10,7 @@ from orbitmesh.orbit.geometry import FloatArray
 from orbitmesh.placement.forecast import get_hop_delays
 from orbitmesh.placement.grid import ShellGrid
 from orbitmesh.placement.paths import PathFinder
-from orbitmesh.placement.step_times import TYPICAL_CONTEXT_LENGTH, StepTimes, get_chunk_time
+from orbitmesh.placement.step_times import TYPICAL_CONTEXT_LENGTH, StepTimes, get_chunk_compute_time
 from orbitmesh.placement.template import LaneTemplate
 from orbitmesh.placement.tiling import Tiling
 from orbitmesh.placement.timing import LaneTiming
@@ -71,8 +71,13 @@ def choose_chunk_size(costs: CostModel, board_count: int) -> int:
 
 
 def _get_prefill_time(costs: CostModel, token_count: int, chunk_size: int, board_count: int) -> float:
-    """Return the time to pipeline a prompt through board_count idle boards."""
-    return get_chunk_time(costs, chunk_size) * (1 + max(token_count / chunk_size - 1, 0) / board_count)
+    """Return the time to pipeline a prompt through board_count idle boards.
+
+    It omits the pace of slow links, because a longer lane sends more hidden states over them.
+    """
+    return get_chunk_compute_time(costs, chunk_size) * (
+        1 + max(token_count / chunk_size - 1, 0) / board_count
+    )
 
 
 class ShapeEvaluator:

@@ -38,6 +38,13 @@ def get_exchange_wait(work_s: float, delay_s: FloatArray, has_overlap: bool) -> 
 
 def get_chunk_time(costs: CostModel, chunk_size: int, position: int = TYPICAL_CONTEXT_LENGTH) -> float:
     """Return the board time of chunk_size positions from position through all layers, at the link's pace."""
+    link_s = costs.shape.layer_count * costs.get_mirror_interval(chunk_size)
+    return max(get_chunk_compute_time(costs, chunk_size, position), link_s)
+
+
+def get_chunk_compute_time(
+    costs: CostModel, chunk_size: int, position: int = TYPICAL_CONTEXT_LENGTH
+) -> float:
     shape = costs.shape
     active_expert_count = shape.expert_count * (1 - (1 - shape.top_k / shape.expert_count) ** chunk_size)
     flops, bytes_read = costs.get_expert_work(1)
@@ -47,4 +54,4 @@ def get_chunk_time(costs: CostModel, chunk_size: int, position: int = TYPICAL_CO
         costs.get_router_work(chunk_size),
         experts_work,
     )
-    return shape.layer_count * max(sum(map(costs.get_duration, works)), costs.get_mirror_interval(chunk_size))
+    return shape.layer_count * sum(costs.get_duration(work) for work in works)

@@ -57,6 +57,7 @@ class LaneTiming:
             self._sharded_experts.pairs,
         ]
         self._member_pairs = np.array(pair_groups[0])
+        self._hop_pairs = np.array(pair_groups[1])
         self._pairs, indexes = np.unique(
             [pair for group in pair_groups for pair in group], axis=0, return_inverse=True
         )
@@ -66,9 +67,13 @@ class LaneTiming:
         self, times: StepTimes, paths: PathFinder, link_delays: FloatArray, satellites: IntArray | None = None
     ) -> PassTimes:
         """Evaluate each row of link_delays [sample, link]. satellites maps a template's ids to the shell."""
-        pairs, member_pairs = self._pairs, self._member_pairs
+        pairs, member_pairs, hop_pairs = self._pairs, self._member_pairs, self._hop_pairs
         if satellites is not None:
-            pairs, member_pairs = satellites[pairs], satellites[member_pairs]
+            pairs, member_pairs, hop_pairs = (
+                satellites[pairs],
+                satellites[member_pairs],
+                satellites[hop_pairs],
+            )
         delays = paths.get_path_delays(link_delays, pairs)
         exchange_s, first_hop_s, last_hop_s, solo_delays, sharded_delays = (
             delays[:, indexes] for indexes in self._group_indexes
@@ -103,6 +108,9 @@ class LaneTiming:
         # A member sends half of the KV rows: of each pass if sharded, and otherwise of every second pass.
         link_s = self._attention_counts * times.row_link_s / np.where(is_sharded, 2, self._server_counts)
         link_s += is_sharded * (self._attention_counts + self._router_counts) * times.state_link_s
+        # A handoff goes to both members, and those that need relays may all share one link.
+        relayed_counts = (~paths.check_links(link_delays, hop_pairs)).sum(axis=1, keepdims=True)
+        link_s += np.maximum(relayed_counts, 1) * times.state_link_s
         occupancy_s = np.maximum(np.where(is_sharded, sharded_s, occupancy_s), link_s / DECODE_LINK_SHARE)
         return PassTimes(
             token_time_s=(stage_s + (first_hop_s if self._is_primary else hop_s)).sum(axis=1),

@@ -24,7 +24,7 @@ def choose_prompt_chunk_size(context: NodeContext, plan: LanePlan, position: int
         durations = _estimate_durations(context, plan, position, position_count)
         limit = DURATION_TOLERANCE * min(durations.values())
         size = max(candidate for candidate, duration in durations.items() if duration <= limit)
-    max_size = min(MAX_CHUNK_GROWTH, context.costs.frame_row_count, context.costs.background_row_count)
+    max_size = min(MAX_CHUNK_GROWTH, context.costs.background_row_count)
     return max(size, min(position_count // MIN_CHUNK_COUNT, max_size))
 
 

@@ -252,6 +252,8 @@ class Executor:
 
     def _arm_check(self, visit: Visit) -> None:
         interval = PREFILL_CHECK_INTERVAL_S if visit.header.is_prefill else DECODE_CHECK_INTERVAL_S
+        # On a slow link, the partner's reply waits behind the KV rows of a pass.
+        interval = max(interval, self._context.costs.get_mirror_interval(len(visit.run.layers)))
         visit.check_timer = self._environment.call_at(
             self._environment.now + interval, self._check_visit, visit
         )

@@ -12,6 +12,8 @@ from orbitmesh.satellite.runner import Services
 from orbitmesh.satellite.state import Run, Visit
 
 PROGRESS_INTERVAL_S: Final = 2.0
+MAX_REPEAT_TIME_S: Final = 0.001
+"""On a slower link, sending each hidden state twice costs more than the rare retransmission."""
 MAX_REPORTING_STAGE_COUNT: Final = 8
 """Only this many evenly spaced stages of a longer lane report the progress of a prefill."""
 
@@ -22,6 +24,8 @@ class Forwarder:
         self._context = services.context
         self._network = services.network
         self._inventory = services.inventory
+        costs = services.context.costs
+        self._may_repeat: bool = costs.get_transmission_time(costs.state_bytes) < MAX_REPEAT_TIME_S
         self.head_step = steps.get_step_count(services.context.model.shape.layer_count) - 1
 
     def forward_pass(self, visit: Visit, is_sharded: bool) -> None:
@@ -63,8 +67,9 @@ class Forwarder:
         self, run: Run, members: tuple[int, ...], handoff: Handoff, is_sharded: bool, may_repeat: bool = True
     ) -> None:
         """After a sharded stage both members have the state, so each serves only its counterpart."""
+        is_repeated = may_repeat and self._may_repeat and not handoff.header.is_prefill
         for member in (members[run.member_index % len(members)],) if is_sharded else members:
-            self._network.send(member, handoff, is_repeated=may_repeat and not handoff.header.is_prefill)
+            self._network.send(member, handoff, is_repeated=is_repeated)
 
     def _emit_token(self, visit: Visit, is_sharded: bool) -> None:
         run, header, result = visit.run, visit.header, visit.head_result

@@ -23,18 +23,27 @@ class SoloRunner(Runner):
         self._queue = DecodeQueue(services) if services.context.costs.is_memory_bound else None
 
     def mirror_rows(self, visit: Visit, layers: Sequence[int], is_stage_finished: bool) -> None:
-        """Send the pass's rows of layers in as many frames as they need. The last reports the finish."""
+        """Send the pass's rows of layers in as many frames as they need. The last reports the finish.
+
+        Rows that would delay tokens on a slow link use only its idle time.
+        """
         run, header = visit.run, visit.header
         if run.partner is None:
             return
         positions = slice(header.position, header.position + len(header.token_ids))
-        batch_size = self._context.costs.frame_row_count // len(header.token_ids)
+        costs, count = self._context.costs, len(header.token_ids)
+        # Only a present partner's next chunk waits for the rows, which limits how many are in flight.
+        is_awaited = header.is_prefill and run.partner not in header.absent_members
+        is_bulk = not is_awaited and len(layers) * count >= costs.background_row_count
+        batch_size = max((costs.background_row_count if is_bulk else costs.frame_row_count) // count, 1)
         for start in range(0, max(len(layers), 1), batch_size):
             batch = layers[start : start + batch_size]
             rows = {layer: run.stream.layers[layer].rows[positions].tobytes() for layer in batch}
-            is_finished = is_stage_finished and start + batch_size >= len(layers)
+            is_finished = is_stage_finished and not is_bulk and start + batch_size >= len(layers)
             mirror = Mirror(run.run_id, header.position, header.token_ids, rows, is_finished, visit.next_turn)
-            self._network.send(run.partner, mirror)
+            self._network.send(run.partner, mirror, is_bulk=is_bulk)
+        if is_bulk and is_stage_finished:
+            self.mirror_rows(visit, (), is_stage_finished=True)
 
     def _start_step(self, visit: Visit) -> None:
         duration = 0.0

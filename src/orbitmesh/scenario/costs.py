@@ -75,7 +75,9 @@ class CostModel:
         self._link_bytes_per_s = scenario.links.rate_mbit_s * 1e6 / 8
         self._ground_bytes_per_s = scenario.ground.rate_mbit_s * 1e6 / 8
         self.background_row_count: int = max(
-            1, int(BACKGROUND_FRAME_S * self._link_bytes_per_s) // self.kv_row_bytes
+            1,
+            min(int(BACKGROUND_FRAME_S * self._link_bytes_per_s), self.frame_payload_bytes)
+            // self.kv_row_bytes,
         )
         self._block_bytes = {
             "embedding": self.embedding_bytes,
