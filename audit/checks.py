@@ -119,7 +119,11 @@ def check_errors(record: Record) -> Iterator[str]:
         elif connection.ending != "error":
             continue
         is_complete = all(connection.error.get(key) for key in ("message", "type", "code"))
-        if not is_complete or connection.error["code"] in ("token_conflict", "internal_error"):
+        if not is_complete or connection.error["code"] in (
+            "token_conflict",
+            "internal_error",
+            "stream_damaged",
+        ):
             yield f"{_describe(record, stream, connection)} received {connection.error}"
 
 

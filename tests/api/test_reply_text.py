@@ -5,7 +5,7 @@ import pytest
 import transformers
 from hypothesis import given, settings, strategies
 
-from orbitmesh.station.reply_text import ReplyDecoder
+from orbitmesh.station.streams.reply_text import ReplyDecoder
 from tests.support.api_requests import CHAT_PATH, MESSAGES
 from tests.support.byte_fallback import get_token_ids
 from tests.support.fake_station import serve_fake_station

@@ -29,12 +29,44 @@ def test_identity_equals_the_digests_that_release_0_1_0_saved():
     )
 
 
+def test_stand_in_keeps_the_identity_of_release_0_1_0(stand_in):
+    """Other weights would make every saved stream of the default model a 410."""
+    identity = stand_in.identity
+    assert (identity.weights_digest[:16], identity.tokenizer_digest[:16]) == (
+        "713b4382293e830e",
+        "73aec2af0afff203",
+    )
+
+
 def test_tokenizer_digest_without_a_chat_template_equals_that_of_release_0_1_0(
     tiny_model_directory, tmp_path
 ):
     ignore = shutil.ignore_patterns("tokenizer_config.json")
     directory = shutil.copytree(tiny_model_directory, tmp_path / "model", ignore=ignore)
     assert load_checkpoint(directory).identity.tokenizer_digest[:16] == "77544c75cabcc2c9"
+
+
+def test_identity_of_a_granite_model_equals_that_of_release_0_1_0(directory):
+    """This variant also has float32 tensors, a tied embedding and grouped heads."""
+    tensors = {
+        name: value.astype(np.float32) for name, value in load_file(directory / "model.safetensors").items()
+    }
+    del tensors["lm_head.weight"]
+    for layer in range(2):
+        prefix = f"model.layers.{layer}.block_sparse_moe"
+        gate, up, down = (
+            np.stack([tensors.pop(f"{prefix}.experts.{expert}.{name}.weight") for expert in range(4)])
+            for name in ("w1", "w3", "w2")
+        )
+        tensors[f"{prefix}.input_linear.weight"] = np.concatenate([gate, up], axis=1)
+        tensors[f"{prefix}.output_linear.weight"] = down
+        tensors[f"{prefix}.router.layer.weight"] = tensors.pop(f"{prefix}.gate.weight")
+        for name in (f"model.layers.{layer}.self_attn.{letter}_proj.weight" for letter in "kv"):
+            tensors[name] = tensors[name][:16]
+    save_file(tensors, directory / "model.safetensors")
+    settings = {"num_attention_heads": 4, "tie_word_embeddings": True, "residual_multiplier": 0.22}
+    update_json(directory / "config.json", model_type="granitemoe", torch_dtype="float32", **settings)
+    assert load_checkpoint(directory).identity.weights_digest[:16] == "3651f16d2476d9a2"
 
 
 def test_identity_ignores_the_arithmetic_version_and_unused_settings(directory, monkeypatch):

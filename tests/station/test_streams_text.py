@@ -4,7 +4,7 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from orbitmesh.station.reply_text import ReplyDecoder
+from orbitmesh.station.streams.reply_text import ReplyDecoder
 from tests.support.stream_cluster import (
     EOS_TOKEN_ID,
     ByteTokenizer,

@@ -1,5 +1,6 @@
-"""Streams that release 0.1.0 saved replay with the same chunks, and continue."""
+"""Streams that earlier releases saved replay with the same chunks, and continue."""
 
+import base64
 import itertools
 from contextlib import closing
 
@@ -10,6 +11,7 @@ import tokenizers
 from orbitmesh.model.checkpoint import load_checkpoint
 from orbitmesh.model.identity import ModelIdentity
 from orbitmesh.model.reference import ReferenceDecoder
+from orbitmesh.protocol.streams import Token, TraceEntry
 from orbitmesh.protocol.transactions import Transaction
 from orbitmesh.station.streams.format_1_text import Format1Decoder
 from orbitmesh.store.sqlite import SqliteStore
@@ -17,6 +19,17 @@ from tests.support.api_requests import parse_events
 from tests.support.cluster import start_cluster
 from tests.support.released_streams import ENTRIES, MODEL_DIRECTORY, STREAMS
 from tests.support.stream_cluster import FakeStation, StreamCluster, create_request
+
+FORMAT_2_ENTRIES = {
+    f"streams/{'0' * 32}/status": b"cancelled",
+    f"streams/{'0' * 32}/request": base64.b64decode(
+        "wRu+kJyFrmZvcm1hdF92ZXJzaW9uAqxtb2RlbF9kaWdlc3SlbW9kZWywdG9rZW5pemVyX2RpZ2VzdKl0b2tlbml6ZXKncmVx"
+        "dWVzdIuwcHJvbXB0X3Rva2VuX2lkc5MBAgOqbWF4X3Rva2VucwqqaWdub3JlX2Vvc8Kkc3RvcJGiYmOscmV0dXJuX3RyYWNl"
+        "wqVzY29wZaCnb3B0aW9uc8QAr2lkZW1wb3RlbmN5X2tlecCrYm9keV9kaWdlc3Sgs3NraXBfc3BlY2lhbF90b2tlbnPCsGNv"
+        "bnRpbnVlc19wcm9tcHTCsWhhc19mb3JtYXRfMV90ZXh0wg=="
+    ),
+    f"streams/{'0' * 32}/tokens/00000000": base64.b64decode("wZUS/muVlQBhA6JkMJGUAaRoZWFkBwOhYcChYgE="),
+}
 
 
 @pytest.fixture(scope="module")
@@ -83,6 +96,17 @@ def test_invalid_byte_that_crashed_the_old_decoder_becomes_a_replacement_charact
     decoder = Format1Decoder(create_request(), tokenizer, ())
     texts = [decoder.add_token(tokenizer.token_to_id(piece))[0] for piece in pieces]
     assert texts == ["red", "", "", "湖", "", "\ufffd river", " lake"]
+
+
+def test_stream_of_format_2_replays():
+    """The entries are literal, so a change to a struct that they hold fails this test."""
+    cluster = StreamCluster()
+    cluster.store.execute([Transaction(writes=FORMAT_2_ENTRIES)])
+    client = FakeStation(cluster).resume_stream("0" * 32)
+    cluster.run_for(1)
+    assert client.request == create_request(stop=("bc",))
+    assert client.tokens == [Token(0, 97, 3, "d0", (TraceEntry(1, "head", 7, 3),))]
+    assert (client.texts, client.held_text, client.ending) == (["a"], "b", ("cancelled", 1))
 
 
 def test_cluster_replays_and_continues_the_old_streams(model, tmp_path):

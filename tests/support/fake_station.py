@@ -12,6 +12,7 @@ from orbitmesh.protocol.streams import StreamError, StreamRequest, Token, TraceE
 from orbitmesh.scenario.loading import load_scenario
 from orbitmesh.scenario.nodes import NodeDirectory
 
+REPLAY_PAGE_SIZE = 100
 NOT_FOUND = StreamError("stream_not_found", "No such stream.")
 
 
@@ -66,6 +67,8 @@ class FakeStation:
     is_admitting: bool = True
     is_healthy: bool = True
     trace_length: int = 4
+    replayed_count: int = 0
+    """The end of the last replay's latest whole page."""
     saved_streams: dict[str, FakeStream] = field(default_factory=dict)
     tasks: set[asyncio.Task] = field(default_factory=set)
     """One per connection that has neither ended nor been canceled."""
@@ -149,6 +152,11 @@ class FakeStation:
             listener.handle_token(
                 token, get_token_text(index), "length" if index == token_count - 1 else None
             )
+            if index < replay_end and (index + 1) % REPLAY_PAGE_SIZE == 0:
+                self.replayed_count = index + 1
+                drained = asyncio.Event()
+                listener.call_when_drained(drained.set)
+                await drained.wait()
         listener.handle_finish("length", token_count, "")
 
 

@@ -187,8 +187,10 @@ def _are_consistent(
 
 
 def _is_server_defect(connection: ConnectionRecord) -> bool:
-    """Status 500 is a defect, and no refusal. token_conflict belongs to another promise."""
-    is_internal_error = connection.code == "500" or STATUS_BY_CODE.get(connection.code) == 500
+    """Status 500 or a damaged stream is a defect, and no refusal. token_conflict is another promise's."""
+    is_internal_error = (
+        connection.code in ("500", "stream_damaged") or STATUS_BY_CODE.get(connection.code) == 500
+    )
     return connection.ending == "malformed" or (is_internal_error and connection.code != "token_conflict")
 
 

@@ -11,11 +11,11 @@ from orbitmesh.model.tokenizer import Tokenizer
 from orbitmesh.protocol.context import NodeContext
 from orbitmesh.protocol.environment import Environment
 from orbitmesh.protocol.streams import FinishReason, GenerationListener, StreamRequest
-from orbitmesh.station.reply_text import ReplyDecoder
 from orbitmesh.station.streams.format_1_text import Format1Decoder
 from orbitmesh.station.streams.group_commit import GroupCommitter
 from orbitmesh.station.streams.read_queue import ReadQueue
 from orbitmesh.station.streams.records import StreamRecord
+from orbitmesh.station.streams.reply_text import ReplyDecoder
 from orbitmesh.station.streams.retention import get_lease_end
 
 
