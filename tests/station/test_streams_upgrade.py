@@ -134,6 +134,9 @@ def check_old_streams(model, streams, station_urls):
             assert chunk.items() >= expected_chunk.items()
         if name == "suspended":
             token_ids = [chunk["choices"][0]["token_ids"][0] for chunk in chunks]
-            assert token_ids == ReferenceDecoder(model).decode(body["prompt"], 60, True).token_ids
+            saved_count = sum("/tokens/" in key for key in ENTRIES if get_stream_id(name) in key)
+            context_ids = body["prompt"] + token_ids[:saved_count]
+            expected = ReferenceDecoder(model).decode(context_ids, body["max_tokens"] - saved_count, True)
+            assert token_ids[saved_count:] == expected.token_ids
             tokenizer = tokenizers.Tokenizer.from_str(model.identity.tokenizer_definition)
             assert "".join(get_texts(chunks[:20])) == tokenizer.decode(token_ids[:20], False)
