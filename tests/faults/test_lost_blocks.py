@@ -6,6 +6,8 @@ from tests.support.mesh_client import create_token_ids, open_stream
 from tests.support.mesh_cluster import RELIABLE_LINKS, MeshCluster
 
 HEALTH_TIMEOUT_S = 10
+EVIDENCE_LIFETIME_S = 7
+"""The documented lifetime for a lane of all 48 satellites."""
 
 
 def count_healthy_stations(cluster):
@@ -35,6 +37,7 @@ def test_stalled_prefill_is_refused(tiny_model, placement, layer, prompt_length)
     cluster.inject("kill", get_expert_hosts(cluster, layer))
     stream.wait_for_end(12)
     assert stream.error.code == "generation_stalled"
+    assert count_healthy_stations(cluster) == 0
 
 
 @pytest.mark.parametrize("placement", ["mesh", "spacemoe"])
@@ -42,7 +45,7 @@ def test_health_names_the_missing_block(tiny_model, placement):
     cluster = start_cluster(tiny_model, placement)
     hosts = get_expert_hosts(cluster, 3)
     cluster.inject("kill", hosts, 15)
-    cluster.wait_until(lambda: count_healthy_stations(cluster) == 0, HEALTH_TIMEOUT_S)
+    cluster.wait_until(lambda: count_healthy_stations(cluster) == 0, EVIDENCE_LIFETIME_S)
     reasons = [cluster.get_node(station).find_unavailable_reason() for station in cluster.nodes.stations]
     assert any("lacks" in reason and "does not reply" in reason for reason in reasons)
     cluster.wait_until(lambda: count_healthy_stations(cluster) == 3, 15 + HEALTH_TIMEOUT_S)

@@ -70,13 +70,13 @@ class LaneHealth:
         if plan and now >= self._renewal_time and not any(self._iterate_missing_blocks(plan)):
             self._renewal_time = now + max(MIN_RENEWAL_S, len(plan.satellite_blocks) / MAX_REQUESTS_PER_S)
             self._lane_index = plan.lane
-            self._replies.clear()
 
     def _run_round(self) -> None:
         now, lanes = self._environment.now, self._directory.lanes
         self._environment.call_at(now + ROUND_INTERVAL_S, self._run_round)
         if now < self._renewal_time or not lanes or not self._network.has_usable_link:
             self._failed_round_count = 0
+            self._replies.clear()
             return
         self._replies = {key: item for key, item in self._replies.items() if now - item[0] < REPLY_LIFETIME_S}
         self._asked_plans = {key: plan for key, plan in self._asked_plans.items() if lanes[plan.lane] is plan}
