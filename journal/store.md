@@ -47,7 +47,8 @@ new request at each dependency. A test compares both back ends with a sequential
 
 **Wrong guess: the quota applies to nested writes.** The full-disk test wrote 60 MB to etcd 3.4.23 with a
 quota of 1 MB and got no error. Each request that writes now has one top-level put as well, and the test
-gets "database space exceeded". Deletions have no such put, so retention can still free a full store.
+gets "database space exceeded". Deletions have no such put, so retention can still free a full store. That
+put now also carries the store's revision (below).
 
 The client repeats a call only if the connection was refused. After a timeout, a repeated
 compare-and-swap could fail because of its own first attempt, and report that it did not apply.
@@ -58,10 +59,106 @@ runs) and 1.56 s after SIGSTOP (one run). The call timeout of 1.5 s dominates bo
 ## Restarting an etcd member
 
 Raft assumes that a member never forgets what it acknowledged, and a member cannot detect that its disk
-was rolled back. Re-adding only wiped members would miss that case. So a restarted member always returns
-as a new learner if the others have a quorum. Measured with about 75,000 keys: it served requests 0.44 s
-and 0.45 s after the restart began. The cost is a copy of the database per restart. etcd also refuses to
-add a member during the first 5 s of the others' connections, which delays a second restart in a row.
+was rolled back.
+
+**First design (8b50e60).** If the others had a quorum, a member was removed, discarded its data and returned as a
+learner. With about 75,000 keys it served after 0.44 s and 0.45 s (measured). Otherwise it started from its data.
+Both halves lost data or service, shown on real processes by `tests/store/test_cluster_disks.py`:
+
+- Without a quorum, a lagging member and an empty one elected each other. A saved stream was a 404.
+- During a rejoin there were two voters. The loss of one ended the quorum for good.
+
+| Option without a quorum | Outcome |
+| --- | --- |
+| `--force-new-cluster` on the best member | Not built. It drops entries beyond the commit index on disk, and etcd does not sync that index, so it can drop confirmed writes. It also leaves a single voter |
+| Compare revisions through etcd's API | Impossible: a member serves no client before it has had a quorum, and `raftIndex` is the commit index, not the end of the log |
+| Start any two and let Raft decide | The first design. The pair's new term then outranks the third, longer log |
+| Trust a disk whose files did not change since the process ended | Not built. It proves nothing after a restart of the launcher |
+| Read the three write-ahead logs, and let only the most advanced be electable | Chosen |
+
+The last needs no new mechanism in etcd. A member can join with an empty disk under its old id, it then cannot
+campaign, and it grants its vote. Only one member at a time may do that: two that had each copied a part of the log
+could elect each other. A file lock that etcd inherits shows who runs. The cost is a reader for etcd's log format of
+about 90 lines, which took 0.11 s per segment (measured, 14,000 entries).
+
+With a quorum, the same empty start replaces the learner. A linearizable read at each of the two others proves that
+both hold whatever the member once acknowledged. The leadership is then moved, because a leader never resends
+acknowledged entries, and etcd panics at a commit index beyond its log. Membership never changes. Starting from the old
+data would save the copy, but a damaged database or a log of another history would then need detection. The old
+data is kept until the member has caught up.
+
+Measured on real processes, etcd 3.4.23, 4 shared cores, 153,599 keys of 500 bytes, four writers:
+
+| Event | Time until all members serve | Slowest write meanwhile |
+| --- | --- | --- |
+| One member restarts, 6 runs | 1.4 s three times, 6.3 s three times | 0.05 to 0.14 s |
+| All restart, one of them wiped, 3 runs | 8.9 to 9.7 s | |
+
+The extra 5 s was not traced. It resembles etcd's timeout for a lost proposal at start. 24 seeds of three rounds
+each, with random old, empty and wiped disks and orders of return under writes, lost no confirmed key.
+
+**Wrong guess: an empty member can always join.** When one member of a new cluster started first, its bootstrap
+entries made it the most advanced, and the next one failed for ever with "incompatible with current running cluster".
+etcd needs a decided cluster version, which takes an election. Tests on one host had passed by starting all three at
+once; the test with three hosts found it. Until the version is decided, the second member starts from its own disk.
+
+**The price is availability.** With one host down, a second member that restarts waits for that host or for
+`--accept-stale-store`. It also waits while a member that is behind is paused, unless its own log is the most advanced.
+The running member's commit index could prove some of these starts safe. That was not built.
+
+## Witnesses of the revision
+
+A single SQLite file cannot know that it was rolled back, and neither can three etcd disks that were rolled back
+together.
+
+| Option | Outcome |
+| --- | --- |
+| Each client checks the replies against its own highest revision | Not built: a wiped station would be served, and its writes would lift the revision past the others' |
+| The store waits at its start for all witnesses | Not built: one lost station would block it |
+| A quorum of witnesses syncs each revision | Not built: it adds a sync and a round trip to every token |
+| Clients share the highest revision per host, and each request requires it | Chosen |
+
+The check is part of the request, so a stale store never advances. In etcd it is a comparison on the modification
+revision of a key that every write puts, which also protects an operator's own cluster. Requests that only delete have
+no put, so that they pass a full store; a rollback of only those is not noticed, and the sweep repeats them.
+
+Witness files are written without a sync after each reply, and the launcher syncs its own once a second. Hosts
+exchange revisions five times a second. Both delays matter only if the store's last copy is lost at the same time.
+The launcher also records etcd's commit index twice a second. Members that are all behind it then do not start, so
+their new term cannot outrank a current disk that is put back later.
+
+Accepting a stale store increments a generation, instead of lowering the witnesses: one that returns later with a
+high revision is then superseded, not believed.
+
+## A full etcd
+
+The launcher's first write blocked the start, so no station ever swept. It now starts the stations when that write
+is refused for space. Newer etcd releases count nested puts against the quota too (etcd pull request 22134), so
+nothing relies on a nested write passing. A sweep that must move a retention entry fails until that stream expires.
+
+**Wrong guess: `dbSizeInUse` says whether defragmenting would help.** With that test, one of two runs never
+recovered, apparently because freed pages count until a commit that a full store does not make. The launcher now
+defragments for at most a fifth of the time, and judges by the file's size: 9 of 9 runs recovered.
+
+etcd 3.4.16 and 3.5.1 passed the other store tests, and failed this one, because they refuse every transaction when
+over the quota (etcd issue 13429). 3.6 and 3.7 were not available. The option that 3.7 removed is chosen by version,
+from their documentation.
+
+## Backups
+
+etcd's own snapshots and a copy of the SQLite file would be two formats, and the first needs `etcdutl`. One logical
+format serves both, and moves streams between them. A route on the admin API was rejected: it has no key, and any local
+user could have read the prompts. The command reads the store's address from the private state directory instead.
+A restore runs at the next start, because running stations hold tokens in memory that it would remove.
+
+Measured once with the etcd cluster above: a backup took 9.6 s, and the slowest write meanwhile 0.06 s. A restore took
+43 s with one nested transaction per entry, and 21.5 s with 100 entries in each.
+
+## Syncing node disks
+
+A node's file is now synced before its rename, and its directory after it. That blocks the node for 2.0 ms at the
+median and 3.0 ms at p99 (measured, 300 files of 100 kB). A background sync would not block, but a satellite
+would then report a block that a power loss can still destroy.
 
 ## Authenticating etcd
 

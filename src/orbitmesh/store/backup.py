@@ -23,6 +23,9 @@ BACKUP_HEADER = b"orbitmesh backup 1\n"
 CLUSTER_PREFIX = "control/"
 RESTORE_KEY = CLUSTER_PREFIX + "restore"
 """Names the step of a restore that may write, so that a timed-out request cannot apply in a later one."""
+STEP_ATTEMPT_COUNT = 5
+MAX_TRANSACTION_WRITES = 100
+MAX_TRANSACTION_BYTES = 2**18
 _LENGTH_BYTES = 4
 _MAX_PAGE_BYTES = 2**30
 
@@ -80,14 +83,28 @@ async def load_backup(store: StoreClient, path: Path) -> None:
             await _execute_step(store, [Transaction(conditions=conditions, delete_prefixes=(prefix,))])
     conditions = await _begin_step(store)
     for page in read_backup(path):
-        writes = [Transaction(conditions=conditions, writes={key: value}) for key, value in page.items()]
-        await _execute_step(store, writes)
-    await _execute_step(store, [Transaction(conditions=conditions, delete_prefixes=(RESTORE_KEY,))])
+        await _execute_step(
+            store, [Transaction(conditions=conditions, writes=each) for each in _split_page(page)]
+        )
+    await store.execute([Transaction(conditions=conditions, delete_prefixes=(RESTORE_KEY,))])
 
 
 def count_entries(path: Path) -> int:
     """Verify the whole file, and return its number of entries."""
     return sum(map(len, read_backup(path)))
+
+
+def _split_page(page: dict[str, bytes]) -> Iterator[dict[str, bytes]]:
+    """Yield parts that fit in one etcd transaction."""
+    part: dict[str, bytes] = {}
+    byte_count = 0
+    for key, value in page.items():
+        if len(part) == MAX_TRANSACTION_WRITES or (part and byte_count + len(value) > MAX_TRANSACTION_BYTES):
+            yield part
+            part, byte_count = {}, 0
+        part[key] = value
+        byte_count += len(value)
+    yield part
 
 
 async def _begin_step(store: StoreClient) -> dict[str, bytes | None]:
@@ -97,5 +114,13 @@ async def _begin_step(store: StoreClient) -> dict[str, bytes | None]:
 
 
 async def _execute_step(store: StoreClient, transactions: list[Transaction]) -> None:
-    if not all(result.succeeded for result in await store.execute(transactions)):
+    """Repeat the idempotent transactions, so that one timeout does not restart a long restore."""
+    for attempt in range(1, STEP_ATTEMPT_COUNT + 1):
+        try:
+            results = await store.execute(transactions)
+            break
+        except StoreUnavailableError:
+            if attempt == STEP_ATTEMPT_COUNT:
+                raise
+    if not all(result.succeeded for result in results):
         raise StoreUnavailableError("another restore has begun")

@@ -74,5 +74,6 @@ async def request_peer_port(peer_url: str, path: str, tls: TlsFiles) -> Any:
             return msgspec.json.decode(await response.read())
     except (aiohttp.ClientError, TimeoutError, msgspec.DecodeError) as error:
         raise StoreUnavailableError(
-            f"the member at {peer_url}, whose log it needs, does not answer"
+            f"the member at {peer_url}, whose log it needs, does not answer; "
+            "if that one cannot start from its disk, delete its directory"
         ) from error

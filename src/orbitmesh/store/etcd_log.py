@@ -31,7 +31,8 @@ _segment_cache: dict[tuple[Path, int], tuple[LogPosition, LogPosition]] = {}
 def read_log_position(data_directory: Path) -> LogPosition:
     """Return the position of the log's intact part, or (0, 0) if the log or the database is missing."""
     position = LogPosition()
-    if not (data_directory / "member/snap/db").exists():
+    database_path = data_directory / "member/snap/db"
+    if not database_path.exists() or not database_path.stat().st_size:
         return position
     for path in sorted(data_directory.glob("member/wal/*.wal"), reverse=True):
         segment = path.read_bytes()
