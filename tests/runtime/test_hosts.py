@@ -8,6 +8,7 @@ from contextlib import ExitStack
 from pathlib import Path
 
 import httpx
+import psutil
 import pytest
 
 from orbitmesh.errors import UsageError
@@ -39,12 +40,38 @@ def get_state_counts(cluster):
     return Counter(node["state"] for node in cluster.get_status()["nodes"])
 
 
-def test_hosts_get_whole_planes_whole_pairs_and_a_share_of_the_ground_nodes():
-    hosts = tuple(Host(name=name, address="127.0.0.1") for name in "abcd")
-    pair_across_planes_7_and_8 = LanePlan(0, 1, (Stage(0, 1, (7 * 32, 8 * 32)),), (), (), "sharded", 1, 0.0)
-    node_hosts = assign_nodes(load_scenario("lumara"), (pair_across_planes_7_and_8,), hosts, "etcd")
-    names = "".join(host.name for host in node_hosts.values())
-    assert names == "a" * 9 * 32 + "b" * 7 * 32 + "c" * 9 * 32 + "d" * 8 * 32 + "abcd" * 3 + "dc" + "abc"
+def create_lane(*stage_members):
+    stages = tuple(Stage(index, index + 1, tuple(members)) for index, members in enumerate(stage_members))
+    return LanePlan(0, 1, stages, (), (), "sharded", 1, 0.0)
+
+
+def assign_lumara(plan, host_names):
+    """Return the host name of each node, as one string."""
+    hosts = tuple(Host(name=name, address="127.0.0.1") for name in host_names)
+    return "".join(host.name for host in assign_nodes(load_scenario("lumara"), plan, hosts, "etcd").values())
+
+
+def test_hosts_get_whole_bands_and_a_share_of_the_ground_nodes():
+    bands = [create_lane(range(slot, 1056, 32), range(slot + 1, 1056, 32)) for slot in range(0, 32, 2)]
+    assert assign_lumara(bands, "abc") == ("a" * 10 + "b" * 12 + "c" * 10) * 33 + "abc" * 4 + "cb" + "abc"
+
+
+def test_hosts_get_whole_planes_if_the_lanes_follow_the_planes():
+    lanes = [
+        create_lane(*((node, node + 32) for node in range(32 * plane, 32 * plane + 32)))
+        for plane in range(1, 32, 2)
+    ]
+    assert assign_lumara(lanes, "abcd")[:1056] == "a" * 9 * 32 + "b" * 8 * 32 + "c" * 8 * 32 + "d" * 8 * 32
+
+
+def test_host_that_gets_other_satellites_preloads_them(tmp_path):
+    options = dict.fromkeys(LaunchOptions.__dataclass_fields__)
+    options |= {"cluster_file": write_cluster_file(tmp_path), "host_name": "a", "cluster_key": CLUSTER_KEY}
+    digests = [
+        create_layout(load_scenario("small"), plan, LaunchOptions(**options), "etcd").get_preload_digest("")
+        for plan in ((), (), (create_lane(range(8)),))
+    ]
+    assert digests[0] == digests[1] != digests[2]
 
 
 @pytest.mark.parametrize(
@@ -62,6 +89,30 @@ def test_unsafe_or_incomplete_options_are_refused(tmp_path, changes, message):
     options |= {"cluster_file": write_cluster_file(tmp_path), "host_name": "a", "cluster_key": CLUSTER_KEY}
     with pytest.raises(UsageError, match=message):
         create_layout(load_scenario("small"), (), LaunchOptions(**options | changes), "etcd")
+
+
+@pytest.mark.parametrize(
+    ("variable", "message"),
+    [("ORBITMESH_CLUSTER_KEY", "has another cluster key"), ("ORBITMESH_API_KEY", "has other API keys")],
+)
+def test_hosts_whose_keys_differ_are_refused(tmp_path, tiny_model_directory, variable, message):
+    cluster_file = write_cluster_file(tmp_path, find_free_ports(32, range(12_000, 16_000)))
+    keys = {"ORBITMESH_CLUSTER_KEY": CLUSTER_KEY, "ORBITMESH_API_KEY": "key"}
+    with ExitStack() as stack:
+        hosts = [
+            stack.enter_context(
+                RunningCluster(
+                    tmp_path / name,
+                    tiny_model_directory,
+                    ["--cluster", str(cluster_file), "--host", name],
+                    environment=keys | {variable: f"{CLUSTER_KEY} of host {name}"},
+                )
+            )
+            for name in "ab"
+        ]
+        refused = wait_until(lambda: next((host for host in hosts if host.process.poll() is not None), None))
+        assert refused.process.returncode == 2
+        assert f"{message}; set the same {variable}" in " ".join(refused.log_path.read_text().split())
 
 
 def test_cluster_survives_the_replacement_of_a_host(tmp_path, tiny_model_directory):
@@ -94,10 +145,14 @@ def test_cluster_survives_the_replacement_of_a_host(tmp_path, tiny_model_directo
         assert expected_digests and other_digests, "a completion ended with an error"
         assert other_digests == expected_digests
 
-        first.inject_fault("kill", nodes=["sat-05-00"])
-        third.wait_for_state("sat-05-00", "killed")
+        pids = {child.pid for child in psutil.Process(third.process.pid).children(recursive=True)}
+        names = [node["name"] for node in first.get_status()["nodes"] if node["pid"] in pids]
+        unreachable_count = len(names)
+        assert unreachable_count >= 12 + 3
+        first.inject_fault("kill", nodes=names[:1])
+        third.wait_for_state(names[0], "killed")
         third.stop(signal.SIGKILL)
-        wait_until(lambda: get_state_counts(first)["unreachable"] == 16 + 3)
+        wait_until(lambda: get_state_counts(first)["unreachable"] == unreachable_count)
         shutil.rmtree(third.state_directory)
 
         third = start_host("c")

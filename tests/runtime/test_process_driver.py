@@ -1,13 +1,11 @@
-"""Two real drivers in this process, joined by inboxes or by loopback sockets."""
+"""Two real drivers in this process, joined by inboxes."""
 
-import socket
 import time
-from random import Random
 from select import POLLIN, poll, select
 
 import pytest
 
-from orbitmesh.runtime.datagrams import FRAME_KIND, HEADER, AddressBook, DatagramEndpoint
+from orbitmesh.runtime.datagrams import FRAME_KIND, AddressBook, DatagramEndpoint
 from orbitmesh.runtime.disks import DirectoryDisk, MemoryDisk
 from orbitmesh.runtime.host_clock import HostClock
 from orbitmesh.runtime.inbox import Inbox, create_inboxes
@@ -27,24 +25,8 @@ def exit_loop():
 
 
 @pytest.fixture
-def sockets():
-    with socket.socket(type=socket.SOCK_DGRAM) as first, socket.socket(type=socket.SOCK_DGRAM) as second:
-        for udp_socket in (first, second):
-            udp_socket.bind(("127.0.0.1", 0))
-            udp_socket.setblocking(False)
-        yield first, second
-
-
-@pytest.fixture
 def book():
     return AddressBook(create_inboxes([0, 1]), {}, None)
-
-
-def create_remote_endpoint(node, sockets, clock, cluster_key=b"key"):
-    """Return the endpoint of a node that is alone on its host."""
-    addresses = dict(enumerate(each.getsockname() for each in sockets))
-    book = AddressBook(create_inboxes([node]), addresses, cluster_key)
-    return DatagramEndpoint(node, sockets[node], book, clock)
 
 
 def create_clock(time):
@@ -130,28 +112,6 @@ def test_lateness_follows_late_events_and_bounds_one_pause(tiny_model, book):
     shared.clock.advance_time(environment.now + 60)
     driver.run_due_timers()
     assert 0.01 < environment.lateness_s < 0.05
-
-
-def test_large_frame_between_hosts_carries_its_remaining_delay(sockets):
-    sender_clock, receiver_clock = create_clock(100), create_clock(5000)
-    payload = Random(0).randbytes(130_000)
-    create_remote_endpoint(0, sockets, sender_clock).send_payload(FRAME_KIND, 1, 130, payload)
-    min_delay_s = 130 - sender_clock.get_time()
-    receiver = create_remote_endpoint(1, sockets, receiver_clock)
-    receiver.wait_for_wake()
-    ((kind, source, arrival_time, data),) = receive_arrivals(receiver)
-    assert (kind, source, data) == (FRAME_KIND, 0, payload)
-    assert 5000 + min_delay_s <= arrival_time <= receiver_clock.get_time() + 30
-
-
-def test_datagrams_without_the_key_are_dropped(sockets):
-    clock = create_clock(0)
-    create_remote_endpoint(0, sockets, clock, b"other key").send_payload(FRAME_KIND, 1, 0, b"foreign")
-    sockets[0].sendto(b"short", sockets[1].getsockname())
-    sockets[0].sendto(HEADER.pack(b"", FRAME_KIND, 0, 0, 0, 0, 1) + b"untagged", sockets[1].getsockname())
-    create_remote_endpoint(0, sockets, clock).send_payload(FRAME_KIND, 1, 0, b"genuine")
-    arrivals = receive_arrivals(create_remote_endpoint(1, sockets, clock))
-    assert [payload for *_, payload in arrivals] == [b"genuine"]
 
 
 def is_timer_expired(inbox, timeout_s):

@@ -2,6 +2,7 @@
 
 import contextlib
 import hashlib
+import hmac
 import secrets
 from typing import Any
 
@@ -26,7 +27,7 @@ class Cluster:
         self.local_host = local_host
         self.clock = programs.shared.clock
         self.plans = PlanHistory(self.deployment)
-        self.exchange = PeerExchange(layout, self._get_peer_state, self._handle_peer_state)
+        self.exchange = PeerExchange(layout, self._get_peer_state, self._handle_peer_state, self._refuse_host)
         self.peer_states: dict[str, PeerState] = {}
         self.is_prepared = False
         self.store_error: str | None = None
@@ -46,6 +47,9 @@ class Cluster:
             layout.hosts,
         )
         self._configuration_digest = hashlib.sha256(repr(configuration).encode()).hexdigest()
+        # The digest travels unencrypted, so it is keyed: nobody else can test guessed API keys against it.
+        api_keys = repr(("API keys", sorted(set(programs.options.api_keys)))).encode()
+        self._api_key_digest = hmac.digest(layout.cluster_key or b"", api_keys, "sha256")
 
     def get_time(self) -> float:
         return max(self.clock.get_time(), self.deployment.scenario.emulation.start_time_s)
@@ -119,6 +123,7 @@ class Cluster:
         return PeerState(
             self._launch_id,
             self._configuration_digest,
+            self._api_key_digest,
             self.is_prepared,
             list(self.local_host.recent_faults.values()),
             self.local_host.get_report() if is_report_requested else None,
@@ -126,14 +131,22 @@ class Cluster:
             self.clock.get_time(),
         )
 
+    def _refuse_host(self, host: Host, reason: str) -> None:
+        """A running cluster outlasts a wrongly started host, which reports the error itself."""
+        if not self.clock.is_started:
+            raise UsageError(f"host {host.name!r} {reason}")
+
     def _handle_peer_state(self, host: Host, state: PeerState) -> None:
         if state.configuration_digest != self._configuration_digest:
-            if self.clock.is_started:
-                return  # A running cluster outlasts a wrongly started host, which reports the error itself.
-            raise UsageError(
-                f"host {host.name!r} runs another scenario, model, placement, store or cluster file; "
-                "start every host with the same options"
+            self._refuse_host(
+                host,
+                "runs another scenario, model, placement, store or cluster file; "
+                "start every host with the same options",
             )
+            return
+        if state.api_key_digest != self._api_key_digest:
+            self._refuse_host(host, "has other API keys; set the same ORBITMESH_API_KEY on every host")
+            return
         self._programs.store.witness.record_evidence(state.store_evidence)
         # The peer's reading is already in the past, so following it never overtakes the fastest clock.
         self.clock.advance_time(state.time)

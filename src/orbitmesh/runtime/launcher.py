@@ -45,7 +45,7 @@ def run_launcher(scenario: Scenario, options: LaunchOptions) -> None:
     layout = create_layout(scenario, deployment.initial_plan, options, store)
     ports = HostPorts(nodes, layout, options, state)
     check_memory(deployment, layout.local_nodes)
-    if state.manifest.preloaded_digest != deployment.get_digest():
+    if state.manifest.preloaded_digest != layout.get_preload_digest(deployment.get_digest()):
         check_disk(deployment, options.state_directory)
     shared = SharedMemory(scenario, nodes.stores.stop)
     host_store = HostStore(nodes, layout, ports, state, options.accept_stale_store)
@@ -113,7 +113,7 @@ class Launcher:
             lambda: clock.is_started or len(cluster.peer_states) == len(peers), "the other hosts"
         )
         is_rejoining = clock.is_started
-        digest = cluster.deployment.get_digest()
+        digest = self._layout.get_preload_digest(cluster.deployment.get_digest())
         self._local_host.start_nodes(not is_rejoining and state.manifest.preloaded_digest != digest)
         await wait_until(self._local_host.have_nodes_prepared, "the node processes")
         await wait_until(

@@ -10,7 +10,7 @@ from math import ceil, floor
 from orbitmesh.errors import UsageError
 from orbitmesh.placement.plan import Plan
 from orbitmesh.runtime.cluster_file import MAX_FIXED_PORT, Host, is_loopback, load_hosts
-from orbitmesh.runtime.datagrams import Address
+from orbitmesh.runtime.host_transport import Address
 from orbitmesh.runtime.options import EMBEDDED_STORE, LOOPBACK_ADDRESS, MANAGED_ETCD_STORE, LaunchOptions
 from orbitmesh.scenario.nodes import STORE_COUNT, NodeDirectory
 from orbitmesh.scenario.settings import Scenario
@@ -36,6 +36,12 @@ class Layout:
     @cached_property
     def local_nodes(self) -> frozenset[int]:
         return frozenset(node for node, host in self.node_hosts.items() if host == self.local_host)
+
+    def get_preload_digest(self, deployment_digest: str) -> str:
+        """Identify what the local satellites' disks receive, which depends on the division among hosts."""
+        if len(self.hosts) == 1:
+            return deployment_digest
+        return hashlib.sha256(repr((deployment_digest, sorted(self.local_nodes))).encode()).hexdigest()
 
     def get_node_addresses(self) -> dict[int, Address]:
         """Return the fixed UDP address of every node."""
@@ -77,10 +83,10 @@ def create_layout(scenario: Scenario, plan: Plan, options: LaunchOptions, store:
 
 
 def assign_nodes(scenario: Scenario, plan: Plan, hosts: tuple[Host, ...], store: str) -> dict[int, Host]:
-    """Give each host consecutive whole planes, and spread each kind of ground node."""
+    """Divide the satellites, and spread each kind of ground node."""
     nodes = NodeDirectory(scenario)
-    boundaries = sorted(choose_boundary(scenario, plan, index / len(hosts)) for index in range(1, len(hosts)))
-    node_hosts = {node: hosts[bisect_right(boundaries, node)] for node in nodes.satellites}
+    host_indices = divide_satellites(scenario, plan, len(hosts))
+    node_hosts = {node: hosts[index] for node, index in enumerate(host_indices)}
     store_count = {EMBEDDED_STORE: 1, MANAGED_ETCD_STORE: STORE_COUNT}.get(store, 0)
     for group, host_order in (
         (nodes.stations, hosts),
@@ -91,20 +97,40 @@ def assign_nodes(scenario: Scenario, plan: Plan, hosts: tuple[Host, ...], store:
     return node_hosts
 
 
-def choose_boundary(scenario: Scenario, plan: Plan, share: float) -> int:
-    """Return the first satellite of a plane near share of the shell that separates the fewest stage members.
+def divide_satellites(scenario: Scenario, plan: Plan, host_count: int) -> list[int]:
+    """Return each satellite's host index. A host gets consecutive slots of all planes, or consecutive planes.
 
-    The members of a stage exchange twice per layer, and would pay the real network's delay each time.
+    The division separates the fewest stages, whose members would pay the real network's delay twice per
+    layer, and then the fewest lanes (journal/host-transport.md).
     """
-    slot_count = scenario.constellation.satellites_per_plane
-    ideal_plane = share * scenario.constellation.plane_count
-    stage_members = [stage.members for lane in plan for stage in lane.stages]
+    shell = scenario.constellation
+    satellites = range(shell.satellite_count)
+    stages = [stage.members for lane in plan for stage in lane.stages]
+    lanes = [tuple(member for stage in lane.stages for member in stage.members) for lane in plan]
 
-    def get_cost(plane: int) -> tuple[int, float]:
-        split_count = sum(min(members) < plane * slot_count <= max(members) for members in stage_members)
-        return split_count, abs(plane - ideal_plane)
+    def count_split_groups(host_indices: list[int]) -> list[int]:
+        return [
+            sum(len({host_indices[member] for member in group}) > 1 for group in groups)
+            for groups in (stages, lanes)
+        ]
 
-    return slot_count * min(range(ceil(ideal_plane - 1), floor(ideal_plane + 1) + 1), key=get_cost)
+    def divide_axis(coordinates: list[int]) -> list[int]:
+        def choose_boundary(ideal: float) -> int:
+            return min(
+                range(ceil(ideal - 1), floor(ideal + 1) + 1),
+                key=lambda boundary: (
+                    count_split_groups([coordinate >= boundary for coordinate in coordinates]),
+                    abs(boundary - ideal),
+                ),
+            )
+
+        length = max(coordinates) + 1
+        boundaries = sorted(choose_boundary(length * index / host_count) for index in range(1, host_count))
+        return [bisect_right(boundaries, coordinate) for coordinate in coordinates]
+
+    by_slot = divide_axis([satellite % shell.satellites_per_plane for satellite in satellites])
+    by_plane = divide_axis([satellite // shell.satellites_per_plane for satellite in satellites])
+    return min(by_slot, by_plane, key=count_split_groups)
 
 
 def find_host(hosts: tuple[Host, ...], name: str | None) -> Host:

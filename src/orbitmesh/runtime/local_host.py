@@ -95,9 +95,15 @@ class LocalHost:
         return status if state == "running" else msgspec.structs.replace(status, state=state, is_ready=False)
 
     def have_nodes_prepared(self) -> bool:
-        """Return whether every local node except the store has written its disk and awaits the clock."""
+        """Return whether every local node except the store has written its disk and awaits the clock.
+
+        A host that rejoins adopts the running faults, and does not await the nodes that they stop.
+        """
         nodes = self._local_nodes.difference(self._stores)
-        return all(self._shared.statuses.read_value(node) for node in nodes)
+        return all(
+            self._shared.statuses.read_value(node) or self.faults.get_node_state(node) != "running"
+            for node in nodes
+        )
 
     def get_station_urls(self) -> dict[int, str]:
         return {

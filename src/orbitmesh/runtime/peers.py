@@ -29,6 +29,7 @@ STATE_PATH = "/v1/state"
 class PeerState(msgspec.Struct, frozen=True):
     launch_id: str
     configuration_digest: str
+    api_key_digest: bytes
     is_prepared: bool
     """Whether the host's nodes only await the start of emulated time."""
     faults: list[FaultRecord]
@@ -44,11 +45,14 @@ class PeerExchange:
         layout: Layout,
         get_state: Callable[[bool], PeerState],
         handle_state: Callable[[Host, PeerState], None],
+        refuse_host: Callable[[Host, str], None],
     ) -> None:
+        """refuse_host receives a host that has another cluster key, and the reason."""
         self.peers = [host for host in layout.hosts if host != layout.local_host]
         self._layout = layout
         self._get_state = get_state
         self._handle_state = handle_state
+        self._refuse_host = refuse_host
         self._reply_times: dict[str, float] = {}
 
     def is_reachable(self, host: Host) -> bool:
@@ -86,7 +90,8 @@ class PeerExchange:
             try:
                 state = await self._request_state(session, host, time.monotonic() >= next_report_time)
             except PermissionError:
-                problem = "has another cluster key"
+                problem = "has another cluster key; set the same ORBITMESH_CLUSTER_KEY on every host"
+                self._refuse_host(host, problem)
             except (aiohttp.ClientError, TimeoutError):
                 problem = "is unreachable"
             else:

@@ -8,7 +8,8 @@ import secrets
 import socket
 
 from orbitmesh.errors import UsageError
-from orbitmesh.runtime.datagrams import Address, AddressBook
+from orbitmesh.runtime.datagrams import AddressBook
+from orbitmesh.runtime.host_transport import Address
 from orbitmesh.runtime.inbox import DESCRIPTORS_PER_INBOX, SOCKET_BUFFER_BYTES, create_inboxes
 from orbitmesh.runtime.layout import STORE_PORT_OFFSET, Layout
 from orbitmesh.runtime.options import EMBEDDED_STORE, LOOPBACK_ADDRESS, MANAGED_ETCD_STORE, LaunchOptions
