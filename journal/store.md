@@ -95,7 +95,9 @@ Measured on real processes, etcd 3.4.23, 4 shared cores, 153,599 keys of 500 byt
 | All restart, one of them wiped, 3 runs | 8.9 to 9.7 s | |
 
 The extra 5 s was not traced. It resembles etcd's timeout for a lost proposal at start. 24 seeds of three rounds
-each, with random old, empty and wiped disks and orders of return under writes, lost no confirmed key.
+each, with random old, empty and wiped disks and orders of return under writes, lost no confirmed key. On `small` under
+load, two seeds of six rounds gave two members, two stations and both controllers an old or empty disk at once. All 393
+finished streams replayed unchanged.
 
 **Wrong guess: an empty member can always join.** When one member of a new cluster started first, its bootstrap
 entries made it the most advanced, and the next one failed for ever with "incompatible with current running cluster".
