@@ -12,12 +12,30 @@ from unittest.mock import patch
 from hatchling.builders.hooks.plugin.interface import BuildHookInterface
 
 SETUP_SCRIPT = """
+from concurrent.futures import ThreadPoolExecutor
+
 from mypyc.build import mypycify
 from setuptools import setup
+from setuptools.command.build_ext import build_ext
+
+
+class ParallelBuild(build_ext):
+    # setuptools compiles the files of one extension in turn, and all modules share one.
+    def build_extensions(self):
+        compile_files = self.compiler.compile
+
+        def compile_in_parallel(paths, **options):
+            results = executor.map(lambda path: compile_files([path], **options), paths)
+            return [path for result in results for path in result]
+
+        with ThreadPoolExecutor(self.parallel) as executor:
+            self.compiler.compile = compile_in_parallel
+            super().build_extensions()
+
 
 arguments = ["--follow-imports=silent", "--ignore-missing-imports", "--config-file=", *{paths!r}]
 extensions = mypycify(arguments, **{options!r})
-setup(name="native", packages=[], ext_modules=extensions)
+setup(name="native", packages=[], ext_modules=extensions, cmdclass={{"build_ext": ParallelBuild}})
 """
 
 

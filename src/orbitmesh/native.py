@@ -15,7 +15,7 @@ from pathlib import Path
 from orbitmesh.sources import PACKAGE_DIRECTORY, compute_source_digest
 
 NATIVE_DIRECTORY = PACKAGE_DIRECTORY / "_native"
-MYPYC_OPTIONS = {"opt_level": "1", "debug_level": "0", "group_name": "orbitmesh_native"}
+MYPYC_OPTIONS = {"opt_level": "1", "debug_level": "0", "multi_file": True, "group_name": "orbitmesh_native"}
 COMPILED_MODULES = {
     "emulation": "board clock environment links",
     "model": "kernels steps",
