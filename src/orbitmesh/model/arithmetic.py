@@ -83,21 +83,21 @@ def compute_cosine_and_sine(angle: float) -> tuple[np.float32, np.float32]:
 
 
 @compile_inline
-def normalize_row(block: Block, state_row: FixedArray, epsilon: float, output: FloatArray) -> None:
-    """Write the RMS normalization of state_row to output. The block starts with the gains.
+def apply_gains(block: Block, state_row: FixedArray, epsilon: float, output: FloatArray) -> np.float32:
+    """Write state_row times the gains with which block starts to output, and return RMSNorm's scalar.
 
-    The output is NaN if the state exceeds MAX_SQUARE_SUM.
+    The caller multiplies its projection by the scalar, so the projection can start on a part of the state.
+    The scalar is NaN if the state exceeds MAX_SQUARE_SUM.
     """
     square_sum = 0.0
     for index in range(len(state_row)):
         value = state_row[index] / FIXED_POINT_SCALE
         output[index] = value
         square_sum += value * value
-    scale = (
-        1.0 / math.sqrt(square_sum / len(state_row) + epsilon) if square_sum < MAX_SQUARE_SUM else math.nan
-    )
     for index in range(0, len(state_row), LANE_COUNT):
-        store_vector(output, index, load_vector(output, index) * scale * load_vector(block, index))
+        store_vector(output, index, load_vector(output, index) * load_vector(block, index))
+    mean_square = square_sum / len(state_row) if square_sum < MAX_SQUARE_SUM else math.nan
+    return np.float32(1.0 / math.sqrt(mean_square + epsilon))
 
 
 @compile_inline
@@ -117,11 +117,13 @@ def multiply_tile(
 
 @compile_inline
 def multiply_columns(
-    block: Block, offset: int, inputs: FloatArray, first_column: int, end_column: int, output: FloatArray
+    block: Block, inputs: FloatArray, scale: np.float32, first: int, end: int, output: FloatArray
 ) -> None:
-    """Write every tile of the product that overlaps the column range to the same columns of output."""
-    for column in range(first_column - first_column % LANE_COUNT, end_column, LANE_COUNT):
-        store_vector(output, column, multiply_tile(block, offset, inputs, column, 0, len(inputs)))
+    """Multiply by scale and by the matrix that follows the gains, in each tile that overlaps first:end."""
+    for column in range(first - first % LANE_COUNT, end, LANE_COUNT):
+        store_vector(
+            output, column, multiply_tile(block, len(inputs), inputs, column, 0, len(inputs)) * scale
+        )
 
 
 @compile_inline

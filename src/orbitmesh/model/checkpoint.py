@@ -29,7 +29,7 @@ from orbitmesh.model.tensors import TensorReader
 from orbitmesh.model.tokenizer import Tokenizer
 
 # Part of every model digest. Increment it when a change to the kernels or the block layout changes any bit.
-ARITHMETIC_VERSION = 1
+ARITHMETIC_VERSION = 2
 HUB_ID_PATTERN = re.compile(r"\w[\w.-]*/\w[\w.-]*")
 HUB_FILE_PATTERNS = ["*.json", "*.jinja", "model*.safetensors"]
 LARGE_MODEL_BYTES = 500_000_000

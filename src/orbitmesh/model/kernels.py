@@ -22,7 +22,7 @@ from orbitmesh.model.arithmetic import Block, FixedArray, FloatArray
 from orbitmesh.model.config import ModelConfig
 from orbitmesh.model.operations import EXPERT_SLICE_COUNT, HEAD_SHARD_COUNT, PARAMETER_DTYPE
 
-__all__ = ["EXPERT_SLICE_COUNT", "HEAD_SHARD_COUNT", "Kernels"]
+__all__ = ["EXPERT_SLICE_COUNT", "HEAD_SHARD_COUNT", "Kernels", "specialize_operation"]
 
 # mypyc reads a Final from a C variable, and any other global from the module's dictionary.
 FIXED_DTYPE: Final = np.dtype(np.int64)
@@ -33,7 +33,7 @@ _allocate_empty: Final = np.empty
 
 
 @cache
-def _specialize_operation(operation: Any, *signature: Any) -> Any:
+def specialize_operation(operation: Any, *signature: Any) -> Any:
     """Compile exactly one signature, now, and return its entry point, which skips Numba's type dispatch."""
     return numba.njit(signature, cache=True, error_model="numpy")(operation.py_func).get_overload(signature)
 
@@ -58,21 +58,24 @@ class Kernels:
         state, inputs = fixed.copy(readonly=True), floats.copy(readonly=True)
         frequencies, rows = numba.float32[::1], numba.float32[:, :, ::1]
         parameters = numba.from_dtype(PARAMETER_DTYPE)[::1]
-        self._embed_tokens = _specialize_operation(operations.embed_tokens, parameters, block, index[::1])
-        self._run_attention = _specialize_operation(
+        self._embed_tokens = specialize_operation(operations.embed_tokens, parameters, block, index[::1])
+        self._run_attention = specialize_operation(
             operations.run_attention, parameters, frequencies, block, state, index, rows, index, index, fixed
         )
-        self._run_router = _specialize_operation(
+        self._write_rows = specialize_operation(
+            operations.write_rows, parameters, frequencies, block, state, index, rows
+        )
+        self._run_router = specialize_operation(
             operations.run_router, parameters, block, state, floats, floats
         )
-        self._run_expert = _specialize_operation(
+        self._run_expert = specialize_operation(
             operations.run_expert, parameters, block, inputs, inputs, index, index, index, fixed
         )
-        self._run_head = _specialize_operation(operations.run_head, parameters, block, state, index, index)
+        self._run_head = specialize_operation(operations.run_head, parameters, block, state, index, index)
         data, buffer = numba.typeof(b""), numba.typeof(bytearray())  # type: ignore[no-untyped-call]
-        self._add_share = _specialize_operation(operations.add_share, fixed, state, data)
-        self._read_groups = _specialize_operation(operations.read_groups, rows, index, index, index, buffer)
-        self._write_groups = _specialize_operation(operations.write_groups, rows, index, index, index, data)
+        self._add_share = specialize_operation(operations.add_share, fixed, state, data)
+        self._read_groups = specialize_operation(operations.read_groups, rows, index, index, index, buffer)
+        self._write_groups = specialize_operation(operations.write_groups, rows, index, index, index, data)
 
     def embed_tokens(self, block: Block, token_ids: Sequence[int]) -> FixedArray:
         result: tuple[FixedArray, bool] = self._embed_tokens(
@@ -106,6 +109,10 @@ class Kernels:
         """Store data, a result of read_groups, in rows[position, :, first_group:end_group]."""
         self._write_groups(rows, position, first_group, end_group, data)
 
+    def write_rows(self, block: Block, state: FixedArray, position: int, rows: FloatArray) -> None:
+        """Write the rows that run_attention would. This needs no earlier row."""
+        self._write_rows(self.parameters, self.frequencies, block, state, position, rows)
+
     def run_attention(
         self,
         block: Block,
@@ -128,7 +135,7 @@ class Kernels:
     def run_router(self, block: Block, state: FixedArray) -> tuple[FloatArray, FloatArray]:
         """Return the experts' input and gates [count, expert_count], positive for the top_k experts only."""
         count = len(state)
-        normalized = _allocate_empty((count, self._hidden_size), FLOAT_DTYPE)
+        normalized = _allocate_empty((count, self._hidden_size + 1), FLOAT_DTYPE)
         gates = _allocate_empty((count, self._expert_count), FLOAT_DTYPE)
         if not self._run_router(self.parameters, block, state, normalized, gates):
             raise NumericRangeError("router")

@@ -17,18 +17,19 @@ from orbitmesh.model.arithmetic import (
     FloatArray,
     add_fixed_point,
     add_unit,
+    apply_gains,
     compile_inline,
     compile_kernel,
     compute_cosine_and_sine,
     compute_exp,
     multiply_columns,
     multiply_tile,
-    normalize_row,
     pad_to_tiles,
 )
 from orbitmesh.model.simd import LANE_COUNT, broadcast_scalar, load_lanes, load_vector, store_vector
 
-EXPERT_SLICE_COUNT: Final = 4
+EXPERT_SLICE_COUNT: Final = 16
+"""Each slice is rounded to fixed point by itself, so this number is part of the arithmetic."""
 HEAD_SHARD_COUNT: Final = 16
 
 Parameters = NDArray[Any]
@@ -119,6 +120,101 @@ def attend_head(
 
 
 @compile_kernel
+def project_groups(
+    parameters: Parameters,
+    frequencies: FloatArray,
+    block: Block,
+    state_row: FixedArray,
+    position: int,
+    rows: FloatArray,
+    first_group: int,
+    end_group: int,
+) -> FloatArray:
+    """Write the groups' keys and values to rows[position], and return each group's query, key and value."""
+    model = parameters[0]
+    query_width = model.query_size // model.group_count
+    group_width = query_width + 2 * model.head_size
+    inputs = np.empty(model.hidden_size, np.float32)
+    projected = np.empty(pad_to_tiles(model.group_count * group_width), np.float32)
+    scale = apply_gains(block, state_row, model.norm_epsilon, inputs)
+    multiply_columns(block, inputs, scale, first_group * group_width, end_group * group_width, projected)
+    rotate_heads(projected, frequencies, position, first_group, end_group, group_width)
+    for group in range(first_group, end_group):
+        for index in range(2 * model.head_size):
+            rows[position, index, group] = projected[group * group_width + query_width + index]
+    return projected
+
+
+@compile_kernel
+def attend_groups(
+    parameters: Parameters,
+    frequencies: FloatArray,
+    block: Block,
+    state_row: FixedArray,
+    position: int,
+    rows: FloatArray,
+    first_group: int,
+    end_group: int,
+) -> FloatArray:
+    """Write the groups' part of rows[position], and return the heads' outputs, valid for those groups."""
+    model = parameters[0]
+    head_size, query_width = model.head_size, model.query_size // model.group_count
+    group_width = query_width + 2 * head_size
+    projected = project_groups(
+        parameters, frequencies, block, state_row, position, rows, first_group, end_group
+    )
+    attended = np.empty(model.query_size, np.float32)
+    head = np.zeros((head_size, LANE_COUNT), np.float32)
+    scores = np.empty((position + 1, LANE_COUNT), np.float32)
+    for group in range(first_group, end_group, LANE_COUNT):
+        lane_count = min(LANE_COUNT, end_group - group)
+        for column in range(0, query_width, head_size):
+            for index in range(head_size):
+                for lane in range(lane_count):
+                    head[index, lane] = projected[(group + lane) * group_width + column + index]
+            attend_head(head, rows, group, lane_count, model.attention_scale, scores)
+            for index in range(head_size):
+                for lane in range(lane_count):
+                    attended[(group + lane) * query_width + column + index] = head[index, lane]
+    return attended
+
+
+@compile_inline
+def add_group_output(model: Any, block: Block, attended: FloatArray, group: int, output: FixedArray) -> bool:
+    """Add the output projection of one group's heads to output."""
+    width = model.query_size // model.group_count
+    offset = model.hidden_size * (1 + pad_to_tiles(model.group_count * (width + 2 * model.head_size)))
+    return add_unit(block, offset, attended, group * width, (group + 1) * width, model.residual_scale, output)
+
+
+@compile_inline
+def check_attention_arguments(model: Any, state: FixedArray, position: int, rows: FloatArray) -> None:
+    if position < 0 or position + len(state) > len(rows):
+        raise ValueError("position + count exceeds the capacity of rows")
+    if state.shape[1] != model.hidden_size:
+        raise ValueError("the width of state does not match the model")
+
+
+@compile_kernel
+def write_rows(
+    parameters: Parameters,
+    frequencies: FloatArray,
+    block: Block,
+    state: FixedArray,
+    position: int,
+    rows: FloatArray,
+) -> None:
+    """Write the keys and values that run_attention would, which need no earlier row."""
+    model = parameters[0]
+    check_attention_arguments(model, state, position, rows)
+    zero: Any = np.int64(0)  # With a literal, Numba would compile project_groups a second time.
+    for row in range(len(state)):
+        project_groups(
+            parameters, frequencies, block, state[row], position + row, rows, zero, model.group_count
+        )
+
+
+@compile_kernel
 def run_attention(
     parameters: Parameters,
     frequencies: FloatArray,
@@ -131,43 +227,15 @@ def run_attention(
     partial: FixedArray,
 ) -> bool:
     model, is_valid = parameters[0], True
-    hidden_size, head_size = model.hidden_size, model.head_size
-    if position < 0 or position + len(state) > len(rows):
-        raise ValueError("position + count exceeds the capacity of rows")
-    if state.shape[1] != hidden_size or not 0 <= first_group <= end_group <= model.group_count:
-        raise ValueError("the width of state or the range first_group:end_group does not match the model")
-    query_width = model.query_size // model.group_count
-    group_width = query_width + 2 * head_size
-    normalized = np.empty(hidden_size, np.float32)
-    projected = np.empty(pad_to_tiles(model.group_count * group_width), np.float32)
-    attended = np.empty(model.query_size, np.float32)
-    head = np.zeros((head_size, LANE_COUNT), np.float32)
-    scores = np.empty((position + len(state), LANE_COUNT), np.float32)
-    output_offset = hidden_size + hidden_size * len(projected)
+    check_attention_arguments(model, state, position, rows)
+    if not 0 <= first_group <= end_group <= model.group_count:
+        raise ValueError("the range first_group:end_group does not match the model")
     for row in range(len(state)):
-        normalize_row(block, state[row], model.norm_epsilon, normalized)
-        first_column, end_column = first_group * group_width, end_group * group_width
-        multiply_columns(block, hidden_size, normalized, first_column, end_column, projected)
-        rotate_heads(projected, frequencies, position + row, first_group, end_group, group_width)
+        attended = attend_groups(
+            parameters, frequencies, block, state[row], position + row, rows, first_group, end_group
+        )
         for group in range(first_group, end_group):
-            for index in range(2 * head_size):
-                rows[position + row, index, group] = projected[group * group_width + query_width + index]
-        for group in range(first_group, end_group, LANE_COUNT):
-            lane_count = min(LANE_COUNT, end_group - group)
-            for column in range(0, query_width, head_size):
-                for index in range(head_size):
-                    for lane in range(lane_count):
-                        head[index, lane] = projected[(group + lane) * group_width + column + index]
-                attend_head(
-                    head, rows, group, lane_count, model.attention_scale, scores[: position + row + 1]
-                )
-                for index in range(head_size):
-                    for lane in range(lane_count):
-                        attended[(group + lane) * query_width + column + index] = head[index, lane]
-        for first in range(first_group * query_width, end_group * query_width, query_width):
-            is_valid &= add_unit(
-                block, output_offset, attended, first, first + query_width, model.residual_scale, partial[row]
-            )
+            is_valid &= add_group_output(model, block, attended, group, partial[row])
     return is_valid
 
 
@@ -175,15 +243,19 @@ def run_attention(
 def run_router(
     parameters: Parameters, block: Block, state: FixedArray, normalized: FloatArray, gates: FloatArray
 ) -> bool:
-    """Overwrite normalized and gates. The gates are the softmax of the top_k logits."""
+    """Overwrite normalized and gates. The gates are the softmax of the top_k logits.
+
+    A row of normalized is the state times the gains, followed by RMSNorm's scalar.
+    """
     model = parameters[0]
     if state.shape[1] != model.hidden_size:
         raise ValueError("the width of state does not match the model")
     logits = np.empty(pad_to_tiles(model.expert_count), np.float32)
     chosen = np.empty(model.top_k, np.int64)
     for row in range(len(state)):
-        normalize_row(block, state[row], model.norm_epsilon, normalized[row])
-        multiply_columns(block, model.hidden_size, normalized[row], 0, model.expert_count, logits)
+        inputs = normalized[row, : model.hidden_size]
+        scale = normalized[row, -1] = apply_gains(block, state[row], model.norm_epsilon, inputs)
+        multiply_columns(block, inputs, scale, 0, model.expert_count, logits)
         for expert in range(model.expert_count):
             if not np.isfinite(logits[expert]):
                 return False
@@ -219,7 +291,8 @@ def run_expert(
 ) -> bool:
     model, is_valid = parameters[0], True
     hidden_size, slice_size = model.hidden_size, model.expert_size // EXPERT_SLICE_COUNT
-    if not (normalized.shape == partial.shape == (len(gates), hidden_size) and 0 <= expert < gates.shape[1]):
+    has_shapes = partial.shape == (len(gates), hidden_size) == (len(normalized), normalized.shape[1] - 1)
+    if not (has_shapes and 0 <= expert < gates.shape[1]):
         raise ValueError("the shapes of normalized, gates and partial do not match each other or expert")
     if not 0 <= first_slice <= end_slice <= EXPERT_SLICE_COUNT:
         raise ValueError("the range first_slice:end_slice exceeds EXPERT_SLICE_COUNT")
@@ -228,9 +301,10 @@ def run_expert(
     activations = np.empty(model.expert_size, np.float32)
     for row in range(len(gates)):
         if gates[row, expert] > 0:
+            inputs, norm_scale = normalized[row, :hidden_size], normalized[row, -1]
             for column in range(first_column - first_column % LANE_COUNT, end_column, LANE_COUNT):
-                gate = multiply_tile(block, 0, normalized[row], column, 0, hidden_size)
-                up = multiply_tile(block, matrix_size, normalized[row], column, 0, hidden_size)
+                gate = multiply_tile(block, 0, inputs, column, 0, hidden_size) * norm_scale
+                up = multiply_tile(block, matrix_size, inputs, column, 0, hidden_size) * norm_scale
                 store_vector(activations, column, gate / (compute_exp(gate * -1.0) + 1.0) * up)
             scale = gates[row, expert] * model.residual_scale
             for first in range(first_column, end_column, slice_size):
@@ -252,10 +326,10 @@ def run_head(
         raise ValueError("the range first_shard:end_shard is empty or exceeds HEAD_SHARD_COUNT")
     first_id = model.vocabulary_size * first_shard // HEAD_SHARD_COUNT
     end_id = model.vocabulary_size * end_shard // HEAD_SHARD_COUNT
-    normalized = np.empty(model.hidden_size, np.float32)
+    inputs = np.empty(model.hidden_size, np.float32)
     logits = np.empty(pad_to_tiles(model.vocabulary_size), np.float32)
-    normalize_row(block, state[-1], model.norm_epsilon, normalized)
-    multiply_columns(block, model.hidden_size, normalized, first_id, end_id, logits)
+    scale = apply_gains(block, state[-1], model.norm_epsilon, inputs)
+    multiply_columns(block, inputs, scale, first_id, end_id, logits)
     best_id, best_logit = first_id, -np.inf
     for token_id in range(first_id, end_id):
         if not np.isfinite(logits[token_id]):

@@ -53,7 +53,7 @@ def _generate_tokens(
     slice_count, shard_count = zero + EXPERT_SLICE_COUNT, zero + HEAD_SHARD_COUNT
     for length in range(prompt_length, len(token_ids)):
         state, is_valid = embed_tokens(parameters, weights, token_ids[position:length])
-        normalized = np.empty(state.shape, np.float32)
+        normalized = np.empty((len(state), model.hidden_size + 1), np.float32)
         gates = np.empty((len(state), model.expert_count), np.float32)
         input_state = view_as_readonly(state)
         expert_inputs, expert_gates = view_as_readonly(normalized), view_as_readonly(gates)

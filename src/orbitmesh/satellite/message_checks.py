@@ -20,31 +20,43 @@ class MessageChecks:
         self._expert_count: int = shape.expert_count
         self._vocabulary_size: int = shape.vocabulary_size
         self._max_position_count: int = context.model.max_position_count
-        self._normalized_bytes: int = shape.hidden_size * FLOAT_BYTES
+        self._normalized_bytes: int = (shape.hidden_size + 1) * FLOAT_BYTES
         self.state_bytes: int = shape.hidden_size * FIXED_BYTES
         self.group_bytes: int = 2 * context.model.head_size * FLOAT_BYTES
         """The size of one head group in one KV row."""
         self.row_bytes: int = self.group_bytes * shape.head_group_count
 
     def is_valid_open(self, request: OpenRun, stream: StreamRows | None) -> bool:
-        capacity = request.row_capacity
+        is_valid_start = 0 <= (request.start_position or 0) < len(request.token_ids)
+        return is_valid_start and self.is_valid_stream(request.token_ids, request.row_capacity, stream)
+
+    def is_valid_stream(self, token_ids: Sequence[int], capacity: int, stream: StreamRows | None) -> bool:
         return (
             capacity <= self._max_position_count
             and (stream is None or len(stream.token_ids) == capacity)
-            and self._are_valid_tokens(0, request.token_ids, capacity)
-            and 0 <= (request.start_position or 0) < len(request.token_ids)
+            and self.are_valid_tokens(0, token_ids, capacity)
         )
 
     def is_valid_handoff(self, handoff: Handoff, stream: StreamRows, is_first_stage: bool) -> bool:
         header = handoff.header
         state_bytes = 0 if is_first_stage else len(header.token_ids) * self.state_bytes
-        return len(handoff.state) == state_bytes and self._are_valid_tokens(
+        return len(handoff.state) == state_bytes and self.are_valid_tokens(
             header.position, header.token_ids, len(stream.token_ids)
+        )
+
+    def is_valid_group_handoff(self, handoff: GroupHandoff, stream: StreamRows) -> bool:
+        lane = handoff.route.lane
+        return (
+            len(handoff.state) == (self.state_bytes if handoff.step else 0)
+            and (handoff.step == 0 or handoff.step % 2 == 1)
+            and len(lane.groups) == len(lane.fallbacks) == len(handoff.route.holders)
+            and 0 <= lane.delay_index < DELAY_COUNT
+            and self.are_valid_tokens(handoff.position, [handoff.token_id], len(stream.token_ids))
         )
 
     def is_valid_mirror(self, mirror: Mirror, stream: StreamRows) -> bool:
         byte_count = len(mirror.token_ids) * self.row_bytes
-        return self._are_valid_tokens(mirror.position, mirror.token_ids, len(stream.token_ids)) and all(
+        return self.are_valid_tokens(mirror.position, mirror.token_ids, len(stream.token_ids)) and all(
             layer in stream.layers and len(data) == byte_count for layer, data in mirror.rows.items()
         )
 
