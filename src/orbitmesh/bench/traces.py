@@ -46,6 +46,8 @@ class TraceValidator:
     def _get_assignments(self, plan: LanePlan) -> frozenset[Assignment]:
         if plan.digest not in self._assignments:
             assignments = {(self._layer_count, "head", member) for member in plan.stages[-1].members}
+            if plan.decode_mode == "band":
+                assignments.update((self._layer_count, "head", member) for member in plan.stages[0].members)
             for stage in plan.stages:
                 for layer in plan.get_attention_layers(stage):
                     assignments.update((layer, "attention", member) for member in stage.members)

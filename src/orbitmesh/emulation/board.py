@@ -48,6 +48,7 @@ class Board:
         self._accounted_time = clock.time
         self._committed_time = clock.time
         """The end of the committed work. The running operation makes progress only after it."""
+        self._is_held = False
         self._sequence_number = 0
         self._utilization = 0.0
         self._busy_s = 0.0
@@ -60,7 +61,7 @@ class Board:
         duration_s = self._costs.get_duration(work)
         operation = Operation(self, duration_s, priority, self._sequence_number, callback, arguments)
         running = self._running
-        if running is None and not self._waiting:
+        if running is None and not self._waiting and not self._is_held:
             self._start_operation(operation)
             return operation
         self._enqueue_operation(operation)
@@ -82,6 +83,26 @@ class Board:
         self._committed_time = self._get_start_time() + self._costs.get_duration(work)
         self._start_next()
         return self._committed_time + self._clock.skew_s
+
+    def hold(self) -> float:
+        """A held board counts as busy, also while its pass waits for a share."""
+        if self._running is not None:
+            self._enqueue_operation(self._running)
+            self._stop_running(self._running)
+        self._account_time()
+        self._is_held = True
+        return self._get_start_time() + self._clock.skew_s
+
+    def charge(self, end_time: float) -> None:
+        end_time -= self._clock.skew_s
+        if not self._is_held or end_time < self._committed_time:
+            raise ValueError(f"the board is not held, or its work already lasts beyond end_time={end_time}")
+        self._committed_time = end_time
+
+    def release(self) -> None:
+        self._account_time()
+        self._is_held = False
+        self._start_next()
 
     def cancel_operation(self, operation: Operation) -> None:
         operation.callback = None
@@ -114,7 +135,7 @@ class Board:
         self._running = None
 
     def _start_next(self) -> None:
-        while self._running is None and self._waiting:
+        while self._running is None and self._waiting and not self._is_held:
             operation = heappop(self._waiting)[2]
             if operation.callback is not None:
                 self._start_operation(operation)
@@ -138,7 +159,7 @@ class Board:
 
     def _account_time(self) -> None:
         time = self._clock.time
-        busy_end_time = self._committed_time if self._running is None else time
+        busy_end_time = self._committed_time if self._running is None and not self._is_held else time
         if busy_end_time > time:
             busy_end_time = time
         if busy_end_time > self._accounted_time:

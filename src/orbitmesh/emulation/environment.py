@@ -63,6 +63,10 @@ class EmulatedEnvironment(NodeClock):
         )
         self.run_operation = self._board.run_operation
         self.commit_operation = self._board.commit_operation
+        self.hold_board = self._board.hold
+        self.charge_board = self._board.charge
+        self.release_board = self._board.release
+        self.reserve_burst = self._links.reserve_burst
         self.get_utilization = self._board.get_utilization
         self.transmit_frame = self._links.transmit_frame
         self.reserve_frame = self._links.reserve_frame

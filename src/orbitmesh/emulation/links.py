@@ -1,6 +1,7 @@
 """Link physics for one node: which links are up, serialization, propagation and loss."""
 
 import math
+from array import array
 from collections.abc import Callable
 from dataclasses import dataclass
 from random import Random
@@ -100,6 +101,45 @@ class Links:
         transmitter.reserved_end_time = start_time + duration_s
         return self._propagate_frame(neighbor, transmitter, frame, start_time, transmitter.reserved_end_time)
 
+    def reserve_burst(
+        self,
+        neighbor: int,
+        payload: bytes,
+        metadata_bytes: int,
+        ready_times: tuple[float, ...],
+        byte_counts: tuple[float, ...],
+        copy_count: int,
+    ) -> None:
+        """Charge and draw each copy of each frame by itself, and deliver them in one payload."""
+        transmitter = self._transmitters.get(neighbor) or self._add_transmitter(neighbor)
+        if transmitter.reserved_start_time <= self._clock.time:
+            transmitter.close_gap()
+        time, start_time = max(transmitter.idle_time, transmitter.reserved_end_time), math.inf
+        end_times: list[float] = []
+        end_time, is_complete = -math.inf, True
+        for index in range(len(ready_times)):
+            if byte_counts[index] >= 0:
+                duration_s = (
+                    FRAME_HEADER_BYTES + metadata_bytes + byte_counts[index]
+                ) * transmitter.seconds_per_byte
+                time = max(time, ready_times[index] - self._clock.skew_s)
+                start_time, lost_count = min(start_time, time), 0
+                while lost_count < copy_count and self._draw_uniform() < self._loss_probability:
+                    lost_count += 1
+                is_complete = is_complete and lost_count < copy_count
+                end_time = time + (1 + lost_count) * duration_s
+                time += copy_count * duration_s
+                self.frame_count += copy_count
+            end_times.append(end_time)
+        transmitter.reserved_start_time = min(transmitter.reserved_start_time, start_time)
+        transmitter.reserved_end_time = time
+        arrival_time = self._get_arrival_time(neighbor, transmitter, start_time, end_time)
+        if is_complete and arrival_time < math.inf:
+            offsets = array("d", [end_time - frame_time for frame_time in end_times])
+            self._deliver_frame(
+                self._node_id, neighbor, max(arrival_time, self._clock.time), payload + offsets.tobytes()
+            )
+
     def receive_frame(self, neighbor: int, frame: bytes) -> None:
         """Pass frame to the node, unless a fault that the sender could not foresee has lost it."""
         if self._has_faults:
@@ -117,6 +157,16 @@ class Links:
     def _propagate_frame(
         self, neighbor: int, transmitter: Transmitter, frame: bytes, start_time: float, end_time: float
     ) -> float:
+        arrival_time = self._get_arrival_time(neighbor, transmitter, start_time, end_time)
+        self.frame_count += 1
+        if arrival_time < math.inf and self._draw_uniform() >= self._loss_probability:
+            self._deliver_frame(self._node_id, neighbor, arrival_time, frame)
+        return end_time + self._clock.skew_s
+
+    def _get_arrival_time(
+        self, neighbor: int, transmitter: Transmitter, start_time: float, end_time: float
+    ) -> float:
+        """Return inf unless the link is live from start_time until the last bit arrives."""
         if not transmitter.delay_start_time <= end_time <= transmitter.delay_start_time + DELAY_CACHE_S:
             self._update_delay(neighbor, transmitter, end_time)
         arrival_time = end_time + transmitter.delay_s
@@ -124,11 +174,7 @@ class Links:
             is_live = neighbor in self._live_neighbors
         else:
             is_live = self._is_live_during(neighbor, start_time, arrival_time)
-        self.frame_count += 1
-        is_isolated = self._has_faults and self.faults.is_isolated
-        if is_live and self._draw_uniform() >= self._loss_probability and not is_isolated:
-            self._deliver_frame(self._node_id, neighbor, arrival_time, frame)
-        return end_time + self._clock.skew_s
+        return arrival_time if is_live and not (self._has_faults and self.faults.is_isolated) else math.inf
 
     def _add_transmitter(self, neighbor: int) -> Transmitter:
         if not can_link(self._context, self._node_id, neighbor):

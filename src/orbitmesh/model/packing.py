@@ -7,18 +7,27 @@ A matrix is stored in tiles of 16 output columns: [tile, input, column], with ze
     router      norm gains; one column per expert
     expert      gate, up and down projections
     head        norm gains; one column per token
+    quarter     for each expert, a quarter of its gate and up columns and of its down rows, not tiled
 """
 
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 
+import ml_dtypes
 import numpy as np
 
 from orbitmesh.model.arithmetic import Block
 from orbitmesh.model.config import ModelConfig
 from orbitmesh.model.simd import LANE_COUNT
 from orbitmesh.model.source_weights import read_embedding, read_head, read_layer
-from orbitmesh.model.steps import get_attention_block_id, get_expert_block_id, get_router_block_id
+from orbitmesh.model.steps import (
+    QUARTER_COUNT,
+    get_attention_block_id,
+    get_expert_block_id,
+    get_quarter_block_id,
+    get_router_block_id,
+)
 from orbitmesh.model.tensors import TensorReader
+from orbitmesh.scenario.costs import ModelShape
 
 
 def pack_tensors(*tensors: Block) -> Block:
@@ -30,6 +39,27 @@ def pack_tensors(*tensors: Block) -> Block:
             tensor = padded.reshape(-1, LANE_COUNT, tensor.shape[1]).transpose(0, 2, 1)
         parts.append(tensor.ravel())
     return np.concatenate(parts)
+
+
+def unpack_matrix(tiles: Block, input_count: int) -> Block:
+    """Return the matrix [output, input] that pack_tensors made tiles of, with its padding."""
+    return tiles.reshape(-1, input_count, LANE_COUNT).transpose(0, 2, 1).reshape(-1, input_count)
+
+
+def convert_to_floats(block: Block) -> Block:
+    return block.view(ml_dtypes.bfloat16).astype(np.float32) if block.dtype == np.uint16 else block
+
+
+def pack_quarters(get_block: Callable[[str], Block], shape: ModelShape) -> Iterator[tuple[str, Block]]:
+    """Yield each layer's quarters, which have the weights that those slices of its experts read."""
+    for layer in range(shape.layer_count):
+        matrices = []
+        for expert in range(shape.expert_count):
+            gate, up, down = np.split(get_block(get_expert_block_id(layer, expert)), 3)
+            matrices += [unpack_matrix(tiles, shape.hidden_size) for tiles in (gate, up)]
+            matrices.append(unpack_matrix(down, shape.expert_size).T)
+        for quarter, weights in enumerate(np.split(np.array(matrices), QUARTER_COUNT, axis=1)):
+            yield get_quarter_block_id(layer, quarter), weights.ravel()
 
 
 def pack_attention(

@@ -7,6 +7,7 @@ step 2l + 2. The last step is the output head.
 from typing import Literal
 
 StepKind = Literal["embedding", "attention", "experts", "head"]
+QUARTER_COUNT = 4
 
 
 def get_step_count(layer_count: int) -> int:
@@ -52,6 +53,11 @@ def get_attention_block_id(layer: int) -> str:
 
 def get_router_block_id(layer: int) -> str:
     return f"layer-{layer}-router"
+
+
+def get_quarter_block_id(layer: int, quarter: int) -> str:
+    """Return the block that has the same quarter of the slices of each of the layer's experts."""
+    return f"layer-{layer}-quarter-{quarter}"
 
 
 def get_expert_block_id(layer: int, expert: int) -> str:

@@ -12,19 +12,22 @@ from orbitmesh.model import steps
 FIRST_EPOCH = 1
 """The epoch of the planner's plans, with which the satellites' disks are preloaded."""
 
-DecodeMode = Literal["sharded", "alternate", "primary"]
+NO_QUARTER = -1
+
+DecodeMode = Literal["sharded", "alternate", "primary", "band"]
 """How the two members of a stage divide a decode pass.
 
 sharded: both compute half of every step, and fall back to `alternate` while their link is down.
 alternate: consecutive passes go to alternating members, each of which computes alone.
 primary: the first member computes and the second only stands by.
+band: each stage is a ring, and any two or three adjacent members compute a pass together.
 """
 
 ExpertHosts = tuple[tuple[tuple[int, ...], ...], ...]
 """Satellite ids, indexed [layer][expert][preference]."""
 
 
-class Stage(msgspec.Struct, frozen=True):
+class Stage(msgspec.Struct, frozen=True, omit_defaults=True):
     """The steps first_step <= step < end_step, and the one or two satellites that run them.
 
     Each member holds every block of these steps except the experts, and all their KV rows, so each
@@ -34,6 +37,8 @@ class Stage(msgspec.Struct, frozen=True):
     first_step: int
     end_step: int
     members: tuple[int, ...]
+    missing_quarters: tuple[int, ...] = ()
+    """In a band, whose stages have any number of members: the quarter of the experts that each one lacks."""
 
 
 class HomeLayout(msgspec.Struct, frozen=True):
@@ -105,6 +110,17 @@ class LanePlan(msgspec.Struct, frozen=True, dict=True):
             (split_indexes if is_split else other_indexes).add(index)
         return frozenset(split_indexes - other_indexes)
 
+    def is_group(self, stage_index: int, satellites: tuple[int, ...]) -> bool:
+        """Return whether satellites are two or three consecutive members of that stage."""
+        members = self.stages[stage_index].members
+        first = members.index(satellites[0]) if satellites[0] in members else len(members)
+        return len(satellites) in (2, 3) and members[first : first + len(satellites)] == satellites
+
+    def get_next_member(self, satellite: int) -> int | None:
+        """Return the member that follows satellite in its stage, if there is one."""
+        members = self.stages[self.stage_indexes[satellite]].members
+        return members[members.index(satellite) + 1] if satellite != members[-1] else None
+
     def get_replicas(self, layer: int, expert: int) -> tuple[int, ...]:
         """Return the satellites that may compute the expert in this epoch."""
         return self.expert_hosts[layer][expert] + self.backup_hosts[layer][expert]
@@ -113,17 +129,29 @@ class LanePlan(msgspec.Struct, frozen=True, dict=True):
         """Return the layers whose KV rows the members of stage hold."""
         return steps.get_attention_layers(stage.first_step, stage.end_step, len(self.expert_hosts))
 
-    def iterate_assignments(self) -> Iterator[tuple[int, str]]:
-        """Yield (satellite id, block id) for every block that this plan keeps in memory."""
+    def iterate_assignments(self, satellite: int | None = None) -> Iterator[tuple[int, str]]:
+        """Yield (satellite id, block id) for every block that this plan keeps in memory, or on satellite."""
         layer_count = len(self.expert_hosts)
         for stage in self.stages:
-            for step in range(stage.first_step, stage.end_step):
-                for member in stage.members:
-                    yield member, steps.get_step_block_id(step, layer_count)
-        for layer, experts in enumerate(self.expert_hosts):
-            for expert, hosts in enumerate(experts):
+            for index, member in enumerate(stage.members):
+                if satellite in (None, member):
+                    yield from ((member, block_id) for block_id in self._iterate_blocks(stage, index))
+        for layer in range(0 if self.decode_mode == "band" else layer_count):
+            for expert, hosts in enumerate(self.expert_hosts[layer]):
                 for host in hosts:
-                    yield host, steps.get_expert_block_id(layer, expert)
+                    if satellite in (None, host):
+                        yield host, steps.get_expert_block_id(layer, expert)
+
+    def _iterate_blocks(self, stage: Stage, member_index: int) -> Iterator[str]:
+        for step in range(stage.first_step, stage.end_step):
+            yield steps.get_step_block_id(step, len(self.expert_hosts))
+        if self.decode_mode == "band":
+            if stage.first_step == 0:
+                yield "head"
+            for layer in steps.get_expert_layers(stage.first_step, stage.end_step):
+                for quarter in range(steps.QUARTER_COUNT):
+                    if quarter != stage.missing_quarters[member_index]:
+                        yield steps.get_quarter_block_id(layer, quarter)
 
 
 Plan = tuple[LanePlan, ...]

@@ -3,10 +3,13 @@
 import msgspec
 
 from orbitmesh.protocol.admission_messages import AdmissionMessage
+from orbitmesh.protocol.band_messages import BandMessage
 from orbitmesh.protocol.control_messages import ControlMessage
 from orbitmesh.protocol.data_messages import DataMessage
 from orbitmesh.protocol.message import Bundle
 
 encode_message = msgspec.msgpack.Encoder().encode
-decode_message = msgspec.msgpack.Decoder(DataMessage | ControlMessage | AdmissionMessage | Bundle).decode
+decode_message = msgspec.msgpack.Decoder(
+    DataMessage | BandMessage | ControlMessage | AdmissionMessage | Bundle
+).decode
 """Raises msgspec.DecodeError for a truncated or malformed payload."""

@@ -2,11 +2,13 @@
 
 from dataclasses import dataclass
 
+from orbitmesh.model.arithmetic import FloatArray
 from orbitmesh.model.blocks import BlockCatalog
 from orbitmesh.model.config import ModelConfig
 from orbitmesh.model.identity import ModelIdentity
 from orbitmesh.model.kernels import Kernels
 from orbitmesh.orbit.contact_plan import ContactPlan
+from orbitmesh.placement.bands.group_model import GroupModel
 from orbitmesh.scenario.costs import CostModel
 from orbitmesh.scenario.nodes import NodeDirectory
 from orbitmesh.scenario.settings import Scenario
@@ -23,3 +25,6 @@ class NodeContext:
     model_identity: ModelIdentity
     catalog: BlockCatalog
     kernels: Kernels
+    group_model: GroupModel | None = None
+    """Set if the placement has bands, as is previews."""
+    previews: FloatArray | None = None

@@ -95,6 +95,8 @@ class CloseRun(LazyMessage):
     run_id: int
     is_handover: bool = False
     """Whether another run is taking the KV rows over, so that they need not stay cached."""
+    request_number: int = 1 << 31
+    """A later request opens the run again."""
 
 
 class PrefillProgress(LazyMessage):

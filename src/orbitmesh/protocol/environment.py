@@ -70,6 +70,33 @@ class Environment(Protocol):
         A frame that is queued later goes first if it ends before the reserved one starts.
         """
 
+    def reserve_burst(
+        self,
+        neighbor: int,
+        payload: bytes,
+        metadata_bytes: int,
+        ready_times: tuple[float, ...],
+        byte_counts: tuple[float, ...],
+        copy_count: int,
+    ) -> None:
+        """Reserve the link for one step's frames, each sent copy_count times. A negative size is no frame.
+
+        If a copy of every frame arrives, the neighbor gets one frame when the last does: payload, then for
+        each frame a float64 of how much earlier it arrived. A ready time may have passed if the frame only
+        relays one that had arrived by then.
+        """
+
+    def hold_board(self) -> float:
+        """Suspend all operations until release_board, and return the time from which the board is free.
+
+        The caller may then time its work from the arrival of each piece of input, because nothing else ran.
+        """
+
+    def charge_board(self, end_time: float) -> None:
+        """Record that the held board works until end_time."""
+
+    def release_board(self) -> None: ...
+
     def send_terrestrial(self, destination: int, payload: bytes) -> None:
         """Send from a station or controller to another one. The payload may be lost without notice."""
 

@@ -1,25 +1,31 @@
 """What both drivers prepare before any node starts, and the construction of nodes from it."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 from orbitmesh.controller.bootstrap import create_bootstrap_transactions
 from orbitmesh.controller.node import Controller
 from orbitmesh.emulation.failure_draw import FailureDraw
 from orbitmesh.model.checkpoint import Checkpoint
 from orbitmesh.model.kernels import Kernels
+from orbitmesh.model.packing import pack_quarters
+from orbitmesh.model.preview import derive_previews
 from orbitmesh.model.profile import measure_activations
 from orbitmesh.orbit.contact_plan import ContactPlan
+from orbitmesh.placement.bands.planner import create_group_model
 from orbitmesh.placement.paths import compile_path_search
 from orbitmesh.placement.plan import Plan
 from orbitmesh.placement.planner import create_plan
 from orbitmesh.protocol.context import NodeContext
 from orbitmesh.protocol.environment import Disk, Environment, Node
 from orbitmesh.protocol.transactions import Transaction
+from orbitmesh.satellite.bands.node import BandSatellite
+from orbitmesh.satellite.bands.pass_memory import StepKernels
 from orbitmesh.satellite.inventory import get_preload_digest, preload_disk
 from orbitmesh.satellite.node import Satellite
 from orbitmesh.scenario.costs import CostModel
 from orbitmesh.scenario.nodes import NodeDirectory
 from orbitmesh.scenario.settings import Scenario
+from orbitmesh.station.bands.band_lanes import compile_searches
 from orbitmesh.station.node import Station
 
 
@@ -35,7 +41,7 @@ class Deployment:
     def create_node(self, environment: Environment) -> Node:
         role = self.context.nodes.get_role(environment.node_id)
         if role == "satellite":
-            return Satellite(environment, self.context)
+            return (BandSatellite if self.context.group_model else Satellite)(environment, self.context)
         if role == "station":
             return Station(environment, self.context, self.checkpoint)
         return Controller(environment, self.context, self.placement, self.initial_plan)
@@ -73,4 +79,18 @@ def create_deployment(
     compile_path_search(context.contact_plan)
     activations = measure_activations(checkpoint)
     initial_plan = create_plan(placement, node_scenario, context.contact_plan, context.costs, activations)
+    if initial_plan[0].decode_mode == "band":
+        context = _prepare_bands(context, initial_plan)
     return Deployment(scenario, checkpoint, placement, context, initial_plan, failure_draw)
+
+
+def _prepare_bands(context: NodeContext, plan: Plan) -> NodeContext:
+    """Derive and compile what the nodes of bands share, so that none of them does it by itself."""
+    context.catalog.add_blocks(pack_quarters(context.catalog.get_block, context.model.shape))
+    group_model = create_group_model(plan, context.scenario, context.contact_plan, context.costs)
+    context = replace(
+        context, group_model=group_model, previews=derive_previews(context.catalog, context.model)
+    )
+    StepKernels(context)
+    compile_searches(group_model)
+    return context

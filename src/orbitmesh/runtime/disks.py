@@ -4,6 +4,8 @@ import os
 from pathlib import Path
 from urllib.parse import quote, unquote
 
+from filelock import FileLock
+
 from orbitmesh.satellite.block_store import BLOCK_FILE_PREFIX
 
 COMPARISON_BYTES = 2**20
@@ -27,6 +29,9 @@ def sync_directory(directory: Path) -> None:
         os.fsync(descriptor)
     finally:
         os.close(descriptor)
+
+
+LOCK_NAME = "#lock"
 
 
 class MemoryDisk:
@@ -101,10 +106,10 @@ class DeduplicatingDisk(DirectoryDisk):
             return
         path, shared_path = self._get_path(name), self._shared_disk._get_path(name)
         if not self._is_shared(name, data):
-            super().write_file(name, data)
-            # Another node may have been faster. If both replace the file, one duplicate remains.
-            if not self._is_shared(name, data):
-                path.replace(shared_path)
+            # A link to a file that another node is replacing would fail.
+            with FileLock(self._shared_disk._directory / LOCK_NAME):
+                if not self._is_shared(name, data):
+                    self._shared_disk.write_file(name, data)
         path.unlink(missing_ok=True)
         path.hardlink_to(shared_path)
         sync_directory(self._directory)

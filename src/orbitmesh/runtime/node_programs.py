@@ -69,7 +69,9 @@ class NodePrograms:
 
     def _create_disk(self, node: int) -> DirectoryDisk:
         directory = self.state.get_node_directory(self.get_name(node))
-        if self.deployment.checkpoint.catalog.weights.nbytes < LARGE_MODEL_BYTES:
+        context = self.deployment.context
+        # Each satellite of a band holds half of the model.
+        if context.catalog.weights.nbytes < LARGE_MODEL_BYTES and context.group_model is None:
             return DirectoryDisk(directory)
         return DeduplicatingDisk(directory, self.state.get_shared_block_directory())
 

@@ -22,6 +22,7 @@ from orbitmesh.protocol.streams import StreamError
 from orbitmesh.satellite.board import PREFILL_PRIORITY
 from orbitmesh.satellite.chunking import choose_prompt_chunk_size
 from orbitmesh.satellite.forwarding import Forwarder
+from orbitmesh.satellite.kv_cache import TOKEN_CONFLICT
 from orbitmesh.satellite.message_checks import MessageChecks
 from orbitmesh.satellite.partners import PartnerMonitor
 from orbitmesh.satellite.runner import Services
@@ -36,9 +37,6 @@ DECODE_CHECK_INTERVAL_S: Final = 0.2
 PREFILL_CHECK_INTERVAL_S: Final = 1.0
 MAX_STANDBY_LAG: Final = 4
 """A standby member that lacks more rows has missed mirrors, and could not take the run over."""
-TOKEN_CONFLICT: Final = StreamError(
-    "token_conflict", "A token id of this stream differs from the one that its KV rows were computed from."
-)
 
 
 class Executor:

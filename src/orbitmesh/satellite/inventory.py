@@ -67,6 +67,9 @@ class Inventory:
         """Return whether this satellite has plan, and every block that plan assigns to it."""
         return self._missing_bytes.get(plan.digest) == 0
 
+    def get_ready_plans(self) -> list[LanePlan]:
+        return [plan for plan in self._plans.values() if self.is_ready(plan)]
+
     def get_status(self) -> dict[str, Any]:
         return {
             "epochs": sorted([plan.lane, plan.epoch] for plan in self._plans.values()),
@@ -92,7 +95,7 @@ class Inventory:
     def _load_disk(self) -> None:
         plans = read_manifest(self._environment.disk, self._context.model_digest)
         if plans is None:
-            self._store.load_blocks(set(self._context.catalog.block_ids))
+            self._store.load_blocks(set(self._context.catalog.list_block_ids()))
             self._reporter.request_update()
             return
         for lane in dict.fromkeys(plan.lane for plan in plans):
@@ -152,7 +155,7 @@ class Inventory:
 
 def _list_blocks(plan: LanePlan, satellite: int) -> list[str]:
     """Return the satellite's block ids, without caching those of the whole lane in every process."""
-    return [block_id for host, block_id in plan.iterate_assignments() if host == satellite]
+    return [block_id for _, block_id in plan.iterate_assignments(satellite)]
 
 
 def get_preload_digest(plan: Plan, checkpoint: Checkpoint) -> bytes:

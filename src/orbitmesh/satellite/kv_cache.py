@@ -8,9 +8,13 @@ import numpy as np
 from numpy.typing import NDArray
 
 from orbitmesh.protocol.context import NodeContext
+from orbitmesh.protocol.streams import StreamError
 
 Rows = NDArray[np.float32]
 UNKNOWN_TOKEN_ID: Final = -1
+TOKEN_CONFLICT: Final = StreamError(
+    "token_conflict", "A token id of this stream differs from the one that its KV rows were computed from."
+)
 
 
 class LayerRows:
@@ -69,6 +73,10 @@ class StreamRows:
         known_ids[:] = token_ids
         return True
 
+    def count_known_tokens(self, limit: int) -> int:
+        """Return the number of leading positions, up to limit, whose token ids are known."""
+        return int(np.append(self.token_ids[:limit] == UNKNOWN_TOKEN_ID, True).argmax())
+
     def get_chain_digest(self, row_count: int) -> bytes:
         """Return the identity of the first row_count rows: the model, the scope and the token ids."""
         return hashlib.blake2b(self.token_ids[:row_count].data, key=self.chain_root, digest_size=16).digest()
@@ -85,7 +93,7 @@ class KvCache:
         return self._streams.get(stream_id)
 
     def acquire_stream(
-        self, stream_id: str, scope: str, capacity: int, layers: range, source_id: str | None
+        self, stream_id: str, scope: str, capacity: int, layers: Sequence[int], source_id: str | None
     ) -> StreamRows | None:
         """Pin capacity rows in each of layers, or return None if they do not fit.
 

@@ -3,6 +3,8 @@
 from collections.abc import Sequence
 from typing import Final
 
+from orbitmesh.placement.bands.group_model import DELAY_COUNT
+from orbitmesh.protocol.band_messages import GroupHandoff
 from orbitmesh.protocol.context import NodeContext
 from orbitmesh.protocol.data_messages import ExpertRequest, Handoff, Mirror, OpenRun
 from orbitmesh.satellite.kv_cache import StreamRows
@@ -68,7 +70,7 @@ class MessageChecks:
             and all(len(row) == len(request.experts) for row in request.gates)
         )
 
-    def _are_valid_tokens(self, position: int, token_ids: Sequence[int], capacity: int) -> bool:
+    def are_valid_tokens(self, position: int, token_ids: Sequence[int], capacity: int) -> bool:
         return (
             0 <= position < position + len(token_ids) <= capacity
             and min(token_ids) >= 0

@@ -7,14 +7,9 @@ from orbitmesh.satellite.executor import Executor
 from orbitmesh.satellite.kv_cache import KvCache
 from orbitmesh.satellite.message_checks import MessageChecks
 from orbitmesh.satellite.row_transfer import RowTransfers
+from orbitmesh.satellite.run_lease import COPY_REPORT_INTERVAL_S, RUN_LEASE_S, RunLeases
 from orbitmesh.satellite.runner import Services
 from orbitmesh.satellite.state import Run
-
-RUN_LEASE_S = 30.0
-"""A run without traffic for this time is closed, so a lost station pins no memory."""
-HANDOVER_CACHE_S = 15.0
-SWEEP_INTERVAL_S = 5.0
-COPY_REPORT_INTERVAL_S = 0.5
 
 
 class RunTable:
@@ -23,9 +18,6 @@ class RunTable:
         self._network = network = services.network
         self._inventory = services.inventory
         self._runs: dict[int, Run] = {}
-        self._close_times: dict[int, float] = {}
-        """By run id, for RUN_LEASE_S after a CloseRun, so that a late OpenRun does not reopen the run."""
-        self._cache_s = services.context.scenario.service.prefix_cache_s
         self._cache = KvCache(services.context)
         self._checks = MessageChecks(services.context)
         self._transfers = RowTransfers(environment, services.context, network, self._cache)
@@ -33,9 +25,7 @@ class RunTable:
         network.subscribe(OpenRun, self._handle_open)
         network.subscribe(Credit, self._handle_credit)
         network.subscribe(CloseRun, self._handle_close)
-        environment.call_at(
-            environment.now + environment.random.random() * SWEEP_INTERVAL_S, self._sweep_runs
-        )
+        self._leases = RunLeases(environment, services.context, self._cache, self._close_idle_runs)
 
     def get_status(self) -> dict[str, int]:
         return {
@@ -47,7 +37,7 @@ class RunTable:
         }
 
     def _handle_open(self, station: int, request: OpenRun) -> None:
-        if request.credit.run_id in self._close_times:
+        if self._leases.is_closed(request.credit.run_id, request.request_number):
             return
         if not self._checks.is_valid_open(request, self._cache.get_stream(request.stream_id)):
             self._network.count_malformed_message()
@@ -59,7 +49,7 @@ class RunTable:
         if request.request_number < run.request.request_number:
             return
         if not self._executor.record_tokens(run, 0, request.token_ids):
-            self._close_run(run, self._cache_s)
+            self._close_run(run)
             return
         is_repeated = request is not run.request and request.request_number == run.request.request_number
         run.request = request
@@ -136,25 +126,19 @@ class RunTable:
             self._executor.forwarder.start_next_pass(run, is_sharded=False)
 
     def _handle_close(self, _station: int, request: CloseRun) -> None:
-        self._close_times[request.run_id] = self._environment.now
+        self._leases.record_close(request)
         if run := self._runs.get(request.run_id):
-            self._close_run(
-                run, min(HANDOVER_CACHE_S, self._cache_s) if request.is_handover else self._cache_s
-            )
+            self._close_run(run, request.is_handover)
 
-    def _close_run(self, run: Run, cache_s: float) -> None:
+    def _close_run(self, run: Run, is_handover: bool = False) -> None:
         del self._runs[run.run_id]
         if run.row_copy:
             run.row_copy.cancel()
         run.row_copy = run.start_request = None
         self._executor.drop_visits(run)
-        self._cache.release_stream(run.stream, self._environment.now + cache_s)
+        self._leases.release_stream(run.stream, is_handover)
 
-    def _sweep_runs(self) -> None:
-        now = self._environment.now
+    def _close_idle_runs(self) -> None:
         for run in list(self._runs.values()):
-            if now - run.activity_time > RUN_LEASE_S:
-                self._close_run(run, self._cache_s)
-        self._close_times = {key: time for key, time in self._close_times.items() if now - time < RUN_LEASE_S}
-        self._cache.expire_streams(now)
-        self._environment.call_at(now + SWEEP_INTERVAL_S, self._sweep_runs)
+            if self._environment.now - run.activity_time > RUN_LEASE_S:
+                self._close_run(run)

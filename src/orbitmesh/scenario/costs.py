@@ -14,6 +14,8 @@ BACKGROUND_FRAME_S: Final = 0.004
 PREFILL_LINK_SHARE: Final = 0.4
 DECODE_LINK_SHARE: Final = 0.5
 """The shares of a pair's link that are planned for each kind of pass, so that its queue stays short."""
+PIECE_OVERHEAD_S: Final = 1e-5
+"""The board time that each piece of a step's input or output costs, after the first."""
 
 Work = tuple[float, float]
 """(flops, bytes_read)"""
@@ -57,11 +59,18 @@ class CostModel:
         self.attention_bytes: int = 2 * hidden_size * (query_size + kv_size) * weight_bytes
         self.router_bytes: int = hidden_size * shape.expert_count * weight_bytes
         self.expert_bytes: int = 3 * hidden_size * expert_size * weight_bytes
+        self.preview_bytes: int = 4 * (hidden_size + query_size) * shape.expert_count
+        """One layer's float32 matrix in model/preview.py."""
         self.head_bytes = self.embedding_bytes = hidden_size * vocabulary_size * weight_bytes
         self.weight_capacity_bytes = int(scenario.board.weight_memory_mb * BYTES_PER_MB)
         self.kv_capacity_bytes = int(scenario.board.kv_memory_mb * BYTES_PER_MB)
 
         flops_per_weight_byte = 2 / weight_bytes
+        self._flops_per_weight_byte = flops_per_weight_byte
+        sizes_by_name = {"query": query_size, "key": kv_size, "value": kv_size, "output": query_size}
+        self._projection_bytes = {
+            name: hidden_size * size * weight_bytes for name, size in sizes_by_name.items()
+        }
         self._attention_flops = self.attention_bytes * flops_per_weight_byte
         self._router_flops = self.router_bytes * flops_per_weight_byte
         self._expert_flops = self.expert_bytes * flops_per_weight_byte
@@ -84,6 +93,7 @@ class CostModel:
             "attention": self.attention_bytes,
             "router": self.router_bytes,
             "expert": self.expert_bytes,
+            "quarter": self.expert_bytes * shape.expert_count // 4,
             "head": self.head_bytes,
         }
 
@@ -100,6 +110,18 @@ class CostModel:
             (count * self._attention_flops + row_count * self._flops_per_kv_row) * fraction,
             (self.attention_bytes + row_count * self.kv_row_bytes) * fraction,
         )
+
+    def get_projection_work(self, *names: str, count: int = 1) -> Work:
+        """Return the work of some of attention's "query", "key", "value" and "output" for count positions."""
+        byte_count = sum(self._projection_bytes[name] for name in names)
+        return count * byte_count * self._flops_per_weight_byte, byte_count
+
+    def get_attention_core_work(self, row_count: float) -> Work:
+        """Return the work of attention without its projections, for row_count reads of a KV row."""
+        return row_count * self._flops_per_kv_row, row_count * self.kv_row_bytes
+
+    def get_preview_work(self) -> Work:
+        return self.preview_bytes / 2, self.preview_bytes
 
     def get_router_work(self, count: int) -> Work:
         return count * self._router_flops, self.router_bytes

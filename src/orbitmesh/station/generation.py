@@ -13,8 +13,9 @@ from orbitmesh.placement.plan import LanePlan
 from orbitmesh.protocol.context import NodeContext
 from orbitmesh.protocol.data_messages import TokenReport
 from orbitmesh.protocol.environment import Environment
-from orbitmesh.protocol.streams import ErrorCode, GenerationListener, StreamError, StreamRequest
+from orbitmesh.protocol.streams import ErrorCode, GenerationListener, StreamRequest
 from orbitmesh.station.congestion_window import CongestionWindow
+from orbitmesh.station.generation_base import GenerationBase
 from orbitmesh.station.lane_chooser import Demand, LaneChooser
 from orbitmesh.station.lane_run import (
     MAX_URGENT_ROW_COUNT,
@@ -25,13 +26,8 @@ from orbitmesh.station.lane_run import (
 )
 from orbitmesh.station.migration import Migration
 from orbitmesh.station.plan_directory import PlanDirectory
-from orbitmesh.station.prefill_progress import PrefillProgressFilter
 from orbitmesh.station.prefix_index import PrefixIndex
-from orbitmesh.station.stall_detector import PROGRESS_TIMEOUT_S, StallDetector
-from orbitmesh.station.token_sequence import TokenSequence
 
-RUN_AHEAD_TOKEN_COUNT = 24
-CREDIT_STEP = 10
 LEASE_RENEWAL_S = 10.0
 DEGRADED_TOKEN_COUNT = 3
 REPAIR_INTERVAL_S = 2.0
@@ -56,7 +52,7 @@ class GenerationServices:
     count_event: Callable[[str, int], None]
 
 
-class Generation:
+class Generation(GenerationBase):
     def __init__(
         self,
         stream_id: str,
@@ -64,14 +60,7 @@ class Generation:
         generated_token_ids: Sequence[int],
         listener: GenerationListener,
     ) -> None:
-        self.stream_id = stream_id
-        self.request = request
-        self._sequence = TokenSequence(request, generated_token_ids)
-        self.token_ids = self._sequence.token_ids
-        self.is_stopped = False
-        self._listener = listener
-        self._stalls = StallDetector()
-        self.progress = PrefillProgressFilter()
+        super().__init__(stream_id, request, generated_token_ids, listener)
         self._run: LaneRun | None = None
         self._migration: Migration | None = None
         self._lost_row_count = 0
@@ -82,10 +71,6 @@ class Generation:
         self._degraded_count = 0
         self._has_started = False
         self._repair_time = self._migration_time = self._open_time = 0.0
-
-    @property
-    def has_output(self) -> bool:
-        return len(self.token_ids) > len(self.request.prompt_token_ids)
 
     @property
     def is_moving(self) -> bool:
@@ -100,18 +85,6 @@ class Generation:
             self._location = self._get_own_location(services.directory.lanes[lane])
         return self._get_demand()
 
-    def refuse_if_oversized(self, services: GenerationServices) -> bool:
-        """Fail for good, and return True, if the stream's KV rows would not even fit in an idle lane."""
-        row_count = get_row_capacity(self.request)
-        max_row_count = int(services.chooser.outlook.row_capacity.max())
-        if row_count > max_row_count:
-            self.fail(
-                "context_length_exceeded",
-                f"The stream needs {row_count} KV rows, and board.kv_memory_mb allows {max_row_count}. "
-                "Start a shorter stream.",
-            )
-        return row_count > max_row_count
-
     def start(self, services: GenerationServices) -> None:
         self._services = services
         self._environment = services.environment
@@ -124,34 +97,25 @@ class Generation:
     def confirm_saved(self, token_count: int) -> None:
         self._sequence.confirm_saved(token_count)
         run = self._run
-        if run and run.is_started and not self._is_prefill_only:
-            end_position = self._get_end_position()
-            step = end_position - run.credit.end_position
-            if step >= CREDIT_STEP or (step > 0 and end_position == get_row_capacity(self.request)):
-                run.credit.end_position = end_position
-                run.send_credit(run.plan.stages[-1:])
-
-    def stop(self) -> None:
-        if self.is_stopped:
-            return
-        self.is_stopped = True
-        if self._run and self._stalls.has_token:
-            location = self._get_own_location(self._run.plan)
-            self._services.prefixes.add_prefix(self.request.scope, self.token_ids, location)
-        self._close_runs()
+        if (
+            run
+            and run.is_started
+            and not self._is_prefill_only
+            and self._is_credit_due(run.credit.end_position)
+        ):
+            run.credit.end_position = self._get_credit_limit()
+            run.send_credit(run.plan.stages[-1:])
 
     def fail(self, code: ErrorCode, message: str) -> None:
         if self._run:
             self._log_run(self._run, f"failed with {code}")
-        self.stop()
-        self._listener.handle_failed(StreamError(code, message))
+        super().fail(code, message)
 
     def get_timeout_extension(self) -> float:
         """After the first token, the limit on gaps leaves no time for longer timeouts."""
         return 0.0 if self._stalls.has_token else self._services.window.host_delay_s
 
     def needs_recovery(self, extension_s: float) -> bool:
-        """Return whether there is no run, or the run has been stalled for extension_s."""
         run = self._run
         if run is None:
             return True
@@ -161,9 +125,9 @@ class Generation:
 
     def check_deadlines(self, may_restart: bool) -> None:
         now, run = self._environment.now, self._run
-        if self._stalls.has_prefill_timed_out(now):
-            self.fail("generation_stalled", f"Prefill made no progress for {PROGRESS_TIMEOUT_S} s.")
-        elif self._lost_row_count and self._stalls.has_copy_timed_out(now):
+        if self._fail_if_prefill_stalled(now):
+            return
+        if self._lost_row_count and self._stalls.has_copy_timed_out(now):
             message = f"Every copy of {self._lost_row_count} KV rows is unreachable. Resume the stream."
             self.fail("context_lost", message)
         elif run is None:
@@ -231,21 +195,10 @@ class Generation:
             self._set_load(run, len(self.token_ids) - row_count)
 
     def handle_report(self, run: LaneRun, report: TokenReport) -> None:
-        position, now = report.token.sequence_number, self._environment.now
-        if self._run is None or position < len(self.token_ids):
+        eos_token_ids = self._services.context.model.eos_token_ids
+        if self._run is None or not self._receive_token(report.token, self._environment.now, eos_token_ids):
             return
-        self._sequence.buffer_token(report.token)
-        if position > len(self.token_ids):
-            self._stalls.expect_missing_token(now)
-            return
-        self._stalls.record_token(now)
-        while not self.is_stopped and (token := self._sequence.append_next_token()):
-            if self._sequence.is_last_token(token, self._services.context.model.eos_token_ids):
-                self.stop()
-            self._listener.handle_generated(token)
-        if self.is_stopped:
-            return
-        self._advance_migration(self._run, run, position)
+        self._advance_migration(self._run, run, report.token.sequence_number)
         self._begin_decoding(run)
         self._location = self._get_own_location(run.plan)
         self._track_degradation(run, report.absent_members)
@@ -259,6 +212,12 @@ class Generation:
             self._close_runs()
         else:
             self._close_run(run)
+
+    def _release_rows(self) -> None:
+        if self._run and self._stalls.has_token:
+            location = self._get_own_location(self._run.plan)
+            self._services.prefixes.add_prefix(self.request.scope, self.token_ids, location)
+        self._close_runs()
 
     def _log_run(self, run: LaneRun, event: str) -> None:
         _logger.warning(
@@ -275,7 +234,7 @@ class Generation:
     def _get_end_position(self) -> int:
         if self._is_prefill_only:
             return len(self.token_ids) - 1
-        return min(self._sequence.saved_length + RUN_AHEAD_TOKEN_COUNT, get_row_capacity(self.request))
+        return self._get_credit_limit()
 
     def _open_run(self, lane: int | None = None) -> None:
         self._open_time = self._repair_time = self._environment.now

@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Iterator
+from itertools import pairwise
 
 from orbitmesh.model import steps
 from orbitmesh.placement.plan import LanePlan
@@ -97,7 +98,8 @@ class LaneHealth:
 
     def _iterate_missing_blocks(self, plan: LanePlan) -> Iterator[tuple[str, tuple[int, ...]]]:
         for hosts, block_id in self._host_groups[plan.digest].items():
-            if not any(self._replies.get((plan.digest, host), (0.0, False))[1] for host in hosts):
+            is_ready = [self._replies.get((plan.digest, host), (0.0, False))[1] for host in hosts]
+            if not any(map(all, pairwise(is_ready)) if plan.decode_mode == "band" else is_ready):
                 yield block_id, hosts
 
     def _describe_host(self, plan: LanePlan, host: int) -> str:

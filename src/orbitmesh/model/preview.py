@@ -1,0 +1,27 @@
+"""The matrices with which a group knows a layer's experts before the attention step's sum is complete.
+
+The router is linear up to RMSNorm's scalar, which changes no ranking. So its logits are the sum of a term
+for the layer's input and a term for each head's output. The preview only decides on which experts a board
+starts. The router itself still chooses them, so a preview that differs by rounding costs time and no bit.
+"""
+
+import numpy as np
+
+from orbitmesh.model.arithmetic import FloatArray
+from orbitmesh.model.blocks import BlockCatalog
+from orbitmesh.model.config import ModelConfig
+from orbitmesh.model.packing import convert_to_floats, unpack_matrix
+from orbitmesh.model.steps import get_attention_block_id, get_router_block_id
+
+
+def derive_previews(catalog: BlockCatalog, config: ModelConfig) -> FloatArray:
+    """Return [layer, the input's columns then the heads' outputs, expert]."""
+    shape, previews = config.shape, []
+    for layer in range(shape.layer_count):
+        router = convert_to_floats(catalog.get_block(get_router_block_id(layer)))
+        gains, tiles = np.split(router, [shape.hidden_size])
+        inputs = (unpack_matrix(tiles, shape.hidden_size)[: shape.expert_count] * gains).T
+        tiles = catalog.get_block(get_attention_block_id(layer))[-shape.hidden_size * shape.query_size :]
+        output = unpack_matrix(convert_to_floats(tiles), shape.query_size) * config.residual_scale
+        previews.append(np.concatenate([inputs, np.einsum("hq,he->qe", output, inputs)]))
+    return np.array(previews, np.float32)

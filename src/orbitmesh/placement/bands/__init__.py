@@ -1,0 +1,1 @@
+"""Bands of rings: their plans, and the model of a group's speed."""

@@ -1,0 +1,212 @@
+"""How groups of each size divide a pass and how long it takes, by link delay and context length."""
+
+from dataclasses import dataclass
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from orbitmesh.model.kernels import EXPERT_SLICE_COUNT, HEAD_SHARD_COUNT
+from orbitmesh.orbit.geometry import FloatArray
+from orbitmesh.placement.bands.step_timing import (
+    FOR_HUB,
+    PIECE_COUNT,
+    PORTION_COUNT,
+    SHARED,
+    STEP_DTYPE,
+    Steps,
+    optimize_layer,
+)
+from orbitmesh.placement.bands.units import (
+    FIRST_CLASS_MEMBERS,
+    SKIPPED,
+    UnitCounts,
+    assign_units,
+    get_unit_mask,
+    list_unit_counts,
+)
+from orbitmesh.placement.step_times import TYPICAL_CONTEXT_LENGTH
+from orbitmesh.scenario.costs import CostModel
+from orbitmesh.scenario.settings import ServiceSettings
+
+ATTENTION, EXPERTS, FIRST_HEAD, LAST_HEAD = range(4)
+"""The kinds of step. The first and the last ring each compute a part of the head."""
+FIRST_RING_SHARD_COUNT = HEAD_SHARD_COUNT // 2
+GROUP_SIZES = (2, 3)
+DELAY_COUNT = 8
+CONTEXT_COUNT = 5
+_GROWTH_FACTORS = (2.0, 1.0, 1.3, 1.6, 2.5, 3.2, 4.0, 5.5)
+"""The candidates for the size of a piece relative to the one before it."""
+
+
+class Transfer(NamedTuple):
+    """A portion that a member sends to an adjacent one."""
+
+    portion: int
+    receiver: int
+    """An index into the group."""
+    relayed_mask: int
+    """The units of the other end that the hub adds first, or 0."""
+
+
+@dataclass(frozen=True)
+class MemberSchedule:
+    """Each field is indexed by step kind."""
+
+    steps: Steps
+    transfers: list[list[Transfer]]
+    expected_masks: list[list[int]]
+    """The units of the shares that complete the member's own."""
+
+
+class GroupModel:
+    """Every member derives its schedule from the route and the position, so a group needs no agreement."""
+
+    def __init__(
+        self, costs: CostModel, service: ServiceSettings, link_delays: FloatArray, ring_delay_s: float
+    ) -> None:
+        """link_delays samples the delays within the rings, and ring_delay_s is that between two rings."""
+        self._ring_delay_s = ring_delay_s
+        self._typical_delay_s = float(np.median(link_delays))
+        self._costs = costs
+        self._service = service
+        self.delays = np.linspace(link_delays.min(), link_delays.max() + 1e-6, DELAY_COUNT)
+        self.context_step = -(-service.context_limit // (CONTEXT_COUNT - 1))
+        self.layer_times = np.empty((len(GROUP_SIZES), DELAY_COUNT, CONTEXT_COUNT))
+        """[size - 2, delay index, context length / context_step]"""
+        self._schedules: dict[tuple[int, int, int, bool], list[MemberSchedule]] = {}
+        for size in GROUP_SIZES:
+            self._optimize_size(size)
+
+    def get_delay_index(self, delay_s: float) -> int:
+        return int(np.abs(self.delays - min(delay_s, self.delays[-1])).argmin())
+
+    def get_schedule(
+        self, missing_quarters: list[int], member: int, delay_index: int, position: int
+    ) -> MemberSchedule:
+        """Return the schedule of one member of a group whose members lack missing_quarters."""
+        size = len(missing_quarters)
+        context_index = min(round(position / self.context_step), CONTEXT_COUNT - 1)
+        is_reversed = missing_quarters[FIRST_CLASS_MEMBERS[size]] == 0
+        return self._schedules[size, delay_index, context_index, is_reversed][member]
+
+    def get_hop_time(self) -> float:
+        """Return the longest time in which a state reaches an adjacent member."""
+        return float(self.delays[-1]) + self._costs.get_transmission_time(self._costs.state_bytes)
+
+    def get_fixed_time(self) -> float:
+        """Return the time that a token spends outside its layers: in the head, and between the rings."""
+        head_s = self._costs.get_duration(self._costs.get_head_work(1 / 4))
+        return head_s + self._typical_delay_s + 2 * self._ring_delay_s
+
+    def get_typical_token_time(self) -> float:
+        """Return a pair's token time on a median link at the typical context length."""
+        layer_times = self.layer_times[0, self.get_delay_index(self._typical_delay_s)]
+        layer_s = np.interp(TYPICAL_CONTEXT_LENGTH / self.context_step, np.arange(CONTEXT_COUNT), layer_times)
+        return self._costs.shape.layer_count * float(layer_s) + self.get_fixed_time()
+
+    def _optimize_size(self, size: int) -> None:
+        has_overlap = self._service.overlap
+        candidates = (
+            list_unit_counts(size, self._costs.shape.head_group_count, False, has_overlap),
+            list_unit_counts(size, EXPERT_SLICE_COUNT, True, has_overlap),
+        )
+        shares = tuple(
+            np.array([_get_shares(assign_units(size, counts)) for counts in options])
+            for options in candidates
+        )
+        piece_counts = (self._service.piece_count, max(self._service.piece_count - 1, 1))
+        fractions = np.array(
+            [[_get_fractions(n, factor) for factor in _GROWTH_FACTORS] for n in piece_counts]
+        )
+        piece_s = self._costs.get_transmission_time(self._costs.state_bytes / 2)
+        for delay_index, context_index in np.ndindex(DELAY_COUNT, CONTEXT_COUNT):
+            steps = self._create_steps(size)
+            layer_steps = steps[:, :FIRST_HEAD].copy()
+            time_s, choices = optimize_layer(
+                layer_steps,
+                shares,
+                fractions,
+                context_index * self.context_step,
+                self.delays.item(delay_index) + piece_s,
+            )
+            self.layer_times[size - 2, delay_index, context_index] = time_s
+            steps[:, :FIRST_HEAD] = layer_steps
+            for is_reversed in (False, True):
+                attention, experts = (
+                    options[index] for options, index in zip(candidates, choices, strict=True)
+                )
+                portions = [
+                    assign_units(size, attention),
+                    assign_units(size, experts)[:, :: -1 if is_reversed else 1],
+                    _assign_head_shards(size, 0, FIRST_RING_SHARD_COUNT),
+                    _assign_head_shards(size, FIRST_RING_SHARD_COUNT, HEAD_SHARD_COUNT),
+                ]
+                self._schedules[size, delay_index, context_index, is_reversed] = [
+                    _create_schedule(steps[member].copy(), portions, member) for member in range(size)
+                ]
+
+    def _create_steps(self, size: int) -> Steps:
+        costs = self._costs
+        steps = np.zeros((size, 4), STEP_DTYPE)
+        attention, experts, head = steps[:, ATTENTION], steps[:, EXPERTS], steps[:, FIRST_HEAD:]
+        attention["input_s"] = costs.get_duration(costs.get_projection_work("query", "key", "value"))
+        attention["output_s"] = costs.get_duration(costs.get_projection_work("output"))
+        attention["row_s"] = costs.get_duration(costs.get_attention_core_work(1))
+        experts_s = costs.shape.top_k * costs.get_duration(costs.get_expert_work(1))
+        experts["input_s"], experts["output_s"] = experts_s * 2 / 3, experts_s / 3
+        experts["router_s"] = costs.get_duration(costs.get_router_work(1))
+        attention["router_s"] = costs.get_duration(costs.get_preview_work())
+        attention["row_bytes"], attention["preview_bytes"] = costs.kv_row_bytes, 4 * costs.shape.expert_count
+        steps[:, :FIRST_HEAD]["state_bytes"] = costs.state_bytes
+        head["input_s"], head["fractions"] = costs.get_duration(costs.get_head_work()), _get_fractions(1, 1.0)
+        return steps
+
+
+def _get_shares(portions: NDArray[np.int8]) -> FloatArray:
+    """Return the share of the units in each portion, for the last axis of portions."""
+    shares: FloatArray = (portions[..., None] == np.arange(PORTION_COUNT)).mean(axis=-2)
+    return shares
+
+
+def _get_fractions(piece_count: int, growth_factor: float) -> FloatArray:
+    sizes = np.pad(growth_factor ** np.arange(piece_count), (PIECE_COUNT - piece_count, 0))
+    fractions: FloatArray = sizes / sizes.sum()
+    return fractions
+
+
+def _assign_head_shards(size: int, first_shard: int, end_shard: int) -> NDArray[np.int8]:
+    """The ends of three members get a quarter each, because their candidates cross two links."""
+    count = end_shard - first_shard
+    half, quarter = count // 2, count // 4
+    counts: UnitCounts = (
+        (half, 0, count - half) if size == 2 else (count - 2 * quarter, 0, quarter, 0, 0, quarter)
+    )
+    padding = ((0, 0), (first_shard, HEAD_SHARD_COUNT - end_shard))
+    return np.pad(assign_units(size, counts), padding, constant_values=SKIPPED)
+
+
+def _create_schedule(steps: Steps, portions: list[NDArray[np.int8]], member: int) -> MemberSchedule:
+    """portions is by step kind [member, unit]."""
+    steps["portions"] = SKIPPED
+    schedule = MemberSchedule(steps, [], [])
+    for kind, group_portions in enumerate(portions):
+        steps["portions"][kind, : group_portions.shape[1]] = group_portions[member]
+        steps["shares"][kind] = _get_shares(group_portions[member])
+        shares = _list_shares(group_portions)
+        schedule.transfers.append([transfer for sender, transfer, _ in shares if sender == member])
+        schedule.expected_masks.append([mask for _, transfer, mask in shares if transfer.receiver == member])
+    return schedule
+
+
+def _list_shares(portions: NDArray[np.int8]) -> list[tuple[int, Transfer, int]]:
+    """Return the sender, the transfer and the units of every share that a step sends."""
+    size, shares = len(portions), []
+    for sender, receiver in np.argwhere(abs(np.subtract.outer(range(size), range(size))) == 1).tolist():
+        other_end = 2 * sender - receiver
+        for portion in (SHARED, FOR_HUB):
+            is_relay = portion == SHARED and 0 <= other_end < size
+            relayed_mask = get_unit_mask(portions[other_end], SHARED) if is_relay else 0
+            if mask := get_unit_mask(portions[sender], portion):
+                shares.append((sender, Transfer(portion, receiver, relayed_mask), mask | relayed_mask))
+    return shares

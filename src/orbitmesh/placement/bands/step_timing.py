@@ -1,0 +1,156 @@
+"""The timeline of one member's step, whose input arrives and whose output leaves in pieces.
+
+The executor times its board with schedule_step, and the planner predicts a layer's time with it.
+
+A member's units form three portions, which it computes in this order. The middle member of three is the hub.
+
+    SHARED    sent to the adjacent members. The hub sends each end the sum of its own and the other end's
+    FOR_HUB   sent to the hub, and computed again by the other end
+    KEPT      not sent, because the members that need them compute them too
+"""
+
+from typing import Any, Final
+
+import numpy as np
+from numpy.typing import NDArray
+
+from orbitmesh.jit import compile_cached
+from orbitmesh.orbit.geometry import FloatArray
+from orbitmesh.scenario.costs import PIECE_OVERHEAD_S
+
+SHARED: Final = 0
+FOR_HUB: Final = 1
+KEPT: Final = 2
+PORTION_COUNT: Final = 3
+PIECE_COUNT: Final = 4
+FRAME_COUNT: Final = 1 + PIECE_COUNT
+"""A burst has a frame with KV rows and the router's preview, then the pieces of the partial sum."""
+MAX_UNIT_COUNT: Final = 62
+"""A set of units is a bit mask in an int64."""
+
+Steps = NDArray[Any]
+STEP_DTYPE: Final = np.dtype(
+    [
+        ("input_s", np.float64),  # The projections of the input, for all units.
+        ("row_s", np.float64),  # The attention core for one KV row, for all units.
+        ("output_s", np.float64),  # The projection to the output, for all units.
+        ("router_s", np.float64),  # What every member computes in full.
+        ("shares", np.float64, PORTION_COUNT),  # The share of all units in each portion.
+        ("fractions", np.float64, PIECE_COUNT),  # The share of the output in each piece. Unused ones are 0.
+        ("state_bytes", np.float64),
+        ("row_bytes", np.float64),
+        ("preview_bytes", np.float64),
+        ("portions", np.int8, MAX_UNIT_COUNT + 2),  # By unit, or -1 if the member does not compute it.
+    ],
+    align=True,
+)
+_WARM_UP_LAYER_COUNT = 3
+_TIMED_LAYER_COUNT = 4
+
+
+@compile_cached
+def schedule_step(
+    step: Any,
+    position: int,
+    free_time: float,
+    input_times: FloatArray,
+    input_fractions: FloatArray,
+    ready_times: FloatArray,
+) -> float:
+    """Return the step's end, and write when each frame of the two sent portions is ready to ready_times.
+
+    The board always works on the first portion for which a piece of the input has arrived and is unprocessed.
+    """
+    time, backlog_s = free_time, np.zeros(PORTION_COUNT)
+    for piece in range(PIECE_COUNT):
+        idle_s = max(input_times[piece] - time, 0.0) if input_fractions[piece] else 0.0
+        time += idle_s + (PIECE_OVERHEAD_S if input_fractions[piece] and backlog_s.any() else 0.0)
+        for portion in range(PORTION_COUNT):
+            processed_s = min(idle_s, backlog_s[portion])
+            idle_s -= processed_s
+            backlog_s[portion] += step.shares[portion] * step.input_s * input_fractions[piece] - processed_s
+    time += step.router_s
+    for portion in range(PORTION_COUNT):
+        share = step.shares[portion]
+        time += backlog_s[portion] + share * step.row_s * (position + 1)
+        if portion == KEPT:
+            time += share * step.output_s
+        elif share:
+            ready_times[portion, 0] = time
+            for piece in range(PIECE_COUNT):
+                if step.fractions[piece]:
+                    time += PIECE_OVERHEAD_S if time > ready_times[portion, 0] else 0.0
+                    time += share * step.output_s * step.fractions[piece]
+                ready_times[portion, 1 + piece] = time
+        else:
+            ready_times[portion, :FRAME_COUNT] = -np.inf
+    return float(time)
+
+
+@compile_cached
+def estimate_layer_time(steps: Steps, position: int, delay_s: float) -> float:
+    """Return the steady time of a layer. steps is [member, attention then experts]."""
+    size, start_time = len(steps), 0.0
+    free_times, input_times = np.zeros(size), np.zeros((size, PIECE_COUNT))
+    ready_times = np.empty((size, KEPT, FRAME_COUNT))
+    for layer in range(_WARM_UP_LAYER_COUNT + _TIMED_LAYER_COUNT):
+        if layer == _WARM_UP_LAYER_COUNT:
+            start_time = free_times.mean()
+        for kind in range(2):
+            for member in range(size):
+                free_times[member] = schedule_step(
+                    steps[member, kind],
+                    position,
+                    free_times[member],
+                    input_times[member],
+                    steps[member, 1 - kind].fractions[:],
+                    ready_times[member],
+                )
+            for member in range(size):
+                for piece in range(PIECE_COUNT):
+                    time = -np.inf
+                    for source in range(size):
+                        hop_count = abs(source - member)
+                        if hop_count:
+                            time = max(time, ready_times[source, SHARED, 1 + piece] + hop_count * delay_s)
+                        if hop_count == 1:
+                            time = max(time, ready_times[source, FOR_HUB, 1 + piece] + delay_s)
+                    input_times[member, piece] = time
+    return float(free_times.mean() - start_time) / _TIMED_LAYER_COUNT
+
+
+@compile_cached
+def optimize_layer(
+    steps: Steps, shares: tuple[FloatArray, ...], fractions: FloatArray, position: int, delay_s: float
+) -> tuple[float, NDArray[np.int64]]:
+    """Write the best shares and fractions to steps, by coordinate descent from the first candidates.
+
+    shares is by step kind [candidate, member, portion], and fractions is [step kind, candidate, piece].
+    Return the layer's time, and the index of each kind's candidate in shares.
+    """
+    choices, best_s, is_improved = np.zeros((2, 2), np.int64), np.inf, True
+    while is_improved:
+        is_improved = False
+        for kind in range(2):
+            for axis in range(2):
+                for index in range(fractions.shape[1] if axis else len(shares[kind])):
+                    trial = choices.copy()
+                    trial[axis, kind] = index
+                    _apply_choices(steps, shares, fractions, trial)
+                    time_s = estimate_layer_time(steps, position, delay_s)
+                    if time_s < best_s - 1e-7:
+                        choices, best_s, is_improved = trial, time_s, True
+    _apply_choices(steps, shares, fractions, choices)
+    return best_s, choices[0]
+
+
+@compile_cached
+def _apply_choices(
+    steps: Steps, shares: tuple[FloatArray, ...], fractions: FloatArray, choices: NDArray[np.int64]
+) -> None:
+    for member in range(len(steps)):
+        for kind in range(2):
+            for portion in range(PORTION_COUNT):
+                steps[member, kind].shares[portion] = shares[kind][choices[0, kind], member, portion]
+            for piece in range(PIECE_COUNT):
+                steps[member, kind].fractions[piece] = fractions[kind, choices[1, kind], piece]

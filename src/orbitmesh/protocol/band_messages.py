@@ -1,0 +1,249 @@
+"""Messages of the bands.
+
+A run is one attempt of one station to keep a stream's KV rows on some satellites: on the holders around a
+lane, which decode, or on the workers of a prefill.
+"""
+
+import msgspec
+
+from orbitmesh.protocol.data_messages import RowSource
+from orbitmesh.protocol.message import LazyMessage, Message
+from orbitmesh.protocol.streams import TraceEntry
+from orbitmesh.scenario.costs import CostModel
+
+LINK_REPORT_INTERVAL_S = 5.0
+
+Group = tuple[int, ...]
+"""Satellites of one ring, in the ring's order."""
+Workers = tuple[tuple[int, ...], ...]
+"""By pipeline, for each layer the satellite that starts it and the one that computes the missing quarter."""
+
+
+class Lane(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """Where a stream decodes. The tuples are indexed by ring."""
+
+    lane_id: int
+    band: int
+    groups: tuple[Group, ...]
+    fallbacks: tuple[tuple[Group, ...], ...]
+    """The pairs that may replace a group which has lost a link or a member, the best first."""
+    delay_index: int
+    """Selects the groups' schedules in the GroupModel."""
+
+
+class Route(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """Travels with each pass. The highest (version, attempt) wins wherever two meet."""
+
+    version: int
+    """Increased by the station."""
+    attempt: int
+    """Increased by a satellite that switches to a fallback."""
+    lane: Lane
+    epoch: int
+    plan_digest: bytes
+    holders: tuple[Group, ...]
+    """By ring, the satellites that get each new KV row."""
+    start_time: float
+    """When to switch to this version. Lanes that shift together then vacate each other's boards."""
+
+
+class PrefillPlan(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    version: int
+    workers: Workers
+    chunk_size: int
+    deadline: float
+    """Boards serve the earliest deadline first."""
+
+
+class HoldRows(LazyMessage):
+    """Asks a satellite to reserve KV memory, copy the rows that it lacks, and reply. May be repeated."""
+
+    run_id: int
+    request_number: int
+    stream_id: str
+    scope: str
+    token_ids: tuple[int, ...]
+    row_capacity: int
+    ignore_eos: bool
+    return_trace: bool
+    layers: tuple[int, ...]
+    source: RowSource | None
+    prefill: PrefillPlan | None
+
+
+class RowsHeld(LazyMessage):
+    run_id: int
+    request_number: int
+    row_count: int
+    """The number of leading positions whose rows the satellite holds in all the requested layers."""
+    is_copying: bool
+
+
+class RouteUpdate(LazyMessage):
+    """The station's latest route, and its permission to start passes below end_position."""
+
+    run_id: int
+    route: Route
+    end_position: int
+
+
+class GroupHandoff(LazyMessage):
+    """A decode pass from step onward, for the group that its route names for that step."""
+
+    run_id: int
+    route: Route
+    end_position: int
+    position: int
+    token_id: int
+    step: int
+    state: bytes
+    """Empty at step 0."""
+    priority: float
+    """A board serves the pass with the lowest value."""
+    trace: list[TraceEntry] | None
+    is_entering: bool = False
+    """Whether the stream is new to the lane, and so waits for the phase that its other streams leave free."""
+
+    def get_extra_bytes(self, costs: CostModel) -> int:
+        return costs.state_bytes - len(self.state) if self.state else 0
+
+
+class HeadCandidate(LazyMessage):
+    """The best token of the last ring's part of the vocabulary."""
+
+    run_id: int
+    position: int
+    epoch: int
+    logit: float
+    token_id: int
+    trace: list[TraceEntry]
+
+
+class ShareRequest(Message):
+    """From a member whose share of step is overdue. It includes the pass, in case the receiver lacks it."""
+
+    handoff: GroupHandoff
+    step: int
+
+    def get_extra_bytes(self, costs: CostModel) -> int:
+        return self.handoff.get_extra_bytes(costs)
+
+
+class RoutedShare(Message):
+    """A share in one piece, because its burst was lost or its link is down."""
+
+    payload: bytes
+    byte_count: int
+
+    def get_extra_bytes(self, costs: CostModel) -> int:
+        return self.byte_count - len(self.payload)
+
+
+class PassDeclined(Message):
+    """The sender lacks the run, its rows or its plan."""
+
+    run_id: int
+    position: int
+
+
+class PrefillChunk(LazyMessage):
+    """The positions from position to end_position, on their way through the workers."""
+
+    run_id: int
+    version: int
+    """The version of the PrefillPlan by which the sender chose the receiver."""
+    pipeline: int
+    position: int
+    end_position: int
+    task: int
+    states: bytes
+    """The hidden states. For a layer's last task, they are followed by the sums of the other quarters."""
+    missing_quarter: int
+
+    def get_extra_bytes(self, costs: CostModel) -> int:
+        return len(self.states) // (8 * costs.shape.hidden_size) * costs.state_bytes - len(self.states)
+
+
+class StartPrefill(LazyMessage):
+    """Asks the first worker to cut the prompt into chunks from position on."""
+
+    run_id: int
+    version: int
+    position: int
+
+
+class LinkReport(LazyMessage):
+    """A satellite's scheduled neighbors that it cannot use. A station forwards it to the scheduler."""
+
+    satellite: int
+    time: float
+    failed_neighbors: tuple[int, ...]
+    silent_neighbors: tuple[int, ...]
+
+
+class Placement(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """The scheduler's decision for one stream."""
+
+    lane: Lane
+    holders: tuple[Group, ...]
+    """By ring: the satellites around the lane, and around the next one if the stream is moving."""
+    workers: Workers
+    job_number: int
+    is_vacant: bool
+    """False while another lane still computes on the groups' boards."""
+
+
+class StreamRequirements(msgspec.Struct, array_like=True, gc=False):
+    key: int
+    context_length: int
+    row_capacity: int
+    prefill_count: int
+    """The positions that still need workers."""
+    job_number: int
+    """Increases when the station needs new workers."""
+    anchor: int
+    """A satellite that holds the stream's earlier rows, or -1."""
+    is_resume: bool
+    ready_holders: tuple[int, ...] | None
+    """The holders that have all rows, or None until the stream decodes."""
+    placement: Placement | None
+    """The latest that the station has received, from which a new scheduler continues."""
+
+
+class StationRequirements(Message):
+    """From a station to the scheduler: all its streams, and the satellites that have failed them."""
+
+    streams: list[StreamRequirements]
+    suspects: tuple[int, ...]
+
+
+class Placements(Message):
+    """From the scheduler to a station, by StreamRequirements.key."""
+
+    placements: dict[int, Placement]
+    free_seat_count: int
+
+
+class HolderLocation(Message):
+    """Tells other stations which satellites hold a stream's rows, in case its client resumes there."""
+
+    stream_id: str
+    holders: tuple[Group, ...]
+
+
+BandMessage = (
+    HoldRows
+    | RowsHeld
+    | RouteUpdate
+    | GroupHandoff
+    | HeadCandidate
+    | ShareRequest
+    | RoutedShare
+    | PassDeclined
+    | PrefillChunk
+    | StartPrefill
+    | LinkReport
+    | StationRequirements
+    | Placements
+    | HolderLocation
+)

@@ -1,0 +1,188 @@
+"""The runs whose KV rows this satellite holds, and the mirrors and copies that keep those rows complete."""
+
+from collections.abc import Callable, Iterable, Sequence
+from functools import partial
+from typing import Final
+
+from orbitmesh.model import steps
+from orbitmesh.protocol.band_messages import HoldRows, RowsHeld
+from orbitmesh.protocol.context import NodeContext
+from orbitmesh.protocol.data_messages import CloseRun, Mirror, RowSource, RunFailed, RunRejected
+from orbitmesh.protocol.environment import Environment
+from orbitmesh.routing.network import Network
+from orbitmesh.satellite.inventory import Inventory
+from orbitmesh.satellite.kv_cache import TOKEN_CONFLICT, KvCache, StreamRows
+from orbitmesh.satellite.message_checks import MessageChecks
+from orbitmesh.satellite.row_transfer import RowCopy, RowTransfers
+from orbitmesh.satellite.run_lease import COPY_REPORT_INTERVAL_S, RUN_LEASE_S, RunLeases
+
+
+class HeldRun:
+    def __init__(self, station: int, request: HoldRows, stream: StreamRows, now: float) -> None:
+        self.run_id: Final = request.run_id
+        self.station: Final = station
+        self.stream: Final = stream
+        self.request = request
+        self.activity_time = now
+        self.report_time = now
+        self.row_copy: RowCopy | None = None
+        self.is_reply_owed = False
+        """Whether row_copy is the one that the station asked for."""
+
+    def get_row_count(self, layers: Iterable[int]) -> int:
+        """Return the number of leading positions whose rows are present in all of layers."""
+        row_count: int = self.request.row_capacity
+        for layer in layers:
+            row_count = min(row_count, self.stream.layers[layer].row_count)
+        return row_count
+
+
+class HeldRuns:
+    def __init__(
+        self, environment: Environment, context: NodeContext, network: Network, inventory: Inventory
+    ) -> None:
+        self.runs: dict[int, HeldRun] = {}
+        self.open_handlers: list[Callable[[HeldRun], None]] = []
+        """Called after each new request for a run."""
+        self.close_handlers: list[Callable[[HeldRun], None]] = []
+        self.checks = MessageChecks(context)
+        self._environment = environment
+        self._network = network
+        self._inventory = inventory
+        self._frame_row_count: int = context.costs.frame_row_count
+        self._cache = KvCache(context)
+        self._transfers = RowTransfers(environment, context, network, self._cache)
+        self._leases = RunLeases(environment, context, self._cache, self._close_idle_runs)
+        network.subscribe(HoldRows, self._handle_request)
+        network.subscribe(CloseRun, self._handle_close)
+        network.subscribe(Mirror, self._handle_mirror)
+
+    def get_status(self) -> dict[str, int]:
+        copied_row_count = self._transfers.copied_row_count
+        return {"run_count": len(self.runs), "copied_row_count": copied_row_count, **self._cache.get_status()}
+
+    def record_tokens(self, run: HeldRun, position: int, token_ids: Sequence[int]) -> bool:
+        """Record the ids, or fail the run and return False if the stream already has other ids there."""
+        if run.stream.record_tokens(position, token_ids):
+            return True
+        self._network.send(run.station, RunFailed(run.run_id, position, TOKEN_CONFLICT))
+        return False
+
+    def send_mirrors(
+        self, run: HeldRun, position: int, end_position: int, layers: Sequence[int], receivers: list[int]
+    ) -> None:
+        """Send those rows in as many frames as they need."""
+        token_ids = tuple(run.stream.token_ids[position:end_position].tolist())
+        batch_size = self._frame_row_count // len(token_ids)
+        for start in range(0, len(layers) if receivers else 0, batch_size):
+            batch = layers[start : start + batch_size]
+            rows = {layer: run.stream.layers[layer].rows[position:end_position].tobytes() for layer in batch}
+            for receiver in receivers:
+                self._network.send(receiver, Mirror(run.run_id, position, token_ids, rows, False, 0))
+
+    def fetch_rows(self, run: HeldRun, row_count: int, layers: Iterable[int], holders: Sequence[int]) -> None:
+        """Copy the missing rows below row_count, unless a copy is in progress."""
+        if run.row_copy is None:
+            pending_count = row_count - run.stream.count_known_tokens(row_count)
+            sources = dict.fromkeys(layers, tuple(holders))
+            self._copy_rows(run, RowSource(run.request.stream_id, row_count, sources, pending_count))
+
+    def _handle_request(self, station: int, request: HoldRows) -> None:
+        if self._leases.is_closed(request.run_id, request.request_number):
+            return
+        stream = self._cache.get_stream(request.stream_id)
+        source_layers = request.source.holders if request.source else ()
+        is_valid = self.checks.is_valid_stream(request.token_ids, request.row_capacity, stream)
+        if not is_valid or not set(request.layers).issuperset(source_layers):
+            self._network.count_malformed_message()
+            return
+        run = self.runs.get(request.run_id)
+        if run is None or request.request_number > run.request.request_number:
+            run = self._open_run(station, request)
+        if run is None:
+            self._network.send(station, RunRejected(request.run_id, 0))
+        else:
+            run.activity_time = self._environment.now
+            self._report_rows(run)
+
+    def _open_run(self, station: int, request: HoldRows) -> HeldRun | None:
+        """Start the run, or apply a later request to it."""
+        block_ids = map(steps.get_attention_block_id, request.layers)
+        if not self._inventory.get_ready_plans() or any(
+            self._inventory.get_block(key) is None for key in block_ids
+        ):
+            return None
+        source_id = request.source.stream_id if request.source else None
+        stream = self._cache.acquire_stream(
+            request.stream_id, request.scope, request.row_capacity, request.layers, source_id
+        )
+        if stream is None:
+            return None
+        run = self.runs.get(request.run_id)
+        if run is None:
+            run = self.runs[request.run_id] = HeldRun(station, request, stream, self._environment.now)
+        else:
+            self._cache.release_stream(stream, 0.0)
+            run.request = request
+        if not self.record_tokens(run, 0, request.token_ids):
+            self._close_run(run, is_handover=True)
+            return None
+        if request.source:
+            self._copy_rows(run, request.source)
+            run.is_reply_owed = run.row_copy is not None
+        for handler in self.open_handlers:
+            handler(run)
+        return run
+
+    def _copy_rows(self, run: HeldRun, source: RowSource) -> None:
+        if run.row_copy:
+            run.row_copy.cancel()
+        run.row_copy = self._transfers.start_copy(run.stream, source, partial(self._handle_copy, run))
+
+    def _handle_copy(self, run: HeldRun, is_finished: bool) -> None:
+        run.activity_time = now = self._environment.now
+        is_reported = run.is_reply_owed and (is_finished or now - run.report_time > COPY_REPORT_INTERVAL_S)
+        if is_finished:
+            run.row_copy, run.is_reply_owed = None, False
+        if is_reported:
+            self._report_rows(run)
+
+    def _report_rows(self, run: HeldRun) -> None:
+        run.report_time, request = self._environment.now, run.request
+        row_count = run.get_row_count(request.layers)
+        self._network.send(
+            run.station, RowsHeld(run.run_id, request.request_number, row_count, run.is_reply_owed)
+        )
+
+    def _handle_mirror(self, sender: int, mirror: Mirror) -> None:
+        run = self.runs.get(mirror.run_id)
+        if run is None:
+            return
+        if not self.checks.is_valid_mirror(mirror, run.stream):
+            self._network.count_malformed_message()
+        elif self.record_tokens(run, mirror.position, mirror.token_ids):
+            run.activity_time = self._environment.now
+            for layer, data in mirror.rows.items():
+                run.stream.layers[layer].write_rows(mirror.position, data)
+            if run.request.prefill is None and run.get_row_count(run.request.layers) < mirror.position:
+                self.fetch_rows(run, mirror.position, run.request.layers, [sender])
+
+    def _handle_close(self, _station: int, request: CloseRun) -> None:
+        self._leases.record_close(request)
+        run = self.runs.get(request.run_id)
+        if run and run.request.request_number <= request.request_number:
+            self._close_run(run, request.is_handover)
+
+    def _close_run(self, run: HeldRun, is_handover: bool) -> None:
+        del self.runs[run.run_id]
+        if run.row_copy:
+            run.row_copy.cancel()
+        run.row_copy = None
+        for handler in self.close_handlers:
+            handler(run)
+        self._leases.release_stream(run.stream, is_handover)
+
+    def _close_idle_runs(self) -> None:
+        for run in list(self.runs.values()):
+            if self._environment.now - run.activity_time > RUN_LEASE_S:
+                self._close_run(run, is_handover=False)

@@ -1,0 +1,48 @@
+"""A satellite of a band: the composition of its parts."""
+
+from typing import Any, Final
+
+from orbitmesh.protocol.context import NodeContext
+from orbitmesh.protocol.environment import Environment
+from orbitmesh.routing.network import Network
+from orbitmesh.satellite.bands import step
+from orbitmesh.satellite.bands.decoder import Decoder
+from orbitmesh.satellite.bands.held_runs import HeldRuns
+from orbitmesh.satellite.bands.link_reporter import LinkReporter
+from orbitmesh.satellite.bands.prefill_worker import PrefillWorker
+from orbitmesh.satellite.inventory import Inventory
+
+_SHARE_MARKER: Final = step.SHARE_MARKER
+
+
+class BandSatellite:
+    def __init__(self, environment: Environment, context: NodeContext) -> None:
+        self.network = network = Network(environment, context)
+        self.inventory = inventory = Inventory(environment, context, network)
+        self._held = HeldRuns(environment, context, network, inventory)
+        self._decoder = Decoder(environment, context, network, inventory, self._held)
+        self._worker = PrefillWorker(environment, context, network, inventory, self._held)
+        LinkReporter(environment, context, network, inventory)
+
+    def handle_frame(self, neighbor: int, frame: bytes) -> None:
+        if frame and frame[0] == _SHARE_MARKER:
+            self._decoder.handle_burst(frame)
+        else:
+            self.network.handle_frame(neighbor, frame)
+
+    def handle_terrestrial(self, source: int, payload: bytes) -> None:
+        self.network.handle_terrestrial(source, payload)
+
+    def handle_link_change(self, neighbor: int, is_up: bool) -> None:
+        self.network.handle_link_change(neighbor, is_up)
+
+    def get_status(self) -> dict[str, Any]:
+        return {
+            **self.network.get_status(),
+            **self.inventory.get_status(),
+            **self._held.get_status(),
+            "pass_count": self._decoder.pass_count + self._worker.chunk_count,
+            "sharded_pass_total": self._decoder.pass_total,
+            "prefill_pass_total": self._worker.chunk_total,
+            "repair_total": self._decoder.repair_total,
+        }

@@ -1,0 +1,182 @@
+"""What leaves a group: the state, the new KV rows, the head's candidate, the token and the next pass."""
+
+from typing import Final
+
+from msgspec.structs import replace
+
+from orbitmesh.model import steps
+from orbitmesh.model.kernels import HEAD_SHARD_COUNT
+from orbitmesh.placement.bands.group_model import FIRST_RING_SHARD_COUNT
+from orbitmesh.placement.plan import LanePlan
+from orbitmesh.protocol.band_messages import GroupHandoff, HeadCandidate, Route, RouteUpdate
+from orbitmesh.protocol.context import NodeContext
+from orbitmesh.protocol.data_messages import TokenReport
+from orbitmesh.protocol.environment import Environment
+from orbitmesh.protocol.message import Message
+from orbitmesh.protocol.streams import Token, TraceEntry
+from orbitmesh.routing.network import Network
+from orbitmesh.satellite.bands.group_pass import GroupPass
+from orbitmesh.satellite.bands.held_runs import HeldRun, HeldRuns
+from orbitmesh.satellite.bands.routes import list_served
+
+
+class DecodeRun:
+    """What a holder knows about a run's passes. It has at most one of them at a time."""
+
+    def __init__(self, held: HeldRun) -> None:
+        self.held: Final = held
+        self.handoff: GroupHandoff | None = None
+        """The one with the highest precedence so far, which may have ended or be for another group."""
+        self.current: GroupPass | None = None
+        self.plan: LanePlan | None = None
+        self.priority = 0.0
+        self.latest_route: Route | None = None
+        """The station's latest route, until a pass has it."""
+        self.end_position = 0
+        self.excluded: set[int] = set()
+        """The satellites that have declined a pass of this route version."""
+        self.candidate: HeadCandidate | None = None
+        self.next_handoff: GroupHandoff | None = None
+        """The pass that starts as soon as end_position allows."""
+
+    def apply_update(self, update: RouteUpdate, now: float) -> None:
+        self.held.activity_time = now
+        self.end_position = max(self.end_position, update.end_position)
+        routes = (self.latest_route, self.handoff.route if self.handoff else None)
+        if all(route is None or route.version < update.route.version for route in routes):
+            self.latest_route = update.route
+
+    def set_handoff(self, handoff: GroupHandoff, now: float) -> None:
+        if self.handoff and self.handoff.route.version != handoff.route.version:
+            self.excluded.clear()
+        if self.latest_route and self.latest_route.version <= handoff.route.version:
+            self.latest_route = None
+        self.handoff, self.next_handoff, self.held.activity_time = handoff, None, now
+        self.end_position = max(self.end_position, handoff.end_position)
+
+    def get_route(self, route: Route, now: float, is_between_tokens: bool = False) -> Route:
+        """Return the route on which a pass that has route continues. A token has one lane and one plan."""
+        latest = self.latest_route
+        if latest is None or now < latest.start_time:
+            return route
+        is_same_plan = (latest.plan_digest, latest.lane.lane_id) == (route.plan_digest, route.lane.lane_id)
+        return latest if is_same_plan or is_between_tokens else route
+
+
+class PassOutput:
+    def __init__(
+        self, environment: Environment, context: NodeContext, network: Network, held: HeldRuns
+    ) -> None:
+        self._environment = environment
+        self._node_id: int = environment.node_id
+        self._context = context
+        self._network = network
+        self._held = held
+        self._layer_count: int = context.model.shape.layer_count
+        self.head_step: int = steps.get_step_count(self._layer_count) - 1
+        self.embedding_s: float = context.costs.get_duration(context.costs.get_embedding_work(1))
+
+    def embed_token(self, token_id: int) -> bytes:
+        return self._context.kernels.embed_tokens(
+            self._context.catalog.get_block("embedding"), [token_id]
+        ).tobytes()
+
+    def publish_rows(self, run: DecodeRun) -> None:
+        """Mark the rows of the attention steps joined since the last call, and mirror them outward."""
+        current = run.current
+        assert current is not None
+        layers = steps.get_attention_layers(current.mirrored_step, current.step, self._layer_count)
+        current.mirrored_step = current.step
+        for layer in layers:
+            run.held.stream.layers[layer].mark_present(current.position, 1)
+        route = run.latest_route or current.handoff.route
+        mirrors = [holder for holder in route.holders[current.ring] if holder not in current.group]
+        receivers = list_served(self._node_id, current.group, mirrors)
+        self._held.send_mirrors(run.held, current.position, current.position + 1, layers, receivers)
+
+    def send_state(self, run: DecodeRun, current: GroupPass, route: Route) -> None:
+        """Hand the pass to the next ring. After the last layer, that is the first ring's part of the head."""
+        handoff = GroupHandoff(
+            current.run_id,
+            route,
+            run.end_position,
+            current.position,
+            current.handoff.token_id,
+            current.step,
+            current.memory.get_state(),
+            self._environment.now,
+            current.trace,
+        )
+        self._send_to_next_ring(current, route, handoff)
+
+    def send_candidate(self, run: DecodeRun, current: GroupPass) -> None:
+        token_id, logit = current.memory.get_candidate()
+        trace = [entry for entry in current.trace or () if entry.block == "head"]
+        candidate = HeadCandidate(current.run_id, current.position, current.epoch, logit, token_id, trace)
+        self._send_to_next_ring(
+            current, run.get_route(current.handoff.route, self._environment.now), candidate
+        )
+
+    def compute_candidate(self, run: DecodeRun, current: GroupPass) -> float:
+        """Compute the last ring's part of the head here, and return its board time."""
+        context = self._context
+        logit, token_id = context.kernels.run_head(
+            context.catalog.get_block("head"),
+            current.memory.get_state_array(),
+            FIRST_RING_SHARD_COUNT,
+            HEAD_SHARD_COUNT,
+        )
+        trace = [TraceEntry(self._layer_count, "head", self._node_id, current.epoch)]
+        run.candidate = HeadCandidate(current.run_id, current.position, current.epoch, logit, token_id, trace)
+        return context.costs.get_duration(
+            context.costs.get_head_work(1 - FIRST_RING_SHARD_COUNT / HEAD_SHARD_COUNT)
+        )
+
+    def emit_token(self, run: DecodeRun, current: GroupPass) -> bool:
+        """Choose the token, report it and prepare the next pass. Return False if the candidate is missing."""
+        candidate, request = run.candidate, run.held.request
+        if candidate is None or (candidate.position, candidate.epoch) != (current.position, current.epoch):
+            return False
+        token_id, logit = current.memory.get_candidate()
+        if candidate.logit > logit:
+            token_id = candidate.token_id
+        position = current.position + 1
+        if self._node_id == current.group[0]:
+            digest = self._context.kernels.get_state_digest(current.memory.get_state_array())
+            trace = None if current.trace is None else (*current.trace, *candidate.trace)
+            token = Token(position, token_id, current.epoch, digest, trace)
+            report = TokenReport(current.run_id, token, tuple(run.excluded), self._environment.lateness_s)
+            self._network.send(run.held.station, report, is_repeated=True)
+        if request.ignore_eos or token_id not in self._context.model.eos_token_ids:
+            trace_entries: list[TraceEntry] | None = [] if request.return_trace else None
+            run.next_handoff = GroupHandoff(
+                current.run_id,
+                current.handoff.route,
+                0,
+                position,
+                token_id,
+                0,
+                b"",
+                run.priority,
+                trace_entries,
+            )
+        return True
+
+    def take_next_pass(self, run: DecodeRun) -> GroupHandoff | None:
+        """Return the next pass if the station permits it, after sending it to any new members."""
+        handoff = run.next_handoff
+        if handoff is None or handoff.position >= run.end_position:
+            return None
+        previous = handoff.route.lane
+        route = run.get_route(handoff.route, self._environment.now, is_between_tokens=True)
+        is_entering = route.lane.lane_id != previous.lane_id
+        handoff = replace(handoff, route=route, end_position=run.end_position, is_entering=is_entering)
+        for member in route.lane.groups[0]:
+            if member not in previous.groups[0]:
+                self._network.send(member, handoff, is_repeated=True)
+        return handoff
+
+    def _send_to_next_ring(self, current: GroupPass, route: Route, message: Message) -> None:
+        groups = route.lane.groups
+        for receiver in list_served(self._node_id, current.group, groups[(current.ring + 1) % len(groups)]):
+            self._network.send(receiver, message, is_repeated=True)

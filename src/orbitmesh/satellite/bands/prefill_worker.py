@@ -1,0 +1,378 @@
+"""A satellite's layers of the prompts that are pipelined through it, computed while no decode pass is here.
+
+Layer l has the tasks 3l to 3l + 2. Its first worker makes the KV rows, then computes the rest of attention
+and the quarters of the experts that it holds. Its second worker adds the missing quarter, and is usually the
+next layer's first. With several pipelines, the workers of a layer exchange their rows before they attend.
+"""
+
+from collections import deque
+from dataclasses import dataclass, field
+from functools import partial
+from typing import Final
+
+import numpy as np
+
+from orbitmesh.errors import NumericRangeError
+from orbitmesh.model import steps
+from orbitmesh.model.arithmetic import Block, FixedArray
+from orbitmesh.model.kernels import EXPERT_SLICE_COUNT
+from orbitmesh.placement.plan import NO_QUARTER
+from orbitmesh.protocol.band_messages import PrefillChunk, PrefillPlan, StartPrefill
+from orbitmesh.protocol.context import NodeContext
+from orbitmesh.protocol.data_messages import PrefillProgress, RunFailed, RunRejected
+from orbitmesh.protocol.environment import Cancellable, Environment
+from orbitmesh.protocol.streams import StreamError
+from orbitmesh.routing.network import Network
+from orbitmesh.satellite.bands.held_runs import HeldRun, HeldRuns
+from orbitmesh.satellite.compute import MissingBlockError
+from orbitmesh.satellite.inventory import Inventory
+
+ROWS_TASK: Final = 0
+ATTENTION_TASK: Final = 1
+QUARTER_TASK: Final = 2
+TASKS_PER_LAYER: Final = 3
+REPORT_INTERVAL_S: Final = 1.0
+REPORTING_LAYER_COUNT: Final = 8
+"""The workers of this many evenly spaced layers report their progress."""
+FETCH_DELAY_S: Final = 0.5
+"""A chunk that has waited this long for earlier rows, with no work before it, fetches them."""
+MAX_EARLY_MESSAGE_COUNT: Final = 1024
+_POSITION_PRIORITY: Final = 1e-6
+
+
+@dataclass(eq=False)
+class Chunk:
+    pipeline: int
+    position: int
+    end_position: int
+    task: int
+    state: FixedArray | None
+    """None before the embedding. For a QUARTER_TASK, it is followed by the sums of the other quarters."""
+    missing_quarter: int = NO_QUARTER
+    operation: Cancellable | None = None
+
+
+@dataclass(eq=False)
+class PrefillRun:
+    held: HeldRun
+    plan: PrefillPlan
+    chunks: list[Chunk] = field(default_factory=list)
+    seen_tasks: set[tuple[int, int]] = field(default_factory=set)
+    """The (position, task) of each chunk that has arrived."""
+    report_time: float = -np.inf
+    fetch_timer: Cancellable | None = None
+
+    def get_worker(self, pipeline: int, task: int) -> int:
+        layer, kind = divmod(task, TASKS_PER_LAYER)
+        return self.plan.workers[pipeline][2 * layer + (kind == QUARTER_TASK)]
+
+
+class PrefillWorker:
+    def __init__(
+        self,
+        environment: Environment,
+        context: NodeContext,
+        network: Network,
+        inventory: Inventory,
+        held: HeldRuns,
+    ) -> None:
+        self.chunk_total = 0
+        self._environment = environment
+        self._node_id: int = environment.node_id
+        self._context = context
+        self._kernels = context.kernels
+        self._costs = context.costs
+        self._network = network
+        self._inventory = inventory
+        self._held = held
+        self._layer_count: int = context.model.shape.layer_count
+        self._end_task = TASKS_PER_LAYER * (self._layer_count - 1) + 1
+        """No later step reads the last layer's output for a prompt position, so it only makes its rows."""
+        self._runs: dict[int, PrefillRun] = {}
+        self._early_messages: deque[PrefillChunk | StartPrefill] = deque(maxlen=MAX_EARLY_MESSAGE_COUNT)
+        """They have overtaken their PrefillPlan."""
+        held.open_handlers.append(self._open_run)
+        held.close_handlers.append(self._close_run)
+        network.subscribe(PrefillChunk, self._handle_message)
+        network.subscribe(StartPrefill, self._handle_message)
+
+    @property
+    def chunk_count(self) -> int:
+        return sum(len(run.chunks) for run in self._runs.values())
+
+    def _open_run(self, held: HeldRun) -> None:
+        plan = held.request.prefill
+        if plan is None:
+            return
+        run = self._runs.setdefault(held.run_id, PrefillRun(held, plan))
+        run.plan = plan
+        for chunk in list(run.chunks):
+            if run.get_worker(chunk.pipeline, chunk.task) != self._node_id:
+                self._advance_chunk(run, chunk)
+        if self._layer_count - 1 in held.request.layers:
+            rows = held.stream.layers[self._layer_count - 1]
+            rows.wait_for_rows(
+                len(held.request.token_ids), partial(self._report_progress, run, self._layer_count - 1)
+            )
+        for message in self._take_early_messages(held.run_id):
+            self._handle_message(self._node_id, message)
+
+    def _close_run(self, held: HeldRun) -> None:
+        self._take_early_messages(held.run_id)
+        if run := self._runs.pop(held.run_id, None):
+            for activity in (run.fetch_timer, *(chunk.operation for chunk in run.chunks)):
+                if activity:
+                    activity.cancel()
+            run.chunks.clear()
+            run.fetch_timer = None
+
+    def _take_early_messages(self, run_id: int) -> list[PrefillChunk | StartPrefill]:
+        messages = [message for message in self._early_messages if message.run_id == run_id]
+        for message in messages:
+            self._early_messages.remove(message)
+        return messages
+
+    def _handle_message(self, _sender: int, message: PrefillChunk | StartPrefill) -> None:
+        run = self._runs.get(message.run_id)
+        if run is None or run.plan.version < message.version:
+            self._early_messages.append(message)
+        elif isinstance(message, StartPrefill):
+            count, size = len(run.held.request.token_ids), run.plan.chunk_size
+            for index, position in enumerate(range(max(message.position, 0), count, size)):
+                self._add_chunk(
+                    run, Chunk(index % len(run.plan.workers), position, min(position + size, count), 0, None)
+                )
+        elif self._is_valid_chunk(run, message):
+            state = np.frombuffer(message.states, np.int64).reshape(-1, self._context.model.shape.hidden_size)
+            chunk = Chunk(
+                message.pipeline,
+                message.position,
+                message.end_position,
+                message.task,
+                state if message.task else None,
+                message.missing_quarter,
+            )
+            self._add_chunk(run, chunk)
+        else:
+            self._network.count_malformed_message()
+
+    def _is_valid_chunk(self, run: PrefillRun, chunk: PrefillChunk) -> bool:
+        state_count = 2 if chunk.task % TASKS_PER_LAYER == QUARTER_TASK else chunk.task > 0
+        return (
+            0 <= chunk.position < chunk.end_position <= len(run.held.request.token_ids)
+            and 0 <= chunk.task < self._end_task
+            and 0 <= chunk.pipeline < len(run.plan.workers)
+            and (state_count < 2 or 0 <= chunk.missing_quarter < steps.QUARTER_COUNT)
+            and len(chunk.states)
+            == state_count * (chunk.end_position - chunk.position) * self._held.checks.state_bytes
+        )
+
+    def _add_chunk(self, run: PrefillRun, chunk: Chunk) -> None:
+        key = (chunk.position, chunk.task)
+        if key not in run.seen_tasks:
+            run.seen_tasks.add(key)
+            run.chunks.append(chunk)
+            run.held.activity_time = self._environment.now
+            self._advance_chunk(run, chunk)
+
+    def _advance_chunk(self, run: PrefillRun, chunk: Chunk) -> None:
+        """Start the chunk's next tasks, wait for their rows, or send the chunk to their worker."""
+        if chunk.operation:
+            chunk.operation.cancel()
+        chunk.operation = None
+        if chunk.task < self._end_task and run.get_worker(chunk.pipeline, chunk.task) == self._node_id:
+            try:
+                self._start_tasks(run, chunk)
+                return
+            except MissingBlockError:
+                self._network.send(run.held.station, RunRejected(run.held.run_id, 0))
+            except NumericRangeError as error:
+                failure = RunFailed(
+                    run.held.run_id, chunk.position, StreamError("numeric_overflow", str(error))
+                )
+                self._network.send(run.held.station, failure)
+        elif chunk.task < self._end_task:
+            states = b"" if chunk.state is None else chunk.state.tobytes()
+            message = PrefillChunk(
+                run.held.run_id,
+                run.plan.version,
+                chunk.pipeline,
+                chunk.position,
+                chunk.end_position,
+                chunk.task,
+                states,
+                chunk.missing_quarter,
+            )
+            run.seen_tasks.discard((chunk.position, chunk.task))  # A later plan may send it back.
+            self._network.send(run.get_worker(chunk.pipeline, chunk.task), message)
+        run.chunks.remove(chunk)
+
+    def _start_tasks(self, run: PrefillRun, chunk: Chunk) -> None:
+        """Compute this worker's next tasks as one operation, whose result stays private until it ends."""
+        result = Chunk(
+            chunk.pipeline, chunk.position, chunk.end_position, chunk.task, chunk.state, chunk.missing_quarter
+        )
+        duration_s, new_layer, has_peers = 0.0, None, len(run.plan.workers) > 1
+        while result.task < self._end_task and run.get_worker(chunk.pipeline, result.task) == self._node_id:
+            layer, kind = divmod(result.task, TASKS_PER_LAYER)
+            rows = run.held.stream.layers.get(layer)
+            if kind == QUARTER_TASK:
+                duration_s += self._add_missing_quarter(result, layer)
+                continue
+            if rows is None:
+                raise MissingBlockError(steps.get_attention_block_id(layer))
+            if kind == ROWS_TASK and new_layer is not None:
+                break
+            # Rows that peers wait for are made at once. Otherwise one operation serves both tasks.
+            if rows.row_count < chunk.position and (kind == ATTENTION_TASK or not has_peers):
+                if result.task == chunk.task:
+                    rows.wait_for_rows(chunk.position, partial(self._resume_chunk, run, chunk, chunk.task))
+                    self._arm_fetch(run)
+                    return
+                break
+            if kind == ATTENTION_TASK:
+                duration_s += self._run_layer(run, result, layer)
+            else:
+                duration_s, new_layer = duration_s + self._make_rows(run, result, layer), layer
+                if has_peers:
+                    break
+        priority = run.plan.deadline + chunk.position * _POSITION_PRIORITY
+        work = (duration_s * self._context.scenario.board.gflops * 1e9, 0.0)
+        chunk.operation = self._environment.run_operation(
+            work, priority, self._finish_tasks, run, chunk, result, new_layer
+        )
+
+    def _resume_chunk(self, run: PrefillRun, chunk: Chunk, task: int) -> None:
+        if chunk.operation is None and chunk.task == task and chunk in run.chunks:
+            self._advance_chunk(run, chunk)
+
+    def _finish_tasks(self, run: PrefillRun, chunk: Chunk, result: Chunk, new_layer: int | None) -> None:
+        chunk.task, chunk.state, chunk.missing_quarter = result.task, result.state, result.missing_quarter
+        self.chunk_total += 1
+        run.held.activity_time = self._environment.now
+        if new_layer is not None:
+            peers = [
+                workers[2 * new_layer]
+                for workers in run.plan.workers
+                if workers[2 * new_layer] != self._node_id
+            ]
+            self._held.send_mirrors(run.held, chunk.position, chunk.end_position, [new_layer], peers)
+            run.held.stream.layers[new_layer].mark_present(
+                chunk.position, chunk.end_position - chunk.position
+            )
+            is_reporting = (self._layer_count - 1 - new_layer) % -(
+                -self._layer_count // REPORTING_LAYER_COUNT
+            ) == 0
+            if (
+                is_reporting
+                and not chunk.pipeline
+                and self._environment.now >= run.report_time + REPORT_INTERVAL_S
+            ):
+                self._report_progress(run, new_layer)
+        self._advance_chunk(run, chunk)
+
+    def _report_progress(self, run: PrefillRun, layer: int) -> None:
+        run.report_time = self._environment.now
+        position = min(run.held.stream.layers[layer].row_count, len(run.held.request.token_ids))
+        row_count = position if layer == self._layer_count - 1 else 0
+        step, lateness_s = steps.get_attention_step(layer), self._environment.lateness_s
+        self._network.send(
+            run.held.station, PrefillProgress(run.held.run_id, row_count, lateness_s, position, step)
+        )
+
+    def _arm_fetch(self, run: PrefillRun) -> None:
+        if run.fetch_timer is None:
+            time = self._environment.now + FETCH_DELAY_S
+            run.fetch_timer = self._environment.call_at(time, self._fetch_missing_rows, run)
+
+    def _fetch_missing_rows(self, run: PrefillRun) -> None:
+        """Rows are missing after a lost mirror, or where this worker has replaced one that was ahead."""
+        run.fetch_timer = None
+        waiting = [chunk for chunk in run.chunks if chunk.operation is None]
+        if waiting and len(waiting) == len(run.chunks):
+            source = run.held.request.source
+            chunk = min(waiting, key=lambda item: (item.task, item.position))
+            layer = chunk.task // TASKS_PER_LAYER
+            holders = [
+                *(source.holders.get(layer, ()) if source else ()),
+                *(row[2 * layer] for row in run.plan.workers),
+            ]
+            self._held.fetch_rows(run.held, chunk.position, [layer], list(dict.fromkeys(holders)))
+        if waiting:
+            self._arm_fetch(run)
+
+    def _make_rows(self, run: PrefillRun, chunk: Chunk, layer: int) -> float:
+        count, work_s = chunk.end_position - chunk.position, 0.0
+        if chunk.state is None:
+            token_ids = run.held.request.token_ids[chunk.position : chunk.end_position]
+            chunk.state = self._kernels.embed_tokens(self._get_block("embedding"), token_ids)
+            work_s = self._costs.get_duration(self._costs.get_embedding_work(count))
+        block = self._get_block(steps.get_attention_block_id(layer))
+        self._kernels.write_rows(block, chunk.state, chunk.position, run.held.stream.layers[layer].rows)
+        chunk.task += 1
+        return work_s + self._costs.get_duration(self._costs.get_projection_work("key", "value", count=count))
+
+    def _run_layer(self, run: PrefillRun, chunk: Chunk, layer: int) -> float:
+        """The host projects the keys and values again, to the bits that the board has from ROWS_TASK."""
+        assert chunk.state is not None
+        costs, count = self._costs, len(chunk.state)
+        block, rows = self._get_block(steps.get_attention_block_id(layer)), run.held.stream.layers[layer].rows
+        group_count = self._context.model.shape.head_group_count
+        state = chunk.state + self._kernels.run_attention(
+            block, chunk.state, chunk.position, rows, 0, group_count
+        )
+        quarters = [q for q in range(steps.QUARTER_COUNT) if self._holds_quarter(layer, q)]
+        missing = set(range(steps.QUARTER_COUNT)).difference(quarters)
+        if len(missing) > 1 or not missing <= {0, steps.QUARTER_COUNT - 1}:
+            raise MissingBlockError(steps.get_quarter_block_id(layer, min(missing)))
+        total, experts_s = self._run_quarters(state, layer, quarters[0], quarters[-1] + 1)
+        if missing:
+            chunk.state, chunk.missing_quarter, chunk.task = (
+                np.concatenate([state, total]),
+                min(missing),
+                chunk.task + 1,
+            )
+        else:
+            chunk.state, chunk.task = state + total, chunk.task + 2
+        core_work = costs.get_attention_core_work(count * (chunk.position + (count + 1) / 2))
+        return (
+            experts_s
+            + costs.get_duration(costs.get_projection_work("query", "output", count=count))
+            + costs.get_duration(core_work)
+        )
+
+    def _add_missing_quarter(self, chunk: Chunk, layer: int) -> float:
+        assert chunk.state is not None
+        count, quarter = len(chunk.state) // 2, chunk.missing_quarter
+        if not self._holds_quarter(layer, quarter):
+            raise MissingBlockError(steps.get_quarter_block_id(layer, quarter))
+        total, duration_s = self._run_quarters(chunk.state[:count], layer, quarter, quarter + 1)
+        chunk.state, chunk.task = chunk.state[:count] + chunk.state[count:] + total, chunk.task + 1
+        return duration_s
+
+    def _run_quarters(self, state: FixedArray, layer: int, first: int, end: int) -> tuple[FixedArray, float]:
+        """Return the sum of those quarters of the chosen experts, and its board time."""
+        kernels, costs, size = self._kernels, self._costs, EXPERT_SLICE_COUNT // steps.QUARTER_COUNT
+        normalized, gates = kernels.run_router(self._get_block(steps.get_router_block_id(layer)), state)
+        total, duration_s = (
+            kernels.allocate_partial(len(state)),
+            costs.get_duration(costs.get_router_work(len(state))),
+        )
+        row_counts: list[int] = (gates > 0).sum(axis=0).tolist()
+        for expert, row_count in enumerate(row_counts):
+            if row_count:
+                block = self._context.catalog.get_block(steps.get_expert_block_id(layer, expert))
+                kernels.run_expert(block, normalized, gates, expert, first * size, end * size, total)
+                duration_s += costs.get_duration(
+                    costs.get_expert_work(row_count, (end - first) / steps.QUARTER_COUNT)
+                )
+        return total, duration_s
+
+    def _holds_quarter(self, layer: int, quarter: int) -> bool:
+        return self._inventory.get_block(steps.get_quarter_block_id(layer, quarter)) is not None
+
+    def _get_block(self, block_id: str) -> Block:
+        block = self._inventory.get_block(block_id)
+        if block is None:
+            raise MissingBlockError(block_id)
+        return block

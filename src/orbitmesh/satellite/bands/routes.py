@@ -1,0 +1,52 @@
+"""Decisions about a pass's route, which each member makes alone, as pure functions."""
+
+from collections.abc import Callable, Container, Sequence
+
+from msgspec.structs import replace
+
+from orbitmesh.protocol.band_messages import Group, GroupHandoff, Route
+
+Precedence = tuple[int, bool, int, int, tuple[Group, ...], int]
+
+
+def get_precedence(handoff: GroupHandoff, head_step: int) -> Precedence:
+    """Of two copies of a run's passes in one ring, a satellite continues the one with the higher value."""
+    route = handoff.route
+    is_head = handoff.step == head_step
+    return handoff.position, is_head, route.version, route.attempt, route.lane.groups, handoff.step
+
+
+def list_served(member: int, group: Group, receivers: Sequence[int]) -> list[int]:
+    """Return the receivers to which member is the nearest of group. Ids ascend along a ring."""
+    return [other for other in receivers if min(group, key=lambda sender: abs(sender - other)) == member]
+
+
+def replace_group(route: Route, ring: int, group: Group) -> Route:
+    groups = (*route.lane.groups[:ring], group, *route.lane.groups[ring + 1 :])
+    return replace(route, attempt=route.attempt + 1, lane=replace(route.lane, groups=groups))
+
+
+def find_fallback(
+    route: Route,
+    ring: int,
+    member: int,
+    excluded: Container[int],
+    is_link_usable: Callable[[int], bool],
+    may_defer: bool,
+) -> Group | None:
+    """Return the first fallback pair without an excluded satellite that member can start.
+
+    Both ends of a failed link read the same list. With may_defer, a member leaves an earlier pair that it is
+    not part of to the other end, so that only one side slides. An excluded member starts it for the others.
+    """
+    for pair in route.lane.fallbacks[ring]:
+        if pair == route.lane.groups[ring] or any(other in excluded for other in pair):
+            continue
+        if member in pair:
+            if all(is_link_usable(other) for other in pair if other != member):
+                return pair
+        elif member in excluded:
+            return pair
+        elif may_defer:
+            return None
+    return None

@@ -1,0 +1,54 @@
+"""How long a satellite keeps a run without traffic, a closed run's id, and the rows of a closed run."""
+
+from collections.abc import Callable
+from typing import Final
+
+from orbitmesh.protocol.context import NodeContext
+from orbitmesh.protocol.data_messages import CloseRun
+from orbitmesh.protocol.environment import Environment
+from orbitmesh.satellite.kv_cache import KvCache, StreamRows
+
+RUN_LEASE_S: Final = 30.0
+"""A run without traffic for this time is closed, so a lost station pins no memory."""
+HANDOVER_CACHE_S: Final = 15.0
+SWEEP_INTERVAL_S: Final = 5.0
+COPY_REPORT_INTERVAL_S: Final = 0.5
+
+
+class RunLeases:
+    def __init__(
+        self,
+        environment: Environment,
+        context: NodeContext,
+        cache: KvCache,
+        close_idle_runs: Callable[[], None],
+    ) -> None:
+        self._environment = environment
+        self._cache = cache
+        self._cache_s: float = context.scenario.service.prefix_cache_s
+        self._close_idle_runs = close_idle_runs
+        self._closes: dict[int, tuple[float, int]] = {}
+        """By run id, the time and the request number of a recent CloseRun."""
+        environment.call_at(
+            environment.now + environment.random.random() * SWEEP_INTERVAL_S, self._sweep_runs
+        )
+
+    def record_close(self, close: CloseRun) -> None:
+        if not self.is_closed(close.run_id, close.request_number):
+            self._closes[close.run_id] = (self._environment.now, close.request_number)
+
+    def is_closed(self, run_id: int, request_number: int) -> bool:
+        """Return whether the station has closed the run since that request, which must then not reopen it."""
+        return run_id in self._closes and request_number <= self._closes[run_id][1]
+
+    def release_stream(self, stream: StreamRows, is_handover: bool) -> None:
+        """is_handover means that another satellite keeps these rows as a cache."""
+        cache_s = min(HANDOVER_CACHE_S, self._cache_s) if is_handover else self._cache_s
+        self._cache.release_stream(stream, self._environment.now + cache_s)
+
+    def _sweep_runs(self) -> None:
+        now = self._environment.now
+        self._close_idle_runs()
+        self._closes = {key: close for key, close in self._closes.items() if now - close[0] < RUN_LEASE_S}
+        self._cache.expire_streams(now)
+        self._environment.call_at(now + SWEEP_INTERVAL_S, self._sweep_runs)

@@ -1,0 +1,190 @@
+"""The lanes of one band: their order, their homes, and their groups under the present failures."""
+
+from dataclasses import dataclass, field
+from itertools import pairwise
+
+import numpy as np
+
+from orbitmesh.orbit.geometry import FloatArray
+from orbitmesh.placement.bands.group_model import GroupModel
+from orbitmesh.protocol.band_messages import Group, Lane, Placement, StreamRequirements, Workers
+from orbitmesh.station.bands import lane_search
+from orbitmesh.station.bands.fleet_view import FleetView
+from orbitmesh.station.bands.lane_search import ANY_HOME, LANE_DTYPE, Records
+
+LOOKAHEAD_TOKEN_COUNT = 50
+"""A lane is arranged for the context that it will have after this many tokens."""
+MAX_LOOKAHEAD_S = 200.0
+"""A request's max_tokens may be far above its reply's length."""
+
+Span = tuple[int, int]
+"""A group's first and end column."""
+
+
+@dataclass(eq=False)
+class ScheduledStream:
+    station: int
+    requirements: StreamRequirements
+    lane: "ScheduledLane | None" = None
+    next_lane: "ScheduledLane | None" = None
+    """The lane to which the stream is copying its rows. It has a seat in both."""
+    holders: set[int] = field(default_factory=set)
+    workers: Workers = ()
+    job_number: int = 0
+    placement: Placement | None = None
+
+    def describe_load(self, token_time_s: float) -> tuple[float, float]:
+        """Return the context length to plan for, and the time until the stream ends."""
+        length = self.requirements.context_length
+        remaining_count = max(self.requirements.row_capacity - length, 1)
+        return length + min(remaining_count, LOOKAHEAD_TOKEN_COUNT), min(
+            remaining_count * token_time_s, MAX_LOOKAHEAD_S
+        )
+
+
+@dataclass(eq=False)
+class ScheduledLane:
+    lane_id: int
+    band: int
+    home: int
+    spans: list[Span]
+    """By ring."""
+    streams: list[ScheduledStream] = field(default_factory=list)
+    is_vacant: bool = True
+    saving: float = 0.0
+    """By how much the band's cost would fall without this lane."""
+    message: Lane | None = None
+
+    def list_decoding_streams(self) -> list[ScheduledStream]:
+        return [
+            item for item in self.streams if item.lane is self and item.requirements.ready_holders is not None
+        ]
+
+
+class BandLanes:
+    def __init__(self, band: int, view: FleetView, model: GroupModel, pricings: Records) -> None:
+        self.lanes: list[ScheduledLane] = []
+        """In the order of their columns."""
+        self._band = band
+        self._view = view
+        self._model = model
+        self._pricings = pricings
+        self._members = view.members[band]
+        self._mirror_count = int(pricings["mirror_count"][0])
+
+    def find_seat(self, stream: ScheduledStream, column_costs: FloatArray) -> tuple[float, int, int]:
+        """Return the least added cost, the lane's index, and a new lane's home or else ANY_HOME."""
+        context, remaining_s = stream.describe_load(self._pricings["reference_s"][0])
+        streams = np.array([(context, 1, remaining_s, ANY_HOME)], LANE_DTYPE)
+        ring_count = len(self._members)
+        seat_counts = [0 if lane is stream.lane else ring_count - len(lane.streams) for lane in self.lanes]
+        return lane_search.find_seat(
+            *self._get_planning_arguments(), streams, np.array(seat_counts, np.int64), column_costs
+        )
+
+    def update_homes(self) -> None:
+        homes, savings = lane_search.choose_homes(*self._get_planning_arguments())
+        for lane, home, saving in zip(self.lanes, homes.tolist(), savings.tolist(), strict=True):
+            lane.home, lane.saving = home, saving
+
+    def update_groups(self) -> None:
+        """A lane that does not decode yet gives way to those that do."""
+        self._choose_groups(self.lanes)
+        overlaps = {lane for pair in pairwise(self.lanes) if _is_overlapping(*pair) for lane in pair}
+        for lane in self.lanes:
+            lane.is_vacant = lane not in overlaps or bool(lane.list_decoding_streams())
+        lanes = [lane for lane in self.lanes if lane.is_vacant]
+        if len(lanes) < len(self.lanes):
+            self._choose_groups(lanes)
+        is_taken = np.zeros(self._members.shape, bool)
+        for lane in lanes:
+            for ring, (first, end) in enumerate(lane.spans):
+                is_triple = end - first > 2
+                is_taken[ring, first + is_triple : end - is_triple] = True
+        for lane in self.lanes:
+            lane.message = self._describe_lane(lane, is_taken)
+
+    def list_window(self, lane: ScheduledLane) -> list[int]:
+        """Return the satellites that should hold the lane's rows, its members first."""
+        columns = range(max(lane.home - self._mirror_count, 0), lane.home + 2 + self._mirror_count)
+        members = [self._members[ring, first:end] for ring, (first, end) in enumerate(lane.spans)]
+        satellites: list[int] = np.concatenate(
+            [*members, self._members[:, columns.start : columns.stop].ravel()]
+        ).tolist()
+        return list(dict.fromkeys(satellites))
+
+    def _get_planning_arguments(self) -> tuple[Records, FloatArray, FloatArray, FloatArray, Records]:
+        delays, link_ends_s = self._view.get_planning_delays(self._band), self._view.link_ends_s[self._band]
+        return self._pricings, self._model.layer_times, delays, link_ends_s, self._describe_loads(self.lanes)
+
+    def _describe_loads(self, lanes: list[ScheduledLane]) -> Records:
+        token_time_s, rows = self._pricings["reference_s"].item(0), []
+        for lane in lanes:
+            contexts, remaining_times = zip(
+                *(stream.describe_load(token_time_s) for stream in lane.streams), strict=True
+            )
+            rows.append((max(contexts), len(lane.streams), max(remaining_times), lane.home))
+        return np.array(rows, LANE_DTYPE)
+
+    def _find_rows(self, lane: ScheduledLane) -> np.ndarray:
+        """Return whether each member could compute the lane's passes now, [ring, column]."""
+        has_rows = self._view.get_usable().copy()
+        for stream in lane.list_decoding_streams():
+            is_ready = np.zeros(len(has_rows), bool)
+            is_ready[list(stream.requirements.ready_holders or ())] = True
+            has_rows &= is_ready
+        members: np.ndarray = has_rows[self._members]
+        return members
+
+    def _choose_groups(self, lanes: list[ScheduledLane]) -> None:
+        if not lanes:
+            return
+        groups = np.array([lane.spans for lane in lanes], np.int64)
+        delays, has_rows = (
+            self._view.get_live_delays(self._band),
+            np.array([self._find_rows(lane) for lane in lanes]),
+        )
+        lane_search.choose_groups(
+            self._pricings, self._model.layer_times, delays, self._describe_loads(lanes), has_rows, groups
+        )
+        for lane, spans in zip(lanes, groups.tolist(), strict=True):
+            lane.spans = [(first, end) for first, end in spans]
+
+    def _describe_lane(self, lane: ScheduledLane, is_taken: np.ndarray) -> Lane:
+        """is_taken marks the satellites that a group cannot do without."""
+        delays, has_rows = self._view.get_scheduled_delays(self._band), self._find_rows(lane)
+        groups: list[Group] = []
+        fallbacks: list[tuple[Group, ...]] = []
+        for ring, (first, end) in enumerate(lane.spans):
+            members: list[int] = self._members[ring].tolist()
+            is_free = has_rows[ring] & ~is_taken[ring]
+            is_free[first:end] = has_rows[ring, first:end]
+            starts = [
+                start
+                for start in (*range(first, end - 1), first - 1, end - 1)
+                if 0 <= start < len(members) - 1
+                and is_free[start]
+                and is_free[start + 1]
+                and delays[ring, start] < np.inf
+            ]
+            groups.append(tuple(members[first:end]))
+            fallbacks.append(tuple((members[start], members[start + 1]) for start in starts))
+        delay_s = max(delays[ring, first : end - 1].max() for ring, (first, end) in enumerate(lane.spans))
+        return Lane(
+            lane.lane_id, self._band, tuple(groups), tuple(fallbacks), self._model.get_delay_index(delay_s)
+        )
+
+
+def compile_searches(model: GroupModel) -> None:
+    """Run each search once, so that a station that becomes the scheduler does not wait for the compiler."""
+    pricings, lanes = np.ones(1, lane_search.PRICING_DTYPE), np.array([(1, 1, 1, 0)], LANE_DTYPE)
+    arguments = (pricings, model.layer_times, np.ones(1), np.ones(1), lanes)
+    lane_search.choose_homes(*arguments)
+    lane_search.find_seat(*arguments, lanes, np.ones(1, np.int64), np.ones(1))
+    lane_search.choose_groups(
+        *arguments[:2], np.ones((1, 1)), lanes, np.ones((1, 1, 2), bool), np.array([[[0, 2]]])
+    )
+
+
+def _is_overlapping(lower: ScheduledLane, upper: ScheduledLane) -> bool:
+    return any(end > first for (_, end), (first, _) in zip(lower.spans, upper.spans, strict=True))

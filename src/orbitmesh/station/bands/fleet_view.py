@@ -1,0 +1,123 @@
+"""What the scheduler knows about the rings: their scheduled links, and the reported failures."""
+
+from collections.abc import Iterable, Mapping
+
+import numpy as np
+
+from orbitmesh.orbit.contact_plan import ContactPlan
+from orbitmesh.orbit.geometry import FloatArray
+from orbitmesh.orbit.link_graph import search_tree
+from orbitmesh.placement.bands.planner import get_ring_links
+from orbitmesh.placement.plan import LanePlan
+from orbitmesh.protocol.band_messages import LINK_REPORT_INTERVAL_S, LinkReport
+
+REFRESH_INTERVAL_S = 2.0
+PLANNING_HORIZON_S = 20.0
+"""A lane's home needs links for this long, which leaves time to move its streams."""
+REPORT_LIFETIME_S = 2.5 * LINK_REPORT_INTERVAL_S
+
+
+class FleetView:
+    def __init__(self, contact_plan: ContactPlan, plans: Mapping[int, LanePlan], now: float) -> None:
+        bands = tuple(plans[band] for band in range(len(plans)))
+        self._contact_plan = contact_plan
+        self._links = get_ring_links(bands, contact_plan)
+        self.members = np.array([[stage.members for stage in band.stages] for band in bands])
+        """[band, ring, column]"""
+        self.missing_quarters = np.array(
+            [[stage.missing_quarters for stage in band.stages] for band in bands]
+        )
+        self.satellite_count = len(contact_plan.graph.offsets) - 1
+        self.coordinates: dict[int, tuple[int, int, int]] = {
+            self.members.item(index): (index[0], index[1], index[2])
+            for index in np.ndindex(self.members.shape)
+        }
+        """By satellite, its index in members."""
+        self._reports: dict[int, tuple[float, LinkReport]] = {}
+        self._suspect_times: dict[int, float] = {}
+        self.refresh_links(now)
+
+    def refresh_links(self, now: float) -> None:
+        """Call every REFRESH_INTERVAL_S."""
+        self._time = now
+        self._link_delays = self._contact_plan.get_link_delays(now, 2 * REFRESH_INTERVAL_S)
+        self._ring_delays = np.append(self._link_delays, np.inf)[self._links]
+        ends = zip(
+            self.members[..., :-1].ravel().tolist(), self.members[..., 1:].ravel().tolist(), strict=True
+        )
+        end_times = np.array([self._contact_plan.get_contact_end(a, b, now) for a, b in ends])
+        self.link_ends_s: FloatArray = (end_times - now).reshape(self._links.shape).min(axis=1)
+        """[band, link]: the time for which that link of every ring stays scheduled."""
+        self._reports = {
+            key: item for key, item in self._reports.items() if now < item[0] + REPORT_LIFETIME_S
+        }
+        self._suspect_times = {
+            key: time for key, time in self._suspect_times.items() if now < time + REPORT_LIFETIME_S
+        }
+        self._apply_failures()
+
+    def record_report(self, report: LinkReport, now: float) -> set[int]:
+        """Return the bands that the report may affect."""
+        previous = self._reports.get(report.satellite, (now, report))[1]
+        # A restart may turn the satellite's clock back, which the next refresh_links forgets.
+        if report.time < previous.time:
+            return set()
+        self._reports[report.satellite] = (now, report)
+        self._is_stale = True
+        return self._get_bands((report.satellite, *report.silent_neighbors, *previous.silent_neighbors))
+
+    def record_suspects(self, satellites: Iterable[int], now: float) -> set[int]:
+        """Avoid satellites that have failed a station, and return their bands."""
+        self._suspect_times.update(dict.fromkeys(satellites, now))
+        self._is_stale = True
+        return self._get_bands(satellites)
+
+    def get_usable(self) -> np.ndarray:
+        """Return whether each satellite is believed to work, by id."""
+        if self._is_stale:
+            self._apply_failures()
+        return self._is_usable
+
+    def get_live_delays(self, band: int) -> FloatArray:
+        """Return [ring, link], with inf for a link that is down."""
+        self.get_usable()
+        delays: FloatArray = self._live_delays[band]
+        return delays
+
+    def get_scheduled_delays(self, band: int) -> FloatArray:
+        delays: FloatArray = self._ring_delays[band]
+        return delays
+
+    def get_planning_delays(self, band: int) -> FloatArray:
+        """Return each link's longest delay in any ring, or inf if it ends soon or a satellite is lost."""
+        is_usable = self.get_usable()[self.members[band]].all(axis=0)
+        is_lasting = (self.link_ends_s[band] > PLANNING_HORIZON_S) & is_usable[:-1] & is_usable[1:]
+        return np.where(is_lasting, self._ring_delays[band].max(axis=0), np.inf)
+
+    def get_route_delays(self, node: int) -> FloatArray:
+        """Return the delay over scheduled links from a satellite or a station to each satellite."""
+        roots = (
+            [(node, 0.0)]
+            if node < self.satellite_count
+            else self._contact_plan.get_station_links(node, self._time)
+        )
+        satellites = np.array([satellite for satellite, _ in roots], np.int64)
+        delays = np.array([delay_s for _, delay_s in roots], np.float64)
+        return search_tree(self._contact_plan.graph, self._link_delays, satellites, delays)[0].astype(
+            np.float64
+        )
+
+    def _get_bands(self, satellites: Iterable[int]) -> set[int]:
+        return {self.coordinates[satellite][0] for satellite in satellites if satellite in self.coordinates}
+
+    def _apply_failures(self) -> None:
+        self._is_stale = False
+        self._is_usable = np.ones(self.satellite_count, bool)
+        self._live_delays = self._ring_delays.copy()
+        lost = set(self._suspect_times)
+        for _, report in self._reports.values():
+            lost.update(report.silent_neighbors)
+            if report.failed_neighbors and report.satellite in self.coordinates:
+                band, ring, column = self.coordinates[report.satellite]
+                self._live_delays[band, ring, column : column + 1] = np.inf
+        self._is_usable[list(lost.intersection(self.coordinates))] = False

@@ -1,0 +1,294 @@
+"""The searches that arrange one band's lanes, as compiled pure functions.
+
+A column is one member of each ring, and link c joins the columns c and c + 1. A lane's home is the first
+column of the pair that it would use without failures. All costs share one unit: a stream whose tokens take
+the reference time costs 1. The cost grows exponentially with the token time, so its sum follows the tail.
+"""
+
+from typing import Any, Final
+
+import numpy as np
+from numpy.typing import NDArray
+
+from orbitmesh.jit import compile_cached
+from orbitmesh.orbit.geometry import FloatArray
+from orbitmesh.orbit.link_graph import IntArray
+
+Records = NDArray[Any]
+PRICING_DTYPE: Final = np.dtype(
+    [
+        ("layer_count", np.float64),
+        ("fixed_s", np.float64),  # The head and the hops of one token.
+        ("reference_s", np.float64),
+        ("first_delay_s", np.float64),  # With the next two fields, the axes of GroupModel.layer_times.
+        ("delay_step_s", np.float64),
+        ("context_step", np.float64),
+        ("board_price", np.float64),  # The cost of one more column in use.
+        ("mirror_count", np.int64),
+    ]
+)
+LANE_DTYPE: Final = np.dtype(
+    [("context", np.float64), ("stream_count", np.float64), ("remaining_s", np.float64), ("home", np.int64)]
+)
+ANY_HOME: Final = -1
+
+COST_SCALE: Final = 0.026
+"""A token time that is longer by this share of the reference costs e times as much."""
+MAX_EXPONENT: Final = 5.0
+"""Above it the cost is linear, so that every working group costs less than FORBIDDEN_COST."""
+FORBIDDEN_COST: Final = 1e6
+DETOUR_FACTOR: Final = 2.0
+"""How much longer a layer takes when a pair exchanges over the next ring."""
+CHANGE_COST: Final = 0.2
+"""The hysteresis: the cost of moving a home or a group by one column."""
+NO_FALLBACK_COST: Final = 1.5
+"""For each stream of a pair without an idle neighbor, whose failed link must wait for the scheduler."""
+POLE_COST: Final = 2.0
+"""For each stream of a lane whose link ends now, falling to 0 for one that lasts as long as the lane."""
+THIRD_AVAILABILITY: Final = 0.8
+"""The share of the time in which all links of a planned group of three work."""
+MAX_OPTION_COUNT: Final = 256
+
+# A home's options, in half columns. Two lanes can share the idle column between them.
+PAIR, GUARDED_BEFORE, GUARDED_AFTER, TRIPLE = range(4)
+_BEGIN_OFFSETS: Final = (0, -1, 0, 0)
+_END_OFFSETS: Final = (4, 4, 5, 6)
+
+
+@compile_cached
+def predict_layer_time(
+    pricing: Any, layer_times: FloatArray, size: int, delay_s: float, context: float
+) -> float:
+    """Interpolate layer_times. An infinite delay_s stands for a detour."""
+    table = layer_times[size - 2]
+    x = min(max((delay_s - pricing.first_delay_s) / pricing.delay_step_s, 0.0), table.shape[0] - 1.001)
+    y = min(context / pricing.context_step, table.shape[1] - 1.001)
+    i, j = int(x), int(y)
+    lower = table[i, j] + (y - j) * (table[i, j + 1] - table[i, j])
+    upper = table[i + 1, j] + (y - j) * (table[i + 1, j + 1] - table[i + 1, j])
+    return float(lower + (x - i) * (upper - lower)) * (1.0 if delay_s < np.inf else DETOUR_FACTOR)
+
+
+@compile_cached
+def _price_token(pricing: Any, layers_s: float) -> float:
+    exponent = ((layers_s + pricing.fixed_s) / pricing.reference_s - 1) / COST_SCALE
+    return float(np.exp(min(exponent, MAX_EXPONENT)) * (1 + max(exponent - MAX_EXPONENT, 0.0)))
+
+
+@compile_cached
+def _price_homes(
+    pricing: Any, layer_times: FloatArray, delays: FloatArray, link_ends_s: FloatArray, lane: Any
+) -> FloatArray:
+    """Return [first column, option]. delays is inf for a link that no plan should use."""
+    costs = np.full((len(delays), len(_END_OFFSETS)), np.inf)
+    for start in range(len(delays)):
+        if lane.home != ANY_HOME and abs(start - lane.home) > max(pricing.mirror_count, 1):
+            continue
+        layer_s = predict_layer_time(pricing, layer_times, 2, delays[start], lane.context)
+        pair_cost = lane.stream_count * _price_token(pricing, pricing.layer_count * layer_s)
+        extra_cost = lane.stream_count * POLE_COST * max(1 - link_ends_s[start] / lane.remaining_s, 0.0)
+        distance = 0 if lane.home == ANY_HOME else abs(start - lane.home)
+        cost = pair_cost + extra_cost + CHANGE_COST * distance
+        costs[start, PAIR] = cost + NO_FALLBACK_COST * lane.stream_count
+        if start > 0 and delays[start - 1] < np.inf:
+            costs[start, GUARDED_BEFORE] = cost
+        if start + 1 < len(delays) and delays[start + 1] < np.inf:
+            costs[start, GUARDED_AFTER] = cost
+            layer_s = predict_layer_time(
+                pricing, layer_times, 3, max(delays[start], delays[start + 1]), lane.context
+            )
+            gain = pair_cost - lane.stream_count * _price_token(pricing, pricing.layer_count * layer_s)
+            # The home may be either pair of the three.
+            saved_cost = CHANGE_COST if start < lane.home else 0.0
+            if delays[start] < np.inf and pricing.mirror_count:
+                costs[start, TRIPLE] = cost - saved_cost - THIRD_AVAILABILITY * gain + pricing.board_price
+    return costs
+
+
+@compile_cached
+def _solve_homes(
+    pricing: Any, layer_times: FloatArray, delays: FloatArray, link_ends_s: FloatArray, lanes: Records
+) -> tuple[FloatArray, FloatArray, FloatArray]:
+    """Return each lane's costs, and the least costs of the lanes before and from an index, by half column."""
+    width = 2 * len(delays) + 3
+    costs = np.empty((len(lanes), len(delays), len(_END_OFFSETS)))
+    before, after = np.full((len(lanes) + 1, width), np.inf), np.full((len(lanes) + 1, width), np.inf)
+    before[0], after[-1] = 0.0, 0.0
+    for index in range(len(lanes)):
+        costs[index] = _price_homes(pricing, layer_times, delays, link_ends_s, lanes[index])
+    for index in range(len(lanes)):
+        last = len(lanes) - 1 - index
+        for start in range(len(delays)):
+            for option in range(len(_END_OFFSETS)):
+                begin, end = 2 * start + _BEGIN_OFFSETS[option], 2 * start + _END_OFFSETS[option]
+                if begin >= 0 and end < width:
+                    cost = before[index, begin] + costs[index, start, option]
+                    before[index + 1, end] = min(before[index + 1, end], cost)
+                    cost = after[last + 1, end] + costs[last, start, option]
+                    after[last, begin] = min(after[last, begin], cost)
+        for edge in range(1, width):
+            before[index + 1, edge] = min(before[index + 1, edge], before[index + 1, edge - 1])
+            after[last, width - 1 - edge] = min(after[last, width - 1 - edge], after[last, width - edge])
+    return costs, before, after
+
+
+@compile_cached
+def _find_best_option(costs: FloatArray, before: FloatArray, after: FloatArray) -> tuple[float, int, int]:
+    """Return the least total cost, with the lane's first column and option."""
+    best = (np.inf, -1, -1)
+    for start in range(len(costs)):
+        for option in range(len(_END_OFFSETS)):
+            if costs[start, option] < np.inf:
+                begin, end = 2 * start + _BEGIN_OFFSETS[option], 2 * start + _END_OFFSETS[option]
+                cost = before[begin] + costs[start, option] + after[end]
+                if cost < best[0]:
+                    best = (cost, start, option)
+    return best
+
+
+@compile_cached
+def choose_homes(
+    pricings: Records, layer_times: FloatArray, delays: FloatArray, link_ends_s: FloatArray, lanes: Records
+) -> tuple[IntArray, FloatArray]:
+    """Return the best home of each lane, in order, and what the band would save without that lane."""
+    costs, before, after = _solve_homes(pricings[0], layer_times, delays, link_ends_s, lanes)
+    homes, savings, limit = np.empty(len(lanes), np.int64), np.empty(len(lanes)), np.zeros(before.shape[1])
+    for index in range(len(lanes)):
+        savings[index] = before[-1, -1] - (before[index] + after[index + 1]).min()
+        _, start, option = _find_best_option(costs[index], limit, after[index + 1])
+        if start < 0:
+            homes[index], savings[index] = lanes[index].home, np.inf
+        else:
+            homes[index] = start + (option == TRIPLE and start < lanes[index].home)
+            limit[: 2 * start + _END_OFFSETS[option]] = np.inf
+    return homes, savings
+
+
+@compile_cached
+def find_seat(
+    pricings: Records,
+    layer_times: FloatArray,
+    delays: FloatArray,
+    link_ends_s: FloatArray,
+    lanes: Records,
+    streams: Records,
+    seat_counts: IntArray,
+    column_costs: FloatArray,
+) -> tuple[float, int, int]:
+    """Return the least cost that streams[0] adds to the band, the lane's index, and a new lane's home.
+
+    seat_counts has each lane's free seats. column_costs adds to the cost of each home.
+    """
+    pricing, stream = pricings[0], streams[0]
+    _, before, after = _solve_homes(pricing, layer_times, delays, link_ends_s, lanes)
+    new_costs = _price_homes(pricing, layer_times, delays, link_ends_s, stream)
+    for start in range(len(delays)):
+        new_costs[start] += (
+            column_costs[start] + 2 * pricing.board_price if delays[start] < np.inf else np.inf
+        )
+    best = (np.inf, -1, ANY_HOME)
+    for index in range(len(lanes) + 1):
+        cost, start, _ = _find_best_option(new_costs, before[index], after[index])
+        if cost < best[0]:
+            best = (cost, index, start)
+        if index < len(lanes) and seat_counts[index] > 0 and delays[lanes[index].home] < np.inf:
+            joined = lanes[index : index + 1].copy()  # A record alone would not keep this array alive.
+            joined[0].context = max(joined[0].context, stream.context)
+            joined[0].remaining_s = max(joined[0].remaining_s, stream.remaining_s)
+            joined[0].stream_count += 1
+            costs = _price_homes(pricing, layer_times, delays, link_ends_s, joined[0])
+            cost = _find_best_option(costs, before[index], after[index + 1])[0] + column_costs[joined[0].home]
+            if cost < best[0]:
+                best = (cost, index, ANY_HOME)
+    return best[0] - before[-1, -1] if best[1] >= 0 else np.inf, best[1], best[2]
+
+
+@compile_cached
+def _list_options(
+    pricing: Any,
+    layer_times: FloatArray,
+    delays: FloatArray,
+    lane: Any,
+    has_rows: NDArray[np.bool_],
+    groups: IntArray,
+) -> tuple[IntArray, FloatArray]:
+    """Return the lane's cheapest choices of one group per ring, as [option, ring, first and end column]."""
+    ring_count, column_count = has_rows.shape
+    first = max(min(lane.home - pricing.mirror_count, groups[:, 0].min()), 0)
+    end = min(max(lane.home + 2 + pricing.mirror_count, groups[:, 1].max()), column_count)
+    spans = [(start, start + size) for size in (2, 3) for start in range(first, end - size + 1)]
+    times_s, penalties = np.empty((ring_count, len(spans))), np.zeros((ring_count, len(spans)))
+    for ring in range(ring_count):
+        for index, (start, stop) in enumerate(spans):
+            delay_s = delays[ring, start : stop - 1].max()
+            layer_s = predict_layer_time(pricing, layer_times, stop - start, delay_s, lane.context)
+            times_s[ring, index] = pricing.layer_count / ring_count * layer_s
+            is_forbidden = not has_rows[ring, start:stop].all() or (stop - start > 2 and delay_s == np.inf)
+            is_current = start == groups[ring, 0] and stop == groups[ring, 1]
+            home_distance = max(start - lane.home, lane.home + 2 - stop, 0)
+            penalties[ring, index] = (
+                is_forbidden * FORBIDDEN_COST
+                + (
+                    (stop - start - 2) * pricing.board_price
+                    + CHANGE_COST * (home_distance + (not is_current) / 2)
+                )
+                / ring_count
+            )
+    options = np.empty((len(spans) ** ring_count, ring_count, 2), np.int64)
+    costs = np.zeros(len(options))
+    for option in range(len(options)):
+        total_s = longest_s = 0.0
+        for ring in range(ring_count):
+            index = option // len(spans) ** ring % len(spans)
+            options[option, ring, 0], options[option, ring, 1] = spans[index]
+            total_s, longest_s = total_s + times_s[ring, index], max(longest_s, times_s[ring, index])
+            costs[option] += penalties[ring, index]
+        for ring in range(ring_count):
+            sender, receiver = options[option, ring - 1], options[option, ring]
+            total_s += max(sender[0] - receiver[0], receiver[1] - sender[1], 0) * pricing.first_delay_s
+        costs[option] += lane.stream_count * _price_token(
+            pricing, max(total_s, lane.stream_count * longest_s)
+        )
+    order = np.argsort(costs)[:MAX_OPTION_COUNT]
+    return options[order], costs[order]
+
+
+@compile_cached
+def choose_groups(
+    pricings: Records,
+    layer_times: FloatArray,
+    delays: FloatArray,
+    lanes: Records,
+    has_rows: NDArray[np.bool_],
+    groups: IntArray,
+) -> None:
+    """Replace groups [lane, ring, first and end column] by the cheapest that overlap least.
+
+    delays is [ring, link] with inf for a failed link, and has_rows is [lane, ring, column].
+    """
+    options = np.zeros((len(lanes), MAX_OPTION_COUNT, len(delays), 2), np.int64)
+    totals = np.full((len(lanes), MAX_OPTION_COUNT), np.inf)
+    predecessors, previous_count = np.zeros((len(lanes), MAX_OPTION_COUNT), np.int64), 0
+    for index in range(len(lanes)):
+        own, costs = _list_options(
+            pricings[0], layer_times, delays, lanes[index], has_rows[index], groups[index]
+        )
+        options[index, : len(own)] = own
+        for option in range(len(own)):
+            best_cost = np.inf if index else 0.0
+            for previous in range(previous_count):
+                cost = totals[index - 1, previous]
+                for ring in range(len(delays)):
+                    cost += (
+                        max(options[index - 1, previous, ring, 1] - own[option, ring, 0], 0)
+                        * FORBIDDEN_COST
+                        / 10
+                    )
+                if cost < best_cost:
+                    best_cost, predecessors[index, option] = cost, previous
+            totals[index, option] = best_cost + costs[option]
+        previous_count = len(own)
+    choice = totals[-1].argmin()
+    for index in range(len(lanes) - 1, -1, -1):
+        groups[index] = options[index, choice]
+        choice = predecessors[index, choice]

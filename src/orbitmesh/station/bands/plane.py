@@ -1,0 +1,100 @@
+"""A station's generations on the bands, and its conversation with the scheduler."""
+
+from collections.abc import Callable, Sequence
+
+from orbitmesh.protocol.band_messages import Placements, StationRequirements
+from orbitmesh.protocol.context import NodeContext
+from orbitmesh.protocol.environment import Environment
+from orbitmesh.routing.network import Network
+from orbitmesh.station.bands.generation import BandGeneration, BandServices
+from orbitmesh.station.bands.holder_set import RunDirectory
+from orbitmesh.station.bands.row_directory import RowDirectory
+from orbitmesh.station.bands.scheduler import get_row_limit
+from orbitmesh.station.bands.scheduler_host import SchedulerHost
+from orbitmesh.station.congestion_window import CongestionWindow
+from orbitmesh.station.generation_base import GenerationBase
+from orbitmesh.station.lane_run import get_row_capacity
+from orbitmesh.station.plan_directory import PlanDirectory
+from orbitmesh.station.prefix_index import PrefixIndex
+
+REPORT_DELAY_S = 0.02
+"""Changes within this time share one report to the scheduler."""
+
+
+class BandPlane:
+    def __init__(
+        self,
+        environment: Environment,
+        context: NodeContext,
+        network: Network,
+        directory: PlanDirectory,
+        prefixes: PrefixIndex,
+        window: CongestionWindow,
+        count_event: Callable[[str, int], None],
+    ) -> None:
+        plan = directory.lanes[0]
+        self.max_row_count = get_row_limit(context, plan)
+        self._environment = environment
+        self._network = network
+        self._row_count_limit = self.max_row_count * len(directory.lanes) * len(plan.stages[0].members)
+        self._host = SchedulerHost(environment, context, network, directory)
+        runs, rows = RunDirectory(environment, network), RowDirectory(network, prefixes, plan)
+        self._services = BandServices(
+            environment, context, network, directory, runs, rows, window, self._report_change, count_event
+        )
+        self._generations: dict[int, BandGeneration] = {}
+        self._suspects: set[int] = set()
+        self._is_report_due = False
+        self._free_seat_count = 1
+        network.subscribe(Placements, self._handle_placements)
+
+    def try_start(self, generation: GenerationBase) -> bool:
+        assert isinstance(generation, BandGeneration)
+        if self._free_seat_count <= 0 and not generation.has_output:
+            return False
+        self._free_seat_count -= 1
+        generation.start(self._services)
+        self._generations[generation.key] = generation
+        self._report_change(())
+        return True
+
+    def run_tick(self, is_congested: bool) -> None:
+        """The scheduler does the periodic work."""
+
+    def get_epochs_in_use(self) -> set[tuple[int, int]]:
+        now = self._environment.now
+        return {key for item in self._list_running() for key, time in item.epoch_times.items() if time > now}
+
+    def get_kv_usage(self) -> float:
+        """Return the share of the fleet's KV memory that this station's streams have reserved."""
+        holder_count = 2 + 2 * self._services.context.scenario.service.mirror_count
+        return (
+            holder_count
+            * sum(get_row_capacity(item.request) for item in self._list_running())
+            / self._row_count_limit
+        )
+
+    def _list_running(self) -> list[BandGeneration]:
+        return [generation for generation in self._generations.values() if not generation.is_stopped]
+
+    def _handle_placements(self, station: int, message: Placements) -> None:
+        if station != self._host.leader:
+            return
+        self._free_seat_count = message.free_seat_count
+        for key, placement in message.placements.items():
+            if (generation := self._generations.get(key)) and not generation.is_stopped:
+                generation.handle_placement(placement)
+        self._report_change(())
+
+    def _report_change(self, suspects: Sequence[int]) -> None:
+        self._suspects.update(suspects)
+        if not self._is_report_due:
+            self._is_report_due = True
+            self._environment.call_at(self._environment.now + REPORT_DELAY_S, self._send_requirements)
+
+    def _send_requirements(self) -> None:
+        self._generations = {generation.key: generation for generation in self._list_running()}
+        streams = [generation.get_requirements() for generation in self._generations.values()]
+        self._network.send(self._host.leader, StationRequirements(streams, tuple(sorted(self._suspects))))
+        self._suspects.clear()
+        self._is_report_due = False

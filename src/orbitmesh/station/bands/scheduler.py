@@ -1,0 +1,298 @@
+"""Places every station's streams on lanes and their prompts on workers. It has no I/O and only soft state."""
+
+from collections.abc import Container, Mapping
+from random import Random
+
+import numpy as np
+
+from orbitmesh.orbit.geometry import FloatArray
+from orbitmesh.placement.plan import LanePlan
+from orbitmesh.protocol.band_messages import LinkReport, Placement, StationRequirements, StreamRequirements
+from orbitmesh.protocol.context import NodeContext
+from orbitmesh.station.bands.band_lanes import BandLanes, ScheduledLane, ScheduledStream
+from orbitmesh.station.bands.fleet_view import FleetView
+from orbitmesh.station.bands.lane_search import ANY_HOME, PRICING_DTYPE
+from orbitmesh.station.bands.worker_choice import WorkerChooser
+
+STATION_COST_PER_S = 3.0
+"""The cost of the route delay between a lane and its station. A long route has more changing detours."""
+COPY_COST_PER_ROW_S = 0.012
+"""The cost of copying one position's rows over one second of route delay."""
+MOVE_GAIN = 12.0
+"""A stream moves to another lane, which costs it one long gap, only to save this cost."""
+FULL_PRICE_LOAD = 0.6
+"""The share of the boards in lanes at which an idle one costs service.spare_price. Below it, less."""
+MIRROR_MEMORY_SHARE = 0.9
+"""Mirrors leave the rest of the KV memory to new members and to prefill."""
+MIRROR_IDLE_SHARE = 0.8
+"""A lane may take a mirror's board at any time, so prefill prefers others."""
+MAX_PREFILL_BACKLOG_S = 15.0
+"""No seat is offered while the idle boards need longer than this for the admitted prompts."""
+
+
+class BandScheduler:
+    def __init__(
+        self,
+        context: NodeContext,
+        plans: Mapping[int, LanePlan],
+        closed_bands: Container[int],
+        random: Random,
+        now: float,
+    ) -> None:
+        assert context.group_model is not None
+        model, service = context.group_model, context.scenario.service
+        self.view = FleetView(context.contact_plan, plans, now)
+        self._context = context
+        self._plan = plans[0]
+        self._closed_bands = closed_bands
+        self._random = random
+        self._ring_count = len(self._plan.stages)
+        self._row_limit = get_row_limit(context, self._plan)
+        axes = (model.delays[0], model.delays[1] - model.delays[0], model.context_step)
+        times = (context.model.shape.layer_count, model.get_fixed_time(), model.get_typical_token_time())
+        self._pricings = np.array([(*times, *axes, 0.0, service.mirror_count)], PRICING_DTYPE)
+        self._bands = [BandLanes(band, self.view, model, self._pricings) for band in range(len(plans))]
+        self._streams: dict[int, dict[int, ScheduledStream]] = {}
+        """By station and key."""
+        self._pinned_rows = np.zeros(self.view.satellite_count, np.int64)
+        self._stale_homes: set[int] = set()
+        self._stale_groups: set[int] = set()
+        self._next_band = 0
+        self.free_seat_count = 0
+
+    def record_links(self, report: LinkReport, now: float) -> None:
+        bands = self.view.record_report(report, now)
+        self._stale_groups |= bands
+        if report.silent_neighbors:
+            self._stale_homes |= bands
+
+    def record_requirements(self, station: int, message: StationRequirements, now: float) -> None:
+        """Replace the station's streams."""
+        if message.suspects:
+            self._stale_homes |= self.view.record_suspects(message.suspects, now)
+        streams = self._streams.setdefault(station, {})
+        for key in streams.keys() - {requirements.key for requirements in message.streams}:
+            stream = streams.pop(key)
+            for lane in (stream.lane, stream.next_lane):
+                self._leave_lane(stream, lane)
+            self._set_holders(stream, set())
+        for requirements in message.streams:
+            if (known := streams.get(requirements.key)) is None:
+                streams[requirements.key] = self._adopt_stream(station, requirements)
+                continue
+            if requirements.ready_holders != known.requirements.ready_holders:
+                self._stale_groups.update(lane.band for lane in (known.lane, known.next_lane) if lane)
+            known.requirements = requirements
+
+    def review_band(self) -> None:
+        """Have the next call of schedule rearrange the next band in turn, and move streams off a bad lane."""
+        self._next_band = (self._next_band + 1) % len(self._bands)
+        band = self._bands[self._next_band]
+        band.update_homes()
+        self._stale_groups.add(self._next_band)
+        is_closed = self._next_band in self._closed_bands
+        for lane in sorted(band.lanes, key=lambda lane: -lane.saving / len(lane.streams)):
+            saving = np.inf if is_closed else lane.saving / len(lane.streams)
+            leaving = [stream for stream in lane.streams if stream.next_lane is None and saving > MOVE_GAIN]
+            if sum(self._seat_stream(stream, saving - MOVE_GAIN) for stream in leaving) and not is_closed:
+                break
+
+    def schedule(self) -> None:
+        """Bring every stream's placement up to date."""
+        streams = [stream for streams in self._streams.values() for stream in streams.values()]
+        load = 2 * sum(len(band.lanes) for band in self._bands) / self.view.members[:, 0].size
+        self._pricings["board_price"] = (
+            self._context.scenario.service.spare_price * (load / FULL_PRICE_LOAD) ** 2
+        )
+        waiting = sorted(
+            (item for item in streams if item.lane is None), key=lambda item: not item.requirements.is_resume
+        )
+        is_full = not all(self._seat_stream(stream, np.inf) for stream in waiting)
+        for stream in streams:
+            if stream.next_lane:
+                self._finish_move(stream)
+        for index in sorted(self._stale_homes | self._stale_groups):
+            band = self._bands[index]
+            if index in self._stale_homes:
+                band.update_homes()
+            band.update_groups()
+            for lane in band.lanes:
+                for stream in lane.streams:
+                    self._update_holders(stream)
+        self._stale_homes, self._stale_groups = set(), set()
+        idle_shares = self._get_idle_shares()
+        self._update_workers([stream for stream in streams if stream.lane], idle_shares)
+        self.free_seat_count = 0 if is_full else self._count_free_seats(streams, idle_shares)
+
+    def get_placements(self, station: int) -> dict[int, Placement]:
+        """Return those that differ from what the station last said that it has."""
+        streams = self._streams.get(station, {})
+        return {
+            key: stream.placement
+            for key, stream in streams.items()
+            if stream.placement and stream.placement != stream.requirements.placement
+        }
+
+    def _adopt_stream(self, station: int, requirements: StreamRequirements) -> ScheduledStream:
+        """Continue with the lane and the workers that an earlier scheduler chose, if the lane has a seat."""
+        stream, placement = ScheduledStream(station, requirements), requirements.placement
+        if placement is None:
+            return stream
+        stream.workers, stream.job_number = placement.workers, placement.job_number
+        band = self._bands[placement.lane.band]
+        lane = next((lane for lane in band.lanes if lane.lane_id == placement.lane.lane_id), None)
+        if lane is None:
+            columns = [self.view.coordinates[group[0]][2] for group in placement.lane.groups]
+            spans = [
+                (first, first + len(group))
+                for first, group in zip(columns, placement.lane.groups, strict=True)
+            ]
+            lane = ScheduledLane(placement.lane.lane_id, placement.lane.band, columns[0], spans)
+            band.lanes = sorted([*band.lanes, lane], key=lambda lane: lane.home)
+        if len(lane.streams) < self._ring_count:
+            stream.lane = lane
+            lane.streams.append(stream)
+            self._stale_homes.add(lane.band)
+        return stream
+
+    def _seat_stream(self, stream: ScheduledStream, max_cost: float) -> bool:
+        """Give the stream its cheapest seat, as its lane or its next one, if that costs under max_cost."""
+        requirements = stream.requirements
+        costs = STATION_COST_PER_S * np.minimum(self.view.get_route_delays(stream.station), 1.0)
+        anchor = (
+            stream.lane.message.groups[0][0] if stream.lane and stream.lane.message else requirements.anchor
+        )
+        if anchor in self.view.coordinates:
+            row_count = requirements.context_length - requirements.prefill_count
+            costs += COPY_COST_PER_ROW_S * row_count * np.minimum(self.view.get_route_delays(anchor), 1.0)
+        costs[self._pinned_rows + requirements.row_capacity > self._row_limit] = np.inf
+        column_costs = costs[self.view.members].max(axis=1)
+        column_costs = np.maximum(column_costs[:, :-1], column_costs[:, 1:])
+        (cost, index, home), band = min(
+            (
+                (lanes.find_seat(stream, column_costs[band]), band)
+                for band, lanes in enumerate(self._bands)
+                if band not in self._closed_bands
+            ),
+            default=((np.inf, 0, 0), 0),
+        )
+        if not cost < max_cost:
+            return False
+        lanes = self._bands[band].lanes
+        if home != ANY_HOME:
+            lanes.insert(
+                index,
+                ScheduledLane(
+                    self._random.getrandbits(31), band, home, [(home, home + 2)] * self._ring_count
+                ),
+            )
+        lanes[index].streams.append(stream)
+        if stream.lane and requirements.ready_holders is not None:
+            stream.next_lane = lanes[index]
+        else:
+            self._leave_lane(stream, stream.lane)
+            stream.lane = next(lane for lane in lanes if stream in lane.streams)
+        self._bands[band].update_homes()
+        self._stale_groups.add(band)
+        return True
+
+    def _finish_move(self, stream: ScheduledStream) -> None:
+        lane, ready_holders = stream.next_lane, stream.requirements.ready_holders
+        assert lane is not None
+        members = {member for group in lane.message.groups for member in group} if lane.message else None
+        if ready_holders is None or (members and lane.is_vacant and members.issubset(ready_holders)):
+            self._leave_lane(stream, stream.lane)
+            stream.lane, stream.next_lane = lane, None
+            self._stale_groups.add(lane.band)
+
+    def _leave_lane(self, stream: ScheduledStream, lane: ScheduledLane | None) -> None:
+        if lane is not None:
+            lane.streams.remove(stream)
+            if not lane.streams:
+                self._bands[lane.band].lanes.remove(lane)
+            self._stale_groups.add(lane.band)
+
+    def _update_holders(self, stream: ScheduledStream) -> None:
+        """Members always hold the rows, and a mirror does if it has the memory or has them already."""
+        holders, is_usable = set(), self.view.get_usable()
+        limit = MIRROR_MEMORY_SHARE * self._row_limit - stream.requirements.row_capacity
+        for lane in filter(None, (stream.lane, stream.next_lane)):
+            member_count = sum(end - first for first, end in lane.spans)
+            for index, satellite in enumerate(self._bands[lane.band].list_window(lane)):
+                has_room = satellite in stream.holders or self._pinned_rows[satellite] <= limit
+                if index < member_count or (has_room and is_usable[satellite]):
+                    holders.add(satellite)
+        self._set_holders(stream, holders)
+        self._update_placement(stream)
+
+    def _set_holders(self, stream: ScheduledStream, holders: set[int]) -> None:
+        for satellite in holders ^ stream.holders:
+            self._pinned_rows[satellite] += stream.requirements.row_capacity * (
+                1 if satellite in holders else -1
+            )
+        stream.holders = holders
+
+    def _update_placement(self, stream: ScheduledStream) -> None:
+        if stream.lane and stream.lane.message:
+            holders: list[list[int]] = [[] for _ in range(self._ring_count)]
+            for satellite in sorted(stream.holders):
+                holders[self.view.coordinates[satellite][1]].append(satellite)
+            stream.placement = Placement(
+                stream.lane.message,
+                tuple(map(tuple, holders)),
+                stream.workers,
+                stream.job_number,
+                stream.lane.is_vacant,
+            )
+
+    def _get_idle_shares(self) -> FloatArray:
+        idle_shares = np.where(self._pinned_rows > 0, MIRROR_IDLE_SHARE, 1.0)
+        for band in self._bands:
+            for lane in band.lanes:
+                share = MIRROR_IDLE_SHARE * (1 - len(lane.streams) / self._ring_count)
+                for group in lane.message.groups if lane.message else ():
+                    for member in group:
+                        idle_shares[member] = share
+        return idle_shares
+
+    def _update_workers(self, streams: list[ScheduledStream], idle_shares: FloatArray) -> None:
+        for stream in streams:
+            requirements = stream.requirements
+            if stream.workers and (
+                not requirements.prefill_count or requirements.job_number != stream.job_number
+            ):
+                stream.workers = ()
+                self._update_placement(stream)
+        streams = [stream for stream in streams if stream.requirements.prefill_count]
+        jobs = [(stream.workers, stream.requirements.prefill_count) for stream in streams if stream.workers]
+        chooser = WorkerChooser(self.view, self._plan, idle_shares, jobs)
+        for stream in streams:
+            requirements = stream.requirements
+            if stream.workers:
+                stream.workers = chooser.replace_workers(stream.workers, requirements.prefill_count)
+            else:
+                origin = min(stream.holders)
+                stream.workers = chooser.choose_workers(requirements.prefill_count, origin)
+                stream.job_number = requirements.job_number
+            self._update_placement(stream)
+
+    def _count_free_seats(self, streams: list[ScheduledStream], idle_shares: FloatArray) -> int:
+        position_s = self._context.costs.get_duration(self._context.costs.get_attention_work(0, 1))
+        position_s += self._context.costs.shape.top_k * self._context.costs.get_duration(
+            self._context.costs.get_expert_work(1)
+        )
+        backlog_s = (
+            sum(item.requirements.prefill_count for item in streams)
+            * position_s
+            * self._context.costs.shape.layer_count
+        )
+        if backlog_s > MAX_PREFILL_BACKLOG_S * idle_shares[self.view.members].sum():
+            return 0
+        link_count = int((self.view.link_ends_s > 0).sum())
+        return max((link_count + len(self._bands)) // 2 * self._ring_count - len(streams), 1)
+
+
+def get_row_limit(context: NodeContext, plan: LanePlan) -> int:
+    """Return the number of positions whose rows fit a member's KV memory."""
+    layer_count = max(len(plan.get_attention_layers(stage)) for stage in plan.stages)
+    return context.costs.kv_capacity_bytes // (layer_count * context.costs.kv_row_bytes)

@@ -1,0 +1,106 @@
+"""Runs the scheduler on one station: the last one that can. Losing it, or having two, costs only time."""
+
+import math
+
+from orbitmesh.protocol.band_messages import LinkReport, Placements, StationRequirements
+from orbitmesh.protocol.context import NodeContext
+from orbitmesh.protocol.environment import Environment
+from orbitmesh.routing.network import Network
+from orbitmesh.station.bands.fleet_view import REFRESH_INTERVAL_S
+from orbitmesh.station.bands.scheduler import BandScheduler
+from orbitmesh.station.plan_directory import PlanDirectory
+
+HEARTBEAT_INTERVAL_S = 0.5
+"""The scheduler sends Placements to every station this often, and each station answers."""
+LEADER_TIMEOUT_S = 3 * HEARTBEAT_INTERVAL_S
+STATION_TIMEOUT_S = 10.0
+"""A station that is silent for this long loses its seats."""
+BATCH_DELAY_S = 0.02
+"""The link reports of one snapshot arrive over several times this, and those within it share one search."""
+REVIEW_INTERVAL_S = 4.0
+"""Each band is rearranged this often."""
+
+
+class SchedulerHost:
+    def __init__(
+        self, environment: Environment, context: NodeContext, network: Network, directory: PlanDirectory
+    ) -> None:
+        self._environment = environment
+        self._context = context
+        self._network = network
+        self._directory = directory
+        self._scheduler: BandScheduler | None = None
+        self._leader, self._leader_time = environment.node_id, -math.inf
+        self._start_time = self._refresh_time = self._review_time = environment.now
+        self._station_times: dict[int, float] = {}
+        self._sent_placements: dict[int, Placements] = {}
+        self._is_scheduled = False
+        network.subscribe(Placements, self._record_leader)
+        network.subscribe(LinkReport, self._handle_link_report)
+        network.subscribe(StationRequirements, self._handle_requirements)
+        self._send_heartbeats()
+
+    @property
+    def leader(self) -> int:
+        is_heard = self._environment.now < self._leader_time + LEADER_TIMEOUT_S
+        return self._leader if is_heard else self._environment.node_id
+
+    def _record_leader(self, station: int, _message: Placements) -> None:
+        if station >= self.leader and station != self._environment.node_id:
+            self._leader, self._leader_time, self._scheduler = station, self._environment.now, None
+
+    def _handle_link_report(self, sender: int, report: LinkReport) -> None:
+        if self._scheduler:
+            self._scheduler.record_links(report, self._environment.now)
+            self._request_schedule(BATCH_DELAY_S)
+        elif sender == report.satellite:
+            self._network.send(self.leader, report)
+
+    def _handle_requirements(self, station: int, message: StationRequirements) -> None:
+        if self._scheduler:
+            self._station_times[station] = self._environment.now
+            self._sent_placements.pop(station, None)
+            self._scheduler.record_requirements(station, message, self._environment.now)
+            self._request_schedule(BATCH_DELAY_S)
+
+    def _send_heartbeats(self) -> None:
+        environment, now = self._environment, self._environment.now
+        environment.call_at(now + HEARTBEAT_INTERVAL_S, self._send_heartbeats)
+        if self.leader != environment.node_id:
+            return
+        if self._scheduler is None:
+            self._scheduler = BandScheduler(
+                self._context, self._directory.lanes, self._directory.draining_lanes, environment.random, now
+            )
+            self._start_time = self._refresh_time = self._review_time = now
+        if now >= self._refresh_time + REFRESH_INTERVAL_S - HEARTBEAT_INTERVAL_S / 2:
+            self._refresh_time = now
+            self._scheduler.view.refresh_links(now)
+        for station in [key for key, time in self._station_times.items() if now > time + STATION_TIMEOUT_S]:
+            del self._station_times[station]
+            self._scheduler.record_requirements(station, StationRequirements([], ()), now)
+        for station in self._context.nodes.stations:
+            self._network.send(station, Placements({}, self._scheduler.free_seat_count))
+
+    def _request_schedule(self, delay_s: float) -> None:
+        if not self._is_scheduled:
+            self._is_scheduled = True
+            # A new scheduler first hears of all the lanes that exist.
+            time = max(self._environment.now + delay_s, self._start_time + HEARTBEAT_INTERVAL_S / 2)
+            self._environment.call_at(time, self._run_scheduler)
+
+    def _run_scheduler(self) -> None:
+        self._is_scheduled, now = False, self._environment.now
+        if (scheduler := self._scheduler) is None:
+            return
+        review_s = REVIEW_INTERVAL_S / len(self._directory.lanes)
+        self._review_time = max(self._review_time, now - REVIEW_INTERVAL_S)
+        while self._review_time + review_s <= now:
+            self._review_time += review_s
+            scheduler.review_band()
+        scheduler.schedule()
+        for station in self._station_times:
+            message = Placements(scheduler.get_placements(station), scheduler.free_seat_count)
+            if message.placements and message != self._sent_placements.get(station):
+                self._sent_placements[station] = message
+                self._network.send(station, message)

@@ -1,0 +1,102 @@
+"""What a generation does in every layout: the order of its tokens, its credit, and how it ends."""
+
+from abc import ABC, abstractmethod
+from collections.abc import Collection, Sequence
+
+from orbitmesh.protocol.streams import ErrorCode, GenerationListener, StreamError, StreamRequest, Token
+from orbitmesh.station.lane_run import get_row_capacity
+from orbitmesh.station.prefill_progress import PrefillProgressFilter
+from orbitmesh.station.stall_detector import PROGRESS_TIMEOUT_S, StallDetector
+from orbitmesh.station.token_sequence import TokenSequence
+
+RUN_AHEAD_TOKEN_COUNT = 24
+CREDIT_STEP = 10
+
+
+class GenerationBase(ABC):
+    def __init__(
+        self,
+        stream_id: str,
+        request: StreamRequest,
+        generated_token_ids: Sequence[int],
+        listener: GenerationListener,
+    ) -> None:
+        self.stream_id = stream_id
+        self.request = request
+        self._sequence = TokenSequence(request, generated_token_ids)
+        self.token_ids = self._sequence.token_ids
+        self.is_stopped = False
+        self.progress = PrefillProgressFilter()
+        self._listener = listener
+        self._stalls = StallDetector()
+
+    @property
+    def has_output(self) -> bool:
+        return len(self.token_ids) > len(self.request.prompt_token_ids)
+
+    @abstractmethod
+    def confirm_saved(self, token_count: int) -> None: ...
+
+    @abstractmethod
+    def follow_epoch(self) -> None:
+        """Use the latest committed plan from a later token on."""
+
+    @abstractmethod
+    def needs_recovery(self, extension_s: float) -> bool:
+        """Return whether there is no run, or the run has been stalled for extension_s."""
+
+    @abstractmethod
+    def check_deadlines(self, may_restart: bool) -> None: ...
+
+    @abstractmethod
+    def _release_rows(self) -> None:
+        """Close the runs, and remember where the rows stay cached."""
+
+    def stop(self) -> None:
+        if not self.is_stopped:
+            self.is_stopped = True
+            self._release_rows()
+
+    def fail(self, code: ErrorCode, message: str) -> None:
+        self.stop()
+        self._listener.handle_failed(StreamError(code, message))
+
+    def refuse_if_oversized(self, max_row_count: int) -> bool:
+        """Fail for good, and return True, if the stream's KV rows would not even fit in an idle lane."""
+        row_count = get_row_capacity(self.request)
+        if row_count > max_row_count:
+            self.fail(
+                "context_length_exceeded",
+                f"The stream needs {row_count} KV rows, and board.kv_memory_mb allows {max_row_count}. "
+                "Start a shorter stream.",
+            )
+        return row_count > max_row_count
+
+    def _fail_if_prefill_stalled(self, now: float) -> bool:
+        is_stalled = self._stalls.has_prefill_timed_out(now)
+        if is_stalled:
+            self.fail("generation_stalled", f"Prefill made no progress for {PROGRESS_TIMEOUT_S} s.")
+        return is_stalled
+
+    def _get_credit_limit(self) -> int:
+        return min(self._sequence.saved_length + RUN_AHEAD_TOKEN_COUNT, get_row_capacity(self.request))
+
+    def _is_credit_due(self, end_position: int) -> bool:
+        """Return whether a run that may start passes below end_position should get a higher limit now."""
+        limit = self._get_credit_limit()
+        return limit - end_position >= CREDIT_STEP or end_position < limit == get_row_capacity(self.request)
+
+    def _receive_token(self, token: Token, now: float, eos_token_ids: Collection[int]) -> bool:
+        """Pass on the tokens that are next, and return whether there were any and the stream continues."""
+        if token.sequence_number < len(self.token_ids):
+            return False
+        self._sequence.buffer_token(token)
+        if token.sequence_number > len(self.token_ids):
+            self._stalls.expect_missing_token(now)
+            return False
+        self._stalls.record_token(now)
+        while not self.is_stopped and (next_token := self._sequence.append_next_token()):
+            if self._sequence.is_last_token(next_token, eos_token_ids):
+                self.stop()
+            self._listener.handle_generated(next_token)
+        return not self.is_stopped

@@ -1,0 +1,70 @@
+"""A station's generations on fixed lanes, which it chooses by itself."""
+
+from collections import deque
+from collections.abc import Callable
+
+from orbitmesh.protocol.context import NodeContext
+from orbitmesh.protocol.environment import Environment
+from orbitmesh.routing.network import Network
+from orbitmesh.station.congestion_window import CongestionWindow
+from orbitmesh.station.generation import Generation, GenerationServices
+from orbitmesh.station.generation_base import GenerationBase
+from orbitmesh.station.lane_chooser import LaneChooser
+from orbitmesh.station.lane_loads import RESERVED_ROWS, LoadTable
+from orbitmesh.station.lane_outlook import LaneOutlook
+from orbitmesh.station.lane_run import RunRegistry
+from orbitmesh.station.plan_directory import PlanDirectory
+from orbitmesh.station.prefix_index import PrefixIndex
+
+MIGRATION_CHECKS_PER_TICK = 6
+
+
+class LanePlane:
+    def __init__(
+        self,
+        environment: Environment,
+        context: NodeContext,
+        network: Network,
+        directory: PlanDirectory,
+        prefixes: PrefixIndex,
+        window: CongestionWindow,
+        count_event: Callable[[str, int], None],
+    ) -> None:
+        outlook = LaneOutlook(environment, context, network, directory.lanes)
+        loads = LoadTable(environment, network, len(directory.lanes))
+        self._chooser = LaneChooser(environment, context, outlook, loads, directory.draining_lanes)
+        self._registry = RunRegistry(environment, network)
+        self._services = GenerationServices(
+            environment, context, directory, self._chooser, prefixes, self._registry, window, count_event
+        )
+        self._running: deque[Generation] = deque()
+
+    @property
+    def max_row_count(self) -> int:
+        return int(self._chooser.outlook.row_capacity.max())
+
+    def try_start(self, generation: GenerationBase) -> bool:
+        assert isinstance(generation, Generation)
+        if not self._chooser.can_admit(generation.locate_rows(self._services), generation.has_output):
+            return False
+        self._running.append(generation)
+        generation.start(self._services)
+        return True
+
+    def run_tick(self, is_congested: bool) -> None:
+        """Follow the forecasts, and start at most one move."""
+        self._chooser.outlook.refresh_lanes()
+        self._running = deque(generation for generation in self._running if not generation.is_stopped)
+        moving_count = sum(generation.is_moving for generation in self._running)
+        for _ in range(0 if is_congested else min(MIGRATION_CHECKS_PER_TICK, len(self._running))):
+            self._running.rotate()
+            if self._running[0].consider_migration(moving_count / len(self._running)):
+                break
+
+    def get_epochs_in_use(self) -> set[tuple[int, int]]:
+        return {(run.plan.lane, epoch) for run in self._registry.runs.values() for epoch in run.epochs}
+
+    def get_kv_usage(self) -> float:
+        return float(
+            self._chooser.loads.total[:, RESERVED_ROWS].sum() / self._chooser.outlook.row_capacity.sum()
+        )
