@@ -23,6 +23,7 @@ from orbitmesh.runtime.logs import configure_logging
 from orbitmesh.runtime.node_programs import START_POLL_INTERVAL_S, NodePrograms
 from orbitmesh.runtime.options import LaunchOptions
 from orbitmesh.runtime.ports import HostPorts
+from orbitmesh.runtime.priorities import SatellitePriority
 from orbitmesh.runtime.shared_memory import SharedMemory
 from orbitmesh.runtime.state_directory import StateDirectory
 from orbitmesh.scenario.settings import Scenario
@@ -94,6 +95,7 @@ class Launcher:
             self._start_cluster(),
             self._follow_store(),
             self._sample_counters(),
+            self._adjust_priorities(),
             self._programs.store.maintain_store(),
         ]
         try:
@@ -190,6 +192,17 @@ class Launcher:
             if str(error) != self._cluster.store_error:
                 logger.error("%s", error)
         self._cluster.store_error = str(error)
+
+    async def _adjust_priorities(self) -> None:
+        """The start saturates any host briefly, and is ignored because a niceness may be irreversible."""
+        while self._cluster.ready_time is None:
+            await asyncio.sleep(POLL_INTERVAL_S)
+        shared, satellites = self._programs.shared, self._cluster.deployment.context.nodes.satellites
+        priority = SatellitePriority(shared.get_lateness_histogram())
+        while True:
+            await asyncio.sleep(SAMPLE_INTERVAL_S)
+            pids = [pid for node in satellites if (pid := shared.pids[node])]
+            priority.update_niceness(shared.get_lateness_histogram(), pids)
 
     async def _sample_counters(self) -> None:
         while True:

@@ -26,8 +26,6 @@ from orbitmesh.station.node import Station
 
 START_POLL_INTERVAL_S = 0.25
 LISTEN_BACKLOG = 2048
-SATELLITE_NICENESS = 12
-"""On a saturated host, a station with an equal share of CPU could not send tokens or errors in time."""
 
 
 @dataclass(frozen=True)
@@ -61,7 +59,6 @@ class NodePrograms:
         self.shared.statuses.write_value(node, NodeStatus("starting", os.getpid()))
         self._wait_for_start()
         if node in nodes.satellites:
-            os.nice(SATELLITE_NICENESS)
             driver = ProcessDriver(node, self.deployment, self.shared, endpoint, disk)
             driver.run_event_loop()
         else:
