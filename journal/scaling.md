@@ -55,6 +55,8 @@ less than linearly with satellites. Every controller receives every report, whic
 
 ## Still open
 
+Traffic and lateness between hosts are in [host-transport.md](host-transport.md).
+
 - **A satellite's route tree covers the whole shell,** so the fleet's routing cost is quadratic. A periodic report,
   which builds one tree, took 0.5, 0.7 and 3.6 ms at 256, 1,056 and 4,224 satellites. That is nothing for one board,
   but an emulating host pays it for every satellite. With 100 sessions, the satellites' CPU time per token was 26 ms
