@@ -50,7 +50,7 @@ def test_sharded_forecast_counts_exchanges_and_polar_stages() -> None:
 
 
 def test_forecast_ranks_the_placements() -> None:
-    inputs = create_inputs("lumara")
+    inputs = create_inputs("lumara", "service.layout=lanes")
     forecaster = LaneForecaster(inputs.contact_plan, inputs.costs, inputs.activations)
     placements = ("mesh", "pipeline", "spacemoe", "random")
     times = [forecaster.estimate_lane(inputs.create_plan(name)[0], 0.0).token_time_s for name in placements]

@@ -52,3 +52,21 @@ def test_token_time_percentiles_rise_with_link_failures(tiny_model_directory: Pa
 def test_unknown_lane_is_a_usage_error(tiny_model_directory: Path) -> None:
     with pytest.raises(UsageError, match="--lane 999 does not exist"):
         run_command(tiny_model_directory, "--lane=999")
+
+
+def test_bands_are_explained_with_their_rings_and_times(tiny_model_directory: Path) -> None:
+    arguments = ("--set=service.ring_count=3", "--set=board.weight_memory_mb=600", "--band=1")
+    report = json.loads(run_command(tiny_model_directory, "--json", *arguments))
+    assert (report["layout"], len(report["lanes"])) == ("bands", 10)
+    assert report["max_weight_mb"] == max(report["lanes"][0]["weight_mb"].values()) <= 600
+    failures, (pair, triple, *_) = report["with_failures"], report["group_forecasts"]
+    assert triple["token_time_s"] < pair["token_time_s"] < failures["p99_token_time_s"]
+    assert failures["p50_token_time_s"] == pytest.approx(pair["token_time_s"], rel=0.05)
+    output = run_command(tiny_model_directory, *arguments)
+    for expected in (
+        "bands, because the scenario sets service.ring_count = 3",
+        "sat-00-03 to sat-03-03",
+        "embedding, head",
+        f"p99 {failures['p99_token_time_s'] * 1e3:.0f} ms",
+    ):
+        assert expected in output

@@ -28,7 +28,7 @@ def get_extent(lane: LanePlan) -> tuple[int, int]:
 
 
 def test_slow_boards_get_sharded_rectangles_with_single_hops() -> None:
-    inputs = create_inputs("lumara")
+    inputs = create_inputs("lumara", "service.layout=lanes")
     plan = inputs.create_plan()
     inputs.check_plan(plan)
     assert len({member for lane in plan for member in lane.stage_indexes}) == 1024

@@ -6,31 +6,22 @@ from orbitmesh.errors import UsageError
 from orbitmesh.orbit.contact_plan import ContactPlan
 from orbitmesh.orbit.link_graph import IntArray
 from orbitmesh.placement.backups import BackupFinder, has_stale_backups
-from orbitmesh.placement.bands.planner import (
-    create_bands,
-    create_group_model,
-    find_band_obstacle,
-    has_enough_spares,
-)
 from orbitmesh.placement.forecast import LaneForecaster
 from orbitmesh.placement.frames import check_messages_fit
 from orbitmesh.placement.grid import ShellGrid
+from orbitmesh.placement.layout_choice import choose_layout
 from orbitmesh.placement.memory import check_blocks_fit, fits_during_move
 from orbitmesh.placement.mesh import LanePlanner
 from orbitmesh.placement.plan import LanePlan, Plan
 from orbitmesh.placement.rebalance import ExpertMover, can_move_experts, is_returning_home
 from orbitmesh.placement.repair import LaneRepair, needs_repair
 from orbitmesh.placement.single_lane import SingleLanePlanner
-from orbitmesh.placement.step_times import StepTimes
 from orbitmesh.scenario.costs import CostModel
 from orbitmesh.scenario.settings import Scenario
 
 __all__ = ["PLACEMENTS", "create_plan", "fits_during_move", "revise_lane"]
 
 PLACEMENTS = ("mesh", "pipeline", "spacemoe", "random")
-MAX_BAND_TIME_SHARE = 0.75
-"""A pair that needs more of one board's token time than this is limited by its link. It then gains less than
-the boards that it wastes would give to unsharded lanes."""
 
 
 def create_plan(
@@ -45,36 +36,11 @@ def create_plan(
         return SingleLanePlanner(scenario, contact_plan, costs).create_spacemoe_plan(activations)
     if placement == "random":
         return SingleLanePlanner(scenario, contact_plan, costs).create_random_plan()
-    if placement == "mesh" and (bands := _plan_bands(scenario, contact_plan, costs)):
+    if placement == "mesh" and (bands := choose_layout(scenario, contact_plan, costs).bands):
         return bands
     planner = LanePlanner(scenario, contact_plan, costs, activations)
     shapes = planner.evaluate_mesh_shapes() if placement == "mesh" else planner.evaluate_pipeline_shapes()
     return planner.create_lanes(shapes)
-
-
-def _plan_bands(scenario: Scenario, contact_plan: ContactPlan, costs: CostModel) -> Plan | None:
-    """Return bands if the scenario asks for them, or if they beat fixed lanes.
-
-    They do where a board's arithmetic, and not its memory bandwidth, limits a token, where their exchanges
-    take less time than they save, and where a pair has room to slide.
-    """
-    service, obstacle = scenario.service, find_band_obstacle(scenario, costs)
-    if service.layout == "bands" and obstacle:
-        raise UsageError(f"service.layout = 'bands' is impossible: {obstacle}; use 'lanes'")
-    if obstacle or service.layout == "lanes":
-        return None
-    bands = create_bands(scenario, contact_plan, costs)
-    if service.layout == "bands":
-        return bands
-    if (
-        service.stage_count
-        or service.decode_mode
-        or costs.is_memory_bound
-        or not has_enough_spares(bands, contact_plan)
-    ):
-        return None
-    token_time_s = create_group_model(bands, scenario, contact_plan, costs).get_typical_token_time()
-    return bands if token_time_s < MAX_BAND_TIME_SHARE * StepTimes(costs).pass_s else None
 
 
 def revise_lane(

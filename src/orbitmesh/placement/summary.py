@@ -9,11 +9,14 @@ import numpy as np
 from orbitmesh.orbit.contact_plan import ContactPlan
 from orbitmesh.orbit.link_graph import IntArray
 from orbitmesh.placement.activations import get_probabilities
+from orbitmesh.placement.bands.forecast import BandForecaster
+from orbitmesh.placement.bands.group_model import GROUP_SIZES, GroupModel
 from orbitmesh.placement.forecast import LaneEstimate, LaneForecaster
 from orbitmesh.placement.lane_shape import STREAMS_PER_SATELLITE
-from orbitmesh.placement.memory import MemoryLedger, get_total_bytes
+from orbitmesh.placement.layout_choice import choose_layout
+from orbitmesh.placement.memory import MemoryLedger, get_preview_bytes, get_total_bytes
 from orbitmesh.placement.plan import LanePlan, Plan
-from orbitmesh.placement.step_times import StepTimes
+from orbitmesh.placement.step_times import TYPICAL_CONTEXT_LENGTH, StepTimes
 from orbitmesh.scenario.costs import BYTES_PER_MB, CostModel
 from orbitmesh.scenario.settings import Scenario
 
@@ -52,8 +55,19 @@ class FailureForecast:
 
 
 @dataclass(frozen=True)
+class GroupForecast:
+    """A band's token time on its median link, with no link down."""
+
+    context_length: int
+    group_size: int
+    token_time_s: float
+
+
+@dataclass(frozen=True)
 class PlanSummary:
     version: int
+    layout: str
+    layout_reason: str
     time_s: float
     satellite_count: int
     used_satellite_count: int
@@ -70,23 +84,41 @@ class PlanSummary:
     activation_shares: list[list[float]]
     """[layer][expert], the share of the layer's activations."""
     lanes: list[LaneSummary]
+    """The fixed lanes, or the bands, whose stages are their rings."""
+    group_forecasts: list[GroupForecast]
+    """Empty for fixed lanes."""
     drains: list[PolarDrain]
 
 
 def summarize_plan(
-    plan: Plan, scenario: Scenario, contact_plan: ContactPlan, costs: CostModel, activations: IntArray
+    plan: Plan,
+    placement: str,
+    scenario: Scenario,
+    contact_plan: ContactPlan,
+    costs: CostModel,
+    activations: IntArray,
 ) -> PlanSummary:
     """Describe plan at emulation.start_time_s."""
     start_s = scenario.emulation.start_time_s
     satellite_count = scenario.constellation.satellite_count
-    forecaster = LaneForecaster(contact_plan, costs, activations, scenario.service.overlap)
+    forecaster: BandForecaster | LaneForecaster
+    if plan[0].decode_mode == "band":
+        forecaster = BandForecaster(plan, scenario, contact_plan, costs)
+        layout, group_forecasts = "bands", _forecast_groups(forecaster.model, scenario)
+    else:
+        forecaster = LaneForecaster(contact_plan, costs, activations, scenario.service.overlap)
+        layout, group_forecasts = "lanes", []
     used_bytes = MemoryLedger(costs, satellite_count, plan).used_bytes
+    for lane in plan:
+        for satellite in lane.stage_indexes:
+            used_bytes[satellite] += get_preview_bytes(lane, satellite, costs)
     lanes = [
         LaneSummary(
             lane,
             forecaster.estimate_lane(lane, start_s),
             {
-                satellite: get_total_bytes(block_ids, costs) / BYTES_PER_MB
+                satellite: (get_total_bytes(block_ids, costs) + get_preview_bytes(lane, satellite, costs))
+                / BYTES_PER_MB
                 for satellite, block_ids in lane.satellite_blocks.items()
             },
         )
@@ -99,6 +131,10 @@ def summarize_plan(
     open_lanes = tuple(lane for lane in plan if lane.lane not in draining_lanes) or plan
     return PlanSummary(
         version=1,
+        layout=layout,
+        layout_reason=choose_layout(scenario, contact_plan, costs).reason
+        if placement == "mesh"
+        else f"the {placement} placement has no other layout",
         time_s=start_s,
         satellite_count=satellite_count,
         used_satellite_count=int(np.count_nonzero(used_bytes)),
@@ -112,12 +148,22 @@ def summarize_plan(
         roofline_tokens_per_s=satellite_count / board_time_s,
         activation_shares=(loads / costs.shape.top_k).round(4).tolist(),
         lanes=lanes,
+        group_forecasts=group_forecasts,
         drains=drains,
     )
 
 
+def _forecast_groups(model: GroupModel, scenario: Scenario) -> list[GroupForecast]:
+    limit = scenario.service.context_limit
+    return [
+        GroupForecast(length, size, model.get_typical_token_time(size, length))
+        for length in sorted({min(TYPICAL_CONTEXT_LENGTH, limit), limit // 2, limit})
+        for size in GROUP_SIZES
+    ]
+
+
 def _forecast_failures(
-    lanes: Plan, scenario: Scenario, forecaster: LaneForecaster, link_count: int
+    lanes: Plan, scenario: Scenario, forecaster: BandForecaster | LaneForecaster, link_count: int
 ) -> FailureForecast:
     random, probability = np.random.default_rng(0), scenario.links.failure_probability
     start_s, shape = scenario.emulation.start_time_s, (ceil(_FAILURE_SAMPLE_COUNT / len(lanes)), link_count)
@@ -129,12 +175,14 @@ def _forecast_failures(
     return FailureForecast(probability, 1 - finite_times.size / times.size, p50_s, p99_s)
 
 
-def _find_drains(plan: Plan, forecaster: LaneForecaster, start_s: float) -> list[PolarDrain]:
+def _find_drains(plan: Plan, forecaster: BandForecaster | LaneForecaster, start_s: float) -> list[PolarDrain]:
     times = [start_s + offset for offset in range(0, DRAIN_HORIZON_S, _DRAIN_INTERVAL_S)]
     token_times = np.array(
         [[forecaster.estimate_lane(lane, time).token_time_s for lane in plan] for time in times]
     )
-    is_slow = token_times > np.median(token_times) * _DRAIN_SLOWDOWN
+    # A band's lanes slide away from the poles, so it drains only when it has no pair left.
+    is_band = plan[0].decode_mode == "band"
+    is_slow = np.isinf(token_times) if is_band else token_times > np.median(token_times) * _DRAIN_SLOWDOWN
     drains = []
     for lane in range(len(plan)):
         for is_draining, samples in groupby(zip(is_slow[:, lane], times, strict=True), lambda item: item[0]):

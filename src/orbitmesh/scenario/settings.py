@@ -99,10 +99,10 @@ class ServiceSettings(Section):
     """Assign and replicate experts by activation frequency."""
     overlap: bool = True
     """Compute redundantly while the members of a stage exchange partial sums."""
-    layout: Literal["bands", "lanes"] | None = "lanes"
+    layout: Literal["bands", "lanes"] | None = None
     """The shape of the `mesh` placement. By default the planner chooses."""
     ring_count: int | None = Field(default=None, ge=2, le=4)
-    """Rings per band. By default, the fewest that hold the model."""
+    """Rings per band. By default, the fewest that hold the model. It selects bands."""
     piece_count: int = Field(default=4, ge=1, le=4)
     """In bands, the pieces in which attention's sums are exchanged. The experts' sums take one fewer."""
     mirror_count: int = Field(default=1, ge=0, le=3)
@@ -110,7 +110,7 @@ class ServiceSettings(Section):
     spare_price: NonNegativeFloat = 1.0
     """In bands, what an idle board is worth to prefill. A lower value lends more of them to slow lanes."""
     stage_count: PositiveInt | None = None
-    """Stages per lane. This key and the next two override the planner's choice."""
+    """Stages per lane. This key and the next two override the planner's choice, and select lanes."""
     decode_mode: Literal["sharded", "alternate"] | None = None
     prefill_chunk_size: int | None = Field(default=None, ge=1, le=32)
 

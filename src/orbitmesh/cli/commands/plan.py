@@ -1,5 +1,7 @@
 """`orbitmesh plan`: explain a placement without starting a cluster."""
 
+from itertools import groupby
+from math import isfinite
 from typing import TYPE_CHECKING, Annotated
 
 import typer
@@ -25,10 +27,12 @@ def explain_plan(
     placement: options.PlacementOption = "mesh",
     model: options.ModelOption = None,
     overrides: options.SetOption = None,
-    lane: Annotated[int, typer.Option("--lane", help="The lane whose rings and experts are listed.")] = 0,
+    lane: Annotated[
+        int, typer.Option("--lane", "--band", help="The lane or band that is listed in detail.")
+    ] = 0,
     as_json: options.JsonOption = False,
 ) -> None:
-    """Show a placement's rings, experts, memory, predicted token time, roofline and coming polar drains."""
+    """Show a placement's layout and its reason, memory, predicted token times, roofline and polar drains."""
     import msgspec
 
     from orbitmesh.model.checkpoint import load_checkpoint
@@ -51,22 +55,28 @@ def explain_plan(
     plan = create_plan(placement, *inputs)
     if not 0 <= lane < len(plan):
         raise UsageError(f"--lane {lane} does not exist; use a value from 0 to {len(plan) - 1}")
-    summary = summarize_plan(plan, *inputs)
+    summary = summarize_plan(plan, placement, *inputs)
     if as_json:
         typer.echo(msgspec.json.encode({"scenario": scenario.name, "placement": placement, **vars(summary)}))
         return
     typer.echo(f"{scenario.name}, placement {placement}, at {summary.time_s:g} s. All times are calculated.")
     _print_overview(summary)
-    _print_lane(summary, lane, NodeDirectory(scenario))
+    (_print_band if summary.layout == "bands" else _print_lane)(summary, lane, NodeDirectory(scenario))
     _print_drains(summary)
 
 
 def _print_overview(summary: "PlanSummary") -> None:
     plan = summary.lanes[0].plan
+    if summary.layout == "bands":
+        shape = f"Bands:      {len(summary.lanes)} of {len(plan.stages)} rings"
+        execution = "2 or 3 adjacent satellites per ring decode together, and idle satellites prefill"
+    else:
+        shape = f"Lanes:      {len(summary.lanes)} of {len(plan.stages)} stages"
+        execution = f"{plan.decode_mode} decoding, prefill chunk size {plan.prefill_chunk_size}"
     typer.echo(
-        f"Lanes:      {len(summary.lanes)} of {len(plan.stages)} stages, "
-        f"on {summary.used_satellite_count} of {summary.satellite_count} satellites\n"
-        f"Execution:  {plan.decode_mode} decoding, prefill chunk size {plan.prefill_chunk_size}\n"
+        f"Layout:     {summary.layout}, because {summary.layout_reason}\n"
+        f"{shape}, on {summary.used_satellite_count} of {summary.satellite_count} satellites\n"
+        f"Execution:  {execution}\n"
         f"Weights:    up to {summary.max_weight_mb:.0f} of {summary.weight_capacity_mb:g} MB per satellite\n"
         f"Token time: {_describe_failures(summary.with_failures)}\n"
         f"            {summary.median_token_time_s * 1e3:.0f} ms on the median lane with no link down\n"
@@ -85,6 +95,36 @@ def _describe_failures(forecast: "FailureForecast") -> str:
     if forecast.cut_share:
         text += f",\n            without the {forecast.cut_share:.2%} of draws that cut a satellite off"
     return text
+
+
+def _print_band(summary: "PlanSummary", band: int, nodes: "NodeDirectory") -> None:
+    from orbitmesh.placement.plan import NO_QUARTER
+
+    details = summary.lanes[band]
+    ring_rows: list[list[object]] = []
+    for ring, stage in enumerate(details.plan.stages):
+        layers = details.plan.get_attention_layers(stage)
+        others = {0: "embedding, head", len(details.plan.stages) - 1: "head"}.get(ring, "-")
+        experts = "whole" if stage.missing_quarters[0] == NO_QUARTER else "3 of 4 quarters"
+        members = f"{nodes.get_name(stage.members[0])} to {nodes.get_name(stage.members[-1])}"
+        weight_mb = max(details.weight_mb[member] for member in stage.members)
+        ring_rows.append([ring, f"{layers[0]} to {layers[-1]}", experts, others, members, f"{weight_mb:.0f}"])
+    token_time_s = details.estimate.token_time_s
+    speed = (
+        f"{token_time_s * 1e3:.0f} ms per token on its median pair"
+        if isfinite(token_time_s)
+        else "no pair has its link now"
+    )
+    _print_table(
+        f"Band {band}: {speed}", ["Ring", "Layers", "Experts", "Other blocks", "Members", "MB"], ring_rows
+    )
+    time_rows: list[list[object]] = [
+        [length, *(f"{item.token_time_s * 1e3:.0f}" for item in items)]
+        for length, items in groupby(summary.group_forecasts, lambda item: item.context_length)
+    ]
+    _print_table(
+        "Token time on the median link", ["Context length", "Pairs (ms)", "Groups of 3 (ms)"], time_rows
+    )
 
 
 def _print_lane(summary: "PlanSummary", lane: int, nodes: "NodeDirectory") -> None:
@@ -130,10 +170,10 @@ def _print_lane(summary: "PlanSummary", lane: int, nodes: "NodeDirectory") -> No
 def _print_drains(summary: "PlanSummary") -> None:
     active_lanes = [str(drain.lane) for drain in summary.drains if drain.start_s == summary.time_s]
     coming = [drain for drain in summary.drains if drain.start_s > summary.time_s][:_LISTED_DRAIN_COUNT]
-    typer.echo(f"\nLanes in a polar drain now: {' '.join(active_lanes) or 'none'}")
+    typer.echo(f"\n{summary.layout.capitalize()} in a polar drain now: {' '.join(active_lanes) or 'none'}")
     if coming:
         rows: list[list[object]] = [[drain.lane, f"{drain.start_s:g}"] for drain in coming]
-        _print_table("Next polar drains", ["Lane", "Start (s)"], rows)
+        _print_table("Next polar drains", [summary.layout[:-1].capitalize(), "Start (s)"], rows)
 
 
 def _print_table(title: str, columns: list[str], rows: list[list[object]]) -> None:

@@ -35,6 +35,8 @@ FIRST_RING_SHARD_COUNT = HEAD_SHARD_COUNT // 2
 GROUP_SIZES = (2, 3)
 DELAY_COUNT = 8
 CONTEXT_COUNT = 5
+DETOUR_FACTOR = 2.0
+"""How much longer a layer takes when a pair exchanges over the next ring."""
 _GROWTH_FACTORS = (2.0, 1.0, 1.3, 1.6, 2.5, 3.2, 4.0, 5.5)
 """The candidates for the size of a piece relative to the one before it."""
 
@@ -65,7 +67,7 @@ class GroupModel:
     def __init__(
         self, costs: CostModel, service: ServiceSettings, link_delays: FloatArray, ring_delay_s: float
     ) -> None:
-        """link_delays samples the delays within the rings, and ring_delay_s is that between two rings."""
+        """link_delays samples the delays within the rings, and ring_delay_s spans all the rings."""
         self._ring_delay_s = ring_delay_s
         self._typical_delay_s = float(np.median(link_delays))
         self._costs = costs
@@ -99,11 +101,16 @@ class GroupModel:
         head_s = self._costs.get_duration(self._costs.get_head_work(1 / 4))
         return head_s + self._typical_delay_s + 2 * self._ring_delay_s
 
-    def get_typical_token_time(self) -> float:
-        """Return a pair's token time on a median link at the typical context length."""
-        layer_times = self.layer_times[0, self.get_delay_index(self._typical_delay_s)]
-        layer_s = np.interp(TYPICAL_CONTEXT_LENGTH / self.context_step, np.arange(CONTEXT_COUNT), layer_times)
-        return self._costs.shape.layer_count * float(layer_s) + self.get_fixed_time()
+    def get_typical_token_time(self, size: int = 2, context_length: int = TYPICAL_CONTEXT_LENGTH) -> float:
+        """Return the token time of groups of size on a median link."""
+        layer_s = self.get_layer_time(size, self._typical_delay_s, context_length)
+        return self._costs.shape.layer_count * layer_s + self.get_fixed_time()
+
+    def get_layer_time(self, size: int, delay_s: float, context_length: int) -> float:
+        """An infinite delay_s stands for a detour."""
+        layer_times = self.layer_times[size - 2, self.get_delay_index(delay_s)]
+        layer_s = np.interp(context_length / self.context_step, np.arange(CONTEXT_COUNT), layer_times)
+        return float(layer_s) * (1.0 if delay_s < np.inf else DETOUR_FACTOR)
 
     def _optimize_size(self, size: int) -> None:
         has_overlap = self._service.overlap

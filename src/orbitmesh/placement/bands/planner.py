@@ -11,7 +11,7 @@ from orbitmesh.orbit.link_graph import IntArray
 from orbitmesh.placement.bands.group_model import GroupModel
 from orbitmesh.placement.bands.step_timing import MAX_UNIT_COUNT
 from orbitmesh.placement.lane_shape import STREAMS_PER_SATELLITE
-from orbitmesh.placement.memory import get_kv_layer_limit, get_total_bytes
+from orbitmesh.placement.memory import get_kv_layer_limit, get_preview_bytes, get_total_bytes
 from orbitmesh.placement.plan import FIRST_EPOCH, NO_QUARTER, LanePlan, Plan, Stage
 from orbitmesh.scenario.costs import CostModel
 from orbitmesh.scenario.settings import Scenario
@@ -29,9 +29,12 @@ def find_band_obstacle(scenario: Scenario, costs: CostModel) -> str | None:
         return "a ring needs constellation.plane_count of at least 2"
     if not 2 <= (head_count := costs.shape.head_group_count) <= MAX_UNIT_COUNT:
         return f"a group needs 2 to {MAX_UNIT_COUNT} KV heads, and the model has {head_count}"
+    ring_limit = min(scenario.constellation.satellites_per_plane, costs.shape.layer_count)
+    if (ring_count := scenario.service.ring_count or 2) > ring_limit:
+        return f"{ring_count} rings need as many layers and constellation.satellites_per_plane"
     if _choose_layout(scenario, costs) is None:
-        ring_count = scenario.service.ring_count or f"2 to {MAX_RING_COUNT}"
-        return f"the model does not fit board.weight_memory_mb and kv_memory_mb of {ring_count} rings"
+        counts = scenario.service.ring_count or f"2 to {MAX_RING_COUNT}"
+        return f"the model does not fit board.weight_memory_mb and kv_memory_mb of {counts} rings"
     return None
 
 
@@ -49,16 +52,16 @@ def create_group_model(
     plan: Plan, scenario: Scenario, contact_plan: ContactPlan, costs: CostModel
 ) -> GroupModel:
     first, second = (stage.members[0] for stage in plan[0].stages[:2])
-    ring_delay_s = contact_plan.get_delay(first, second, 0.0)
+    ring_delay_s = (len(plan[0].stages) - 1) * contact_plan.get_delay(first, second, 0.0)
     return GroupModel(costs, scenario.service, sample_ring_delays(plan, contact_plan), ring_delay_s)
 
 
-def has_enough_spares(plan: Plan, contact_plan: ContactPlan) -> bool:
-    """Return whether the design load leaves idle satellites between the lanes, outside the polar zones."""
+def count_spares(plan: Plan, contact_plan: ContactPlan) -> float:
+    """Return the idle satellites that the design load leaves in a ring, outside the polar zones."""
     links = get_ring_links(plan, contact_plan)
     has_links = np.isfinite(_sample_link_delays(contact_plan)[:, links]).all(axis=2)
     ring_size = links.shape[-1] + 1
-    return bool(ring_size * (has_links.mean() - 2 * STREAMS_PER_SATELLITE) >= MIN_SPARE_COUNT)
+    return float(ring_size * (has_links.mean() - 2 * STREAMS_PER_SATELLITE))
 
 
 def get_ring_links(plan: Plan, contact_plan: ContactPlan) -> IntArray:
@@ -96,9 +99,9 @@ def _choose_layout(scenario: Scenario, costs: CostModel) -> tuple[int, bool] | N
     for ring_count in range(2, limit + 1):
         for is_sliced in (False, True) if requested_count in (None, ring_count) else ():
             band = _create_band(scenario, costs, 0, ring_count, is_sliced, 0.0)
-            weight_bytes = max(get_total_bytes(blocks, costs) for blocks in band.satellite_blocks.values())
-            weight_bytes += (
-                max(len(band.get_attention_layers(stage)) for stage in band.stages) * costs.preview_bytes
+            weight_bytes = max(
+                get_total_bytes(blocks, costs) + get_preview_bytes(band, satellite, costs)
+                for satellite, blocks in band.satellite_blocks.items()
             )
             layer_count = max(len(band.get_attention_layers(stage)) for stage in band.stages)
             if weight_bytes <= costs.weight_capacity_bytes and layer_count <= get_kv_layer_limit(

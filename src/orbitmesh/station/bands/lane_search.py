@@ -13,6 +13,7 @@ from numpy.typing import NDArray
 from orbitmesh.jit import compile_cached
 from orbitmesh.orbit.geometry import FloatArray
 from orbitmesh.orbit.link_graph import IntArray
+from orbitmesh.placement.bands.group_model import DETOUR_FACTOR
 
 Records = NDArray[Any]
 PRICING_DTYPE: Final = np.dtype(
@@ -37,8 +38,6 @@ COST_SCALE: Final = 0.026
 MAX_EXPONENT: Final = 5.0
 """Above it the cost is linear, so that every working group costs less than FORBIDDEN_COST."""
 FORBIDDEN_COST: Final = 1e6
-DETOUR_FACTOR: Final = 2.0
-"""How much longer a layer takes when a pair exchanges over the next ring."""
 CHANGE_COST: Final = 0.2
 """The hysteresis: the cost of moving a home or a group by one column."""
 NO_FALLBACK_COST: Final = 1.5
