@@ -49,7 +49,7 @@ def test_body_digest_ignores_key_order_but_not_values(station, client):
 
 
 def test_default_max_tokens_follows_openai(station, client):
-    assert client.post(CHAT_PATH, json={"messages": MESSAGES}).json()["usage"]["total_tokens"] == 2048
+    assert client.post(CHAT_PATH, json={"messages": MESSAGES}).json()["usage"]["total_tokens"] == 4096
     assert client.post("/v1/completions", json={"prompt": [[5]]}).json()["usage"]["completion_tokens"] == 16
 
 
@@ -81,10 +81,10 @@ def test_bad_fields_are_named(station, client):
 
 
 def test_context_limit_is_exact(client):
-    assert client.post("/v1/completions", json={"prompt": [5] * 2047, "max_tokens": 1}).status_code == 200
+    assert client.post("/v1/completions", json={"prompt": [5] * 4095, "max_tokens": 1}).status_code == 200
     for body in (
-        {"prompt": [5] * 2047, "max_tokens": 2},
-        {"prompt": [5] * 2048},
+        {"prompt": [5] * 4095, "max_tokens": 2},
+        {"prompt": [5] * 4096},
         {"prompt": "word " * 100_000},
     ):
         assert_error(client.post("/v1/completions", json=body), 400, "context_length_exceeded", "prompt")

@@ -5,7 +5,7 @@ import pytest
 from orbitmesh.bench.sessions import SessionRunner
 from orbitmesh.bench.stream_client import MAX_FAILURE_COUNT, StreamClient
 from orbitmesh.bench.transport import ChatRequest, Ending
-from orbitmesh.bench.workload import Workload
+from orbitmesh.bench.workload import Workload, load_workload
 from orbitmesh.scenario.loading import load_scenario
 from tests.support.fake_transport import FakeTransport
 
@@ -114,3 +114,10 @@ def test_surge_sessions_send_only_within_their_interval(tiny_model):
         tiny_model, serve_reply, sessions=2, duration_s=29.9, surges=surges, turns=turns
     )
     assert Counter(connection.time_s // 10 for connection in connections) == {0: 20, 1: 80, 2: 20}
+
+
+def test_workload_has_its_own_context_limit(tiny_model):
+    connections = run_sessions(tiny_model, serve_reply, sessions=50, duration_s=5, context_limit=100)
+    requests = [connection.request for connection in connections]
+    assert max(len(request.prompt_token_ids) + request.max_tokens for request in requests) == 100
+    assert load_workload("chat").context_limit == 2048

@@ -16,7 +16,7 @@ class Conversation:
     def __init__(self, workload: Workload, tokenizer: Tokenizer, context_limit: int, random: Random) -> None:
         self._workload = workload
         self._tokenizer = tokenizer
-        self._context_limit = context_limit
+        self._context_limit = min(context_limit, workload.context_limit or context_limit)
         self._random = random
         self._messages: list[dict[str, str]] = []
         self._topic_rank = 0

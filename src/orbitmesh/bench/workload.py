@@ -87,6 +87,8 @@ class Workload(Section):
     topic_drift_s: float | None = Field(default=None, gt=0)
     """The interval after which the least frequent topic becomes the most frequent one."""
     trace_share: float = Field(default=0, ge=0, le=1)
+    context_limit: int | None = Field(default=None, ge=2)
+    """A turn's prompt and reply fit this, and also service.context_limit."""
     turns: Turns = Turns()
     surges: tuple[Surge, ...] = ()
     faults: tuple[ScheduledFault, ...] = ()

@@ -10,7 +10,12 @@ from orbitmesh.orbit.geometry import FloatArray
 from orbitmesh.placement.forecast import get_hop_delays
 from orbitmesh.placement.grid import ShellGrid
 from orbitmesh.placement.paths import PathFinder
-from orbitmesh.placement.step_times import TYPICAL_CONTEXT_LENGTH, StepTimes, get_chunk_compute_time
+from orbitmesh.placement.step_times import (
+    LONG_CONTEXT_LENGTH,
+    TYPICAL_CONTEXT_LENGTH,
+    StepTimes,
+    get_chunk_compute_time,
+)
 from orbitmesh.placement.template import LaneTemplate
 from orbitmesh.placement.tiling import Tiling
 from orbitmesh.placement.timing import LaneTiming
@@ -130,7 +135,7 @@ class ShapeEvaluator:
         board_count = len(template.plan.stage_indexes)
         idle_share = max(1 - stream_count * self._times.pass_s / median_s / board_count, _MIN_IDLE_SHARE)
         chunk_size = self._service.prefill_chunk_size or choose_chunk_size(self._costs, board_count)
-        token_count = self._service.context_limit // 2
+        token_count = min(self._service.context_limit, LONG_CONTEXT_LENGTH) // 2
         prefill_s = _get_prefill_time(self._costs, token_count, chunk_size, board_count) / idle_share
         allowance_s = self._service.get_allowance(token_count)
         return LaneShape(

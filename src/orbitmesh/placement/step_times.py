@@ -8,6 +8,8 @@ from orbitmesh.orbit.geometry import FloatArray
 from orbitmesh.scenario.costs import CostModel
 
 TYPICAL_CONTEXT_LENGTH = 300
+LONG_CONTEXT_LENGTH = 2048
+"""Plans are chosen for the speed of contexts up to this length. A higher context limit needs only memory."""
 
 
 class StepTimes:

@@ -6,7 +6,7 @@ lane, which decode, or on the workers of a prefill.
 
 import msgspec
 
-from orbitmesh.protocol.data_messages import RowSource
+from orbitmesh.protocol.data_messages import RowSource, count_reserved_rows
 from orbitmesh.protocol.message import LazyMessage, Message
 from orbitmesh.protocol.streams import TraceEntry
 from orbitmesh.scenario.costs import CostModel
@@ -208,6 +208,10 @@ class StreamRequirements(msgspec.Struct, array_like=True, gc=False):
     """The holders that have all rows, or None until the stream decodes."""
     placement: Placement | None
     """The latest that the station has received, from which a new scheduler continues."""
+
+    @property
+    def reserved_count(self) -> int:
+        return count_reserved_rows(self.context_length, self.row_capacity)
 
 
 class StationRequirements(Message):

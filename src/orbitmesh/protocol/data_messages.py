@@ -12,6 +12,12 @@ from orbitmesh.scenario.costs import CostModel
 
 MAX_PRIORITY_ROW_COUNT = 4
 """A RowsReply with more rows is a bulk message, and may wait behind other copies."""
+RESERVED_REPLY_ROW_COUNT = 512
+
+
+def count_reserved_rows(context_length: int, row_capacity: int) -> int:
+    """Return the KV rows that a stream reserves at context_length. row_capacity is the most it can need."""
+    return min(context_length + RESERVED_REPLY_ROW_COUNT, row_capacity)
 
 
 class RowSource(msgspec.Struct, array_like=True):

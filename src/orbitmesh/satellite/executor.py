@@ -22,7 +22,7 @@ from orbitmesh.protocol.streams import StreamError
 from orbitmesh.satellite.board import PREFILL_PRIORITY
 from orbitmesh.satellite.chunking import choose_prompt_chunk_size
 from orbitmesh.satellite.forwarding import Forwarder
-from orbitmesh.satellite.kv_cache import TOKEN_CONFLICT
+from orbitmesh.satellite.kv_cache import KvCache
 from orbitmesh.satellite.message_checks import MessageChecks
 from orbitmesh.satellite.partners import PartnerMonitor
 from orbitmesh.satellite.runner import Services
@@ -40,7 +40,8 @@ MAX_STANDBY_LAG: Final = 4
 
 
 class Executor:
-    def __init__(self, services: Services, runs: dict[int, Run]) -> None:
+    def __init__(self, services: Services, runs: dict[int, Run], cache: KvCache) -> None:
+        self._cache = cache
         self._environment = services.environment
         self._network = services.network
         self._inventory = services.inventory
@@ -110,11 +111,11 @@ class Executor:
             self._network.count_malformed_message()
 
     def record_tokens(self, run: Run, position: int, token_ids: tuple[int, ...]) -> bool:
-        """Record the ids, or fail the run and return False if the stream already has other ids there."""
-        if run.stream.record_tokens(position, token_ids):
-            return True
-        self._network.send(run.station, RunFailed(run.run_id, position, TOKEN_CONFLICT))
-        return False
+        """Record the ids, or fail the run and return False if they conflict or their rows do not fit."""
+        error = self._cache.record_tokens(run.stream, position, token_ids)
+        if error is not None:
+            self._network.send(run.station, RunFailed(run.run_id, position, error))
+        return error is None
 
     def _admit_pass(self, run: Run, handoff: Handoff) -> None:
         header, now = handoff.header, self._environment.now

@@ -7,13 +7,19 @@ from typing import Final
 import numpy as np
 from numpy.typing import NDArray
 
+from orbitmesh.protocol.band_messages import HoldRows
 from orbitmesh.protocol.context import NodeContext
+from orbitmesh.protocol.data_messages import OpenRun, count_reserved_rows
 from orbitmesh.protocol.streams import StreamError
 
 Rows = NDArray[np.float32]
 UNKNOWN_TOKEN_ID: Final = -1
+GROWTH_ROW_COUNT: Final = 32
 TOKEN_CONFLICT: Final = StreamError(
     "token_conflict", "A token id of this stream differs from the one that its KV rows were computed from."
+)
+MEMORY_FULL: Final = StreamError(
+    "overloaded", "The stream has outgrown the free KV memory of its satellites. Resume it later."
 )
 
 
@@ -61,6 +67,8 @@ class StreamRows:
         self.chain_root = chain_root
         self.token_ids = np.full(capacity, UNKNOWN_TOKEN_ID, np.int32)
         self.layers: dict[int, LayerRows] = {}
+        self.reserved_count = 0
+        """The rows per layer that count against the KV memory. The others are never written."""
         self.run_count = 0
         self.expiry_time = 0.0
 
@@ -92,31 +100,43 @@ class KvCache:
     def get_stream(self, stream_id: str) -> StreamRows | None:
         return self._streams.get(stream_id)
 
-    def acquire_stream(
-        self, stream_id: str, scope: str, capacity: int, layers: Sequence[int], source_id: str | None
-    ) -> StreamRows | None:
-        """Pin capacity rows in each of layers, or return None if they do not fit.
+    def acquire_stream(self, request: OpenRun | HoldRows, layers: Sequence[int]) -> StreamRows | None:
+        """Pin the rows that request reserves in each of layers, or return None if they do not fit.
 
-        The rows of source_id are evicted last, because the caller is about to copy them.
+        The rows of its source are evicted last, because the caller is about to copy them.
         """
-        stream = self._streams.get(stream_id)
+        stream, capacity = self._streams.get(request.stream_id), request.row_capacity
         if stream is None:
-            root = hashlib.sha256(f"{self._context.model_digest}/{scope}".encode()).digest()
+            root = hashlib.sha256(f"{self._context.model_digest}/{request.scope}".encode()).digest()
             stream = StreamRows(root, capacity)
         new_layers = [layer for layer in layers if layer not in stream.layers]
-        required_bytes = len(new_layers) * capacity * self._context.costs.kv_row_bytes
-        if not self._evict_streams(required_bytes, stream_id, source_id):
+        row_count = max(count_reserved_rows(len(request.token_ids), capacity), stream.reserved_count)
+        source_id = request.source.stream_id if request.source else None
+        if not self._reserve_rows(stream, len(stream.layers) + len(new_layers), row_count, source_id):
             return None
         for layer in new_layers:
             stream.layers[layer] = LayerRows(self._context.kernels.allocate_rows(capacity))
         stream.run_count += 1
-        self._streams[stream_id] = stream
+        self._streams[request.stream_id] = stream
         return stream
+
+    def record_tokens(
+        self, stream: StreamRows, position: int, token_ids: Sequence[int]
+    ) -> StreamError | None:
+        """Record the ids and reserve their rows, or return why the stream cannot continue here."""
+        end_position = position + len(token_ids)
+        if end_position > stream.reserved_count:
+            row_count = min(end_position + GROWTH_ROW_COUNT, len(stream.token_ids))
+            if not self._reserve_rows(stream, len(stream.layers), row_count, None):
+                return MEMORY_FULL
+        return None if stream.record_tokens(position, token_ids) else TOKEN_CONFLICT
 
     def release_stream(self, stream: StreamRows, expiry_time: float) -> None:
         stream.run_count -= 1
         stream.expiry_time = expiry_time
         if not stream.run_count:
+            known_positions = np.flatnonzero(stream.token_ids != UNKNOWN_TOKEN_ID)
+            stream.reserved_count = int(known_positions.max(initial=-1)) + 1
             # No more rows can arrive, and a blocked visit would keep the stream alive in a reference cycle.
             for rows in stream.layers.values():
                 rows.clear_waiters()
@@ -138,20 +158,23 @@ class KvCache:
         }
 
     def _count_bytes(self, streams: Iterable[StreamRows]) -> int:
-        row_count = sum(len(stream.layers) * len(stream.token_ids) for stream in streams)
+        row_count = sum(len(stream.layers) * stream.reserved_count for stream in streams)
         return row_count * self._context.costs.kv_row_bytes
 
-    def _evict_streams(self, required_bytes: int, stream_id: str, source_id: str | None) -> bool:
-        excess_bytes = (
-            self._count_bytes(self._streams.values()) + required_bytes - self._context.costs.kv_capacity_bytes
-        )
-        evictable = {
-            key: rows for key, rows in self._streams.items() if not rows.run_count and key != stream_id
-        }
+    def _reserve_rows(
+        self, stream: StreamRows, layer_count: int, row_count: int, source_id: str | None
+    ) -> bool:
+        """Evict other streams until row_count rows fit in layer_count layers. Return False if they cannot."""
+        costs = self._context.costs
+        others = {key: rows for key, rows in self._streams.items() if rows is not stream}
+        required_bytes = layer_count * row_count * costs.kv_row_bytes
+        excess_bytes = self._count_bytes(others.values()) + required_bytes - costs.kv_capacity_bytes
+        evictable = {key: rows for key, rows in others.items() if not rows.run_count}
         if excess_bytes > self._count_bytes(evictable.values()):
             return False
         for key in sorted(evictable, key=lambda key: (key == source_id, evictable[key].expiry_time)):
             if excess_bytes <= 0:
                 break
             excess_bytes -= self._count_bytes([self._streams.pop(key)])
+        stream.reserved_count = row_count
         return True

@@ -21,7 +21,7 @@ class RunTable:
         self._cache = KvCache(services.context)
         self._checks = MessageChecks(services.context)
         self._transfers = RowTransfers(environment, services.context, network, self._cache)
-        self._executor = Executor(services, self._runs)
+        self._executor = Executor(services, self._runs, self._cache)
         network.subscribe(OpenRun, self._handle_open)
         network.subscribe(Credit, self._handle_credit)
         network.subscribe(CloseRun, self._handle_close)
@@ -69,10 +69,7 @@ class RunTable:
             return None
         stage = plan.stages[plan.stage_indexes[node_id]]
         layers = plan.get_attention_layers(stage)
-        source_id = request.source.stream_id if request.source else None
-        stream = self._cache.acquire_stream(
-            request.stream_id, request.scope, request.row_capacity, layers, source_id
-        )
+        stream = self._cache.acquire_stream(request, layers)
         if stream is None:
             return None
         run = self._runs[credit.run_id] = Run(

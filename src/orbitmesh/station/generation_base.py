@@ -3,6 +3,7 @@
 from abc import ABC, abstractmethod
 from collections.abc import Collection, Sequence
 
+from orbitmesh.protocol.data_messages import count_reserved_rows
 from orbitmesh.protocol.streams import ErrorCode, GenerationListener, StreamError, StreamRequest, Token
 from orbitmesh.station.lane_run import get_row_capacity
 from orbitmesh.station.prefill_progress import PrefillProgressFilter
@@ -33,6 +34,10 @@ class GenerationBase(ABC):
     @property
     def has_output(self) -> bool:
         return len(self.token_ids) > len(self.request.prompt_token_ids)
+
+    @property
+    def reserved_row_count(self) -> int:
+        return count_reserved_rows(len(self.token_ids), get_row_capacity(self.request))
 
     @abstractmethod
     def confirm_saved(self, token_count: int) -> None: ...

@@ -6,6 +6,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from orbitmesh.protocol.context import NodeContext
+from orbitmesh.protocol.data_messages import count_reserved_rows
 from orbitmesh.protocol.environment import Environment
 from orbitmesh.station.lane_loads import (
     PREFILL_ONLY_STREAMS,
@@ -217,8 +218,9 @@ class LaneChooser:
         return limits
 
     def _get_usable_lanes(self, demand: Demand) -> NDArray[np.bool_]:
+        row_count = count_reserved_rows(demand.token_count, demand.row_capacity)
         is_usable: NDArray[np.bool_] = (
-            self.loads.total[:, RESERVED_ROWS] + demand.row_capacity <= self.outlook.row_capacity
+            self.loads.total[:, RESERVED_ROWS] + row_count <= self.outlook.row_capacity
         )
         is_usable[list(self._draining_lanes)] = False
         is_healthy = is_usable & (self._failed_until <= self._environment.now)

@@ -25,7 +25,7 @@ from orbitmesh.placement.bands.units import (
     get_unit_mask,
     list_unit_counts,
 )
-from orbitmesh.placement.step_times import TYPICAL_CONTEXT_LENGTH
+from orbitmesh.placement.step_times import LONG_CONTEXT_LENGTH, TYPICAL_CONTEXT_LENGTH
 from orbitmesh.scenario.costs import CostModel
 from orbitmesh.scenario.settings import ServiceSettings
 
@@ -34,7 +34,8 @@ ATTENTION, EXPERTS, FIRST_HEAD, LAST_HEAD = range(4)
 FIRST_RING_SHARD_COUNT = HEAD_SHARD_COUNT // 2
 GROUP_SIZES = (2, 3)
 DELAY_COUNT = 8
-CONTEXT_COUNT = 5
+MAX_CONTEXT_COUNT = 9
+"""Schedules are optimized for context lengths up to twice LONG_CONTEXT_LENGTH."""
 DETOUR_FACTOR = 2.0
 """How much longer a layer takes when a pair exchanges over the next ring."""
 _GROWTH_FACTORS = (2.0, 1.0, 1.3, 1.6, 2.5, 3.2, 4.0, 5.5)
@@ -73,8 +74,9 @@ class GroupModel:
         self._costs = costs
         self._service = service
         self.delays = np.linspace(link_delays.min(), link_delays.max() + 1e-6, DELAY_COUNT)
-        self.context_step = -(-service.context_limit // (CONTEXT_COUNT - 1))
-        self.layer_times = np.empty((len(GROUP_SIZES), DELAY_COUNT, CONTEXT_COUNT))
+        self.context_step = -(-min(service.context_limit, LONG_CONTEXT_LENGTH) // 4)
+        self._context_count = min(-(-service.context_limit // self.context_step) + 1, MAX_CONTEXT_COUNT)
+        self.layer_times = np.empty((len(GROUP_SIZES), DELAY_COUNT, self._context_count))
         """[size - 2, delay index, context length / context_step]"""
         self._schedules: dict[tuple[int, int, int, bool], list[MemberSchedule]] = {}
         for size in GROUP_SIZES:
@@ -88,7 +90,7 @@ class GroupModel:
     ) -> MemberSchedule:
         """Return the schedule of one member of a group whose members lack missing_quarters."""
         size = len(missing_quarters)
-        context_index = min(round(position / self.context_step), CONTEXT_COUNT - 1)
+        context_index = min(round(position / self.context_step), self._context_count - 1)
         is_reversed = missing_quarters[FIRST_CLASS_MEMBERS[size]] == 0
         return self._schedules[size, delay_index, context_index, is_reversed][member]
 
@@ -109,7 +111,7 @@ class GroupModel:
     def get_layer_time(self, size: int, delay_s: float, context_length: int) -> float:
         """An infinite delay_s stands for a detour."""
         layer_times = self.layer_times[size - 2, self.get_delay_index(delay_s)]
-        layer_s = np.interp(context_length / self.context_step, np.arange(CONTEXT_COUNT), layer_times)
+        layer_s = np.interp(context_length / self.context_step, np.arange(self._context_count), layer_times)
         return float(layer_s) * (1.0 if delay_s < np.inf else DETOUR_FACTOR)
 
     def _optimize_size(self, size: int) -> None:
@@ -127,7 +129,7 @@ class GroupModel:
             [[_get_fractions(n, factor) for factor in _GROWTH_FACTORS] for n in piece_counts]
         )
         piece_s = self._costs.get_transmission_time(self._costs.state_bytes / 2)
-        for delay_index, context_index in np.ndindex(DELAY_COUNT, CONTEXT_COUNT):
+        for delay_index, context_index in np.ndindex(DELAY_COUNT, self._context_count):
             steps = self._create_steps(size)
             layer_steps = steps[:, :FIRST_HEAD].copy()
             time_s, choices = optimize_layer(

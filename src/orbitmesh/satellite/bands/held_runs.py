@@ -11,7 +11,7 @@ from orbitmesh.protocol.data_messages import CloseRun, Mirror, RowSource, RunFai
 from orbitmesh.protocol.environment import Environment
 from orbitmesh.routing.network import Network
 from orbitmesh.satellite.inventory import Inventory
-from orbitmesh.satellite.kv_cache import TOKEN_CONFLICT, KvCache, StreamRows
+from orbitmesh.satellite.kv_cache import KvCache, StreamRows
 from orbitmesh.satellite.message_checks import MessageChecks
 from orbitmesh.satellite.row_transfer import RowCopy, RowTransfers
 from orbitmesh.satellite.run_lease import COPY_REPORT_INTERVAL_S, RUN_LEASE_S, RunLeases
@@ -62,11 +62,11 @@ class HeldRuns:
         return {"run_count": len(self.runs), "copied_row_count": copied_row_count, **self._cache.get_status()}
 
     def record_tokens(self, run: HeldRun, position: int, token_ids: Sequence[int]) -> bool:
-        """Record the ids, or fail the run and return False if the stream already has other ids there."""
-        if run.stream.record_tokens(position, token_ids):
-            return True
-        self._network.send(run.station, RunFailed(run.run_id, position, TOKEN_CONFLICT))
-        return False
+        """Record the ids, or fail the run and return False if they conflict or their rows do not fit."""
+        error = self._cache.record_tokens(run.stream, position, token_ids)
+        if error is not None:
+            self._network.send(run.station, RunFailed(run.run_id, position, error))
+        return error is None
 
     def send_mirrors(
         self, run: HeldRun, position: int, end_position: int, layers: Sequence[int], receivers: list[int]
@@ -112,10 +112,7 @@ class HeldRuns:
             self._inventory.get_block(key) is None for key in block_ids
         ):
             return None
-        source_id = request.source.stream_id if request.source else None
-        stream = self._cache.acquire_stream(
-            request.stream_id, request.scope, request.row_capacity, request.layers, source_id
-        )
+        stream = self._cache.acquire_stream(request, request.layers)
         if stream is None:
             return None
         run = self.runs.get(request.run_id)

@@ -13,7 +13,6 @@ from orbitmesh.station.bands.scheduler import get_row_limit
 from orbitmesh.station.bands.scheduler_host import SchedulerHost
 from orbitmesh.station.congestion_window import CongestionWindow
 from orbitmesh.station.generation_base import GenerationBase
-from orbitmesh.station.lane_run import get_row_capacity
 from orbitmesh.station.plan_directory import PlanDirectory
 from orbitmesh.station.prefix_index import PrefixIndex
 
@@ -70,7 +69,7 @@ class BandPlane:
         holder_count = 2 + 2 * self._services.context.scenario.service.mirror_count
         return (
             holder_count
-            * sum(get_row_capacity(item.request) for item in self._list_running())
+            * sum(item.reserved_row_count for item in self._list_running())
             / self._row_count_limit
         )
 

@@ -82,6 +82,8 @@ class BandScheduler:
                 continue
             if requirements.ready_holders != known.requirements.ready_holders:
                 self._stale_groups.update(lane.band for lane in (known.lane, known.next_lane) if lane)
+            if added_count := requirements.reserved_count - known.requirements.reserved_count:
+                self._pinned_rows[list(known.holders)] += added_count
             known.requirements = requirements
 
     def review_band(self) -> None:
@@ -165,7 +167,7 @@ class BandScheduler:
         if anchor in self.view.coordinates:
             row_count = requirements.context_length - requirements.prefill_count
             costs += COPY_COST_PER_ROW_S * row_count * np.minimum(self.view.get_route_delays(anchor), 1.0)
-        costs[self._pinned_rows + requirements.row_capacity > self._row_limit] = np.inf
+        costs[self._pinned_rows + requirements.reserved_count > self._row_limit] = np.inf
         column_costs = costs[self.view.members].max(axis=1)
         column_costs = np.maximum(column_costs[:, :-1], column_costs[:, 1:])
         (cost, index, home), band = min(
@@ -213,13 +215,15 @@ class BandScheduler:
             self._stale_groups.add(lane.band)
 
     def _update_holders(self, stream: ScheduledStream) -> None:
-        """Members always hold the rows, and a mirror does if it has the memory or has them already."""
+        """Members always hold the rows, and a mirror does while it has the memory."""
         holders, is_usable = set(), self.view.get_usable()
-        limit = MIRROR_MEMORY_SHARE * self._row_limit - stream.requirements.row_capacity
+        limit = MIRROR_MEMORY_SHARE * self._row_limit - stream.requirements.reserved_count
         for lane in filter(None, (stream.lane, stream.next_lane)):
             member_count = sum(end - first for first, end in lane.spans)
             for index, satellite in enumerate(self._bands[lane.band].list_window(lane)):
-                has_room = satellite in stream.holders or self._pinned_rows[satellite] <= limit
+                has_room = self._pinned_rows[satellite] <= (
+                    self._row_limit if satellite in stream.holders else limit
+                )
                 if index < member_count or (has_room and is_usable[satellite]):
                     holders.add(satellite)
         self._set_holders(stream, holders)
@@ -227,7 +231,7 @@ class BandScheduler:
 
     def _set_holders(self, stream: ScheduledStream, holders: set[int]) -> None:
         for satellite in holders ^ stream.holders:
-            self._pinned_rows[satellite] += stream.requirements.row_capacity * (
+            self._pinned_rows[satellite] += stream.requirements.reserved_count * (
                 1 if satellite in holders else -1
             )
         stream.holders = holders
