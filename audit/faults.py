@@ -34,14 +34,16 @@ class TargetChooser:
         return {"nodes": names[: max(1, len(names) // 200)]}
 
     def choose_pair(self) -> Targets:
+        """Return the busiest member of a stage, with the busier of its neighbors in that stage."""
         size = self._record.satellites_per_plane
         pairs = [
-            [get_satellite_name(member, size) for member in stage["members"]]
+            [get_satellite_name(member, size) for member in stage["members"][index : index + 2]]
             for plan in reversed(self._record.plans)
             for stage in plan["stages"]
+            for index in range(max(len(stage["members"]) - 1, 1))
         ]
-        names = self.list_busiest_satellites()
-        return {"nodes": next(pair for name in names for pair in pairs if name in pair)}
+        ranks = {name: rank for rank, name in enumerate(self.list_busiest_satellites())}
+        return {"nodes": min(pairs, key=lambda pair: sorted(ranks.get(name, len(ranks)) for name in pair))}
 
     def choose_links(self) -> Targets:
         links = [[link["a"], link["b"]] for link in self._status["links"]]

@@ -57,6 +57,16 @@ class TraceChecker:
             for layer, experts in enumerate(table)
             for expert, hosts in enumerate(experts)
         ]
+        if plan["decode_mode"] == "band":
+            # The first ring shares the head, and step 2 * layer + 2 has every member compute the experts.
+            assignments.append((self._record.layer_count, "head", plan["stages"][0]["members"]))
+            assignments += [
+                (layer, f"expert-{expert}", stage["members"])
+                for stage in plan["stages"]
+                for layer, experts in enumerate(plan["expert_hosts"])
+                if stage["first_step"] <= 2 * layer + 2 < stage["end_step"]
+                for expert in range(len(experts))
+            ]
         size = self._record.satellites_per_plane
         return {
             (layer, block, get_satellite_name(host, size))

@@ -36,6 +36,8 @@ def create_status(nodes, contact_plan, station_url):
     return {
         "time": 0.0,
         "placement": "mesh",
+        "layout": "lanes",
+        "band_lanes": [],
         "epoch": 3,
         "migrated_bytes": 500_000_000,
         "migrations": [migration],

@@ -90,3 +90,16 @@ def test_map_selects_the_targets_of_faults(dashboard, page):
     page.locator("#fault-node").fill("missing")
     page.get_by_role("button", name="Kill").click()
     expect(page.locator("#fault-error")).to_have_text("node 'missing' does not exist")
+
+
+def test_bands_show_their_rings_and_the_lanes_that_decode(dashboard, page):
+    expect(page.get_by_text("decoding lane")).to_be_hidden()
+    lane = [["sat-00-02", "sat-01-02"], ["sat-00-03", "sat-01-03"]]
+    dashboard.status.update(layout="bands", band_lanes=[lane])
+    expect(page.locator("#subtitle")).to_contain_text("1 bands, 1 lanes")
+    expect(page.get_by_text("decoding lane")).to_be_visible()
+    page.get_by_label("View").select_option("grid")
+    page.evaluate("() => new Promise(requestAnimationFrame)")
+    box = page.locator("#map").bounding_box()
+    page.mouse.move(box["x"] + 3.5 / 32 * box["width"], box["y"] + 1.5 / 33 * 0.93 * box["height"])
+    expect(page.locator("#tooltip")).to_contain_text("band 0, ring 3, epoch 3 · decodes in a group of 2")

@@ -61,7 +61,9 @@ class PlannerInputs:
             for stage in lane.stages:
                 assert len(set(map(self.get_plane, stage.members))) == len(stage.members) > 0
             assert [len(layer) for layer in lane.expert_hosts] == [shape.expert_count] * shape.layer_count
-            assert all(len(set(hosts)) == len(hosts) > 0 for layer in lane.expert_hosts for hosts in layer)
+            for layer, expert in np.ndindex(shape.layer_count, shape.expert_count):
+                hosts = lane.expert_hosts[layer][expert]
+                assert len(set(hosts)) == len(hosts) and bool(hosts) == (lane.decode_mode != "band")
             for satellite, block_id in lane.iterate_assignments():
                 blocks.setdefault(satellite, set()).add(block_id)
         for satellite, block_ids in blocks.items():

@@ -51,9 +51,10 @@ class TraceValidator:
             for stage in plan.stages:
                 for layer in plan.get_attention_layers(stage):
                     assignments.update((layer, "attention", member) for member in stage.members)
-            for table in (plan.expert_hosts, plan.backup_hosts):
-                for layer, experts in enumerate(table):
-                    for expert, hosts in enumerate(experts):
-                        assignments.update((layer, f"expert-{expert}", host) for host in hosts)
+            for layer, experts in enumerate(plan.expert_hosts):
+                for expert in range(len(experts)):
+                    assignments.update(
+                        (layer, f"expert-{expert}", host) for host in plan.get_replicas(layer, expert)
+                    )
             self._assignments[plan.digest] = frozenset(assignments)
         return self._assignments[plan.digest]

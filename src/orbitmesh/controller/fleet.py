@@ -32,8 +32,10 @@ class Fleet:
         self._network = network
         self.time = 0.0
         """Advances only while stations report, so that this controller's own outage times out nobody."""
-        self.failed_satellites: frozenset[int] = frozenset()
-        self._satellite_times = dict.fromkeys(context.nodes.satellites, 0.0)
+        self.failed_satellites = self._dead_satellites = context.nodes.dead_satellites
+        self._satellite_times = {
+            satellite: 0.0 for satellite in context.nodes.satellites if satellite not in self._dead_satellites
+        }
         self._station_times = dict.fromkeys(context.nodes.stations, 0.0)
         self._poll_times = dict.fromkeys(context.nodes.satellites, -math.inf)
         self._held_lanes: dict[int, dict[int, HeldLane]] = {}
@@ -66,7 +68,7 @@ class Fleet:
         # After an outage, the last satellites need up to one report interval to be heard.
         if self.time - self._outage_time < REPORT_INTERVAL_S:
             failed &= self.failed_satellites.union(self._get_silent_satellites(OUTAGE_TIMEOUT_S))
-        self.failed_satellites = failed
+        self.failed_satellites = failed | self._dead_satellites
 
     def get_missing_bytes(self, satellite: int, plan: LanePlan) -> int | None:
         """Return the bytes of plan that satellite lacked in its last report, or None if it lacked plan."""
@@ -96,7 +98,7 @@ class Fleet:
         if not self._relay_stations:
             return
         intervals = dict.fromkeys(self._get_silent_satellites(SATELLITE_PROBE_DELAY_S), PROBE_INTERVAL_S)
-        intervals.update(dict.fromkeys(self.failed_satellites, REPORT_INTERVAL_S))
+        intervals.update(dict.fromkeys(self.failed_satellites - self._dead_satellites, REPORT_INTERVAL_S))
         intervals.update(dict.fromkeys(self._requested_polls, POLL_INTERVAL_S))
         due_times = sorted(
             (self._poll_times[node] + interval_s, node) for node, interval_s in intervals.items()

@@ -7,7 +7,16 @@ from orbitmesh.placement.plan import LanePlan
 from orbitmesh.scenario.nodes import NodeDirectory
 from orbitmesh.scenario.settings import Scenario
 
-_SUMMARY_KEYS = ("time", "placement", "epoch", "migrated_bytes", "migrations", "faults", "lateness_p99_ms")
+_SUMMARY_KEYS = (
+    "time",
+    "placement",
+    "layout",
+    "epoch",
+    "migrated_bytes",
+    "migrations",
+    "faults",
+    "lateness_p99_ms",
+)
 
 
 class ClusterView:
@@ -39,6 +48,7 @@ class ClusterView:
             "states": [entry["state"] for entry in drawn_entries],
             "utilizations": [round(entries[node]["utilization"], 3) for node in self._nodes.satellites],
             "links": [(get_id(link["a"]), get_id(link["b"]), link["up"]) for link in status["links"]],
+            "band_lanes": [[list(map(get_id, group)) for group in lane] for lane in status["band_lanes"]],
             "leader": leader["name"] if leader else None,
             "activations": leader["details"]["activations"] if leader else [],
         }

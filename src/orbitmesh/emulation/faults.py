@@ -93,7 +93,8 @@ def can_link(context: NodeContext, a: int, b: int) -> bool:
 class ActiveFaults:
     """The faults in effect. They may overlap: a node recovers when the last one on it has ended."""
 
-    def __init__(self) -> None:
+    def __init__(self, dead_satellites: frozenset[int]) -> None:
+        self._dead_satellites = dead_satellites
         self.records: dict[str, FaultRecord] = {}
 
     def add_record(self, record: FaultRecord) -> None:
@@ -106,7 +107,7 @@ class ActiveFaults:
 
     def get_node_state(self, node: int) -> NodeState:
         actions = {record.action for record in self.records.values() if node in record.nodes}
-        if actions.intersection(KILL_ACTIONS):
+        if node in self._dead_satellites or actions.intersection(KILL_ACTIONS):
             return "killed"
         return "paused" if "pause" in actions else "running"
 

@@ -9,6 +9,8 @@ from orbitmesh.jit import compile_cached
 from orbitmesh.orbit.contact_plan import ContactPlan
 from orbitmesh.orbit.geometry import FloatArray
 from orbitmesh.orbit.link_graph import IntArray, LinkGraph, continue_search, create_search
+from orbitmesh.scenario.nodes import NodeDirectory
+from orbitmesh.scenario.settings import Scenario
 
 BoolArray = NDArray[np.bool_]
 
@@ -40,6 +42,12 @@ def _search_paths(
 def compile_path_search(contact_plan: ContactPlan) -> None:
     """Compile now, so that forked nodes inherit the code. The baseline planners do not search."""
     PathFinder(contact_plan).get_path_delays(np.ones((0, 0)), np.zeros((0, 2), np.int64))
+
+
+def find_dead_links(scenario: Scenario, contact_plan: ContactPlan) -> BoolArray:
+    """Return [link], true where an end is one of constellation.dead_satellites."""
+    is_dead = np.isin(contact_plan.links, list(NodeDirectory(scenario).dead_satellites))
+    return is_dead[:, 0] | is_dead[:, 1]
 
 
 class PathFinder:

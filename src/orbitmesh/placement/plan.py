@@ -56,7 +56,8 @@ class LanePlan(msgspec.Struct, frozen=True, dict=True):
     stages: tuple[Stage, ...]
     """In step order. A satellite is a member of at most one stage of a lane."""
     expert_hosts: ExpertHosts
-    """The replicas that this plan keeps in memory. A host need not be a member of any stage."""
+    """The replicas that this plan keeps in memory. A host need not be a member of any stage.
+    A band lists none, because every member of a ring holds its layers' experts."""
     backup_hosts: ExpertHosts
     """Replicas of other lanes, which this plan does not reserve. A member that lacks an expert sends it
     to the expert host or backup host with the lowest recent latency."""
@@ -123,6 +124,8 @@ class LanePlan(msgspec.Struct, frozen=True, dict=True):
 
     def get_replicas(self, layer: int, expert: int) -> tuple[int, ...]:
         """Return the satellites that may compute the expert in this epoch."""
+        if self.decode_mode == "band":
+            return self.stages[self.layer_stage_indexes[layer]].members
         return self.expert_hosts[layer][expert] + self.backup_hosts[layer][expert]
 
     def get_attention_layers(self, stage: Stage) -> range:
@@ -136,7 +139,7 @@ class LanePlan(msgspec.Struct, frozen=True, dict=True):
             for index, member in enumerate(stage.members):
                 if satellite in (None, member):
                     yield from ((member, block_id) for block_id in self._iterate_blocks(stage, index))
-        for layer in range(0 if self.decode_mode == "band" else layer_count):
+        for layer in range(layer_count):
             for expert, hosts in enumerate(self.expert_hosts[layer]):
                 for host in hosts:
                     if satellite in (None, host):

@@ -17,6 +17,7 @@ from orbitmesh.placement.rebalance import ExpertMover, can_move_experts, is_retu
 from orbitmesh.placement.repair import LaneRepair, needs_repair
 from orbitmesh.placement.single_lane import SingleLanePlanner
 from orbitmesh.scenario.costs import CostModel
+from orbitmesh.scenario.nodes import NodeDirectory
 from orbitmesh.scenario.settings import Scenario
 
 __all__ = ["PLACEMENTS", "create_plan", "fits_during_move", "revise_lane"]
@@ -32,12 +33,34 @@ def create_plan(
         raise UsageError(f"--placement {placement!r} is unknown; use one of {', '.join(PLACEMENTS)}")
     check_blocks_fit(scenario, costs)
     check_messages_fit(scenario, costs)
+    if placement == "mesh" and (bands := choose_layout(scenario, contact_plan, costs).bands):
+        return bands
+    plan = _create_lanes(placement, scenario, contact_plan, costs, activations)
+    dead_satellites = NodeDirectory(scenario).dead_satellites
+    if dead_satellites:
+        return _replace_satellites(plan, dead_satellites, ShellGrid(scenario, contact_plan), costs)
+    return plan
+
+
+def _replace_satellites(plan: Plan, satellites: frozenset[int], grid: ShellGrid, costs: CostModel) -> Plan:
+    """Return plan as a controller would repair it after the satellites have failed."""
+    for lane in range(len(plan)):
+        if needs_repair(plan[lane], satellites):
+            repaired = LaneRepair(plan, lane, grid, costs, satellites).create_lane() or plan[lane]
+            plan = (*plan[:lane], repaired, *plan[lane + 1 :])
+    finder = BackupFinder(plan, grid)
+    return tuple(
+        msgspec.structs.replace(lane, backup_hosts=finder.find_backups(lane, satellites)) for lane in plan
+    )
+
+
+def _create_lanes(
+    placement: str, scenario: Scenario, contact_plan: ContactPlan, costs: CostModel, activations: IntArray
+) -> Plan:
     if placement == "spacemoe":
         return SingleLanePlanner(scenario, contact_plan, costs).create_spacemoe_plan(activations)
     if placement == "random":
         return SingleLanePlanner(scenario, contact_plan, costs).create_random_plan()
-    if placement == "mesh" and (bands := choose_layout(scenario, contact_plan, costs).bands):
-        return bands
     planner = LanePlanner(scenario, contact_plan, costs, activations)
     shapes = planner.evaluate_mesh_shapes() if placement == "mesh" else planner.evaluate_pipeline_shapes()
     return planner.create_lanes(shapes)

@@ -15,9 +15,11 @@ from orbitmesh.placement.forecast import LaneEstimate, LaneForecaster
 from orbitmesh.placement.lane_shape import STREAMS_PER_SATELLITE
 from orbitmesh.placement.layout_choice import choose_layout
 from orbitmesh.placement.memory import MemoryLedger, get_preview_bytes, get_total_bytes
+from orbitmesh.placement.paths import BoolArray, find_dead_links
 from orbitmesh.placement.plan import LanePlan, Plan
 from orbitmesh.placement.step_times import TYPICAL_CONTEXT_LENGTH, StepTimes
 from orbitmesh.scenario.costs import BYTES_PER_MB, CostModel
+from orbitmesh.scenario.nodes import NodeDirectory
 from orbitmesh.scenario.settings import Scenario
 
 DRAIN_HORIZON_S = 900
@@ -70,6 +72,7 @@ class PlanSummary:
     layout_reason: str
     time_s: float
     satellite_count: int
+    dead_satellites: list[str]
     used_satellite_count: int
     weight_capacity_mb: float
     max_weight_mb: float
@@ -112,6 +115,8 @@ def summarize_plan(
     for lane in plan:
         for satellite in lane.stage_indexes:
             used_bytes[satellite] += get_preview_bytes(lane, satellite, costs)
+    nodes = NodeDirectory(scenario)
+    used_bytes[list(nodes.dead_satellites)] = 0
     lanes = [
         LaneSummary(
             lane,
@@ -137,11 +142,14 @@ def summarize_plan(
         else f"the {placement} placement has no other layout",
         time_s=start_s,
         satellite_count=satellite_count,
+        dead_satellites=[nodes.get_name(node) for node in sorted(nodes.dead_satellites)],
         used_satellite_count=int(np.count_nonzero(used_bytes)),
         weight_capacity_mb=scenario.board.weight_memory_mb,
         max_weight_mb=float(used_bytes.max()) / BYTES_PER_MB,
         median_token_time_s=float(np.median([lane.estimate.token_time_s for lane in lanes])),
-        with_failures=_forecast_failures(open_lanes, scenario, forecaster, len(contact_plan.links)),
+        with_failures=_forecast_failures(
+            open_lanes, scenario, forecaster, find_dead_links(scenario, contact_plan)
+        ),
         board_time_s=board_time_s,
         design_stream_count=round(STREAMS_PER_SATELLITE * satellite_count),
         roofline_token_time_s=STREAMS_PER_SATELLITE * board_time_s,
@@ -163,12 +171,18 @@ def _forecast_groups(model: GroupModel, scenario: Scenario) -> list[GroupForecas
 
 
 def _forecast_failures(
-    lanes: Plan, scenario: Scenario, forecaster: BandForecaster | LaneForecaster, link_count: int
+    lanes: Plan, scenario: Scenario, forecaster: BandForecaster | LaneForecaster, is_link_dead: BoolArray
 ) -> FailureForecast:
     random, probability = np.random.default_rng(0), scenario.links.failure_probability
-    start_s, shape = scenario.emulation.start_time_s, (ceil(_FAILURE_SAMPLE_COUNT / len(lanes)), link_count)
+    start_s, shape = (
+        scenario.emulation.start_time_s,
+        (ceil(_FAILURE_SAMPLE_COUNT / len(lanes)), len(is_link_dead)),
+    )
     times = np.concatenate(
-        [forecaster.sample_token_times(lane, start_s, random.random(shape) < probability) for lane in lanes]
+        [
+            forecaster.sample_token_times(lane, start_s, is_link_dead | (random.random(shape) < probability))
+            for lane in lanes
+        ]
     )
     finite_times = times[np.isfinite(times)]
     p50_s, p99_s = np.quantile(finite_times, (0.5, 0.99)).tolist() if finite_times.size else (None, None)

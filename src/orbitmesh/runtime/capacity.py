@@ -15,7 +15,7 @@ def check_memory(deployment: Deployment, local_nodes: Collection[int]) -> None:
     buffer_sizes: dict[int, int] = {}
     for lane in deployment.initial_plan:
         for satellite, block_ids in lane.satellite_blocks.items():
-            if satellite in local_nodes:
+            if satellite in local_nodes and satellite not in deployment.context.nodes.dead_satellites:
                 block_sizes = map(deployment.checkpoint.catalog.get_size, block_ids)
                 buffer_sizes[satellite] = max([buffer_sizes.get(satellite, 0), *block_sizes])
     required_bytes, available_bytes = sum(buffer_sizes.values()), psutil.virtual_memory().available

@@ -33,7 +33,7 @@ class HostReport(msgspec.Struct, frozen=True):
 class LocalHost:
     def __init__(self, programs: NodePrograms) -> None:
         """Fork the supervisor. The calling process must not have started a thread or an event loop."""
-        self.faults = ActiveFaults()
+        self.faults = ActiveFaults(programs.deployment.context.nodes.dead_satellites)
         self.recent_faults: dict[str, FaultRecord] = {}
         self.has_started_nodes = False
         self._programs = programs
@@ -65,7 +65,8 @@ class LocalHost:
     def start_nodes(self, should_preload: bool) -> None:
         self.has_started_nodes = True
         for node in sorted(self._local_nodes, reverse=True):
-            self._commands.put_nowait(NodeCommand(node, "running", should_preload=should_preload))
+            state = self.faults.get_node_state(node)
+            self._commands.put_nowait(NodeCommand(node, state, should_preload=should_preload))
 
     def stop_nodes(self) -> None:
         """Return once every process has exited."""

@@ -54,7 +54,7 @@ class Simulation:
         self.store.execute(self._deployment.create_bootstrap_transactions())
 
         self._random = Random(seed)
-        self._faults = ActiveFaults()
+        self._faults = ActiveFaults(self.context.nodes.dead_satellites)
         self._fault_count = 0
         self._plans = PlanHistory(self._deployment)
         self._status_builder = StatusBuilder(self._deployment, self._faults, self._plans)
@@ -75,7 +75,8 @@ class Simulation:
         for satellite in self.context.nodes.satellites:
             self._deployment.preload_satellite(satellite, self.disks[satellite])
         for node in node_ids:
-            self._start_node(node)
+            if self._faults.get_node_state(node) == "running":
+                self._start_node(node)
 
     def call_at(self, time: float, callback: Callable[..., None], *arguments: Any) -> Timer:
         """Call back outside any node. Use call_node to enter one."""

@@ -48,6 +48,8 @@ class StatusBuilder:
             "time": time,
             "scenario": scenario.name,
             "placement": self._deployment.placement,
+            "layout": "bands" if self._deployment.context.group_model else "lanes",
+            "band_lanes": self._describe_band_lanes(entries),
             "model": str(self._deployment.checkpoint.directory),
             "time_scale": scenario.emulation.time_scale,
             "epoch": self._plans.get_latest_epoch(),
@@ -72,6 +74,16 @@ class StatusBuilder:
             "start_time": record.start_time,
             "end_time": None if math.isinf(record.end_time) else record.end_time,
         }
+
+    def _describe_band_lanes(self, entries: list[dict[str, Any]]) -> list[list[list[str]]]:
+        """Return the satellites of each lane that decodes now, by ring. Stations may share a lane."""
+        lanes = {
+            lane_id: groups
+            for entry in entries
+            if entry["state"] == "running"
+            for lane_id, groups in entry["details"].get("lane_groups", {}).items()
+        }
+        return [[list(map(self._nodes.get_name, group)) for group in groups] for groups in lanes.values()]
 
     def _describe_node(self, node: int, status: NodeStatus) -> dict[str, Any]:
         report = status.report

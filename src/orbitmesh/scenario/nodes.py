@@ -1,5 +1,6 @@
 """The ids, names and roles of a scenario's nodes."""
 
+from random import Random
 from typing import Literal
 
 from orbitmesh.errors import UsageError
@@ -25,6 +26,8 @@ class NodeDirectory:
             *(f"store-{index}" for index in range(len(self.stores))),
         ]
         self._ids = {name: node for node, name in enumerate(self._names)}
+        self.dead_satellites = self._select_satellites(scenario.constellation.dead_satellites)
+        """The satellites that never start."""
 
     def get_name(self, node: int) -> str:
         return self._names[node]
@@ -42,6 +45,19 @@ class NodeDirectory:
         if node in self.stations:
             return "station"
         return "controller" if node in self.controllers else "store"
+
+    def _select_satellites(self, selection: tuple[str, ...] | float) -> frozenset[int]:
+        """A share always selects the same satellites of a shell, and a larger one adds to them."""
+        if not isinstance(selection, tuple):
+            order = Random(0).sample(self.satellites, len(self.satellites))
+            return frozenset(order[: round(selection * len(order))])
+        for name in selection:
+            if self._ids.get(name, -1) not in self.satellites:
+                raise UsageError(
+                    f"constellation.dead_satellites has {name!r:.80}, which is no satellite; "
+                    f"use {self._names[0]} to {self._names[self.satellites[-1]]}"
+                )
+        return frozenset(map(self.get_id, selection))
 
 
 def _create_next_range(previous: range, count: int) -> range:

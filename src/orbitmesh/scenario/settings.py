@@ -9,6 +9,7 @@ from pydantic import (
     NonNegativeFloat,
     PositiveFloat,
     PositiveInt,
+    field_validator,
 )
 
 Probability = Annotated[float, Field(ge=0, le=1)]
@@ -26,6 +27,19 @@ class ConstellationSettings(Section):
     raan_spread_deg: float = Field(gt=0, le=360)
     """360 is a Walker delta, whose last plane is adjacent to the first. Any other value has a seam."""
     phasing: NonNegativeFloat
+    dead_satellites: tuple[str, ...] | float = ()
+    """The names, or the share, of the satellites that never start. Every node knows them."""
+
+    @field_validator("dead_satellites", mode="before")
+    @classmethod
+    def check_dead_satellites(cls, value: object) -> object:
+        if isinstance(value, list | tuple) and all(isinstance(name, str) for name in value):
+            return tuple(value)
+        if isinstance(value, int | float) and not isinstance(value, bool) and 0 <= value < 1:
+            return value
+        raise ValueError(
+            f'{value!r:.80} is invalid; give a share from 0 to below 1, or names such as ["sat-00-03"]'
+        )
 
     @property
     def satellite_count(self) -> int:

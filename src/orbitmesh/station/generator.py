@@ -65,6 +65,7 @@ class Generator:
             "running_count": sum(not generation.is_stopped for generation in self._running),
             "waiting_count": self._admission.waiting_count,
             "kv_usage": self._plane.get_kv_usage() if self._plane else 0.0,
+            "lane_groups": self._plane.get_lane_groups() if isinstance(self._plane, BandPlane) else {},
             "is_host_congested": self._window.is_congested,
             **self._counters,
             **self._directory.get_status(),

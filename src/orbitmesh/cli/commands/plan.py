@@ -73,9 +73,10 @@ def _print_overview(summary: "PlanSummary") -> None:
     else:
         shape = f"Lanes:      {len(summary.lanes)} of {len(plan.stages)} stages"
         execution = f"{plan.decode_mode} decoding, prefill chunk size {plan.prefill_chunk_size}"
+    dead = f", without {len(summary.dead_satellites)} dead ones" if summary.dead_satellites else ""
     typer.echo(
         f"Layout:     {summary.layout}, because {summary.layout_reason}\n"
-        f"{shape}, on {summary.used_satellite_count} of {summary.satellite_count} satellites\n"
+        f"{shape}, on {summary.used_satellite_count} of {summary.satellite_count} satellites{dead}\n"
         f"Execution:  {execution}\n"
         f"Weights:    up to {summary.max_weight_mb:.0f} of {summary.weight_capacity_mb:g} MB per satellite\n"
         f"Token time: {_describe_failures(summary.with_failures)}\n"

@@ -34,6 +34,7 @@ def create_summary(status: dict[str, Any]) -> list[tuple[str, str]]:
     )
     rows = [
         ("scenario", f"{status['scenario']}, placement {status['placement']}, time {status['time']:.1f} s"),
+        ("layout", describe_layout(status)),
         ("nodes", ", ".join(f"{count} {role}" for role, count in Counter(n["role"] for n in nodes).items())),
         ("links", f"{sum(link['up'] for link in links)} up of {len(links)} scheduled"),
         ("leader", next((node["name"] for node in nodes if node.get("leader")), "none")),
@@ -63,6 +64,16 @@ def create_summary(status: dict[str, Any]) -> list[tuple[str, str]]:
         end = "with no end" if fault["end_time"] is None else f"until {fault['end_time']:.1f} s"
         rows.append(("fault", f"{fault['action']} {join_names(targets)} {end}"))
     return rows
+
+
+def describe_layout(status: dict[str, Any]) -> str:
+    if status["layout"] != "bands":
+        return "fixed lanes"
+    groups = [group for lane in status["band_lanes"] for group in lane]
+    return (
+        f"bands, with {len(status['band_lanes'])} lanes decoding on {len(set().union(*groups))} satellites, "
+        f"{sum(len(group) == 3 for group in groups)} of {len(groups)} groups with a third member"
+    )
 
 
 def join_names(names: list[str]) -> str:

@@ -2,6 +2,7 @@
 
 export class Cluster {
   state = null;
+  /** The current plans: of fixed lanes, or of bands, whose stages are their rings. */
   lanes = [];
 
   constructor(layout) {
@@ -9,6 +10,10 @@ export class Cluster {
     this.names = layout.names;
     this.ids = new Map(layout.names.map((name, node) => [name, node]));
     this.satelliteCount = layout.plane_count * layout.slot_count;
+  }
+
+  get hasBands() {
+    return this.state.layout === "bands";
   }
 
   isSatellite(node) {

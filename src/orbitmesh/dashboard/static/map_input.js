@@ -66,9 +66,13 @@ function describeTarget(cluster, [node, neighbor]) {
     const [, , isUp] = state.links.find(([a, b]) => a === node && b === neighbor);
     return `${names[node]} – ${names[neighbor]} · ${isUp ? "up" : "down"}`;
   }
-  const lanes = cluster.lanes
-    .filter(({ stages }) => stages.some((members) => members.includes(node)))
-    .map(({ lane, epoch }) => `lane ${lane}, epoch ${epoch}`);
+  const lanes = cluster.lanes.flatMap(({ lane, epoch, stages }) => {
+    const ring = stages.findIndex((members) => members.includes(node));
+    if (ring < 0) return [];
+    return `${cluster.hasBands ? `band ${lane}, ring ${ring}` : `lane ${lane}`}, epoch ${epoch}`;
+  });
+  const group = state.band_lanes.flat().find((members) => members.includes(node));
+  if (group) lanes.push(`decodes in a group of ${group.length}`);
   const detail = cluster.isSatellite(node) ? `${formatPercent(state.utilizations[node])} busy` : cluster.getStation(node).name;
   return [names[node], state.states[node], detail, ...lanes].join(" · ");
 }

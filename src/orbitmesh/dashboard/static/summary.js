@@ -2,7 +2,7 @@
 
 import { createElement, formatMegabytes, formatMilliseconds, getElement } from "./dom.js";
 
-export function renderFigures({ layout, state, lanes, satelliteCount }) {
+export function renderFigures({ layout, state, lanes, satelliteCount, hasBands }) {
   const { traffic, links } = state;
   const runningCount = state.states.slice(0, satelliteCount).filter((value) => value === "running").length;
   const figures = {
@@ -18,8 +18,11 @@ export function renderFigures({ layout, state, lanes, satelliteCount }) {
   };
   getElement("figures").replaceChildren(...Object.entries(figures).map(([label, value]) =>
     createElement("div", {}, createElement("dt", {}, label), createElement("dd", {}, value))));
+  getElement("ring-legend").textContent = hasBands ? "ring, by band" : "lane and its rings";
+  getElement("lane-legend").hidden = !hasBands;
+  const shape = hasBands ? `${lanes.length} bands, ${state.band_lanes.length} lanes` : `${lanes.length} lanes`;
   getElement("subtitle").textContent = [
-    layout.scenario, state.placement, `${lanes.length} lanes`, state.leader ?? "no controller", `t = ${state.time.toFixed(0)} s`,
+    layout.scenario, state.placement, shape, state.leader ?? "no controller", `t = ${state.time.toFixed(0)} s`,
   ].join(" · ");
 }
 

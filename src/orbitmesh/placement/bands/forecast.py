@@ -7,7 +7,7 @@ from orbitmesh.orbit.geometry import FloatArray
 from orbitmesh.orbit.link_graph import IntArray
 from orbitmesh.placement.bands.planner import create_group_model, get_ring_links
 from orbitmesh.placement.forecast import LaneEstimate
-from orbitmesh.placement.paths import BoolArray, PathFinder
+from orbitmesh.placement.paths import BoolArray, PathFinder, find_dead_links
 from orbitmesh.placement.plan import LanePlan, Plan
 from orbitmesh.placement.step_times import TYPICAL_CONTEXT_LENGTH, StepTimes
 from orbitmesh.scenario.costs import CostModel
@@ -22,12 +22,13 @@ class BandForecaster:
         self._contact_plan = contact_plan
         self._paths = PathFinder(contact_plan)
         self._links = get_ring_links(plan, contact_plan)
+        self._is_link_dead = find_dead_links(scenario, contact_plan)
         self._mirror_count = scenario.service.mirror_count
         self._board_time_s = StepTimes(costs).pass_s
 
     def estimate_lane(self, band: LanePlan, time: float) -> LaneEstimate:
         """Describe a pair at the band's median home. The times are inf if the band has no home."""
-        delays = self._get_ring_delays(band, self._contact_plan.get_link_delays(time))
+        delays = self._get_ring_delays(band, self._get_link_delays(time))
         stage_times = [self._get_stage_times(band, delays[:, home]) for home in _list_homes(delays)]
         stage_times.sort(key=sum)
         median = stage_times[len(stage_times) // 2] if stage_times else [np.inf]
@@ -35,7 +36,7 @@ class BandForecaster:
 
     def sample_token_times(self, band: LanePlan, time: float, is_link_down: BoolArray) -> FloatArray:
         """Return the token time for each row of is_link_down [sample, link], at each home in turn."""
-        link_delays = self._contact_plan.get_link_delays(time)
+        link_delays = self._get_link_delays(time)
         homes = _list_homes(self._get_ring_delays(band, link_delays))
         if not homes.size:
             return np.full(len(is_link_down), np.inf)
@@ -79,6 +80,9 @@ class BandForecaster:
         ]
         delays = self._paths.get_path_delays(link_delays[None], np.array(pairs))
         return float(delays.reshape(-1, 2).max(axis=1).sum())
+
+    def _get_link_delays(self, time: float) -> FloatArray:
+        return np.where(self._is_link_dead, np.inf, self._contact_plan.get_link_delays(time))
 
     def _get_ring_delays(self, band: LanePlan, link_delays: FloatArray) -> FloatArray:
         delays: FloatArray = np.append(link_delays, np.inf)[self._links[band.lane]]

@@ -132,10 +132,5 @@ def _create_band(
             pairwise([0, *inner_steps, steps.get_step_count(shape.layer_count)])
         )
     )
-    expert_hosts = tuple(
-        (stage.members,) * shape.expert_count
-        for stage in stages
-        for _ in steps.get_expert_layers(stage.first_step, stage.end_step)
-    )
-    backup_hosts = (((),) * shape.expert_count,) * shape.layer_count
-    return LanePlan(band, FIRST_EPOCH, stages, expert_hosts, backup_hosts, "band", 1, delay_s)
+    no_hosts = (((),) * shape.expert_count,) * shape.layer_count
+    return LanePlan(band, FIRST_EPOCH, stages, no_hosts, no_hosts, "band", 1, delay_s)

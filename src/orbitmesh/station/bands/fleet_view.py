@@ -18,9 +18,16 @@ REPORT_LIFETIME_S = 2.5 * LINK_REPORT_INTERVAL_S
 
 
 class FleetView:
-    def __init__(self, contact_plan: ContactPlan, plans: Mapping[int, LanePlan], now: float) -> None:
+    def __init__(
+        self,
+        contact_plan: ContactPlan,
+        plans: Mapping[int, LanePlan],
+        dead_satellites: frozenset[int],
+        now: float,
+    ) -> None:
         bands = tuple(plans[band] for band in range(len(plans)))
         self._contact_plan = contact_plan
+        self._dead_satellites = dead_satellites
         self._links = get_ring_links(bands, contact_plan)
         self.members = np.array([[stage.members for stage in band.stages] for band in bands])
         """[band, ring, column]"""
@@ -114,7 +121,7 @@ class FleetView:
         self._is_stale = False
         self._is_usable = np.ones(self.satellite_count, bool)
         self._live_delays = self._ring_delays.copy()
-        lost = set(self._suspect_times)
+        lost = {*self._dead_satellites, *self._suspect_times}
         for _, report in self._reports.values():
             lost.update(report.silent_neighbors)
             if report.failed_neighbors and report.satellite in self.coordinates:

@@ -7,6 +7,7 @@ from enum import Enum
 
 from orbitmesh.protocol.band_messages import (
     GroupHandoff,
+    Lane,
     Placement,
     Route,
     RouteUpdate,
@@ -98,6 +99,9 @@ class BandGeneration(GenerationBase):
         self.key = services.environment.random.getrandbits(62)
         self._source = services.rows.find_rows(self.stream_id, self.request.scope, self.token_ids)
         self._stalls.record_progress(self._start_time)
+
+    def get_decoding_lane(self) -> Lane | None:
+        return self._route.lane if self._route and self.phase is Phase.DECODING else None
 
     def get_requirements(self) -> StreamRequirements:
         source = self._source

@@ -2,7 +2,7 @@
 
 from collections.abc import Callable, Sequence
 
-from orbitmesh.protocol.band_messages import Placements, StationRequirements
+from orbitmesh.protocol.band_messages import Group, Placements, StationRequirements
 from orbitmesh.protocol.context import NodeContext
 from orbitmesh.protocol.environment import Environment
 from orbitmesh.routing.network import Network
@@ -72,6 +72,11 @@ class BandPlane:
             * sum(item.reserved_row_count for item in self._list_running())
             / self._row_count_limit
         )
+
+    def get_lane_groups(self) -> dict[str, tuple[Group, ...]]:
+        """Return, by lane id, the groups on which this station's streams decode."""
+        lanes = (generation.get_decoding_lane() for generation in self._list_running())
+        return {str(lane.lane_id): lane.groups for lane in lanes if lane}
 
     def _list_running(self) -> list[BandGeneration]:
         return [generation for generation in self._generations.values() if not generation.is_stopped]

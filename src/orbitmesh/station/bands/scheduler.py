@@ -41,7 +41,7 @@ class BandScheduler:
     ) -> None:
         assert context.group_model is not None
         model, service = context.group_model, context.scenario.service
-        self.view = FleetView(context.contact_plan, plans, now)
+        self.view = FleetView(context.contact_plan, plans, context.nodes.dead_satellites, now)
         self._context = context
         self._plan = plans[0]
         self._closed_bands = closed_bands

@@ -1,0 +1,100 @@
+"""Every shape of bands that the planner offers serves the reference's tokens, also around dead satellites."""
+
+import pytest
+
+from orbitmesh.errors import UsageError
+from orbitmesh.scenario.loading import load_scenario
+from orbitmesh.scenario.nodes import NodeDirectory
+from tests.support.cluster import start_cluster
+from tests.support.mesh_client import create_token_ids, open_stream
+from tests.support.mesh_cluster import start_mesh
+
+BANDS = ("service.layout=bands", "board.gflops=7.28")
+QUARTERS = "board.weight_memory_mb=640"
+WALKER_DELTA = (
+    "constellation.plane_count=8",
+    "constellation.raan_spread_deg=360.0",
+    "constellation.altitude_km=3000.0",
+)
+
+
+def check_concurrent_streams(cluster):
+    streams = [open_stream(cluster, create_token_ids(9, seed), 8, seed % 3) for seed in range(5)]
+    for stream in streams:
+        stream.check_reply()
+    return streams
+
+
+@pytest.mark.parametrize(
+    "overrides",
+    [
+        (),
+        (QUARTERS,),
+        ("service.ring_count=3",),
+        ("service.ring_count=4", "service.mirror_count=3"),
+        ("service.piece_count=1", "service.mirror_count=0", "service.overlap=false", QUARTERS),
+        ("service.spare_price=0", "constellation.satellites_per_plane=9"),
+        ("constellation.plane_count=2", "constellation.raan_spread_deg=10.0", QUARTERS),
+        WALKER_DELTA,
+    ],
+    ids=" ".join,
+)
+def test_band_shape_serves(tiny_model, overrides):
+    cluster = start_mesh(tiny_model, None, *BANDS, *overrides)
+    assert bool(cluster.initial_plan[0].stages[0].missing_quarters[0] >= 0) == (QUARTERS in overrides)
+    check_concurrent_streams(cluster)
+
+
+def test_wiped_member_fetches_its_quarters_from_satellites(tiny_model):
+    cluster = start_mesh(tiny_model, None, *BANDS, QUARTERS, "service.controller_count=1")
+    satellite = cluster.initial_plan[1].stages[0].members[2]
+    block_ids = cluster.initial_plan[1].satellite_blocks[satellite]
+    cluster.inject("wipe", [satellite], 0.1)
+    cluster.run_for(0.2)
+    assert cluster.sum_statuses("block_count", [satellite]) == 0
+    cluster.wait_until(lambda: cluster.sum_statuses("block_count", [satellite]) == len(block_ids), 60)
+    assert cluster.sum_statuses("sent_chunk_count", cluster.nodes.stations) == 0
+    assert cluster.get_status()["epoch"] == 1
+    check_concurrent_streams(cluster)
+
+
+@pytest.mark.parametrize("layout", ["bands", "lanes"])
+def test_dead_satellites_never_start_and_get_no_work(tiny_model, layout):
+    overrides = (f"service.layout={layout}", "board.gflops=7.28", "constellation.dead_satellites=0.2")
+    cluster = start_mesh(tiny_model, None, *overrides)
+    dead_satellites = cluster.nodes.dead_satellites
+    assert len(dead_satellites) == 10
+    cluster.inject("pause", dead_satellites, 0.1)
+    streams = check_concurrent_streams(cluster)
+    assert max(stream.get_max_gap() for stream in streams) < 0.5
+    cluster.run_for(50)
+    status = cluster.get_status()
+    assert {node["name"] for node in status["nodes"] if node["state"] != "running"} == set(
+        map(cluster.nodes.get_name, dead_satellites)
+    )
+    assert not cluster.get_statuses(dead_satellites)
+    assert (status["epoch"], status["migrated_bytes"]) == (1, 0)
+
+
+def test_launcher_starts_no_process_for_a_dead_satellite(tmp_path, tiny_model_directory):
+    arguments = ('--set=constellation.dead_satellites=["sat-02-03"]', "--set=service.layout=bands")
+    with start_cluster(tmp_path, tiny_model_directory, *arguments) as cluster:
+        status = cluster.get_status()
+    assert status["layout"] == "bands"
+    assert [node["name"] for node in status["nodes"] if node["pid"] is None] == ["sat-02-03"]
+
+
+def test_larger_share_of_dead_satellites_includes_the_smaller():
+    smaller, larger = (
+        NodeDirectory(load_scenario("lumara", [f"constellation.dead_satellites={share}"])).dead_satellites
+        for share in (0.05, 0.1)
+    )
+    assert len(smaller) == 53 and smaller < larger
+
+
+@pytest.mark.parametrize(
+    "value", ["1", "-0.1", "nan", "true", "sat-00-01", "[3]", '["sat-09-00"]', '["store-0"]']
+)
+def test_invalid_dead_satellites_name_the_key(value):
+    with pytest.raises(UsageError, match=r"constellation\.dead_satellites"):
+        NodeDirectory(load_scenario("small", [f"constellation.dead_satellites={value}"]))
