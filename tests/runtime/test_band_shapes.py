@@ -1,10 +1,18 @@
 """Every shape of bands that the planner offers serves the reference's tokens, also around dead satellites."""
 
-import pytest
+import shutil
 
+import pytest
+import torch
+import transformers
+
+from orbitmesh.cli.commands.status import create_summary
 from orbitmesh.errors import UsageError
+from orbitmesh.model.checkpoint import load_checkpoint
+from orbitmesh.protocol.control_messages import REPORT_INTERVAL_S
 from orbitmesh.scenario.loading import load_scenario
 from orbitmesh.scenario.nodes import NodeDirectory
+from tests.model.test_transformers import GRANITE_OPTIONS, SMALL_SHAPE
 from tests.support.cluster import start_cluster
 from tests.support.mesh_client import create_token_ids, open_stream
 from tests.support.mesh_cluster import start_mesh
@@ -43,6 +51,53 @@ def test_band_shape_serves(tiny_model, overrides):
     cluster = start_mesh(tiny_model, None, *BANDS, *overrides)
     assert bool(cluster.initial_plan[0].stages[0].missing_quarters[0] >= 0) == (QUARTERS in overrides)
     check_concurrent_streams(cluster)
+
+
+@pytest.mark.parametrize(
+    ("kv_head_count", "expert_count", "top_k", "expert_size", "weight_memory_mb"),
+    [(3, 20, 5, 48, 910), (2, 3, 1, 16, 374), (6, 32, 8, 64, 1294)],
+)
+def test_granite_shape_serves_from_quarters(
+    tiny_model_directory, tmp_path, kv_head_count, expert_count, top_k, expert_size, weight_memory_mb
+):
+    config = transformers.GraniteMoeConfig(
+        **SMALL_SHAPE
+        | {"num_key_value_heads": kv_head_count, "intermediate_size": expert_size}
+        | {"num_local_experts": expert_count, "num_experts_per_tok": top_k},
+        **GRANITE_OPTIONS,
+    )
+    torch.manual_seed(0)
+    transformers.AutoModelForCausalLM.from_config(config, dtype=torch.bfloat16).save_pretrained(tmp_path)
+    shutil.copy(tiny_model_directory / "tokenizer.json", tmp_path)
+    cluster = start_mesh(
+        load_checkpoint(tmp_path), None, *BANDS, f"board.weight_memory_mb={weight_memory_mb}"
+    )
+    assert (
+        len(cluster.initial_plan[0].stages) == 2
+        and cluster.initial_plan[0].stages[0].missing_quarters[0] == 0
+    )
+    check_concurrent_streams(cluster)
+
+
+def test_status_has_the_decoding_lanes_and_sampled_activations(tiny_model):
+    cluster = start_mesh(tiny_model, None, *BANDS)
+    stream = open_stream(cluster, create_token_ids(10), 30)
+    stream.wait_for_tokens(20)
+    status = cluster.get_status()
+    ((first_group, last_group),) = status["band_lanes"]
+    assert {*first_group, *last_group} == set(map(cluster.nodes.get_name, stream.get_satellites()))
+    assert "1 lanes decoding" in dict(create_summary(status))["layout"]
+    stream.check_reply()
+    cluster.run_for(REPORT_INTERVAL_S + 1)
+    status = cluster.get_status()
+    assert status["band_lanes"] == []
+    leader = next(node for node in status["nodes"] if node.get("leader"))
+    expected_counts = [[0] * 8 for _ in range(4)]
+    for position in (16, 32):
+        for layer, block in {(entry.layer, entry.block) for entry in stream.tokens[position - 9].trace}:
+            if block.startswith("expert"):
+                expected_counts[layer][int(block.removeprefix("expert-"))] += 1
+    assert leader["details"]["activations"] == expected_counts
 
 
 def test_wiped_member_fetches_its_quarters_from_satellites(tiny_model):

@@ -41,6 +41,8 @@ MAX_TIMEOUT_COUNT: Final = 6
 """Each timeout is twice the previous one. After the last, the pass is left to the station's recovery."""
 MAX_MISSING_ROW_COUNT: Final = 4
 """A member that lacks more rows declines the pass. It fetches fewer while the others wait."""
+ACTIVATION_SAMPLE_INTERVAL: Final = 16
+"""One position in this many counts its experts. No plan of a band depends on them, so they are only shown."""
 PHASE_TIMEOUT_FACTOR: Final = 1.5
 """After this many token times without a stage's end, the lane's other streams count as gone."""
 
@@ -379,6 +381,9 @@ class Decoder:
         """Join the pass's step and take its next action. Return False if that has to wait."""
         if current.is_step_started:
             current.join_step()
+            is_sampled = current.position % ACTIVATION_SAMPLE_INTERVAL == 0
+            if is_sampled and current.step % 2 and self._node_id == current.group[0]:
+                self._inventory.count_activations(current.step // 2 - 1, current.memory.copy_gates())
         if current.step == current.end_step:
             return self._finish_pass(run, current)
         if current.step % 2 and not self._begin_layer(run, current):

@@ -131,9 +131,12 @@ class PassMemory:
         candidate: tuple[int, float] = _unpack_token(self._data, _STATE_SLOT * self._kernels.slot_bytes)
         return candidate
 
-    def list_chosen_experts(self) -> list[int]:
-        """Valid from the start of an experts step to the start of the next step."""
+    def copy_gates(self) -> FloatArray:
+        """Return [1, expert]. Valid from the start of an experts step to the start of the next step."""
         offset = _STATE_SLOT * self._kernels.slot_bytes + HEADER_BYTES + self._kernels.state_bytes
         gates = np.frombuffer(self._data, np.float32, self._kernels.expert_count, offset)
-        experts: list[int] = np.flatnonzero(gates).tolist()
+        return gates[None].copy()
+
+    def list_chosen_experts(self) -> list[int]:
+        experts: list[int] = np.flatnonzero(self.copy_gates()).tolist()
         return experts
