@@ -41,6 +41,7 @@ def test_chat_stream_has_one_token_per_chunk_then_usage_then_done(station, clien
         "prompt_tokens": len(prompt),
         "completion_tokens": 3,
         "total_tokens": len(prompt) + 3,
+        "prompt_tokens_details": {"cached_tokens": 0},
     }
     assert done == "[DONE]"
 

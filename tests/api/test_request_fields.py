@@ -13,7 +13,6 @@ from tests.support.fake_station import serve_fake_station
 
 COMPLETION_PATH = "/v1/completions"
 FIELDS_WITHOUT_EFFECT = {
-    "cache_salt": "salt",
     "include_reasoning": False,
     "length_penalty": 2.0,
     "metadata": {"ship": "7"},
@@ -155,7 +154,7 @@ def test_contradictory_fields_are_refused(client):
 
 @pytest.mark.parametrize("text", ["<s>", "<\U000f0000s>"])
 def test_more_control_tokens_than_the_context_holds_are_refused(client, text):
-    response = client.post("/tokenize", json={"messages": [{"role": "user", "content": text * 2049}]})
+    response = client.post("/tokenize", json={"messages": [{"role": "user", "content": text * 4097}]})
     assert_error(response, 400, "context_length_exceeded", "messages")
 
 
@@ -171,3 +170,12 @@ def test_continuous_usage_is_on_every_chunk(client):
     body = create_body(stream=True, stream_options={"include_usage": True, "continuous_usage_stats": True})
     *chunks, _ = parse_events(client.post(CHAT_PATH, json=body).text)
     assert [chunk["usage"]["completion_tokens"] for chunk in chunks] == [1, 2, 3, 3]
+
+
+def test_cache_salt_separates_the_prefix_cache_and_is_not_saved(station, client):
+    cache_scopes = []
+    for cache_salt in (None, "first", "second", "first"):
+        client.post(CHAT_PATH, json=create_body(cache_salt=cache_salt)).raise_for_status()
+        cache_scopes.append(station.get_last_request().cache_scope)
+    assert len(set(cache_scopes)) == 3 and "first" not in cache_scopes[1]
+    assert_error(client.post(CHAT_PATH, json=create_body(cache_salt=7)), 400, "invalid_value", "cache_salt")

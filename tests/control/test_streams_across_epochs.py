@@ -43,7 +43,7 @@ class RecordedStream:
     def handle_replay_end(self) -> None:
         pass
 
-    def handle_finish(self, finish_reason, token_count, held_text) -> None:
+    def handle_finish(self, finish_reason, token_count, held_text, cached_count) -> None:
         self.is_finished = True
 
     def handle_error(self, error) -> None:

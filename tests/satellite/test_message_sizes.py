@@ -41,7 +41,7 @@ def test_messages_are_charged_at_full_size(tiny_model, monkeypatch):
 def test_mirror_is_split_into_frames(tiny_model, monkeypatch):
     """Each KV row has 512 KiB, so the two layers of a stage exceed a frame of 1 MiB."""
     plan = create_lane(decode_mode="alternate", chunk_size=1)
-    cluster = start_mesh(tiny_model, (plan,), "cost_model.activation_bytes=64")
+    cluster = start_mesh(tiny_model, (plan,), "cost_model.activation_bytes=64", "service.context_limit=2048")
     mirrors = record_messages(monkeypatch, Mirror)
     open_stream(cluster, create_token_ids(3), 10).check_reply()
     layers = {tuple(mirror.rows) for mirror in mirrors if mirror.position == 8 and mirror.rows}

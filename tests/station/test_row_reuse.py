@@ -30,7 +30,7 @@ def test_resume_at_another_station_reuses_the_rows(cluster, monkeypatch):
 
 @pytest.mark.parametrize(
     ("common_count", "scope", "delay_s", "expected_position"),
-    [(50, "a", 0, 49), (25, "a", 0, 25), (50, "b", 0, 0), (50, "a", 100, 0)],
+    [(50, "a", 0, 49), (25, "a", 0, 16), (50, "b", 0, 0), (50, "a", 610, 0)],
     ids=["next turn", "edited prompt", "other key", "expired"],
 )
 def test_prefix_cache_is_exact_and_scoped(
@@ -52,9 +52,12 @@ def test_prefix_cache_is_exact_and_scoped(
     ids=["right", "other key", "other tokens"],
 )
 def test_satellites_verify_the_hint_of_a_station(cluster, monkeypatch, prompt, scope, expected_position):
-    open_stream(cluster, PROMPT, 10, scope="a").check_reply()
-    find_prefix = PrefixIndex.find_prefix
-    monkeypatch.setattr(PrefixIndex, "find_prefix", lambda index, *_: find_prefix(index, "a", PROMPT))
+    first = open_stream(cluster, PROMPT, 10, scope="a")
+    first.check_reply()
+    find_rows = PrefixIndex.find_rows
+    monkeypatch.setattr(
+        PrefixIndex, "find_rows", lambda index, *_: find_rows(index, "", first.request, PROMPT)
+    )
     cluster.run_for(1)
     handoffs = record_messages(monkeypatch, Handoff)
     open_stream(cluster, prompt, 10, scope=scope).check_reply()

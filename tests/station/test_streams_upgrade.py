@@ -131,6 +131,7 @@ def check_old_streams(model, streams, station_urls):
             assert get_texts(chunks)[-1] == " moon moon"
             chunks[-1]["choices"][0]["text"] = ""  # Release 0.1.0 dropped the held text.
         for chunk, expected_chunk in zip(chunks, expected_chunks, strict=name != "suspended"):
+            chunk.get("usage", {}).pop("prompt_tokens_details", None)
             assert chunk.items() >= expected_chunk.items()
         if name == "suspended":
             token_ids = [chunk["choices"][0]["token_ids"][0] for chunk in chunks]

@@ -141,7 +141,7 @@ class FakeStation:
                 while index == self.token_limit and not self.failure and not stream.is_deleted:
                     await asyncio.sleep(0.01)
                 if stream.is_deleted:
-                    listener.handle_finish("cancelled", stream.saved_count, stream.held_text)
+                    listener.handle_finish("cancelled", stream.saved_count, stream.held_text, 0)
                     return
                 if index == self.token_limit:
                     listener.handle_error(self.failure)
@@ -157,7 +157,7 @@ class FakeStation:
                 drained = asyncio.Event()
                 listener.call_when_drained(drained.set)
                 await drained.wait()
-        listener.handle_finish("length", token_count, "")
+        listener.handle_finish("length", token_count, "", 0)
 
 
 @contextlib.contextmanager

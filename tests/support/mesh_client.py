@@ -28,6 +28,7 @@ class MeshConnection:
         self.tokens: list[Token] = []
         self.times: list[float] = []
         self.error: StreamError | None = None
+        self.cached_count: int | None = None
         self.open_time = cluster.now
         self.end_time: float | None = None
         self._cluster = cluster
@@ -45,8 +46,8 @@ class MeshConnection:
     def handle_replay_end(self) -> None:
         pass
 
-    def handle_finish(self, finish_reason, token_count, held_text) -> None:
-        self.end_time = self._cluster.now
+    def handle_finish(self, finish_reason, token_count, held_text, cached_count) -> None:
+        self.end_time, self.cached_count = self._cluster.now, cached_count
 
     def handle_error(self, error) -> None:
         self.error, self.end_time = error, self._cluster.now
@@ -88,10 +89,10 @@ class MeshConnection:
 
 
 def open_stream(
-    cluster: MeshCluster, prompt: Sequence[int], max_tokens: int, station_index: int = 0, scope: str = ""
+    cluster: MeshCluster, prompt: Sequence[int], max_tokens: int, station_index: int = 0, **fields: str
 ) -> MeshConnection:
     request = StreamRequest(
-        prompt_token_ids=tuple(prompt), max_tokens=max_tokens, ignore_eos=True, return_trace=True, scope=scope
+        prompt_token_ids=tuple(prompt), max_tokens=max_tokens, ignore_eos=True, return_trace=True, **fields
     )
     connection = MeshConnection(cluster, request, station_index)
     create_stream = cluster.get_node(connection.station).streams.create_stream

@@ -214,7 +214,7 @@ class RecordingClient:
     def handle_replay_end(self):
         self._cluster.check_condition(self.stream_id is not None and self.ending is None, "replay end order")
 
-    def handle_finish(self, finish_reason, token_count, held_text):
+    def handle_finish(self, finish_reason, token_count, held_text, cached_count):
         self._cluster.check_condition(self.stream_id is not None, "finish order")
         self.held_text = held_text
         self._record_ending((finish_reason, token_count))

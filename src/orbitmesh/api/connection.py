@@ -28,7 +28,7 @@ class Connection:
     ) -> None:
         self.stream: tuple[str, StreamRequest] | None = None
         self.deliveries: deque[Delivery] = deque()
-        self.finish: tuple[FinishReason, int, str] | None = None
+        self.finish: tuple[FinishReason, int, str, int] | None = None
         self.error: ApiError | None = None
         self.is_closed = False
         """Whether the station has stopped calling this listener."""
@@ -67,8 +67,10 @@ class Connection:
         stream_id, prompt_length = self.stream[0], len(self.stream[1].prompt_token_ids)
         self._meter = self._metrics.get_stream_meter(stream_id, prompt_length, self._request_time)
 
-    def handle_finish(self, finish_reason: FinishReason, token_count: int, held_text: str) -> None:
-        self.finish = finish_reason, token_count, held_text
+    def handle_finish(
+        self, finish_reason: FinishReason, token_count: int, held_text: str, cached_count: int
+    ) -> None:
+        self.finish = finish_reason, token_count, held_text, cached_count
         if self._meter:
             self._meter.record_finish(finish_reason, token_count, self._get_time())
         self._mark_closed()

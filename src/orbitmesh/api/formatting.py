@@ -64,21 +64,30 @@ class CompletionFormatter:
         if self._request.return_trace:
             chunk["trace"] = self._format_trace(token)
         if self._options.include_usage and self._options.include_continuous_usage:
-            chunk["usage"] = self._create_usage(token.sequence_number + 1)
+            chunk["usage"] = self._create_usage(token.sequence_number + 1, token.cached_count)
         return encode_event(chunk)
 
-    def encode_final_events(self, finish_reason: FinishReason, token_count: int, held_text: str) -> bytes:
+    def encode_final_events(
+        self, finish_reason: FinishReason, token_count: int, held_text: str, cached_count: int
+    ) -> bytes:
         events = b""
         if finish_reason == "cancelled":  # The only reason that no token carries.
             events += encode_event(
                 {**self._header, "choices": [self._create_choice("delta", held_text, finish_reason)]}
             )
         if self._options.include_usage:
-            events += encode_event({**self._header, "choices": [], "usage": self._create_usage(token_count)})
+            events += encode_event(
+                {**self._header, "choices": [], "usage": self._create_usage(token_count, cached_count)}
+            )
         return events + b"data: [DONE]\n\n"
 
     def encode_completion(
-        self, deliveries: Sequence[Delivery], finish_reason: FinishReason, token_count: int, held_text: str
+        self,
+        deliveries: Sequence[Delivery],
+        finish_reason: FinishReason,
+        token_count: int,
+        held_text: str,
+        cached_count: int,
     ) -> bytes:
         tokens = [token for token, _, _ in deliveries]
         text = "".join(text for _, text, _ in deliveries) + held_text
@@ -87,7 +96,7 @@ class CompletionFormatter:
             **self._header,
             "object": "chat.completion" if self._options.is_chat else "text_completion",
             "choices": [choice],
-            "usage": self._create_usage(token_count),
+            "usage": self._create_usage(token_count, cached_count),
             "epochs": [token.epoch for token in tokens],
             "state_digests": [token.state_digest for token in tokens],
         }
@@ -112,12 +121,13 @@ class CompletionFormatter:
                 self._request.prompt_token_ids
             )
 
-    def _create_usage(self, token_count: int) -> dict[str, int]:
+    def _create_usage(self, token_count: int, cached_count: int) -> dict[str, Any]:
         prompt_length = len(self._request.prompt_token_ids)
         return {
             "prompt_tokens": prompt_length,
             "completion_tokens": token_count,
             "total_tokens": prompt_length + token_count,
+            "prompt_tokens_details": {"cached_tokens": cached_count},
         }
 
     def _format_trace(self, token: Token) -> list[dict[str, Any]]:

@@ -64,6 +64,7 @@ class RequestParser:
                 not body.ignore_eos if body.skip_special_tokens is None else body.skip_special_tokens
             ),
             continues_prompt=not is_chat or body.continue_final_message,
+            cache_salt=body.cache_salt and hashlib.sha256(body.cache_salt.encode()).hexdigest(),
         )
         return request, body.stream
 

@@ -145,6 +145,7 @@ class GenerationBody(PromptOptions, kw_only=True):
     """The default is true, unless ignore_eos is set."""
     return_token_ids: bool = False
     return_trace: bool = False
+    cache_salt: str = ""
     # Validated only: no value of these changes the result of greedy decoding.
     model: str = ""
     seed: int = 0

@@ -228,13 +228,6 @@ class Placements(Message):
     free_seat_count: int
 
 
-class HolderLocation(Message):
-    """Tells other stations which satellites hold a stream's rows, in case its client resumes there."""
-
-    stream_id: str
-    holders: tuple[Group, ...]
-
-
 BandMessage = (
     HoldRows
     | RowsHeld
@@ -249,5 +242,4 @@ BandMessage = (
     | LinkReport
     | StationRequirements
     | Placements
-    | HolderLocation
 )

@@ -285,6 +285,25 @@ class StreamLocation(Message):
 
     stream_id: str
     lane: int
+    holders: tuple[tuple[int, ...], ...]
+    """By stage."""
+
+
+class CachedPrefixes(Message):
+    """Tells other stations which prompts can use a stream's KV rows."""
+
+    location: StreamLocation
+    digests: tuple[int, ...]
+    """Of prefixes of the stream's token ids, from the shortest to that of all its rows."""
+    is_running: bool
+    superseded_ids: tuple[str, ...]
+    """Stopped streams whose rows this one includes."""
+
+
+class ExpireRows(LazyMessage):
+    """Tells a holder that another stream includes this one's rows, so that they need not stay cached."""
+
+    stream_id: str
 
 
 DataMessage = (
@@ -307,4 +326,6 @@ DataMessage = (
     | RowsReply
     | LaneLoads
     | StreamLocation
+    | CachedPrefixes
+    | ExpireRows
 )

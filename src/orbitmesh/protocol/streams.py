@@ -22,6 +22,8 @@ class Token(msgspec.Struct, frozen=True, array_like=True, gc=False):
     epoch: int
     state_digest: str
     trace: tuple[TraceEntry, ...] | None = None
+    cached_count: int = 0
+    """The prompt's tokens whose KV rows came from the prefix cache. All saved tokens of a stream agree."""
 
 
 class StreamRequest(msgspec.Struct, frozen=True, kw_only=True):
@@ -40,6 +42,13 @@ class StreamRequest(msgspec.Struct, frozen=True, kw_only=True):
     skip_special_tokens: bool = False
     continues_prompt: bool = False
     """The reply's text continues the prompt's, and so keeps a leading space. A new chat message does not."""
+    cache_salt: str = ""
+    """A digest of the request's cache_salt, if it has one."""
+
+    @property
+    def cache_scope(self) -> str:
+        """Streams share KV rows only if this is equal."""
+        return f"{self.scope}/{self.cache_salt}" if self.cache_salt else self.scope
 
 
 ErrorCode = Literal[
@@ -85,7 +94,9 @@ class StreamListener(Protocol):
     def handle_replay_end(self) -> None:
         """Learn that all further tokens are newly generated. Not called for a finished stream."""
 
-    def handle_finish(self, finish_reason: FinishReason, token_count: int, held_text: str) -> None:
+    def handle_finish(
+        self, finish_reason: FinishReason, token_count: int, held_text: str, cached_count: int
+    ) -> None:
         """held_text is the text that a cancelled stream was holding for a possible stop string."""
 
     def handle_error(self, error: StreamError) -> None: ...

@@ -141,14 +141,10 @@ class KvCache:
             for rows in stream.layers.values():
                 rows.clear_waiters()
 
-    def discard_unpinned(self, stream_id: str) -> None:
-        if not self._streams[stream_id].run_count:
-            del self._streams[stream_id]
-
     def expire_streams(self, now: float) -> None:
         for stream_id, stream in list(self._streams.items()):
-            if stream.expiry_time < now:
-                self.discard_unpinned(stream_id)
+            if stream.expiry_time < now and not stream.run_count:
+                del self._streams[stream_id]
 
     def get_status(self) -> dict[str, int]:
         streams = self._streams.values()

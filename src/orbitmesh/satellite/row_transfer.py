@@ -95,10 +95,6 @@ class RowTransfers:
         for layer in origin.layers.keys() & stream.layers.keys():
             rows = origin.layers[layer]
             stream.layers[layer].write_rows(0, rows.rows[: min(row_count, rows.row_count)].tobytes())
-        if all(
-            layer in stream.layers and rows.row_count <= row_count for layer, rows in origin.layers.items()
-        ):
-            self._cache.discard_unpinned(source.stream_id)
 
     def _serve_rows(self, requester: int, request: RowsRequest) -> None:
         stream = self._cache.get_stream(request.stream_id)
@@ -182,10 +178,10 @@ class RowCopy:
     def handle_reply(self, reply: RowsReply) -> None:
         is_late = reply.request_id in self._overdue_requests
         chunk = (self._overdue_requests if is_late else self._requests).pop(reply.request_id)
-        self._timeout_count = 0
         # The rows of other token ids are not copied. The next pass or OpenRun reports the conflict.
         if reply.row_count and self._stream.record_tokens(chunk.first_row, reply.token_ids):
             self._stream.layers[chunk.layer].write_rows(chunk.first_row, reply.rows)
+            self._timeout_count = 0
             self._handle_progress(False)
         first_missing_row = chunk.first_row + reply.row_count
         if is_late:

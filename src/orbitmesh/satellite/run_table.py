@@ -25,7 +25,7 @@ class RunTable:
         network.subscribe(OpenRun, self._handle_open)
         network.subscribe(Credit, self._handle_credit)
         network.subscribe(CloseRun, self._handle_close)
-        self._leases = RunLeases(environment, services.context, self._cache, self._close_idle_runs)
+        self._leases = RunLeases(environment, services.context, network, self._cache, self._close_idle_runs)
 
     def get_status(self) -> dict[str, int]:
         return {
@@ -133,7 +133,8 @@ class RunTable:
             run.row_copy.cancel()
         run.row_copy = run.start_request = None
         self._executor.drop_visits(run)
-        self._leases.release_stream(run.stream, is_handover)
+        is_spare = run.member_index != run.run_id % len(run.stage.members)
+        self._leases.release_stream(run.stream, is_handover, is_spare)
 
     def _close_idle_runs(self) -> None:
         for run in list(self._runs.values()):

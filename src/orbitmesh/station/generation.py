@@ -11,7 +11,7 @@ from dataclasses import dataclass
 
 from orbitmesh.placement.plan import LanePlan
 from orbitmesh.protocol.context import NodeContext
-from orbitmesh.protocol.data_messages import TokenReport
+from orbitmesh.protocol.data_messages import StreamLocation, TokenReport
 from orbitmesh.protocol.environment import Environment
 from orbitmesh.protocol.streams import ErrorCode, GenerationListener, StreamRequest
 from orbitmesh.station.congestion_window import CongestionWindow
@@ -78,11 +78,8 @@ class Generation(GenerationBase):
 
     def locate_rows(self, services: GenerationServices) -> Demand:
         """Look up the stream's own rows, or else the longest cached prefix."""
-        lane = services.prefixes.get_stream_lane(self.stream_id)
-        if lane is None:
-            self._location = services.prefixes.find_prefix(self.request.scope, self.token_ids)
-        else:
-            self._location = self._get_own_location(services.directory.lanes[lane])
+        match = services.prefixes.find_rows(self.stream_id, self.request, self.token_ids)
+        self._location = RowLocation.from_match(match, services.directory.lanes)
         return self._get_demand()
 
     def start(self, services: GenerationServices) -> None:
@@ -195,13 +192,15 @@ class Generation(GenerationBase):
             self._set_load(run, len(self.token_ids) - row_count)
 
     def handle_report(self, run: LaneRun, report: TokenReport) -> None:
-        eos_token_ids = self._services.context.model.eos_token_ids
+        eos_token_ids, is_first = self._services.context.model.eos_token_ids, not self._stalls.has_token
         if self._run is None or not self._receive_token(report.token, self._environment.now, eos_token_ids):
             return
         self._advance_migration(self._run, run, report.token.sequence_number)
         self._begin_decoding(run)
         self._location = self._get_own_location(run.plan)
         self._track_degradation(run, report.absent_members)
+        if is_first:
+            self._announce_prefixes(run.plan)
 
     def handle_run_failure(self, run: LaneRun) -> None:
         self._log_run(run, "lost a stage")
@@ -215,9 +214,15 @@ class Generation(GenerationBase):
 
     def _release_rows(self) -> None:
         if self._run and self._stalls.has_token:
-            location = self._get_own_location(self._run.plan)
-            self._services.prefixes.add_prefix(self.request.scope, self.token_ids, location)
+            self._announce_prefixes(self._run.plan)
         self._close_runs()
+
+    def _announce_prefixes(self, plan: LanePlan) -> None:
+        location = self._describe_location(plan)
+        self._services.prefixes.announce_prefixes(location, self.request, self.token_ids, not self.is_stopped)
+
+    def _describe_location(self, plan: LanePlan) -> StreamLocation:
+        return StreamLocation(self.stream_id, plan.lane, tuple(stage.members for stage in plan.stages))
 
     def _log_run(self, run: LaneRun, event: str) -> None:
         _logger.warning(
@@ -268,11 +273,10 @@ class Generation(GenerationBase):
         self._lost_row_count = 0
         if not self._has_started:
             self._has_started = True
-            services.count_event("prefix_query_tokens", len(self.token_ids))
-            services.count_event("prefix_hit_tokens", position)
+            self._record_prefix_hit(position, services.count_event)
             self._stalls.record_progress(now)
         self._location = self._get_own_location(run.plan)
-        services.prefixes.announce_stream(self.stream_id, run.plan.lane)
+        services.prefixes.announce_location(self._describe_location(run.plan))
         if position >= run.credit.end_position and self._is_prefill_only:
             self.handle_progress(run, position, is_new=False)
             return
@@ -296,7 +300,7 @@ class Generation(GenerationBase):
             return
         if reporting_run is migration.next_run:
             self._services.count_event("stream_migration_total", 1)
-            self._services.prefixes.announce_stream(self.stream_id, reporting_run.plan.lane)
+            self._services.prefixes.announce_location(self._describe_location(reporting_run.plan))
             self._close_run(run, is_handover=True)
             self._run, self._migration = reporting_run, None
         elif migration.position is not None and position > migration.position:

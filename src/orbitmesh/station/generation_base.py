@@ -1,7 +1,7 @@
 """What a generation does in every layout: the order of its tokens, its credit, and how it ends."""
 
 from abc import ABC, abstractmethod
-from collections.abc import Collection, Sequence
+from collections.abc import Callable, Collection, Sequence
 
 from orbitmesh.protocol.data_messages import count_reserved_rows
 from orbitmesh.protocol.streams import ErrorCode, GenerationListener, StreamError, StreamRequest, Token
@@ -76,6 +76,11 @@ class GenerationBase(ABC):
                 "Start a shorter stream.",
             )
         return row_count > max_row_count
+
+    def _record_prefix_hit(self, row_count: int, count_event: Callable[[str, int], None]) -> None:
+        self._sequence.cached_count = row_count
+        count_event("prefix_query_tokens", len(self.token_ids))
+        count_event("prefix_hit_tokens", row_count)
 
     def _fail_if_prefill_stalled(self, now: float) -> bool:
         is_stalled = self._stalls.has_prefill_timed_out(now)

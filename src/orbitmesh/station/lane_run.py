@@ -1,8 +1,10 @@
 """A station's side of one run: opening it on a lane's members, starting it and granting credit."""
 
-from collections.abc import Container, Iterable, Sequence
+from collections.abc import Container, Iterable, Mapping, Sequence
 from dataclasses import dataclass
 from typing import Protocol, get_args
+
+from msgspec.structs import replace
 
 from orbitmesh.placement.plan import LanePlan, Stage
 from orbitmesh.protocol.data_messages import (
@@ -21,6 +23,7 @@ from orbitmesh.protocol.environment import Cancellable, Environment
 from orbitmesh.protocol.streams import ErrorCode, StreamRequest
 from orbitmesh.routing.network import Network
 from orbitmesh.station.prefill_progress import PrefillProgressFilter, Role
+from orbitmesh.station.prefix_index import PrefixMatch
 from orbitmesh.station.run_opening import RESEND_INTERVAL_S, RunOpening
 
 RunReply = RunOpened | RunRejected | RunFailed | PrefillProgress | TokenReport
@@ -42,6 +45,19 @@ class RowLocation:
     pending_count: int = 0
     pending_s: float = 0.0
     """See RowSource."""
+
+    @classmethod
+    def from_match(cls, match: PrefixMatch | None, plans: Mapping[int, LanePlan]) -> "RowLocation | None":
+        """plans has the current plan of each lane, whose members may have changed since."""
+        if match is None or not match.row_count:
+            return None
+        plan, holders = plans[match.location.lane], match.location.holders
+        if len(holders) == len(plan.stages):
+            stages = (
+                replace(stage, members=group) for stage, group in zip(plan.stages, holders, strict=True)
+            )
+            plan = replace(plan, stages=tuple(stages))
+        return cls(match.location.stream_id, plan, match.row_count)
 
     def get_source(self, layers: range, member_index: int) -> RowSource:
         """Return the holders of layers, ordered so that a stage's two members ask different ones."""
@@ -228,7 +244,7 @@ class LaneRun:
                     self.plan.lane,
                     self._request_number,
                     listener.stream_id,
-                    request.scope,
+                    request.cache_scope,
                     token_ids,
                     get_row_capacity(request),
                     request.ignore_eos,

@@ -1,75 +1,155 @@
-"""Where the KV rows of recent streams are."""
+"""Where the KV rows of all stations' running and recent streams are, by stream id and by prefix.
 
+Stations exchange digests of prefixes and no token ids. Every entry is a hint only: a satellite serves rows
+after it has checked their model, scope and token ids.
+"""
+
+import hashlib
 from collections import OrderedDict
 from collections.abc import Sequence
 from dataclasses import dataclass
+from typing import NamedTuple
 
 import numpy as np
-from numpy.typing import NDArray
 
 from orbitmesh.protocol.context import NodeContext
-from orbitmesh.protocol.data_messages import StreamLocation
+from orbitmesh.protocol.data_messages import CachedPrefixes, ExpireRows, StreamLocation
 from orbitmesh.protocol.environment import Environment
+from orbitmesh.protocol.streams import StreamRequest
 from orbitmesh.routing.network import Network
-from orbitmesh.station.lane_run import RowLocation
 
-KEY_TOKEN_COUNT = 12
-"""Shorter common prefixes, such as the chat template's, are not worth a copy."""
-MAX_CANDIDATE_COUNT = 16
-MAX_ENTRY_COUNT = 20_000
+BLOCK_TOKEN_COUNT = 16
+"""A stream is found by each multiple of this, its prompt and its end. Less is not worth a copy."""
+DIGEST_BYTES = 8
+MAX_LOCATION_COUNT = 20_000
+MAX_DIGEST_COUNT = 200_000
+
+
+class PrefixMatch(NamedTuple):
+    location: StreamLocation
+    row_count: int
 
 
 @dataclass(frozen=True)
-class CachedPrefix:
-    location: RowLocation
-    token_ids: NDArray[np.int32]
+class _Entry:
+    prefixes: CachedPrefixes
     expiry_time: float
 
 
-class PrefixIndex:
-    """A hint only: a satellite serves rows after it has checked their model, scope and token ids."""
+class _PrefixHasher:
+    def __init__(self, request: StreamRequest, token_ids: Sequence[int]) -> None:
+        key = hashlib.sha256(request.cache_scope.encode()).digest()
+        self._hash = hashlib.blake2b(key=key, digest_size=DIGEST_BYTES)
+        self._token_ids = np.array(token_ids, "<i4")
+        self._row_count = 0
 
+    def compute_digest(self, row_count: int) -> int:
+        """Return the digest of the first row_count token ids. row_count must not decrease between calls."""
+        self._hash.update(self._token_ids[self._row_count : row_count].data)
+        self._row_count = row_count
+        return int.from_bytes(self._hash.digest())
+
+
+class PrefixIndex:
     def __init__(self, environment: Environment, context: NodeContext, network: Network) -> None:
         self._environment = environment
         self._network = network
         self._lifetime_s = context.scenario.service.prefix_cache_s
-        self._prefixes: OrderedDict[tuple[str, tuple[int, ...]], list[CachedPrefix]] = OrderedDict()
-        self._lanes: OrderedDict[str, int] = OrderedDict()
+        self._locations: OrderedDict[str, StreamLocation] = OrderedDict()
+        self._entries: OrderedDict[str, _Entry] = OrderedDict()
+        """By stream id, in order of expiry."""
+        self._entries_by_digest: dict[int, dict[str, _Entry]] = {}
+        self._digest_count = 0
         network.subscribe(StreamLocation, self._record_location)
+        network.subscribe(CachedPrefixes, self._record_prefixes)
 
-    def announce_stream(self, stream_id: str, lane: int) -> None:
-        location = StreamLocation(stream_id, lane)
+    def announce_location(self, location: StreamLocation) -> None:
         self._record_location(self._environment.node_id, location)
         self._network.send_to_stations(location)
 
-    def get_stream_lane(self, stream_id: str) -> int | None:
-        return self._lanes.get(stream_id)
-
-    def add_prefix(self, scope: str, token_ids: Sequence[int], location: RowLocation) -> None:
-        now = self._environment.now
-        key = (scope, tuple(token_ids[:KEY_TOKEN_COUNT]))
-        prefix = CachedPrefix(
-            location, np.array(token_ids[: location.row_count], np.int32), now + self._lifetime_s
+    def announce_prefixes(
+        self, location: StreamLocation, request: StreamRequest, token_ids: Sequence[int], is_running: bool
+    ) -> None:
+        """Offer the rows of all but the last of token_ids, and expire a stopped stream that they include."""
+        row_count = len(token_ids) - 1
+        if row_count < BLOCK_TOKEN_COUNT:
+            return
+        ends = {*range(0, row_count, BLOCK_TOKEN_COUNT), len(request.prompt_token_ids) - 1, row_count}
+        hasher = _PrefixHasher(request, token_ids)
+        digests = tuple(hasher.compute_digest(end) for end in sorted(ends) if end >= BLOCK_TOKEN_COUNT)
+        superseded_ids = tuple(
+            dict.fromkeys(
+                stream_id
+                for _, digest in self._list_matches(request, token_ids)
+                for stream_id, entry in self._entries_by_digest[digest].items()
+                if entry.prefixes.digests[-1] == digest
+                and not entry.prefixes.is_running
+                and stream_id != location.stream_id
+            )
         )
-        self._prefixes[key] = [prefix, *self._prefixes.pop(key, [])][:MAX_CANDIDATE_COUNT]
-        while (
-            len(self._prefixes) > MAX_ENTRY_COUNT or next(iter(self._prefixes.values()))[0].expiry_time < now
-        ):
-            self._prefixes.popitem(last=False)
+        for stream_id in superseded_ids:
+            holders = self._entries[stream_id].prefixes.location.holders
+            self._network.send_bundle({key: ExpireRows(stream_id) for group in holders for key in group})
+        prefixes = CachedPrefixes(location, digests, is_running, superseded_ids)
+        self._record_prefixes(self._environment.node_id, prefixes)
+        self._network.send_to_stations(prefixes)
 
-    def find_prefix(self, scope: str, token_ids: Sequence[int]) -> RowLocation | None:
-        """Return the longest cached prefix that leaves at least the last position to compute."""
-        prompt = np.array(token_ids[:-1], np.int32)
-        best: RowLocation | None = None
-        for prefix in self._prefixes.get((scope, tuple(token_ids[:KEY_TOKEN_COUNT])), ()):
-            length = min(len(prompt), len(prefix.token_ids))
-            row_count = int(np.append(prompt[:length] != prefix.token_ids[:length], True).argmax())
-            if prefix.expiry_time > self._environment.now and row_count > (best.row_count if best else 0):
-                best = RowLocation(prefix.location.stream_id, prefix.location.plan, row_count)
-        return best
+    def find_rows(
+        self, stream_id: str, request: StreamRequest, token_ids: Sequence[int]
+    ) -> PrefixMatch | None:
+        """Return the stream's own rows, or else the longest cached prefix. Neither has the last position."""
+        if location := self._locations.get(stream_id):
+            return PrefixMatch(location, len(token_ids) - 1)
+        matches = self._list_matches(request, token_ids)
+        if not matches:
+            return None
+        row_count, digest = matches[-1]
+        latest = next(reversed(self._entries_by_digest[digest].values())).prefixes.location
+        return PrefixMatch(self._locations.get(latest.stream_id, latest), row_count)
+
+    def _list_matches(self, request: StreamRequest, token_ids: Sequence[int]) -> list[tuple[int, int]]:
+        """Return the row count and the digest of each indexed prefix in the last block that has one."""
+        self._expire_entries()
+        hasher, block_end = _PrefixHasher(request, token_ids), 0
+        for end in range(BLOCK_TOKEN_COUNT, len(token_ids), BLOCK_TOKEN_COUNT):
+            if hasher.compute_digest(end) not in self._entries_by_digest:
+                break
+            block_end = end
+        hasher = _PrefixHasher(request, token_ids)
+        ends = range(block_end, min(block_end + BLOCK_TOKEN_COUNT, len(token_ids))) if block_end else ()
+        digests = ((end, hasher.compute_digest(end)) for end in ends)
+        return [(end, digest) for end, digest in digests if digest in self._entries_by_digest]
 
     def _record_location(self, _station: int, location: StreamLocation) -> None:
-        self._lanes.pop(location.stream_id, None)
-        self._lanes[location.stream_id] = location.lane
-        if len(self._lanes) > MAX_ENTRY_COUNT:
-            self._lanes.popitem(last=False)
+        self._locations.pop(location.stream_id, None)
+        self._locations[location.stream_id] = location
+        if len(self._locations) > MAX_LOCATION_COUNT:
+            self._locations.popitem(last=False)
+
+    def _record_prefixes(self, station: int, prefixes: CachedPrefixes) -> None:
+        for stream_id in prefixes.superseded_ids:
+            self._remove_entry(stream_id)
+            self._locations.pop(stream_id, None)
+        stream_id = prefixes.location.stream_id
+        self._record_location(station, prefixes.location)
+        self._remove_entry(stream_id)
+        entry = self._entries[stream_id] = _Entry(prefixes, self._environment.now + self._lifetime_s)
+        for digest in prefixes.digests:
+            self._entries_by_digest.setdefault(digest, {})[stream_id] = entry
+        self._digest_count += len(prefixes.digests)
+        self._expire_entries()
+
+    def _expire_entries(self) -> None:
+        while self._entries:
+            stream_id, entry = next(iter(self._entries.items()))
+            if entry.expiry_time > self._environment.now and self._digest_count <= MAX_DIGEST_COUNT:
+                return
+            self._remove_entry(stream_id)
+
+    def _remove_entry(self, stream_id: str) -> None:
+        if entry := self._entries.pop(stream_id, None):
+            self._digest_count -= len(entry.prefixes.digests)
+            for digest in set(entry.prefixes.digests):
+                del self._entries_by_digest[digest][stream_id]
+                if not self._entries_by_digest[digest]:
+                    del self._entries_by_digest[digest]

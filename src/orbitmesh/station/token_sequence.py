@@ -14,6 +14,8 @@ class TokenSequence:
         self.token_ids = [*request.prompt_token_ids, *generated_token_ids]
         self.saved_length = len(self.token_ids)
         """The length of the prefix of token_ids that the store has."""
+        self.cached_count = 0
+        """The positions whose rows the first run did not have to compute."""
         self._request = request
         self._buffered_tokens: dict[int, Token] = {}
 
@@ -31,7 +33,7 @@ class TokenSequence:
             return None
         sequence_number = len(self.token_ids) - len(self._request.prompt_token_ids)
         self.token_ids.append(token.token_id)
-        return msgspec.structs.replace(token, sequence_number=sequence_number)
+        return msgspec.structs.replace(token, sequence_number=sequence_number, cached_count=self.cached_count)
 
     def is_last_token(self, token: Token, eos_token_ids: Collection[int]) -> bool:
         is_eos = not self._request.ignore_eos and token.token_id in eos_token_ids

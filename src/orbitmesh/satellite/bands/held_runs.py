@@ -52,7 +52,7 @@ class HeldRuns:
         self._frame_row_count: int = context.costs.frame_row_count
         self._cache = KvCache(context)
         self._transfers = RowTransfers(environment, context, network, self._cache)
-        self._leases = RunLeases(environment, context, self._cache, self._close_idle_runs)
+        self._leases = RunLeases(environment, context, network, self._cache, self._close_idle_runs)
         network.subscribe(HoldRows, self._handle_request)
         network.subscribe(CloseRun, self._handle_close)
         network.subscribe(Mirror, self._handle_mirror)

@@ -15,7 +15,14 @@ from orbitmesh.protocol.band_messages import (
     StreamRequirements,
 )
 from orbitmesh.protocol.context import NodeContext
-from orbitmesh.protocol.data_messages import PrefillProgress, RowSource, RunFailed, RunRejected, TokenReport
+from orbitmesh.protocol.data_messages import (
+    PrefillProgress,
+    RowSource,
+    RunFailed,
+    RunRejected,
+    StreamLocation,
+    TokenReport,
+)
 from orbitmesh.protocol.environment import Environment
 from orbitmesh.protocol.streams import GenerationListener, StreamRequest, TraceEntry
 from orbitmesh.routing.network import Network
@@ -23,14 +30,15 @@ from orbitmesh.station.admission import MAX_QUEUE_TIME_S
 from orbitmesh.station.bands.holder_set import HolderSet, RunDirectory, RunReply
 from orbitmesh.station.bands.lane_holders import RELEASE_DELAY_S, LaneHolders
 from orbitmesh.station.bands.prefill_job import PrefillJob
-from orbitmesh.station.bands.row_directory import RowDirectory
 from orbitmesh.station.congestion_window import CongestionWindow
 from orbitmesh.station.generation_base import GenerationBase
-from orbitmesh.station.lane_run import get_row_capacity
+from orbitmesh.station.lane_run import RowLocation, get_row_capacity
 from orbitmesh.station.plan_directory import PlanDirectory
+from orbitmesh.station.prefix_index import PrefixIndex
 
 ROUTE_LEAD_S = 0.15
 """The longest usual delay from a station to a lane. A new route starts this long after it is sent."""
+CACHED_COPY_COUNT = 2
 DEADLINE_PER_POSITION_S = 0.02
 """A prompt's deadline is later by this for each position, so that short ones go first and none starves."""
 
@@ -61,7 +69,7 @@ class BandServices:
     network: Network
     directory: PlanDirectory
     runs: RunDirectory
-    rows: RowDirectory
+    prefixes: PrefixIndex
     window: CongestionWindow
     report_change: Callable[[Sequence[int]], None]
     """Has the requirements sent to the scheduler soon. Takes satellites that have failed."""
@@ -97,7 +105,9 @@ class BandGeneration(GenerationBase):
         self._environment = services.environment
         self._start_time = services.environment.now
         self.key = services.environment.random.getrandbits(62)
-        self._source = services.rows.find_rows(self.stream_id, self.request.scope, self.token_ids)
+        match = services.prefixes.find_rows(self.stream_id, self.request, self.token_ids)
+        if location := RowLocation.from_match(match, services.directory.lanes):
+            self._source = location.get_source(range(services.context.model.shape.layer_count), 0)
         self._stalls.record_progress(self._start_time)
 
     def get_decoding_lane(self) -> Lane | None:
@@ -273,8 +283,7 @@ class BandGeneration(GenerationBase):
     def _count_prefix(self, row_count: int) -> None:
         if not self._has_counted_prefix:
             self._has_counted_prefix = True
-            self._services.count_event("prefix_query_tokens", len(self.token_ids))
-            self._services.count_event("prefix_hit_tokens", row_count)
+            self._record_prefix_hit(row_count, self._services.count_event)
 
     def _restart_prefill(self) -> None:
         """Ask for new workers, which copy the finished rows from the old ones or from the lane."""
@@ -342,7 +351,7 @@ class BandGeneration(GenerationBase):
         }
         self.epoch_times[lane.band, plan.epoch] = float("inf")
         if previous is None or previous.holders != mirrors:
-            self._services.rows.announce_stream(self.stream_id, mirrors)
+            self._services.prefixes.announce_location(StreamLocation(self.stream_id, lane.band, mirrors))
         if previous is None:
             self._start_decoding(self._route)
             return
@@ -355,6 +364,7 @@ class BandGeneration(GenerationBase):
         assert self._holders is not None
         position, now = len(self.token_ids) - 1, self._environment.now
         self._count_prefix(position)
+        self._announce_prefixes(route)
         self._enter_phase(Phase.DECODING)
         self._holders.start_mirroring(position)
         self._close_job()
@@ -394,6 +404,10 @@ class BandGeneration(GenerationBase):
             if report.absent_members:
                 self._advance_phase()
 
+    def _announce_prefixes(self, route: Route) -> None:
+        location = StreamLocation(self.stream_id, route.lane.band, route.lane.groups)
+        self._services.prefixes.announce_prefixes(location, self.request, self.token_ids, not self.is_stopped)
+
     def _close_job(self) -> None:
         if self._job:
             self._job.run.close()
@@ -404,10 +418,9 @@ class BandGeneration(GenerationBase):
         if self._holders is None:
             return
         source = self._holders.get_source(len(self.token_ids) - 1)
-        members = [member for group in self._route.lane.groups for member in group] if self._route else []
-        if members and self._stalls.has_token:
-            self._services.rows.add_prefix(
-                self.stream_id, self.request.scope, self.token_ids, self._holders.list_by_ring(members)
-            )
+        groups = self._route.lane.groups if self._route else ()
+        members = [member for group in groups for member in group[:CACHED_COPY_COUNT]]
+        if self._route:
+            self._announce_prefixes(self._route)
         self._holders.run.close(members or {key for holders in source.holders.values() for key in holders})
         self._services.report_change(())

@@ -86,7 +86,7 @@ class HolderSet:
         now, stream, token_ids = self._environment.now, self._owner.request, tuple(token_ids)
         fields = (
             self._owner.stream_id,
-            stream.scope,
+            stream.cache_scope,
             token_ids,
             get_row_capacity(stream),
             stream.ignore_eos,

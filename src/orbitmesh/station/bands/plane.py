@@ -8,7 +8,6 @@ from orbitmesh.protocol.environment import Environment
 from orbitmesh.routing.network import Network
 from orbitmesh.station.bands.generation import BandGeneration, BandServices
 from orbitmesh.station.bands.holder_set import RunDirectory
-from orbitmesh.station.bands.row_directory import RowDirectory
 from orbitmesh.station.bands.scheduler import get_row_limit
 from orbitmesh.station.bands.scheduler_host import SchedulerHost
 from orbitmesh.station.congestion_window import CongestionWindow
@@ -37,9 +36,9 @@ class BandPlane:
         self._network = network
         self._row_count_limit = self.max_row_count * len(directory.lanes) * len(plan.stages[0].members)
         self._host = SchedulerHost(environment, context, network, directory)
-        runs, rows = RunDirectory(environment, network), RowDirectory(network, prefixes, plan)
+        runs = RunDirectory(environment, network)
         self._services = BandServices(
-            environment, context, network, directory, runs, rows, window, self._report_change, count_event
+            environment, context, network, directory, runs, prefixes, window, self._report_change, count_event
         )
         self._generations: dict[int, BandGeneration] = {}
         self._suspects: set[int] = set()

@@ -5,6 +5,8 @@ import math
 from collections.abc import Callable
 from functools import partial
 
+from msgspec.structs import replace
+
 from orbitmesh.model.checkpoint import ARITHMETIC_VERSION
 from orbitmesh.protocol.checksums import DamagedValueError
 from orbitmesh.protocol.streams import StreamError, Token
@@ -168,7 +170,12 @@ class ActiveStream:
         elif self._unsaved_tokens:
             self._is_busy = True
             self._status_checked_at = self._environment.now
-            tokens = self._unsaved_tokens[:MAX_TOKENS_PER_SAVE]
+            # Token 0 may be from another generation, whose cached_count stands.
+            cached_count = (self._saved_tokens or self._unsaved_tokens)[0].token.cached_count
+            tokens = [
+                replace(saved, token=replace(saved.token, cached_count=cached_count))
+                for saved in self._unsaved_tokens[:MAX_TOKENS_PER_SAVE]
+            ]
             transaction = self._entries.build_append(self._last_entry, tokens, self._renew_lease())
             self._services.committer.submit_transaction(
                 transaction, partial(self._handle_save, tokens, transaction.writes), self.fail

@@ -62,10 +62,12 @@ class StreamConnection:
             return
         self.cancel()
         if last is None:
-            self._listener.handle_finish("cancelled", 0, "")
+            self._listener.handle_finish("cancelled", 0, "", 0)
         else:
             token_count = last.token.sequence_number + 1
-            self._listener.handle_finish(last.finish_reason or "cancelled", token_count, last.held_text)
+            self._listener.handle_finish(
+                last.finish_reason or "cancelled", token_count, last.held_text, last.token.cached_count
+            )
 
     @fail_on_exception
     def fail(self, error: StreamError) -> None:
