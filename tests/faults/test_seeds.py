@@ -1,4 +1,8 @@
-"""The seeded fault simulation. ORBITMESH_FAULT_SEEDS=FIRST:END selects the seeds FIRST <= seed < END."""
+"""The seeded fault simulation.
+
+ORBITMESH_FAULT_SEEDS=FIRST:END selects the seeds FIRST <= seed < END on fixed lanes, and ORBITMESH_BAND_SEEDS
+those on bands.
+"""
 
 import os
 
@@ -7,9 +11,10 @@ import pytest
 from orbitmesh.satellite.kv_cache import KvCache, LayerRows
 from orbitmesh.station import generation
 from orbitmesh.station.lane_chooser import LaneChooser
-from tests.support.fault_simulation import FaultRun
+from tests.support.fault_simulation import BandFaultRun, FaultRun
 
 SEEDS = range(*map(int, os.environ.get("ORBITMESH_FAULT_SEEDS", "0:24").split(":")))
+BAND_SEEDS = range(*map(int, os.environ.get("ORBITMESH_BAND_SEEDS", "0:12").split(":")))
 
 
 @pytest.mark.parametrize("seed", SEEDS)
@@ -40,6 +45,12 @@ def test_promises_hold_while_streams_change_lanes_continually(tiny_model, monkey
     monkeypatch.setattr(generation, "MIGRATION_INTERVAL_S", 0.7)
     monkeypatch.setattr(LaneChooser, "find_better_lane", choose_other_lane)
     if failure := FaultRun(tiny_model, seed).find_failure():
+        pytest.fail(failure, pytrace=False)
+
+
+@pytest.mark.parametrize("seed", BAND_SEEDS)
+def test_promises_hold_on_bands(tiny_model, seed):
+    if failure := BandFaultRun(tiny_model, seed).find_failure():
         pytest.fail(failure, pytrace=False)
 
 

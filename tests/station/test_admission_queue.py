@@ -23,8 +23,8 @@ class FakeGeneration:
     def is_stopped(self):
         return self.state not in ("waiting", "running")
 
-    def fail(self, code, message):
-        assert (code, self.state) == ("overloaded", "running")
+    def fail(self, error):
+        assert (error.code, self.state) == ("overloaded", "running")
         self.state = "preempted"
 
 

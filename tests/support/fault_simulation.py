@@ -4,6 +4,7 @@ import sys
 import traceback
 from collections.abc import Iterator, Sequence
 from dataclasses import replace
+from itertools import pairwise
 from random import Random
 
 import msgspec
@@ -25,6 +26,8 @@ LAST_FAULT_TIME_S = 24.0
 RESUME_TIMEOUT_S = 120.0
 """The longest time after healing in which no resumed stream gets a token."""
 DRAIN_TIMEOUT_S = 60.0
+SLICED_WEIGHT_MEMORY_MB = {2: 620, 3: 500, 4: 440}
+"""By ring count, memory in which a model of 4 layers fits only with three quarters of each expert."""
 
 
 def draw_overrides(random: Random) -> list[str]:
@@ -82,7 +85,8 @@ class FaultInjector:
         cluster, satellite = self._cluster, self._choose_satellite()
         for lane_plan in cluster.get_current_plan():
             if satellite in lane_plan.satellite_blocks:
-                repaired_plan = cluster.create_repaired_lane(lane_plan.lane, satellite)
+                is_band = lane_plan.decode_mode == "band"
+                repaired_plan = None if is_band else cluster.create_repaired_lane(lane_plan.lane, satellite)
                 cluster.propose_lane(self._random.choice([lane_plan, repaired_plan or lane_plan]))
 
     def _inject_fault(self) -> None:
@@ -143,12 +147,16 @@ class FaultInjector:
 
 
 class FaultRun:
+    injector_type = FaultInjector
+    session_counts = (2, 4, 8)
+    mean_prompt_lengths = (15, 60)
+
     def __init__(self, checkpoint: Checkpoint, seed: int, fixed_overrides: Sequence[str] = ()) -> None:
         self._random = random = Random(seed)
         self._checkpoint = checkpoint
         self._seed = seed
-        placement = random.choice(["mesh"] * 7 + ["pipeline", "spacemoe", "random"])
-        overrides, impairments = [*draw_overrides(random), *fixed_overrides], draw_impairments(random)
+        placement, overrides = self._draw_settings()
+        overrides, impairments = [*overrides, *fixed_overrides], draw_impairments(random)
         self._settings = f"placement={placement} {' '.join(overrides)} {impairments}"
         self.cluster = MeshCluster(checkpoint, overrides, placement, seed, impairments)
         self.history: History | None = None
@@ -165,22 +173,27 @@ class FaultRun:
         timeline = [f"{time - start_time:8.3f} {event[:200]}" for time, event in self.cluster.timeline]
         return "\n".join([f"seed {self._seed}: {self._settings}", *violations, "timeline:", *timeline])
 
+    def _draw_settings(self) -> tuple[str, list[str]]:
+        """Return the placement and the overrides."""
+        placement = self._random.choice(["mesh"] * 7 + ["pipeline", "spacemoe", "random"])
+        return placement, draw_overrides(self._random)
+
     def _run_phases(self) -> Iterator[str]:
         cluster, random = self.cluster, self._random
         turns = Turns(
-            prompt_tokens=LogNormal(mean=random.choice([15, 60]), sigma=0.6),
+            prompt_tokens=LogNormal(mean=random.choice(self.mean_prompt_lengths), sigma=0.6),
             output_tokens=LogNormal(mean=40, sigma=0.7),
             pause_s=LogNormal(mean=2, sigma=0.5),
         )
         workload = Workload(
-            sessions=random.choice([2, 4, 8]),
+            sessions=random.choice(self.session_counts),
             duration_s=WORKLOAD_DURATION_S,
             ramp_s=3,
             seed=self._seed,
             trace_share=0.5,
             turns=turns,
         )
-        injector = FaultInjector(cluster, random)
+        injector = self.injector_type(cluster, random)
         self.history = history = simulate_workload(cluster, self._checkpoint, workload)
         faults = injector.create_fault_records(history.header.orbit_time_s)
         yield from self._check_promises(replace(history, faults=faults))
@@ -232,3 +245,62 @@ class FaultRun:
                 yield f"request {request.request_id} changed the epochs of its saved tokens"
         footer = msgspec.structs.replace(history.footer, plans=cluster.get_lane_plans())
         yield from self._check_promises(replace(history, requests=records, replays=[], footer=footer))
+
+
+class BandFaultInjector(FaultInjector):
+    """Also aims at the links of a ring, at whole planes and rings, and at the scheduler's station."""
+
+    def _create_satellite_fault(self) -> dict:
+        fault, satellite = super()._create_satellite_fault(), self._choose_satellite()
+        plane_size = self._cluster.context.scenario.constellation.satellites_per_plane
+        plane = [node for node in self._nodes.satellites if node // plane_size == satellite // plane_size]
+        holders = [node for node in self._list_ring(satellite) if abs(node - satellite) <= 2 * plane_size]
+        targets = self._random.choice([None, None, None, plane, holders])
+        return fault | {"nodes": self._get_names(targets)} if targets else fault
+
+    def _create_ground_fault(self) -> dict:
+        """The last station runs the scheduler. While it is paused or isolated, another one does too."""
+        fault, stations = super()._create_ground_fault(), self._nodes.stations
+        targets = self._random.choice([None, stations[-1:], stations[-1:], stations[-2:]])
+        return fault | {"nodes": self._get_names(targets)} if targets else fault
+
+    def _create_link_fault(self) -> dict:
+        fault, satellite = super()._create_link_fault(), self._choose_satellite()
+        links = [link for link in pairwise(self._list_ring(satellite)) if satellite in link]
+        links = self._random.choice([None, None, links[:1], links[-1:], links])
+        if not links:
+            return fault
+        links += self._random.choice([[], [link[::-1] for link in links]])
+        return fault | {"links": [tuple(map(self._nodes.get_name, link)) for link in links]}
+
+    def _list_ring(self, satellite: int) -> list[int]:
+        plane_size = self._cluster.context.scenario.constellation.satellites_per_plane
+        return list(self._nodes.satellites[satellite % plane_size :: plane_size])
+
+
+class BandFaultRun(FaultRun):
+    injector_type = BandFaultInjector
+    session_counts = (2, 4, 8, 16)
+    mean_prompt_lengths = (15, 15, 60, 60, 300)
+    """A prompt of 300 tokens has two pipelines."""
+
+    def _draw_settings(self) -> tuple[str, list[str]]:
+        random = self._random
+        plane_count, ring_count = random.choice([4, 6, 8, 10]), random.choice([2, 2, 2, 3, 4])
+        choices = {
+            "service.layout": ["bands"],
+            "constellation.plane_count": [plane_count],
+            "constellation.raan_spread_deg": [5 * plane_count],
+            "service.ring_count": [ring_count],
+            "board.weight_memory_mb": [3000, SLICED_WEIGHT_MEMORY_MB[ring_count]],
+            "board.kv_memory_mb": [2000, 2000, 50, 30],
+            "board.gflops": [2.5, 7.28, 7.28, 20],
+            "service.mirror_count": [0, 1, 1, 1, 2],
+            "service.spare_price": [0, 1, 100],
+            "service.piece_count": [1, 4, 4],
+            "links.failure_probability": [0, 0.05, 0.15],
+            "links.frame_loss_probability": [0.0001, 0.01, 0.05],
+            "emulation.start_time_s": [random.randrange(6000)],
+            "service.context_limit": [768],
+        }
+        return "mesh", [f"{key}={random.choice(values)}" for key, values in choices.items()]

@@ -12,6 +12,8 @@ from orbitmesh.protocol.streams import TraceEntry
 from orbitmesh.scenario.costs import CostModel
 
 LINK_REPORT_INTERVAL_S = 5.0
+ROUTE_LEAD_S = 0.15
+"""The longest usual delay from a station to a lane. A new route starts this long after it is sent."""
 
 Group = tuple[int, ...]
 """Satellites of one ring, in the ring's order."""
@@ -45,6 +47,8 @@ class Route(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """By ring, the satellites that get each new KV row."""
     start_time: float
     """When to switch to this version. Lanes that shift together then vacate each other's boards."""
+    absent_members: Group = ()
+    """The satellites that were silent, or declined a pass, in the attempts of this version."""
 
 
 class PrefillPlan(msgspec.Struct, frozen=True, array_like=True, gc=False):

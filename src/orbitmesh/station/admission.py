@@ -12,7 +12,7 @@ from typing import Generic, Protocol, TypeVar
 
 from orbitmesh.protocol.admission_messages import KeyUsage, PreemptionRequest
 from orbitmesh.protocol.environment import Environment
-from orbitmesh.protocol.streams import ErrorCode, StreamRequest
+from orbitmesh.protocol.streams import StreamError, StreamRequest
 from orbitmesh.routing.network import Network
 
 MAX_QUEUE_LENGTH = 64
@@ -37,7 +37,7 @@ class Admissible(Protocol):
     @property
     def is_stopped(self) -> bool: ...
 
-    def fail(self, code: ErrorCode, message: str) -> None:
+    def fail(self, error: StreamError) -> None:
         """Stop, release the capacity, and report the error to the client."""
 
 
@@ -190,7 +190,7 @@ class AdmissionQueue(Generic[Generation]):
             if generation.request.scope == request.scope and not generation.is_stopped
         ]
         if len(generations) >= request.observed_count > 0:
-            generations[-1].fail("overloaded", PREEMPTED_MESSAGE)
+            generations[-1].fail(StreamError("overloaded", PREEMPTED_MESSAGE))
 
     def _count_local_usage(self) -> Counter[str]:
         return Counter(generation.request.scope for generation in self._running if not generation.is_stopped)

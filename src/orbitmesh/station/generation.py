@@ -13,7 +13,7 @@ from orbitmesh.placement.plan import LanePlan
 from orbitmesh.protocol.context import NodeContext
 from orbitmesh.protocol.data_messages import StreamLocation, TokenReport
 from orbitmesh.protocol.environment import Environment
-from orbitmesh.protocol.streams import ErrorCode, GenerationListener, StreamRequest
+from orbitmesh.protocol.streams import GenerationListener, StreamError, StreamRequest
 from orbitmesh.station.congestion_window import CongestionWindow
 from orbitmesh.station.generation_base import GenerationBase
 from orbitmesh.station.lane_chooser import Demand, LaneChooser
@@ -103,10 +103,10 @@ class Generation(GenerationBase):
             run.credit.end_position = self._get_credit_limit()
             run.send_credit(run.plan.stages[-1:])
 
-    def fail(self, code: ErrorCode, message: str) -> None:
+    def fail(self, error: StreamError) -> None:
         if self._run:
-            self._log_run(self._run, f"failed with {code}")
-        super().fail(code, message)
+            self._log_run(self._run, f"failed with {error.code}")
+        super().fail(error)
 
     def get_timeout_extension(self) -> float:
         """After the first token, the limit on gaps leaves no time for longer timeouts."""
@@ -126,7 +126,7 @@ class Generation(GenerationBase):
             return
         if self._lost_row_count and self._stalls.has_copy_timed_out(now):
             message = f"Every copy of {self._lost_row_count} KV rows is unreachable. Resume the stream."
-            self.fail("context_lost", message)
+            self.fail(StreamError("context_lost", message))
         elif run is None:
             if now - self._open_time > (COPY_RETRY_INTERVAL_S if self._lost_row_count else RETRY_INTERVAL_S):
                 self._open_run()

@@ -4,7 +4,7 @@ from abc import ABC, abstractmethod
 from collections.abc import Callable, Collection, Sequence
 
 from orbitmesh.protocol.data_messages import count_reserved_rows
-from orbitmesh.protocol.streams import ErrorCode, GenerationListener, StreamError, StreamRequest, Token
+from orbitmesh.protocol.streams import GenerationListener, StreamError, StreamRequest, Token
 from orbitmesh.station.lane_run import get_row_capacity
 from orbitmesh.station.prefill_progress import PrefillProgressFilter
 from orbitmesh.station.stall_detector import PROGRESS_TIMEOUT_S, StallDetector
@@ -62,18 +62,20 @@ class GenerationBase(ABC):
             self.is_stopped = True
             self._release_rows()
 
-    def fail(self, code: ErrorCode, message: str) -> None:
+    def fail(self, error: StreamError) -> None:
         self.stop()
-        self._listener.handle_failed(StreamError(code, message))
+        self._listener.handle_failed(error)
 
     def refuse_if_oversized(self, max_row_count: int) -> bool:
         """Fail for good, and return True, if the stream's KV rows would not even fit in an idle lane."""
         row_count = get_row_capacity(self.request)
         if row_count > max_row_count:
             self.fail(
-                "context_length_exceeded",
-                f"The stream needs {row_count} KV rows, and board.kv_memory_mb allows {max_row_count}. "
-                "Start a shorter stream.",
+                StreamError(
+                    "context_length_exceeded",
+                    f"The stream needs {row_count} KV rows, and board.kv_memory_mb allows {max_row_count}. "
+                    "Start a shorter stream.",
+                )
             )
         return row_count > max_row_count
 
@@ -85,7 +87,9 @@ class GenerationBase(ABC):
     def _fail_if_prefill_stalled(self, now: float) -> bool:
         is_stalled = self._stalls.has_prefill_timed_out(now)
         if is_stalled:
-            self.fail("generation_stalled", f"Prefill made no progress for {PROGRESS_TIMEOUT_S} s.")
+            self.fail(
+                StreamError("generation_stalled", f"Prefill made no progress for {PROGRESS_TIMEOUT_S} s.")
+            )
         return is_stalled
 
     def _get_credit_limit(self) -> int:

@@ -7,7 +7,7 @@ from typing import Any
 from orbitmesh.model.checkpoint import Checkpoint
 from orbitmesh.protocol.context import NodeContext
 from orbitmesh.protocol.environment import Environment
-from orbitmesh.protocol.streams import GenerationListener, StreamRequest
+from orbitmesh.protocol.streams import GenerationListener, StreamError, StreamRequest
 from orbitmesh.routing.network import Network
 from orbitmesh.station.admission import AdmissionQueue
 from orbitmesh.station.bands.generation import BandGeneration
@@ -90,11 +90,13 @@ class Generator:
 
     def _refuse_generation(self, generation: GenerationBase) -> None:
         if not self.is_ready:
-            generation.fail("no_lane_available", "This station has no plan or no link to a satellite.")
+            generation.fail(
+                StreamError("no_lane_available", "This station has no plan or no link to a satellite.")
+            )
         elif self._window.has_room(len(self._running)):
-            generation.fail("overloaded", "Every lane is at capacity. Retry later.")
+            generation.fail(StreamError("overloaded", "Every lane is at capacity. Retry later."))
         else:
-            generation.fail("overloaded", HOST_OVERLOAD_MESSAGE)
+            generation.fail(StreamError("overloaded", HOST_OVERLOAD_MESSAGE))
 
     def _run_tick(self) -> None:
         self._environment.call_at(self._environment.now + TICK_INTERVAL_S, self._run_tick)
@@ -117,7 +119,7 @@ class Generator:
             should_shed = self._window.should_shed(running_count)
             if should_shed and generation.needs_recovery(self._window.host_delay_s):
                 # A new run would open on every member, and copy or recompute rows, and so add load.
-                generation.fail("overloaded", HOST_OVERLOAD_MESSAGE)
+                generation.fail(StreamError("overloaded", HOST_OVERLOAD_MESSAGE))
             else:
                 generation.check_deadlines(may_restart=not should_shed)
             running_count -= generation.is_stopped

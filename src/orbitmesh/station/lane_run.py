@@ -20,7 +20,7 @@ from orbitmesh.protocol.data_messages import (
     TokenReport,
 )
 from orbitmesh.protocol.environment import Cancellable, Environment
-from orbitmesh.protocol.streams import ErrorCode, StreamRequest
+from orbitmesh.protocol.streams import StreamError, StreamRequest
 from orbitmesh.routing.network import Network
 from orbitmesh.station.prefill_progress import PrefillProgressFilter, Role
 from orbitmesh.station.prefix_index import PrefixMatch
@@ -87,7 +87,7 @@ class RunListener(Protocol):
 
     def handle_run_failure(self, run: "LaneRun") -> None: ...
 
-    def fail(self, code: ErrorCode, message: str) -> None: ...
+    def fail(self, error: StreamError) -> None: ...
 
 
 class RunRegistry:
@@ -201,7 +201,7 @@ class LaneRun:
         elif isinstance(reply, RunFailed):
             # If the reports of earlier tokens are still missing, a restart repeats the failure after them.
             if reply.position < len(self._listener.token_ids):
-                self._listener.fail(reply.error.code, reply.error.message)
+                self._listener.fail(reply.error)
         elif isinstance(reply, RunRejected):
             rejections = self.opening.rejections
             rejections.add(satellite)

@@ -157,8 +157,7 @@ class Decoder:
     def _handle_decline(self, sender: int, decline: PassDeclined) -> None:
         run = self._runs.get(decline.run_id)
         if run and run.current and run.current.position == decline.position and sender in run.current.group:
-            run.excluded.add(sender)
-            self._repair_group(run, may_defer=False)
+            self._repair_group(run, may_defer=False, declining=(sender,))
             self._advance_passes()
 
     def _handle_link_change(self, neighbor: int, is_usable: bool) -> None:
@@ -276,32 +275,24 @@ class Decoder:
             current = run.current
             is_third = current is not None and len(current.group) == 3 and current.group[1] != self._node_id
             if current and is_third and current.handoff.route.lane.lane_id not in pair_lanes:
-                self._regroup_pass(
-                    run, self._replace_group(current, tuple(m for m in current.group if m != self._node_id))
-                )
+                route, pair = current.handoff.route, tuple(m for m in current.group if m != self._node_id)
+                self.repair_total += 1
+                self._regroup_pass(run, replace_group(route, current.ring, pair, route.absent_members))
 
-    def _repair_group(self, run: DecodeRun, may_defer: bool) -> bool:
+    def _repair_group(self, run: DecodeRun, may_defer: bool, declining: Group = ()) -> bool:
         """Continue the pass on a fallback pair if this member is the one to start it."""
         current = run.current
         assert current is not None
-        members = current.list_adjacent_members()
-        excluded = run.excluded.union(filter(self._network.is_neighbor_silent, members))
-        may_defer = may_defer and excluded.isdisjoint(members)
+        route, members = current.handoff.route, current.list_adjacent_members()
+        absent = {*route.absent_members, *declining, *filter(self._network.is_neighbor_silent, members)}
+        may_defer = may_defer and absent.isdisjoint(members)
         pair = find_fallback(
-            current.handoff.route,
-            current.ring,
-            self._node_id,
-            excluded,
-            self._network.is_link_usable,
-            may_defer,
+            route, current.ring, self._node_id, absent, self._network.is_link_usable, may_defer
         )
         if pair is not None:
-            self._regroup_pass(run, self._replace_group(current, pair))
+            self.repair_total += 1
+            self._regroup_pass(run, replace_group(route, current.ring, pair, tuple(sorted(absent))))
         return pair is not None
-
-    def _replace_group(self, current: GroupPass, group: Group) -> Route:
-        self.repair_total += 1
-        return replace_group(current.handoff.route, current.ring, group)
 
     def _regroup_pass(self, run: DecodeRun, route: Route) -> None:
         """Continue the pass from the start of its layer on route's group, and tell the members that leave."""

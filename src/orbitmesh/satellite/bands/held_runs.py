@@ -137,7 +137,9 @@ class HeldRuns:
         run.row_copy = self._transfers.start_copy(run.stream, source, partial(self._handle_copy, run))
 
     def _handle_copy(self, run: HeldRun, is_finished: bool) -> None:
-        run.activity_time = now = self._environment.now
+        now = self._environment.now
+        if run.is_reply_owed:
+            run.activity_time = now  # A worker repeats its own fetches, which must not renew the lease.
         is_reported = run.is_reply_owed and (is_finished or now - run.report_time > COPY_REPORT_INTERVAL_S)
         if is_finished:
             run.row_copy, run.is_reply_owed = None, False

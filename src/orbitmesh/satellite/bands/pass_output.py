@@ -8,7 +8,7 @@ from orbitmesh.model import steps
 from orbitmesh.model.kernels import HEAD_SHARD_COUNT
 from orbitmesh.placement.bands.group_model import FIRST_RING_SHARD_COUNT
 from orbitmesh.placement.plan import LanePlan
-from orbitmesh.protocol.band_messages import GroupHandoff, HeadCandidate, Route, RouteUpdate
+from orbitmesh.protocol.band_messages import ROUTE_LEAD_S, GroupHandoff, HeadCandidate, Route, RouteUpdate
 from orbitmesh.protocol.context import NodeContext
 from orbitmesh.protocol.data_messages import TokenReport
 from orbitmesh.protocol.environment import Environment
@@ -33,8 +33,6 @@ class DecodeRun:
         self.latest_route: Route | None = None
         """The station's latest route, until a pass has it."""
         self.end_position = 0
-        self.excluded: set[int] = set()
-        """The satellites that have declined a pass of this route version."""
         self.candidate: HeadCandidate | None = None
         self.next_handoff: GroupHandoff | None = None
         """The pass that starts as soon as end_position allows."""
@@ -44,11 +42,11 @@ class DecodeRun:
         self.end_position = max(self.end_position, update.end_position)
         routes = (self.latest_route, self.handoff.route if self.handoff else None)
         if all(route is None or route.version < update.route.version for route in routes):
-            self.latest_route = update.route
+            # The station's clock may be ahead of this one.
+            start_time = min(update.route.start_time, now + ROUTE_LEAD_S)
+            self.latest_route = replace(update.route, start_time=start_time)
 
     def set_handoff(self, handoff: GroupHandoff, now: float) -> None:
-        if self.handoff and self.handoff.route.version != handoff.route.version:
-            self.excluded.clear()
         if self.latest_route and self.latest_route.version <= handoff.route.version:
             self.latest_route = None
         self.handoff, self.next_handoff, self.held.activity_time = handoff, None, now
@@ -145,7 +143,8 @@ class PassOutput:
             digest = self._context.kernels.get_state_digest(current.memory.get_state_array())
             trace = None if current.trace is None else (*current.trace, *candidate.trace)
             token = Token(position, token_id, current.epoch, digest, trace)
-            report = TokenReport(current.run_id, token, tuple(run.excluded), self._environment.lateness_s)
+            absent_members = current.handoff.route.absent_members
+            report = TokenReport(current.run_id, token, absent_members, self._environment.lateness_s)
             self._network.send(run.held.station, report, is_repeated=True)
         if request.ignore_eos or token_id not in self._context.model.eos_token_ids:
             trace_entries: list[TraceEntry] | None = [] if request.return_trace else None

@@ -21,9 +21,10 @@ def list_served(member: int, group: Group, receivers: Sequence[int]) -> list[int
     return [other for other in receivers if min(group, key=lambda sender: abs(sender - other)) == member]
 
 
-def replace_group(route: Route, ring: int, group: Group) -> Route:
+def replace_group(route: Route, ring: int, group: Group, absent_members: Group) -> Route:
     groups = (*route.lane.groups[:ring], group, *route.lane.groups[ring + 1 :])
-    return replace(route, attempt=route.attempt + 1, lane=replace(route.lane, groups=groups))
+    lane = replace(route.lane, groups=groups)
+    return replace(route, attempt=route.attempt + 1, lane=lane, absent_members=absent_members)
 
 
 def find_fallback(
@@ -37,7 +38,7 @@ def find_fallback(
     """Return the first fallback pair without an excluded satellite that member can start.
 
     Both ends of a failed link read the same list. With may_defer, a member leaves an earlier pair that it is
-    not part of to the other end, so that only one side slides. An excluded member starts it for the others.
+    not part of to the other end, so that only one side slides.
     """
     for pair in route.lane.fallbacks[ring]:
         if pair == route.lane.groups[ring] or any(other in excluded for other in pair):
@@ -45,8 +46,6 @@ def find_fallback(
         if member in pair:
             if all(is_link_usable(other) for other in pair if other != member):
                 return pair
-        elif member in excluded:
-            return pair
         elif may_defer:
             return None
     return None

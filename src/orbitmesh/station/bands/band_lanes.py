@@ -104,6 +104,16 @@ class BandLanes:
         for lane in self.lanes:
             lane.message = self._describe_lane(lane, is_taken)
 
+    def list_lost_lanes(self) -> list[ScheduledLane]:
+        """Return the lanes that lack a pair of working satellites in some ring of their window."""
+        is_usable = self._view.get_usable()[self._members]
+        has_pair, reach = is_usable[:, :-1] & is_usable[:, 1:], self._mirror_count
+        return [
+            lane
+            for lane in self.lanes
+            if not has_pair[:, max(lane.home - reach, 0) : lane.home + reach + 1].any(axis=1).all()
+        ]
+
     def list_window(self, lane: ScheduledLane) -> list[int]:
         """Return the satellites that should hold the lane's rows, its members first."""
         columns = range(max(lane.home - self._mirror_count, 0), lane.home + 2 + self._mirror_count)

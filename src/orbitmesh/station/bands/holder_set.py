@@ -15,6 +15,7 @@ from orbitmesh.protocol.data_messages import (
     TokenReport,
 )
 from orbitmesh.protocol.environment import Environment
+from orbitmesh.protocol.message import Message
 from orbitmesh.protocol.streams import StreamRequest
 from orbitmesh.routing.network import Network
 from orbitmesh.station.lane_run import get_row_capacity
@@ -58,19 +59,27 @@ class Holder:
     failure_time: float = -math.inf
 
     @property
+    def requested_count(self) -> int:
+        return self.request.source.row_count if self.request.source else 0
+
+    @property
+    def has_replied(self) -> bool:
+        return not self.is_pending and self.failure_time < self.contact_time
+
+    @property
     def has_requested_rows(self) -> bool:
-        source = self.request.source
-        is_answered = not self.is_pending and self.failure_time < self.contact_time
-        return is_answered and self.row_count >= (source.row_count if source else 0)
+        return self.has_replied and self.row_count >= self.requested_count
 
 
 class HolderSet:
-    def __init__(self, directory: RunDirectory, owner: RunOwner) -> None:
+    def __init__(self, directory: RunDirectory, owner: RunOwner, is_bundled: bool = True) -> None:
+        """A bundle is lost if the satellite that unpacks it has failed, so a recovery sends none."""
+        self._is_bundled = is_bundled
         self._directory = directory
         self._environment = directory.environment
         self._network = directory.network
         self._owner = owner
-        self._request_number = 0
+        self.request_number = 0
         self.run_id = self._environment.random.getrandbits(62)
         self.holders: dict[int, Holder] = {}
         directory.runs[self.run_id] = self
@@ -82,7 +91,9 @@ class HolderSet:
         prefill: PrefillPlan | None = None,
     ) -> None:
         """sources has each satellite's layers, and where it copies their rows from."""
-        self._request_number += 1
+        if not sources:
+            return
+        self.request_number += 1
         now, stream, token_ids = self._environment.now, self._owner.request, tuple(token_ids)
         fields = (
             self._owner.stream_id,
@@ -93,11 +104,10 @@ class HolderSet:
             stream.return_trace,
         )
         for satellite, (layers, source) in sources.items():
-            request = HoldRows(self.run_id, self._request_number, *fields, layers, source, prefill)
+            request = HoldRows(self.run_id, self.request_number, *fields, layers, source, prefill)
             row_count = self.holders[satellite].row_count if satellite in self.holders else 0
             self.holders[satellite] = Holder(request, now, now, row_count)
-        if sources:
-            self._network.send_bundle({satellite: self.holders[satellite].request for satellite in sources})
+        self._send_messages({satellite: self.holders[satellite].request for satellite in sources})
 
     def check_replies(self, extension_s: float, is_idle: bool) -> list[int]:
         """Repeat overdue requests, and return the satellites that have just become unresponsive.
@@ -137,17 +147,21 @@ class HolderSet:
 
     def release_holders(self, satellites: Iterable[int], caching: Iterable[int] = ()) -> None:
         """Close the run on satellites. Those in caching keep its rows for a later prompt."""
-        messages = {
-            key: CloseRun(self.run_id, key not in caching, self._request_number) for key in satellites
-        }
+        messages = {key: CloseRun(self.run_id, key not in caching, self.request_number) for key in satellites}
         for satellite in messages:
             del self.holders[satellite]
-        if messages:
-            self._network.send_bundle(messages)
+        self._send_messages(messages)
 
     def close(self, caching: Iterable[int] = ()) -> None:
         del self._directory.runs[self.run_id]
         self.release_holders(list(self.holders), caching)
+
+    def _send_messages(self, messages: Mapping[int, Message]) -> None:
+        if self._is_bundled and messages:
+            self._network.send_bundle(messages)
+        else:
+            for satellite, message in messages.items():
+                self._network.send(satellite, message)
 
 
 def select_layers(source: RowSource, layers: Iterable[int]) -> RowSource:

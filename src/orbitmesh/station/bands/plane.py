@@ -60,8 +60,7 @@ class BandPlane:
         """The scheduler does the periodic work."""
 
     def get_epochs_in_use(self) -> set[tuple[int, int]]:
-        now = self._environment.now
-        return {key for item in self._list_running() for key, time in item.epoch_times.items() if time > now}
+        return {key for item in self._list_running() for key in item.routes.get_epochs_in_use()}
 
     def get_kv_usage(self) -> float:
         """Return the share of the fleet's KV memory that this station's streams have reserved."""

@@ -110,6 +110,10 @@ class BandScheduler:
             (item for item in streams if item.lane is None), key=lambda item: not item.requirements.is_resume
         )
         is_full = not all(self._seat_stream(stream, np.inf) for stream in waiting)
+        for index in sorted(self._stale_homes):
+            for lane in self._bands[index].list_lost_lanes():
+                for stream in [item for item in lane.streams if item.next_lane is None]:
+                    self._seat_stream(stream, np.inf)
         for stream in streams:
             if stream.next_lane:
                 self._finish_move(stream)
