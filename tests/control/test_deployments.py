@@ -2,6 +2,12 @@
 
 import dataclasses
 
+import pytest
+
+from orbitmesh.controller.lease import LEASE_PREFIX, TAKEOVER_TIMEOUT_S
+from orbitmesh.controller.record_store import RELOAD_INTERVAL_S
+from orbitmesh.protocol.lane_records import CONTROL_PREFIX, DEPLOYMENT_KEY, LAST_EPOCH_KEY, verify_values
+from orbitmesh.protocol.transactions import Transaction
 from tests.support.control_cluster import SPARE, ControlCluster, replace_satellite
 
 
@@ -41,3 +47,47 @@ def test_other_deployment_uses_neither_stored_plans_nor_their_epochs(cluster):
     assert all(list(item.lanes.values()) == plans for item in cluster.get_directories())
     cluster.wait_until(lambda: cluster.is_lane_ready(plans[1]), 1)
     cluster.wait_until(lambda: all(map(cluster.is_lane_ready, plans)), 30)
+
+
+def read_control_values(cluster):
+    return cluster.store.execute([Transaction(read_prefixes=(CONTROL_PREFIX,))])[0].values
+
+
+def has_damaged_values(cluster):
+    return any(not key.startswith(LEASE_PREFIX) for key in verify_values(read_control_values(cluster))[1])
+
+
+@pytest.mark.parametrize(
+    ("key_suffix", "expected_epochs"),
+    [
+        ("first", [2, 3]),
+        ("lanes/000000", [3, 1]),
+        ("revisions", [2, 1]),
+        ("last-epoch", [2, 1]),
+        ("deployment", [2, 1]),
+        ("owner", [2, 1]),
+        (("first", "lanes/000000", "revisions", "last-epoch", "deployment"), [3, 3]),
+    ],
+)
+def test_damaged_value_is_never_used_and_is_replaced(cluster, key_suffix, expected_epochs):
+    migrate_lane(cluster)
+    values = {key: value for key, value in read_control_values(cluster).items() if key.endswith(key_suffix)}
+    assert values
+    writes = {key: value[:-1] + bytes([value[-1] ^ 2]) for key, value in values.items()}
+    cluster.store.execute([Transaction(writes=writes)])
+    cluster.inject("kill", cluster.nodes.stations[:1], 0.1)
+    cluster.run_for(TAKEOVER_TIMEOUT_S + 3)
+    cluster.wait_until(lambda: not has_damaged_values(cluster), RELOAD_INTERVAL_S + 3)
+    plans = {lane: cluster.get_record(lane).plan for lane in range(2)}
+    assert [plan.epoch for plan in plans.values()] == expected_epochs
+    cluster.wait_until(lambda: all(item.lanes == plans for item in cluster.get_directories()), 3)
+    cluster.wait_until(lambda: all(map(cluster.is_lane_ready, plans.values())) and cluster.get_leaders(), 60)
+    cluster.propose_lane(plans[1])
+    cluster.wait_until(lambda: cluster.get_record(1).plan.epoch > max(expected_epochs), 20)
+
+
+def test_epochs_continue_from_the_counter_of_the_first_release(cluster):
+    old_values = {LAST_EPOCH_KEY: b"41", DEPLOYMENT_KEY: b"0123456789abcdef"}
+    cluster.store.execute([Transaction(writes=old_values)])
+    restart_cluster(cluster, "another")
+    assert cluster.get_record().plan.epoch == 42

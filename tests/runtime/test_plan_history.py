@@ -4,7 +4,7 @@ import msgspec
 
 from orbitmesh.controller.bootstrap import get_deployment_keys
 from orbitmesh.placement.plan import LanePlan
-from orbitmesh.protocol.lane_records import LaneRecord
+from orbitmesh.protocol.lane_records import LaneRecord, add_checksums
 from orbitmesh.protocol.transactions import Transaction
 from orbitmesh.runtime.deployment import create_deployment
 from orbitmesh.runtime.plan_history import PlanHistory
@@ -28,7 +28,8 @@ def test_plans_are_read_only_after_a_change_and_superseded_ones_are_kept(tiny_mo
     first_plan = deployment.initial_plan[0]
     second_plan = msgspec.structs.replace(first_plan, epoch=2)
     values = {keys.get_lane_key(0): LaneRecord(second_plan, revision=1), keys.revisions_key: {0: 1}}
-    store.execute([Transaction(writes={key: msgspec.msgpack.encode(value) for key, value in values.items()})])
+    payloads = {key: msgspec.msgpack.encode(value) for key, value in values.items()}
+    store.execute([Transaction(writes=add_checksums(payloads))])
     assert [poll_store(), poll_store()] == [True, False]
     entries = [entry for entry in history.describe_plans() if entry["lane"] == 0]
     assert [entry["current"] for entry in entries] == [False, True]

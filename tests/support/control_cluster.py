@@ -11,7 +11,13 @@ from orbitmesh.model.checkpoint import Checkpoint
 from orbitmesh.placement.plan import LanePlan, Stage
 from orbitmesh.protocol.context import NodeContext
 from orbitmesh.protocol.environment import Environment, Node
-from orbitmesh.protocol.lane_records import CONTROL_PREFIX, DEPLOYMENT_KEY, DeploymentKeys, LaneRecord
+from orbitmesh.protocol.lane_records import (
+    CONTROL_PREFIX,
+    DEPLOYMENT_KEY,
+    DeploymentKeys,
+    LaneRecord,
+    verify_values,
+)
 from orbitmesh.protocol.transactions import Transaction
 from orbitmesh.routing.network import Network
 from orbitmesh.runtime.deployment import Deployment, create_deployment
@@ -140,7 +146,8 @@ class ControlCluster(SteppedSimulation):
 
     def get_record(self, lane: int = 0) -> LaneRecord:
         (result,) = self.store.execute([Transaction(read_prefixes=(CONTROL_PREFIX,))])
-        return DeploymentKeys(result.values[DEPLOYMENT_KEY].decode()).decode_records(result.values)[lane]
+        payloads, _ = verify_values(result.values)
+        return DeploymentKeys(payloads[DEPLOYMENT_KEY].decode()).decode_records(payloads)[lane]
 
     def get_inventory(self, satellite: int) -> Inventory:
         return self.get_node(satellite).inventory

@@ -4,7 +4,13 @@ import hashlib
 
 from orbitmesh.placement.plan import Plan
 from orbitmesh.protocol.context import NodeContext
-from orbitmesh.protocol.lane_records import DEPLOYMENT_KEY, LAST_EPOCH_KEY, DeploymentKeys, encode_first_plan
+from orbitmesh.protocol.lane_records import (
+    DEPLOYMENT_KEY,
+    LAST_EPOCH_KEY,
+    DeploymentKeys,
+    add_checksums,
+    encode_first_plan,
+)
 from orbitmesh.protocol.transactions import Transaction
 
 
@@ -27,7 +33,9 @@ def create_bootstrap_transactions(
     return [
         Transaction(
             conditions={LAST_EPOCH_KEY: None},
-            writes={LAST_EPOCH_KEY: b"%d" % last_epoch, keys.first_plan_key: encode_first_plan(initial_plan)},
+            writes=add_checksums(
+                {LAST_EPOCH_KEY: b"%d" % last_epoch, keys.first_plan_key: encode_first_plan(initial_plan)}
+            ),
         ),
-        Transaction(writes={DEPLOYMENT_KEY: keys.deployment.encode()}),
+        Transaction(writes=add_checksums({DEPLOYMENT_KEY: keys.deployment.encode()})),
     ]

@@ -1,5 +1,6 @@
 """The leader's copy of the lane records, and its fenced writes to them."""
 
+import logging
 from collections.abc import Callable, Mapping, Sequence
 
 import msgspec
@@ -7,8 +8,21 @@ import msgspec
 from orbitmesh.controller.lease import OWNER_KEY
 from orbitmesh.placement.plan import LanePlan, Plan
 from orbitmesh.protocol.environment import Environment
-from orbitmesh.protocol.lane_records import LAST_EPOCH_KEY, DeploymentKeys, LaneRecord, encode_first_plan
+from orbitmesh.protocol.lane_records import (
+    DEPLOYMENT_KEY,
+    LAST_EPOCH_KEY,
+    DeploymentKeys,
+    LaneRecord,
+    add_checksums,
+    encode_first_plan,
+    verify_values,
+)
 from orbitmesh.protocol.transactions import Transaction, TransactionResult
+
+RELOAD_INTERVAL_S = 60.0
+"""A damaged value stops the stations that read it, until the leader has read and replaced it too."""
+
+logger = logging.getLogger(__name__)
 
 
 class RecordStore:
@@ -32,17 +46,18 @@ class RecordStore:
         self._conditions: dict[str, bytes | None] = {}
         """The values that the store had at the last read or write. Empty when a reload is needed."""
         self._last_epoch = 0
+        self._reload_time = 0.0
         self._is_busy = False
 
     def prepare_write(self, token: bytes) -> bool:
         """Return whether write_records may be called in the term of token, and load the records if needed."""
         if self._is_busy:
             return False
-        if self._conditions.get(OWNER_KEY) == token:
+        if self._conditions.get(OWNER_KEY) == token and self._environment.now < self._reload_time:
             return True
         self._is_busy = True
         self._environment.request_store(
-            [Transaction(read_prefixes=(LAST_EPOCH_KEY, self._keys.prefix))],
+            [Transaction(read_prefixes=(DEPLOYMENT_KEY, LAST_EPOCH_KEY, self._keys.prefix))],
             lambda results: self._handle_read(token, results),
         )
         return False
@@ -53,14 +68,21 @@ class RecordStore:
         return msgspec.structs.replace(plan, epoch=self._last_epoch)
 
     def write_records(self, records: Sequence[LaneRecord]) -> None:
-        revisions = {lane: record.revision for lane, record in self.records.items() if record.revision}
+        self._write_values(self._encode_records(records, _get_revisions(self.records)), self._handle_write)
+
+    def _encode_records(
+        self, records: Sequence[LaneRecord], revisions: Mapping[int, int]
+    ) -> dict[str, bytes]:
+        """Give records the next revision. revisions has those of all lanes so far."""
         revision = max(revisions.values(), default=0) + 1
-        writes = {}
-        for record in records:
-            revisions[record.plan.lane] = revision
-            value = msgspec.msgpack.encode(msgspec.structs.replace(record, revision=revision))
-            writes[self._keys.get_lane_key(record.plan.lane)] = value
-        self._write_values({**writes, self._keys.revisions_key: msgspec.msgpack.encode(revisions)})
+        payloads = {
+            self._keys.get_lane_key(record.plan.lane): msgspec.msgpack.encode(
+                msgspec.structs.replace(record, revision=revision)
+            )
+            for record in records
+        }
+        new_revisions = {**revisions, **{record.plan.lane: revision for record in records}}
+        return {**payloads, self._keys.revisions_key: msgspec.msgpack.encode(new_revisions)}
 
     def _handle_read(self, token: bytes, results: list[TransactionResult] | None) -> None:
         self._is_busy = False
@@ -69,28 +91,63 @@ class RecordStore:
         values = results[0].values
         self._conditions = {key: values.get(key) for key in (LAST_EPOCH_KEY, self._keys.revisions_key)}
         self._conditions[OWNER_KEY] = token
-        self._last_epoch = int(values.get(LAST_EPOCH_KEY, 0))
-        self.records = self._keys.decode_records(values)
-        if self.records:
-            self._handle_change(self.records)
-            return
+        self._reload_time = self._environment.now + RELOAD_INTERVAL_S
+        payloads, damaged_keys = verify_values(values)
+        records = self._keys.decode_records(payloads)
+        epochs = [plan.epoch for item in records.values() for plan in (item.plan, item.other_plan) if plan]
+        self._last_epoch = max(self._last_epoch, int(payloads.get(LAST_EPOCH_KEY, 0)), *epochs)
+        if damaged_keys or self._keys.first_plan_key not in payloads:
+            self._write_values(
+                self._create_missing_values(payloads, damaged_keys, records), self._request_reload
+            )
+        else:
+            self.records = records
+            self._handle_change(records)
+
+    def _create_missing_values(
+        self, payloads: Mapping[str, bytes], damaged_keys: list[str], records: Mapping[int, LaneRecord]
+    ) -> dict[str, bytes]:
+        """Start each lane that has no intact plan from its first placement, in a new epoch."""
+        keys = self._keys
         self._last_epoch += 1
         plan = tuple(msgspec.structs.replace(lane, epoch=self._last_epoch) for lane in self._initial_plan)
-        self._write_values({self._keys.first_plan_key: encode_first_plan(plan)})
+        writes = {} if keys.first_plan_key in payloads else {keys.first_plan_key: encode_first_plan(plan)}
+        if not damaged_keys:
+            return writes
+        logger.error("replacing damaged values in the store: %s", ", ".join(damaged_keys))
+        if DEPLOYMENT_KEY in damaged_keys:
+            writes[DEPLOYMENT_KEY] = keys.deployment.encode()
+        new_records = [
+            LaneRecord(lane)
+            for lane in plan
+            if lane.lane not in records or keys.get_lane_key(lane.lane) in damaged_keys
+        ]
+        revisions = _get_revisions(self.records) | _get_revisions(records)
+        return writes | self._encode_records(new_records, revisions | keys.decode_revisions(payloads))
 
-    def _write_values(self, writes: dict[str, bytes]) -> None:
-        writes[LAST_EPOCH_KEY] = b"%d" % self._last_epoch
+    def _write_values(
+        self, payloads: dict[str, bytes], handle_success: Callable[[dict[str, bytes]], None]
+    ) -> None:
+        payloads = {**payloads, LAST_EPOCH_KEY: b"%d" % self._last_epoch}
+
+        def handle_results(results: list[TransactionResult] | None) -> None:
+            self._is_busy = False
+            (handle_success if results and results[0].succeeded else self._request_reload)(payloads)
+
         self._is_busy = True
         self._environment.request_store(
-            [Transaction(conditions=self._conditions, writes=writes)],
-            lambda results: self._handle_write(writes, results),
+            [Transaction(conditions=self._conditions, writes=add_checksums(payloads))], handle_results
         )
 
-    def _handle_write(self, writes: dict[str, bytes], results: list[TransactionResult] | None) -> None:
-        self._is_busy = False
-        if results is None or not results[0].succeeded:
-            self._conditions = {}
-            return
+    def _request_reload(self, _payloads: dict[str, bytes]) -> None:
+        self._conditions = {}
+
+    def _handle_write(self, payloads: dict[str, bytes]) -> None:
+        writes = add_checksums(payloads)
         self._conditions = {key: writes.get(key, value) for key, value in self._conditions.items()}
-        self.records.update(self._keys.decode_records(writes))
+        self.records.update(self._keys.decode_records(payloads))
         self._handle_change(self.records)
+
+
+def _get_revisions(records: Mapping[int, LaneRecord]) -> dict[int, int]:
+    return {lane: record.revision for lane, record in records.items() if record.revision}

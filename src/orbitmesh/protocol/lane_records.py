@@ -8,6 +8,7 @@ from typing import Literal
 import msgspec
 
 from orbitmesh.placement.plan import LanePlan, Plan
+from orbitmesh.protocol.checksums import DamagedValueError, add_checksum, verify_checksum
 
 CONTROL_PREFIX = "control/v1/"
 DEPLOYMENT_KEY = CONTROL_PREFIX + "deployment"
@@ -51,7 +52,7 @@ class DeploymentKeys:
         return f"{self._lane_prefix}{lane:06d}"
 
     def decode_records(self, values: Mapping[str, bytes]) -> dict[int, LaneRecord]:
-        """Return the records that values holds, by lane. values may hold other keys too."""
+        """Return the records that values holds, by lane. values is from verify_values, with any keys."""
         records = {}
         if self.first_plan_key in values:
             plan = msgspec.msgpack.decode(zlib.decompress(values[self.first_plan_key]), type=Plan)
@@ -66,6 +67,23 @@ class DeploymentKeys:
         """Return the revision of each lane that has a key of its own."""
         value = values.get(self.revisions_key)
         return msgspec.msgpack.decode(value, type=dict[int, int]) if value else {}
+
+
+def add_checksums(payloads: Mapping[str, bytes]) -> dict[str, bytes]:
+    return {key: add_checksum(key, payload) for key, payload in payloads.items()}
+
+
+def verify_values(values: Mapping[str, bytes]) -> tuple[dict[str, bytes], list[str]]:
+    """Return the payloads of the intact values, and the keys of the damaged ones."""
+    payloads, damaged_keys = {}, []
+    for key, value in values.items():
+        # 0.1.0 saved no checksums. Its other values belong to a deployment that no later release selects.
+        is_unchecked = key == LAST_EPOCH_KEY and value.isdigit()
+        try:
+            payloads[key] = value if is_unchecked else verify_checksum(key, value)
+        except DamagedValueError:
+            damaged_keys.append(key)
+    return payloads, damaged_keys
 
 
 def encode_first_plan(plan: Plan) -> bytes:

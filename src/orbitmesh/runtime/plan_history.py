@@ -6,6 +6,7 @@ import msgspec
 
 from orbitmesh.controller.bootstrap import get_deployment_keys
 from orbitmesh.placement.plan import LanePlan
+from orbitmesh.protocol.lane_records import verify_values
 from orbitmesh.protocol.transactions import Transaction, TransactionResult
 from orbitmesh.runtime.deployment import Deployment
 
@@ -35,9 +36,8 @@ class PlanHistory:
         """Take the result of the read transaction, and return the plans that have become current."""
         previous_values, self._values = self._values, result.values
         new_plans = []
-        for key, value in result.values.items():
-            if value == previous_values.get(key):
-                continue
+        changes = {key: value for key, value in result.values.items() if value != previous_values.get(key)}
+        for key, value in verify_values(changes)[0].items():
             for record in self._keys.decode_records({key: value}).values():
                 if record.phase == "retiring" and record.other_plan:
                     self._add_plan(record.other_plan)

@@ -7,7 +7,13 @@ from orbitmesh.placement.plan import FIRST_EPOCH, LanePlan
 from orbitmesh.protocol.context import NodeContext
 from orbitmesh.protocol.control_messages import StationReport
 from orbitmesh.protocol.environment import Environment
-from orbitmesh.protocol.lane_records import CLOSED_PHASES, DEPLOYMENT_KEY, DeploymentKeys, LaneRecord
+from orbitmesh.protocol.lane_records import (
+    CLOSED_PHASES,
+    DEPLOYMENT_KEY,
+    DeploymentKeys,
+    LaneRecord,
+    verify_values,
+)
 from orbitmesh.protocol.transactions import Transaction, TransactionResult
 from orbitmesh.routing.network import Network
 from orbitmesh.satellite.block_server import BlockServer
@@ -47,6 +53,7 @@ class PlanDirectory:
         self._revisions: dict[int, int] = {}
         self._applied_revision = 0
         self._is_reading = False
+        self._damaged_keys: list[str] = []
         environment.call_at(environment.now, self._poll_store)
 
     def refresh(self) -> None:
@@ -59,6 +66,7 @@ class PlanDirectory:
             "epoch": max((plan.epoch for plan in self.lanes.values()), default=0),
             "lane_count": len(self.lanes),
             "draining_lanes": sorted(self.draining_lanes),
+            "damaged_plan_keys": self._damaged_keys,
             "sent_chunk_count": self._server.sent_chunk_count,
         }
 
@@ -79,7 +87,9 @@ class PlanDirectory:
 
     def _handle_values(self, results: list[TransactionResult] | None) -> None:
         self._is_reading = False
-        values = results[0].values if results else {}
+        values, self._damaged_keys = verify_values(results[0].values if results else {})
+        if self._damaged_keys:
+            return  # The leading controller replaces them.
         if DEPLOYMENT_KEY in values:
             self._keys = DeploymentKeys(values[DEPLOYMENT_KEY].decode())
             self._read_prefixes([self._keys.prefix])
