@@ -18,6 +18,7 @@ class FakeGeneration:
     has_output: bool
     slot_count: int
     state: str = "waiting"
+    is_unplaced: bool = False
 
     @property
     def is_stopped(self):

@@ -89,10 +89,20 @@ class MeshConnection:
 
 
 def open_stream(
-    cluster: MeshCluster, prompt: Sequence[int], max_tokens: int, station_index: int = 0, **fields: str
+    cluster: MeshCluster,
+    prompt: Sequence[int],
+    max_tokens: int,
+    station_index: int = 0,
+    scope: str = "",
+    cache_salt: str = "",
 ) -> MeshConnection:
     request = StreamRequest(
-        prompt_token_ids=tuple(prompt), max_tokens=max_tokens, ignore_eos=True, return_trace=True, **fields
+        prompt_token_ids=tuple(prompt),
+        max_tokens=max_tokens,
+        ignore_eos=True,
+        return_trace=True,
+        scope=scope,
+        cache_salt=cache_salt,
     )
     connection = MeshConnection(cluster, request, station_index)
     create_stream = cluster.get_node(connection.station).streams.create_stream

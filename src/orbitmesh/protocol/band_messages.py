@@ -195,6 +195,7 @@ class Placement(msgspec.Struct, frozen=True, array_like=True, gc=False):
     job_number: int
     is_vacant: bool
     """False while another lane still computes on the groups' boards."""
+    prefill_deadline: float
 
 
 class StreamRequirements(msgspec.Struct, array_like=True, gc=False):
@@ -212,6 +213,7 @@ class StreamRequirements(msgspec.Struct, array_like=True, gc=False):
     """The holders that have all rows, or None until the stream decodes."""
     placement: Placement | None
     """The latest that the station has received, from which a new scheduler continues."""
+    scope: str
 
     @property
     def reserved_count(self) -> int:
@@ -230,6 +232,8 @@ class Placements(Message):
 
     placements: dict[int, Placement]
     free_seat_count: int
+    backlogged_scopes: tuple[str, ...]
+    """The API keys whose new prompts get none of those seats."""
 
 
 BandMessage = (

@@ -37,6 +37,10 @@ class Admissible(Protocol):
     @property
     def is_stopped(self) -> bool: ...
 
+    @property
+    def is_unplaced(self) -> bool:
+        """Whether it has started, and still waits for a scheduler to find capacity."""
+
     def fail(self, error: StreamError) -> None:
         """Stop, release the capacity, and report the error to the client."""
 
@@ -75,6 +79,7 @@ class AdmissionQueue(Generic[Generation]):
         self._try_start = try_start
         self._refuse = refuse
         self._entries: list[_QueueEntry[Generation]] = []
+        self._unplaced_entries: list[_QueueEntry[Generation]] = []
         self._running: list[Generation] = []
         """In the order of admission. Stopped generations remain until the next serve_queue."""
         self._peer_usage: dict[int, tuple[float, Counter[str]]] = {}
@@ -112,7 +117,7 @@ class AdmissionQueue(Generic[Generation]):
     def serve_queue(self, may_preempt: bool) -> None:
         """Call several times per ROUND_INTERVAL_S. may_preempt is false if free capacity would not help."""
         self._remove_expired_state()
-        if self._entries:
+        if self._entries or self._unplaced_entries:
             usage = self._count_usage()
             self._admit_entries(usage)
             self._refuse_overdue_entries()
@@ -132,8 +137,18 @@ class AdmissionQueue(Generic[Generation]):
         if is_deferred or not self._try_start(entry.generation):
             return False
         self._running.append(entry.generation)
-        self._claims = deque(claim for claim in self._claims if claim[1] is not entry)
+        self._unplaced_entries.append(entry)
+        self._remove_placed_entries()
         return True
+
+    def _remove_placed_entries(self) -> None:
+        placed = {entry for entry in self._unplaced_entries if not entry.generation.is_unplaced}
+        self._claims = deque(claim for claim in self._claims if claim[1] not in placed)
+        self._unplaced_entries = [
+            entry
+            for entry in self._unplaced_entries
+            if entry not in placed and not entry.generation.is_stopped
+        ]
 
     def _admit_entries(self, usage: Counter[str]) -> None:
         """An entry without capacity blocks only the later entries of its own key."""
@@ -156,7 +171,9 @@ class AdmissionQueue(Generic[Generation]):
     def _request_preemptions(self, usage: Counter[str]) -> None:
         now = self._environment.now
         claim_counts = Counter(entry.scope for _, entry in self._claims)
-        for entry in sorted(self._entries, key=lambda entry: _get_rank(entry, usage)):
+        for entry in sorted(
+            self._entries + self._unplaced_entries, key=lambda entry: _get_rank(entry, usage)
+        ):
             if now < entry.preemption_time or not usage:
                 continue
             for _ in range(entry.preemption_count):
@@ -218,6 +235,7 @@ class AdmissionQueue(Generic[Generation]):
         now = self._environment.now
         self._running = [generation for generation in self._running if not generation.is_stopped]
         self._entries = [entry for entry in self._entries if not entry.generation.is_stopped]
+        self._remove_placed_entries()
         self._peer_usage = {station: usage for station, usage in self._peer_usage.items() if usage[0] > now}
         self._deferred_until = {scope: time for scope, time in self._deferred_until.items() if time > now}
         while self._claims and self._claims[0][0] <= now:

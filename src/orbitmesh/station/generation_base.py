@@ -36,6 +36,10 @@ class GenerationBase(ABC):
         return len(self.token_ids) > len(self.request.prompt_token_ids)
 
     @property
+    def is_unplaced(self) -> bool:
+        return False
+
+    @property
     def reserved_row_count(self) -> int:
         return count_reserved_rows(len(self.token_ids), get_row_capacity(self.request))
 

@@ -59,7 +59,8 @@ class PrefillRun:
     chunks: list[Chunk] = field(default_factory=list)
     seen_tasks: set[tuple[int, int]] = field(default_factory=set)
     """The (position, task) of each chunk that has arrived."""
-    report_time: float = -np.inf
+    report_times: dict[int, float] = field(default_factory=dict)
+    """By layer, so that an earlier layer's reports do not suppress those of the last."""
     fetch_timer: Cancellable | None = None
 
     def get_worker(self, pipeline: int, task: int) -> int:
@@ -266,13 +267,13 @@ class PrefillWorker:
             if (
                 is_reporting
                 and not chunk.pipeline
-                and self._environment.now >= run.report_time + REPORT_INTERVAL_S
+                and self._environment.now >= run.report_times.get(new_layer, -np.inf) + REPORT_INTERVAL_S
             ):
                 self._report_progress(run, new_layer)
         self._advance_chunk(run, chunk)
 
     def _report_progress(self, run: PrefillRun, layer: int) -> None:
-        run.report_time = self._environment.now
+        run.report_times[layer] = self._environment.now
         position = min(run.held.stream.layers[layer].row_count, len(run.held.request.token_ids))
         row_count = position if layer == self._layer_count - 1 else 0
         step, lateness_s = steps.get_attention_step(layer), self._environment.lateness_s

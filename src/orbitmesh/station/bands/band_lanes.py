@@ -31,6 +31,7 @@ class ScheduledStream:
     holders: set[int] = field(default_factory=set)
     workers: Workers = ()
     job_number: int = 0
+    prefill_deadline: float = 0.0
     placement: Placement | None = None
 
     def describe_load(self, token_time_s: float) -> tuple[float, float]:

@@ -34,8 +34,6 @@ from orbitmesh.station.streams.errors import fail_on_exception
 VACANCY_TIMEOUT_S = 3.0
 """After this time, a stream shares its lane's boards with the lane that has not vacated them."""
 CACHED_COPY_COUNT = 2
-DEADLINE_PER_POSITION_S = 0.02
-"""A prompt's deadline is later by this for each position, so that short ones go first and none starves."""
 
 _logger = logging.getLogger(__name__)
 
@@ -108,6 +106,10 @@ class BandGeneration(GenerationBase):
     def get_decoding_lane(self) -> Lane | None:
         return self.routes.route.lane if self.routes.route else None
 
+    @property
+    def is_unplaced(self) -> bool:
+        return self._placement is None
+
     def get_requirements(self) -> StreamRequirements:
         source = self._source
         return StreamRequirements(
@@ -120,6 +122,7 @@ class BandGeneration(GenerationBase):
             self.has_output,
             self._ready_holders,
             self._placement,
+            self.request.scope,
         )
 
     @fail_on_exception
@@ -268,7 +271,9 @@ class BandGeneration(GenerationBase):
 
     def _advance_prefill(self, placement: Placement) -> None:
         workers = placement.workers if placement.job_number == self._job_number else ()
-        job = self._job = self._job or (self._create_job(workers) if workers else None)
+        job = self._job = self._job or (
+            self._create_job(workers, placement.prefill_deadline) if workers else None
+        )
         if job is None:
             return
         if job.start_if_opened():
@@ -281,14 +286,9 @@ class BandGeneration(GenerationBase):
         elif workers:
             job.replace_workers(workers)
 
-    def _create_job(self, workers: Workers) -> PrefillJob:
-        """A stream that has output goes ahead of every new prompt."""
-        services, now = self._services, self._environment.now
-        position_count = (
-            self._count_missing_rows() - self.has_output * services.context.scenario.service.context_limit
-        )
-        deadline = now + DEADLINE_PER_POSITION_S * position_count
-        self._stalls.expect_progress(now)
+    def _create_job(self, workers: Workers, deadline: float) -> PrefillJob:
+        services = self._services
+        self._stalls.expect_progress(self._environment.now)
         return PrefillJob(
             services.runs, services.context, self, self.token_ids[:-1], self._source, workers, deadline
         )

@@ -44,11 +44,13 @@ class BandPlane:
         self._suspects: set[int] = set()
         self._is_report_due = False
         self._free_seat_count = 1
+        self._backlogged_scopes: tuple[str, ...] = ()
         network.subscribe(Placements, self._handle_placements)
 
     def try_start(self, generation: GenerationBase) -> bool:
         assert isinstance(generation, BandGeneration)
-        if self._free_seat_count <= 0 and not generation.has_output:
+        has_seat = self._free_seat_count > 0 and generation.request.scope not in self._backlogged_scopes
+        if not has_seat and not generation.has_output:
             return False
         self._free_seat_count -= 1
         generation.start(self._services)
@@ -83,6 +85,7 @@ class BandPlane:
         if station != self._host.leader:
             return
         self._free_seat_count = message.free_seat_count
+        self._backlogged_scopes = message.backlogged_scopes
         for key, placement in message.placements.items():
             if (generation := self._generations.get(key)) and not generation.is_stopped:
                 generation.handle_placement(placement)

@@ -1,5 +1,6 @@
 """Places every station's streams on lanes and their prompts on workers. It has no I/O and only soft state."""
 
+from collections import Counter
 from collections.abc import Container, Mapping
 from random import Random
 
@@ -7,11 +8,18 @@ import numpy as np
 
 from orbitmesh.orbit.geometry import FloatArray
 from orbitmesh.placement.plan import LanePlan
-from orbitmesh.protocol.band_messages import LinkReport, Placement, StationRequirements, StreamRequirements
+from orbitmesh.protocol.band_messages import (
+    LinkReport,
+    Placement,
+    Placements,
+    StationRequirements,
+    StreamRequirements,
+)
 from orbitmesh.protocol.context import NodeContext
 from orbitmesh.station.bands.band_lanes import BandLanes, ScheduledLane, ScheduledStream
 from orbitmesh.station.bands.fleet_view import FleetView
 from orbitmesh.station.bands.lane_search import ANY_HOME, PRICING_DTYPE
+from orbitmesh.station.bands.prefill_sharing import PrefillQueue, find_backlogged_scopes
 from orbitmesh.station.bands.worker_choice import WorkerChooser
 
 STATION_COST_PER_S = 3.0
@@ -26,8 +34,6 @@ MIRROR_MEMORY_SHARE = 0.9
 """Mirrors leave the rest of the KV memory to new members and to prefill."""
 MIRROR_IDLE_SHARE = 0.8
 """A lane may take a mirror's board at any time, so prefill prefers others."""
-MAX_PREFILL_BACKLOG_S = 15.0
-"""No seat is offered while the idle boards need longer than this for the admitted prompts."""
 
 
 class BandScheduler:
@@ -59,6 +65,7 @@ class BandScheduler:
         self._stale_groups: set[int] = set()
         self._next_band = 0
         self.free_seat_count = 0
+        self._backlogged_scopes: tuple[str, ...] | None = ()
 
     def record_links(self, report: LinkReport, now: float) -> None:
         bands = self.view.record_report(report, now)
@@ -99,15 +106,17 @@ class BandScheduler:
             if sum(self._seat_stream(stream, saving - MOVE_GAIN) for stream in leaving) and not is_closed:
                 break
 
-    def schedule(self) -> None:
+    def schedule(self, now: float) -> None:
         """Bring every stream's placement up to date."""
         streams = [stream for streams in self._streams.values() for stream in streams.values()]
         load = 2 * sum(len(band.lanes) for band in self._bands) / self.view.members[:, 0].size
         self._pricings["board_price"] = (
             self._context.scenario.service.spare_price * (load / FULL_PRICE_LOAD) ** 2
         )
+        seat_counts = Counter(item.requirements.scope for item in streams if item.lane)
         waiting = sorted(
-            (item for item in streams if item.lane is None), key=lambda item: not item.requirements.is_resume
+            (item for item in streams if item.lane is None),
+            key=lambda item: (seat_counts[item.requirements.scope], not item.requirements.is_resume),
         )
         is_full = not all(self._seat_stream(stream, np.inf) for stream in waiting)
         for index in sorted(self._stale_homes):
@@ -127,8 +136,12 @@ class BandScheduler:
                     self._update_holders(stream)
         self._stale_homes, self._stale_groups = set(), set()
         idle_shares = self._get_idle_shares()
-        self._update_workers([stream for stream in streams if stream.lane], idle_shares)
+        self._update_workers([stream for stream in streams if stream.lane], idle_shares, now)
         self.free_seat_count = 0 if is_full else self._count_free_seats(streams, idle_shares)
+
+    def create_message(self, placements: dict[int, Placement]) -> Placements:
+        scopes = self._backlogged_scopes
+        return Placements(placements, 0 if scopes is None else self.free_seat_count, scopes or ())
 
     def get_placements(self, station: int) -> dict[int, Placement]:
         """Return those that differ from what the station last said that it has."""
@@ -145,6 +158,7 @@ class BandScheduler:
         if placement is None:
             return stream
         stream.workers, stream.job_number = placement.workers, placement.job_number
+        stream.prefill_deadline = placement.prefill_deadline
         band = self._bands[placement.lane.band]
         lane = next((lane for lane in band.lanes if lane.lane_id == placement.lane.lane_id), None)
         if lane is None:
@@ -251,6 +265,7 @@ class BandScheduler:
                 stream.workers,
                 stream.job_number,
                 stream.lane.is_vacant,
+                stream.prefill_deadline,
             )
 
     def _get_idle_shares(self) -> FloatArray:
@@ -263,7 +278,7 @@ class BandScheduler:
                         idle_shares[member] = share
         return idle_shares
 
-    def _update_workers(self, streams: list[ScheduledStream], idle_shares: FloatArray) -> None:
+    def _update_workers(self, streams: list[ScheduledStream], idle_shares: FloatArray, now: float) -> None:
         for stream in streams:
             requirements = stream.requirements
             if stream.workers and (
@@ -274,6 +289,10 @@ class BandScheduler:
         streams = [stream for stream in streams if stream.requirements.prefill_count]
         jobs = [(stream.workers, stream.requirements.prefill_count) for stream in streams if stream.workers]
         chooser = WorkerChooser(self.view, self._plan, idle_shares, jobs)
+        queue = PrefillQueue(
+            ((stream.requirements, stream.prefill_deadline) for stream in streams if stream.workers),
+            self._context.scenario.service.context_limit,
+        )
         for stream in streams:
             requirements = stream.requirements
             if stream.workers:
@@ -282,6 +301,7 @@ class BandScheduler:
                 origin = min(stream.holders)
                 stream.workers = chooser.choose_workers(requirements.prefill_count, origin)
                 stream.job_number = requirements.job_number
+                stream.prefill_deadline = queue.add_job(requirements, now)
             self._update_placement(stream)
 
     def _count_free_seats(self, streams: list[ScheduledStream], idle_shares: FloatArray) -> int:
@@ -289,13 +309,8 @@ class BandScheduler:
         position_s += self._context.costs.shape.top_k * self._context.costs.get_duration(
             self._context.costs.get_expert_work(1)
         )
-        backlog_s = (
-            sum(item.requirements.prefill_count for item in streams)
-            * position_s
-            * self._context.costs.shape.layer_count
-        )
-        if backlog_s > MAX_PREFILL_BACKLOG_S * idle_shares[self.view.members].sum():
-            return 0
+        position_s *= self._context.costs.shape.layer_count / max(idle_shares[self.view.members].sum(), 1.0)
+        self._backlogged_scopes = find_backlogged_scopes((item.requirements for item in streams), position_s)
         link_count = int((self.view.link_ends_s > 0).sum())
         return max((link_count + len(self._bands)) // 2 * self._ring_count - len(streams), 1)
 

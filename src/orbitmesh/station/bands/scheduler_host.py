@@ -80,7 +80,7 @@ class SchedulerHost:
             del self._station_times[station]
             self._scheduler.record_requirements(station, StationRequirements([], ()), now)
         for station in self._context.nodes.stations:
-            self._network.send(station, Placements({}, self._scheduler.free_seat_count))
+            self._network.send(station, self._scheduler.create_message({}))
 
     def _request_schedule(self, delay_s: float) -> None:
         if not self._is_scheduled:
@@ -98,9 +98,9 @@ class SchedulerHost:
         while self._review_time + review_s <= now:
             self._review_time += review_s
             scheduler.review_band()
-        scheduler.schedule()
+        scheduler.schedule(now)
         for station in self._station_times:
-            message = Placements(scheduler.get_placements(station), scheduler.free_seat_count)
+            message = scheduler.create_message(scheduler.get_placements(station))
             if message.placements and message != self._sent_placements.get(station):
                 self._sent_placements[station] = message
                 self._network.send(station, message)
