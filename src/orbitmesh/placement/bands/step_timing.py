@@ -69,7 +69,7 @@ def schedule_step(
             processed_s = min(idle_s, backlog_s[portion])
             idle_s -= processed_s
             backlog_s[portion] += step.shares[portion] * step.input_s * input_fractions[piece] - processed_s
-    time += step.router_s
+    time, overhead_s = time + step.router_s, 0.0
     for portion in range(PORTION_COUNT):
         share = step.shares[portion]
         time += backlog_s[portion] + share * step.row_s * (position + 1)
@@ -79,8 +79,8 @@ def schedule_step(
             ready_times[portion, 0] = time
             for piece in range(PIECE_COUNT):
                 if step.fractions[piece]:
-                    time += PIECE_OVERHEAD_S if time > ready_times[portion, 0] else 0.0
-                    time += share * step.output_s * step.fractions[piece]
+                    time += overhead_s + share * step.output_s * step.fractions[piece]
+                    overhead_s = PIECE_OVERHEAD_S
                 ready_times[portion, 1 + piece] = time
         else:
             ready_times[portion, :FRAME_COUNT] = -np.inf

@@ -55,6 +55,7 @@ class Decoder:
         network: Network,
         inventory: Inventory,
         held: HeldRuns,
+        kernels: StepKernels,
     ) -> None:
         assert context.group_model is not None
         self.pass_total = 0
@@ -66,7 +67,7 @@ class Decoder:
         self._network = network
         self._inventory = inventory
         self._held = held
-        self._kernels = StepKernels(context)
+        self._kernels = kernels
         self._exchange = ShareExchange(environment, network, self._kernels)
         self._output = PassOutput(environment, context, network, held)
         self._head_step: int = self._output.head_step
@@ -80,6 +81,7 @@ class Decoder:
         """The time and the run id of the last stage that ended here."""
         self._free_time = inf
         """The end of the board's committed work, or inf while decoding does not hold the board."""
+        self._served_pass: GroupPass | None = None
         self._timer: Cancellable | None = None
         self._timeout_count = 0
         self._call_at = environment.call_at
@@ -105,7 +107,7 @@ class Decoder:
         if run is not None and run.current is not None:
             run.current.relay_shares()
             if self._queue and run is self._queue[0] and run.current.has_all_shares():
-                self._advance_passes()
+                self._advance_passes(is_last_share=True)
 
     def _handle_routed_share(self, _sender: int, message: RoutedShare) -> None:
         self.handle_burst(message.payload)
@@ -333,8 +335,11 @@ class Decoder:
         self._network.send(run.held.station, failure)
         self._drop_pass(run)
 
-    def _advance_passes(self) -> None:
-        """Do everything that is possible now for the first pass, then set the timer or release the board."""
+    def _advance_passes(self, is_last_share: bool = False) -> None:
+        """Do everything that is possible now for the first pass, then set the timer or release the board.
+
+        Only the arrival of a step's last share starts work in the past, and only since the pass is the first.
+        """
         self._set_timer(inf, self._advance_callback)
         while self._queue:
             if self._free_time == inf:
@@ -342,12 +347,16 @@ class Decoder:
             run, now = self._queue[0], self._environment.now
             current = run.current
             assert current is not None
+            if current is not self._served_pass:
+                self._served_pass, self._free_time = current, max(self._free_time, now)
             if current.is_step_started and not current.has_all_shares():
                 self._set_timeout()
                 return
             if now < self._free_time:
                 self._set_timer(self._free_time, self._advance_callback)
                 return
+            if not is_last_share:
+                self._free_time = now
             try:
                 if not self._advance_pass(run, current):
                     self._set_timeout()
@@ -357,7 +366,7 @@ class Decoder:
             self._timeout_count = 0
         if self._free_time < inf:
             self._environment.release_board()
-            self._free_time, self._timeout_count = inf, 0
+            self._free_time, self._timeout_count, self._served_pass = inf, 0, None
 
     def _set_timeout(self) -> None:
         timeout_s = self._share_timeout_s * (1 << self._timeout_count)
@@ -407,9 +416,6 @@ class Decoder:
         return rows.row_count >= current.position
 
     def _handle_rows(self) -> None:
-        """Time the next step from the arrival of its rows."""
-        if self._free_time < self._environment.now:
-            self._free_time = self._environment.now
         self._call_at(self._environment.now, self._advance_callback)
 
     def _finish_pass(self, run: DecodeRun, current: GroupPass) -> bool:

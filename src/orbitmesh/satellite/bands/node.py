@@ -9,6 +9,7 @@ from orbitmesh.satellite.bands import step
 from orbitmesh.satellite.bands.decoder import Decoder
 from orbitmesh.satellite.bands.held_runs import HeldRuns
 from orbitmesh.satellite.bands.link_reporter import LinkReporter
+from orbitmesh.satellite.bands.pass_memory import StepKernels
 from orbitmesh.satellite.bands.prefill_worker import PrefillWorker
 from orbitmesh.satellite.inventory import Inventory
 
@@ -20,7 +21,8 @@ class BandSatellite:
         self.network = network = Network(environment, context)
         self.inventory = inventory = Inventory(environment, context, network)
         self._held = HeldRuns(environment, context, network, inventory)
-        self._decoder = Decoder(environment, context, network, inventory, self._held)
+        self.step_kernels = StepKernels(context)
+        self._decoder = Decoder(environment, context, network, inventory, self._held, self.step_kernels)
         self._worker = PrefillWorker(environment, context, network, inventory, self._held)
         LinkReporter(environment, context, network, inventory)
 

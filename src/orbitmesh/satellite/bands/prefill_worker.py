@@ -232,6 +232,9 @@ class PrefillWorker:
                     return
                 break
             if kind == ATTENTION_TASK:
+                if layer != new_layer and rows.row_count < chunk.end_position:
+                    # A worker that this one has replaced did the ROWS_TASK.
+                    duration_s += self._get_rows_time(chunk)
                 duration_s += self._run_layer(run, result, layer)
             else:
                 duration_s, new_layer = duration_s + self._make_rows(run, result, layer), layer
@@ -311,7 +314,11 @@ class PrefillWorker:
         block = self._get_block(steps.get_attention_block_id(layer))
         self._kernels.write_rows(block, chunk.state, chunk.position, run.held.stream.layers[layer].rows)
         chunk.task += 1
-        return work_s + self._costs.get_duration(self._costs.get_projection_work("key", "value", count=count))
+        return work_s + self._get_rows_time(chunk)
+
+    def _get_rows_time(self, chunk: Chunk) -> float:
+        count = chunk.end_position - chunk.position
+        return self._costs.get_duration(self._costs.get_projection_work("key", "value", count=count))
 
     def _run_layer(self, run: PrefillRun, chunk: Chunk, layer: int) -> float:
         """The host projects the keys and values again, to the bits that the board has from ROWS_TASK."""

@@ -43,8 +43,11 @@ from orbitmesh.placement.bands.step_timing import (
     schedule_step,
 )
 
-MARKER, RUN_ID, POSITION, EPOCH, STEP, UNIT_MASK, AUTHOR, RELAYED_AUTHOR, TOKEN_ID, LOGIT = range(10)
-HEADER_WORD_COUNT: Final = 10
+MARKER, RUN_ID, POSITION, EPOCH, STEP, UNIT_MASK, AUTHOR, RELAYED_AUTHOR, TOKEN_ID, LOGIT, PIECE_LAYOUT = (
+    range(11)
+)
+"""PIECE_LAYOUT is the last piece's fraction in fixed point, which identifies the sizes of all pieces."""
+HEADER_WORD_COUNT: Final = 11
 SHARE_MARKER: Final = 0xC1
 """MessagePack never uses this byte, so it tells a share from the link layer's frames."""
 NO_FRAME: Final = -1.0
@@ -89,9 +92,10 @@ def _get_times(slot: FixedArray) -> Any:
 
 
 @compile_inline
-def _get_arrival_time(share: FixedArray, frame: int) -> float:
+def _get_arrival_time(share: FixedArray, frame: int, slot: FixedArray) -> float:
+    """A share from before a change of group may have other pieces than slot, and then counts as one."""
     times = share[-FRAME_COUNT - 1 :].view(np.float64)
-    return float(times[FRAME_COUNT] - times[frame])
+    return float(times[FRAME_COUNT] - (times[frame] if share[PIECE_LAYOUT] == slot[PIECE_LAYOUT] else 0.0))
 
 
 @compile_inline
@@ -147,7 +151,7 @@ def join_step(parameters: Parameters, memory: bytearray, rows: FloatArray, kind:
         if kind == ATTENTION:
             _copy_groups(_get_row(model, share), share[UNIT_MASK], rows[state[POSITION]])
         for piece in range(PIECE_COUNT):
-            input_times[piece] = max(input_times[piece], _get_arrival_time(share, 1 + piece))
+            input_times[piece] = max(input_times[piece], _get_arrival_time(share, 1 + piece, state))
 
 
 @compile_kernel
@@ -168,7 +172,7 @@ def relay_share(parameters: Parameters, memory: bytearray, inbound: bytes) -> No
     if times[FRAME_COUNT] != NO_FRAME:
         times[FRAME_COUNT] *= total_count / own_count
     for frame in range(FRAME_COUNT):
-        times[frame] = max(times[frame], _get_arrival_time(share, frame))
+        times[frame] = max(times[frame], _get_arrival_time(share, frame, slot))
 
 
 @compile_inline
@@ -276,7 +280,7 @@ def run_step(
     """
     model, slots, step = parameters[0], _get_slots(memory), steps[kind]
     state, layer = slots[STATE_SLOT], (step_number - 1) // 2
-    state[STEP] = step_number
+    state[STEP], state[PIECE_LAYOUT] = step_number, int(step.fractions[PIECE_COUNT - 1] * FIXED_POINT_SCALE)
     for portion in range(PORTION_COUNT):
         for index in range(len(state)):
             slots[portion, index] = state[index] if index < HEADER_WORD_COUNT else 0
