@@ -21,7 +21,8 @@ COMPILED_MODULES = {
     "model": "kernels steps",
     "orbit": "contact_plan satellite_links",
     "routing": "bulk_queue channel counters duplicates forwarder frames link network routes",
-    "runtime": "datagrams ground_driver host_clock host_transport inbox process_driver",
+    "runtime": "datagrams ground_driver host_clock host_transport inbox piece_bounds piece_check "
+    "process_driver",
     "satellite": "activations board compute decode_queue executor expert_server expert_step forwarding "
     "inventory kv_cache message_checks partners remote_experts row_transfer runner sharded_runner sharding "
     "solo_runner state turns",

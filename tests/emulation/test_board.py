@@ -81,3 +81,28 @@ def test_commit_is_refused_behind_an_operation_that_would_run_first(simulation):
     submit_operation(simulation, "running", 2)
     assert simulation.get_node(0).environment.commit_operation(ONE_SECOND_WORK, 2) is None
     assert get_completions(simulation) == [(1.0, "running")]
+
+
+def test_held_board_suspends_operations_until_its_release_and_the_end_of_its_charge(simulation):
+    environment = simulation.get_node(0).environment
+    submit_operation(simulation, "suspended", 5)
+    simulation.run_until(0.25)
+    environment.advance_time(simulation.now)
+    assert environment.hold_board() == 0.25
+    submit_operation(simulation, "urgent", 0)
+    environment.charge_board(3.0)
+    simulation.call_at(2.0, simulation.call_node, 0, environment.release_board)
+    assert get_completions(simulation) == [(4.0, "urgent"), (4.75, "suspended")]
+
+
+def test_board_is_held_from_the_end_of_its_committed_work_and_no_charge_is_undone(simulation):
+    environment = simulation.get_node(0).environment
+    with pytest.raises(ValueError, match="not held"):
+        environment.charge_board(1.0)
+    environment.commit_operation(ONE_SECOND_WORK, 0)
+    assert environment.hold_board() == pytest.approx(1)
+    environment.charge_board(2.0)
+    with pytest.raises(ValueError, match=r"end_time=1\.5"):
+        environment.charge_board(1.5)
+    environment.release_board()
+    assert environment.hold_board() == 2.0

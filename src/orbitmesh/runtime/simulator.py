@@ -18,8 +18,10 @@ from orbitmesh.protocol.transactions import StoreCallback, Transaction
 from orbitmesh.runtime.deployment import Deployment, create_deployment
 from orbitmesh.runtime.disks import MemoryDisk
 from orbitmesh.runtime.impairments import Impairments
+from orbitmesh.runtime.piece_check import PieceCheck
 from orbitmesh.runtime.plan_history import PlanHistory
 from orbitmesh.runtime.status import NodeStatus, StatusBuilder
+from orbitmesh.satellite.bands.node import BandSatellite
 from orbitmesh.scenario.settings import Scenario
 from orbitmesh.store.sqlite import SqliteStore
 
@@ -39,8 +41,12 @@ class Simulation:
         seed: int = 0,
         impairments: Impairments | None = None,
         deployment: Deployment | None = None,
+        check_pieces: bool = True,
     ) -> None:
-        """deployment replaces the one that the other arguments give, for tests with their own nodes."""
+        """deployment replaces the one that the other arguments give, for tests with their own nodes.
+
+        check_pieces changes no result. Without it, bands take a third less CPU (journal/piece-check.md).
+        """
         self._deployment = deployment or create_deployment(scenario, checkpoint, placement, seed)
         self.context = self._deployment.context
         self.initial_plan = self._deployment.initial_plan
@@ -50,9 +56,12 @@ class Simulation:
         self.timers = TimerQueue()
         self.timeline: deque[tuple[float, str]] = deque(maxlen=MAX_TIMELINE_LENGTH)
         """(time, description) of each fault, recovery and committed plan."""
+        self.piece_checks: dict[int, PieceCheck] = {}
+        """By satellite, if the placement has bands."""
         self.store = SqliteStore(":memory:")
         self.store.execute(self._deployment.create_bootstrap_transactions())
 
+        self._has_piece_checks = check_pieces and self.context.group_model is not None
         self._random = Random(seed)
         self._faults = ActiveFaults(self.context.nodes.dead_satellites)
         self._fault_count = 0
@@ -232,8 +241,18 @@ class Simulation:
         )
         self._environments[node] = environment
         environment.set_link_faults(self._faults.get_link_faults(node))
-        environment.attach_node(self._deployment.create_node(environment))
+        environment.attach_node(self._create_node(environment))
         return environment
+
+    def _create_node(self, environment: EmulatedEnvironment) -> Node:
+        if not self._has_piece_checks or environment.node_id not in self.context.nodes.satellites:
+            return self._deployment.create_node(environment)
+        check = PieceCheck(environment, self.context, self.piece_checks)
+        node = self._deployment.create_node(environment)
+        assert isinstance(node, BandSatellite)
+        check.attach_node(node)
+        self.piece_checks[environment.node_id] = check
+        return node
 
     def _kill_node(self, node: int) -> None:
         if environment := self._environments[node]:

@@ -1,0 +1,173 @@
+"""The compiled step gives the reference's bits for any group, class split and change of group."""
+
+from itertools import product
+from random import Random
+
+import numpy as np
+import pytest
+
+from orbitmesh.model.kernels import EXPERT_SLICE_COUNT
+from orbitmesh.model.reference import ReferenceDecoder
+from orbitmesh.placement.bands.group_model import (
+    ATTENTION,
+    DELAY_COUNT,
+    EXPERTS,
+    FIRST_HEAD,
+    GROUP_SIZES,
+    LAST_HEAD,
+    _create_schedule,
+)
+from orbitmesh.placement.bands.units import FIRST_CLASS_MEMBERS, assign_units, list_unit_counts
+from orbitmesh.satellite.bands.pass_memory import StepKernels
+from tests.support.group_steps import StepGroup, create_band_context, create_member_kernels
+from tests.support.models import ForwardPass, create_chat_prompt
+
+MISSING_QUARTERS = ([0, 3], [3, 0], [0, 3, 0], [3, 0, 3])
+
+
+@pytest.fixture(scope="module")
+def context(tiny_model):
+    return create_band_context(tiny_model)
+
+
+@pytest.fixture(scope="module")
+def member_kernels(context):
+    return {quarter: create_member_kernels(context, quarter) for quarter in (0, 3)}
+
+
+class LastPosition:
+    """The inputs and the expected results of the pass for a prompt's last token."""
+
+    def __init__(self, checkpoint, seed):
+        prompt = create_chat_prompt(checkpoint, seed % 8, 5 + seed, seed)
+        forward_pass = ForwardPass(checkpoint, len(prompt))
+        forward_pass.run_tokens(prompt)
+        self.position = len(prompt) - 1
+        self.state = forward_pass.kernels.embed_tokens(
+            checkpoint.get_block("embedding"), prompt[-1:]
+        ).tobytes()
+        self.expected_rows = np.array(forward_pass.rows)
+        self.rows = self.expected_rows.copy()
+        self.rows[:, -1] = np.nan
+        self.reply = ReferenceDecoder(checkpoint).decode(prompt, 1, True)
+
+
+def list_schedules(context, quarters, delay_index=0, position=0):
+    get_schedule = context.group_model.get_schedule
+    return [get_schedule(quarters, member, delay_index, position) for member in range(len(quarters))]
+
+
+def run_layer(group, last, layer):
+    group.run_step(2 * layer + 1, ATTENTION, last.rows[layer])
+    assert all(rows.tobytes() == last.expected_rows[layer].tobytes() for rows in group.rows)
+    group.run_step(2 * layer + 2, EXPERTS, last.rows[layer])
+
+
+@pytest.mark.parametrize("seed", range(24))
+def test_groups_that_change_between_layers_give_the_reference_token(
+    tiny_model, context, member_kernels, seed
+):
+    random, last = Random(seed), LastPosition(tiny_model, seed)
+
+    def create_group(state):
+        quarters = random.choice(MISSING_QUARTERS)
+        position = random.randrange(context.scenario.service.context_limit)
+        schedules = list_schedules(context, quarters, random.randrange(DELAY_COUNT), position)
+        return StepGroup([member_kernels[quarter] for quarter in quarters], schedules, last.position, state)
+
+    group = create_group(last.state)
+    for layer in range(len(last.rows)):
+        run_layer(group, last, layer)
+        group = create_group(group.get_state()) if random.random() < 0.5 else group
+    digest = context.kernels.get_state_digest(group.memories[0].get_state_array())
+    candidates = []
+    for kind, head_group in ((FIRST_HEAD, create_group(group.get_state())), (LAST_HEAD, group)):
+        head_group.run_step(2 * len(last.rows) + 1, kind, last.rows[0])
+        (candidate,) = {memory.get_candidate() for memory in head_group.memories}
+        candidates.append(candidate)
+    assert ([max(candidates, key=lambda candidate: candidate[1])[0]], [digest]) == last.reply
+
+
+@pytest.mark.parametrize("size", GROUP_SIZES)
+def test_every_class_split_gives_the_bits_of_one_board(tiny_model, context, member_kernels, size):
+    last, kernels, get_block = LastPosition(tiny_model, 0), context.kernels, tiny_model.get_block
+    state = np.frombuffer(last.state, np.int64).reshape(1, -1)
+    state = state + kernels.run_attention(
+        get_block("layer-0-attention"), state, last.position, last.rows[0].copy(), 0, 16
+    )
+    normalized, gates = kernels.run_router(get_block("layer-0-router"), state)
+    for expert in np.flatnonzero(gates).tolist():
+        kernels.run_expert(get_block(f"layer-0-expert-{expert}"), normalized, gates, expert, 0, 16, state)
+    for has_overlap, quarters in product(
+        (True, False), [item for item in MISSING_QUARTERS if len(item) == size]
+    ):
+        attention_splits = list_unit_counts(size, context.model.shape.head_group_count, False, has_overlap)
+        expert_splits = list_unit_counts(size, EXPERT_SLICE_COUNT, True, has_overlap)
+        assert len(attention_splits) >= len(expert_splits) > 1
+        direction = -1 if quarters[FIRST_CLASS_MEMBERS[size]] == 0 else 1
+        for index, counts in enumerate(attention_splits):
+            expert_counts = expert_splits[index % len(expert_splits)]
+            portions = [assign_units(size, counts), assign_units(size, expert_counts)[:, ::direction]]
+            schedules = [
+                _create_schedule(schedule.steps[:FIRST_HEAD].copy(), portions, member)
+                for member, schedule in enumerate(list_schedules(context, quarters))
+            ]
+            group = StepGroup(
+                [member_kernels[item] for item in quarters], schedules, last.position, last.state
+            )
+            run_layer(group, last, 0)
+            assert group.get_state() == state.tobytes(), (counts, expert_counts)
+
+
+def test_a_member_that_reads_its_missing_quarter_fails(tiny_model, context, member_kernels):
+    last = LastPosition(tiny_model, 0)
+    kernels = [member_kernels[3], member_kernels[0]]
+    group = StepGroup(kernels, list_schedules(context, [0, 3]), last.position, last.state)
+    group.run_step(1, ATTENTION, last.rows[0])
+    assert np.isnan(group.memories[0].run_step(group.schedules[0].steps, last.rows[0], 2, EXPERTS, 0.0))
+
+
+def test_preview_chooses_the_experts_of_the_router(stand_in):
+    context, results = create_band_context(stand_in), []
+    kernels, top_k = StepKernels(context), context.model.shape.top_k
+    for seed in range(16):
+        last, quarters = LastPosition(stand_in, seed), MISSING_QUARTERS[seed % len(MISSING_QUARTERS)]
+        group = StepGroup(
+            [kernels] * len(quarters), list_schedules(context, quarters), last.position, last.state
+        )
+        for layer, rows in enumerate(last.rows):
+            group.run_step(2 * layer + 1, ATTENTION, rows)
+            previews = [group.get_preview(member) for member in range(len(quarters))]
+            group.run_step(2 * layer + 2, EXPERTS, rows)
+            expected = group.memories[0].list_chosen_experts()
+            results += [sorted(np.argsort(preview)[-top_k:]) == expected for preview in previews]
+    assert np.mean(results) > 0.995
+
+
+def test_wrong_preview_costs_the_overlap_and_changes_no_bit(tiny_model, context):
+    last, results = LastPosition(tiny_model, 1), []
+    for sign in (1, -1):
+        kernels = StepKernels(context)
+        kernels.model = (*kernels.model[:4], sign * context.previews)
+        group = StepGroup([kernels] * 2, list_schedules(context, [0, 3]), last.position, last.state)
+        group.run_step(1, ATTENTION, last.rows[0], share_offset_s=0.5)
+        results.append((group.run_step(2, EXPERTS, last.rows[0])[0], group.get_state()))
+    (right_time, right_state), (wrong_time, wrong_state) = results
+    step = group.schedules[0].steps[EXPERTS]
+    assert wrong_state == right_state
+    assert right_time < step["shares"].sum() * (step["input_s"] + step["output_s"]) < wrong_time
+
+
+def test_share_with_other_piece_sizes_counts_as_one_piece(tiny_model, context):
+    last, kernels, end_times = LastPosition(tiny_model, 1), StepKernels(context), []
+    for fractions in (None, [0.01, 0.01, 0.01, 0.97]):
+        schedules = list_schedules(context, [0, 3])
+        if fractions:
+            steps = schedules[1].steps.copy()
+            steps["fractions"][ATTENTION] = fractions
+            schedules[1] = type(schedules[1])(steps, schedules[1].transfers, schedules[1].expected_masks)
+        group = StepGroup([kernels] * 2, schedules, last.position, last.state)
+        group.run_step(1, ATTENTION, last.rows[0], share_offset_s=0.5)
+        end_times.append(group.run_step(2, EXPERTS, last.rows[0])[0])
+    step = schedules[0].steps[EXPERTS]
+    assert end_times[0] < step["shares"].sum() * (step["input_s"] + step["output_s"]) < end_times[1]
