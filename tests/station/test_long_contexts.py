@@ -47,3 +47,9 @@ def test_stream_that_outgrows_the_memory_gets_a_retryable_error_and_resumes(tiny
     assert failed.error.code == "overloaded"
     cluster.run_for(1)
     failed.resume(1).check_reply()
+
+
+@pytest.mark.parametrize("layout", ["lanes", "bands"])
+def test_prompt_fills_the_default_limit(tiny_model, layout):
+    cluster = start_mesh(tiny_model, None, f"service.layout={layout}", *FAST_BOARD)
+    open_stream(cluster, create_token_ids(4093), 3).check_reply()
