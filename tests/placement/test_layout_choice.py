@@ -60,7 +60,7 @@ def test_lumara_gets_lanes_with_slow_links_or_a_key_of_lanes(override, expected_
         (["service.ring_count=4"], 2, 4, True),
         (["service.layout=bands", "board.weight_memory_mb=4000"], 4, 2, True),
         (["service.layout=bands", "board.weight_memory_mb=2300"], 2, 3, False),
-        (["service.layout=bands", "board.kv_memory_mb=400"], 2, 3, True),
+        (["service.layout=bands", "board.kv_memory_mb=800"], 2, 3, True),
         (["service.layout=bands", "constellation.satellites_per_plane=9"], 4, 2, False),
     ],
 )
