@@ -19,6 +19,14 @@ from tests.support.stepped_simulation import SteppedSimulation
 
 RELIABLE_LINKS = ("links.failure_probability=0", "links.frame_loss_probability=0")
 MEMORY_BOUND_BOARD = ("board.gflops=500", "board.memory_bandwidth_gb_s=25")
+BANDS = (
+    "service.layout=bands",
+    "board.gflops=7.28",
+    "constellation.plane_count=9",
+    "constellation.raan_spread_deg=45",
+)
+SLICED_BANDS = (*BANDS, "board.weight_memory_mb=620")
+"""With a model of 4 layers, each satellite then lacks a quarter of every expert."""
 IDLE_KEYS = (
     "run_count",
     "pass_count",

@@ -144,10 +144,17 @@ class RoutedShare(Message):
 
 
 class PassDeclined(Message):
-    """The sender lacks the run, its rows or its plan."""
+    """The sender lacks the run, its rows or its plan. It answers a handoff or a mirror."""
 
     run_id: int
     position: int
+
+
+class HolderAbsent(LazyMessage):
+    """Tells the station that satellite has declined. That satellite may not know the run's station."""
+
+    run_id: int
+    satellite: int
 
 
 class PrefillChunk(LazyMessage):
@@ -245,6 +252,7 @@ BandMessage = (
     | ShareRequest
     | RoutedShare
     | PassDeclined
+    | HolderAbsent
     | PrefillChunk
     | StartPrefill
     | LinkReport

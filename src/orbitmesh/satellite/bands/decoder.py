@@ -26,13 +26,13 @@ from orbitmesh.protocol.band_messages import (
 from orbitmesh.protocol.context import NodeContext
 from orbitmesh.protocol.data_messages import RunFailed
 from orbitmesh.protocol.environment import Cancellable, Environment
-from orbitmesh.protocol.streams import StreamError
+from orbitmesh.protocol.streams import StreamError, TraceEntry
 from orbitmesh.routing.network import Network
 from orbitmesh.satellite.bands.group_pass import GroupPass, ShareExchange
 from orbitmesh.satellite.bands.held_runs import HeldRun, HeldRuns
 from orbitmesh.satellite.bands.pass_memory import PassMemory, StepKernels
 from orbitmesh.satellite.bands.pass_output import DecodeRun, PassOutput
-from orbitmesh.satellite.bands.routes import find_fallback, get_precedence, replace_group
+from orbitmesh.satellite.bands.routes import find_fallback, get_precedence, is_same_plan, replace_group
 from orbitmesh.satellite.inventory import Inventory
 
 SHARE_TIMEOUT_HOP_COUNT: Final = 10
@@ -126,12 +126,16 @@ class Decoder:
         if run := self._get_run(update.run_id):
             run.apply_update(update, self._environment.now)
             self._start_next_pass(run)
+            if run.current is not None and not self._is_connected(run.current):
+                self._follow_station(run, run.current)
             self._advance_passes()
 
     def _handle_candidate(self, _sender: int, candidate: HeadCandidate) -> None:
         run = self._get_run(candidate.run_id)
         if run and (run.candidate is None or run.candidate.position <= candidate.position):
             run.candidate = candidate
+            if run.candidate_receivers:
+                self._output.forward_candidate(run)
             if run.current and run.current.step > self._head_step:
                 self._advance_passes()
 
@@ -251,7 +255,7 @@ class Decoder:
             self._call_at(now + self._phase_timeout_s, self._end_phase_wait, run, run.current)
         else:
             self._enqueue_run(run, handoff.priority)
-        if not all(map(self._network.is_link_usable, run.current.list_adjacent_members())):
+        if not self._is_connected(run.current):
             self._repair_group(run, may_defer=True)
         self._yield_to_pairs()
         return True
@@ -291,10 +295,29 @@ class Decoder:
         pair = find_fallback(
             route, current.ring, self._node_id, absent, self._network.is_link_usable, may_defer
         )
-        if pair is not None:
-            self.repair_total += 1
-            self._regroup_pass(run, replace_group(route, current.ring, pair, tuple(sorted(absent))))
-        return pair is not None
+        if pair is None:
+            return not may_defer and self._follow_station(run, current)
+        self.repair_total += 1
+        self._regroup_pass(run, replace_group(route, current.ring, pair, tuple(sorted(absent))))
+        return True
+
+    def _follow_station(self, run: DecodeRun, current: GroupPass) -> bool:
+        """Move a blocked pass to the station's latest route at once, if that has another group."""
+        route = run.latest_route
+        if route is None or route.lane.groups[current.ring] == current.group:
+            return False
+        if is_same_plan(route, current.handoff.route):
+            self._regroup_pass(run, route)
+            return True
+        trace: list[TraceEntry] | None = None if current.trace is None else []
+        handoff = replace(current.handoff, route=route, step=0, state=b"", trace=trace)
+        self._drop_pass(run)
+        for member in route.lane.groups[0]:
+            self._network.send(member, handoff, is_repeated=True)
+        return True
+
+    def _is_connected(self, current: GroupPass) -> bool:
+        return all(map(self._network.is_link_usable, current.list_adjacent_members()))
 
     def _regroup_pass(self, run: DecodeRun, route: Route) -> None:
         """Continue the pass from the start of its layer on route's group, and tell the members that leave."""
@@ -317,6 +340,9 @@ class Decoder:
         )
         for member in sorted({*current.group, *route.lane.groups[current.ring]} - {self._node_id}):
             self._network.send(member, handoff, is_repeated=True)
+        if step == self._head_step:
+            run.candidate_receivers = [other for other in route.lane.groups[0] if other not in current.group]
+            self._output.forward_candidate(run)
         self._accept_handoff(handoff)
 
     def _drop_pass(self, run: DecodeRun) -> None:
@@ -460,10 +486,8 @@ class Decoder:
         elif self._timeout_count > MAX_TIMEOUT_COUNT:
             self._drop_pass(run)
             self._timeout_count = 0
-        else:
-            is_connected = all(map(self._network.is_link_usable, current.list_adjacent_members()))
-            if is_connected or not self._repair_group(run, may_defer=self._timeout_count == 1):
-                self._request_shares(run)
+        elif self._is_connected(current) or not self._repair_group(run, may_defer=self._timeout_count == 1):
+            self._request_shares(run)
         self._advance_passes()
 
     def _compute_missing_candidate(self, run: DecodeRun, current: GroupPass) -> None:

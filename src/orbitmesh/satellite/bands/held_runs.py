@@ -5,13 +5,13 @@ from functools import partial
 from typing import Final
 
 from orbitmesh.model import steps
-from orbitmesh.protocol.band_messages import HoldRows, RowsHeld
+from orbitmesh.protocol.band_messages import HolderAbsent, HoldRows, PassDeclined, RowsHeld
 from orbitmesh.protocol.context import NodeContext
 from orbitmesh.protocol.data_messages import CloseRun, Mirror, RowSource, RunFailed, RunRejected
 from orbitmesh.protocol.environment import Environment
 from orbitmesh.routing.network import Network
 from orbitmesh.satellite.inventory import Inventory
-from orbitmesh.satellite.kv_cache import KvCache, StreamRows
+from orbitmesh.satellite.kv_cache import MEMORY_FULL, KvCache, StreamRows
 from orbitmesh.satellite.message_checks import MessageChecks
 from orbitmesh.satellite.row_transfer import RowCopy, RowTransfers
 from orbitmesh.satellite.run_lease import COPY_REPORT_INTERVAL_S, RUN_LEASE_S, RunLeases
@@ -56,6 +56,7 @@ class HeldRuns:
         network.subscribe(HoldRows, self._handle_request)
         network.subscribe(CloseRun, self._handle_close)
         network.subscribe(Mirror, self._handle_mirror)
+        network.subscribe(PassDeclined, self._report_absence)
 
     def get_status(self) -> dict[str, int]:
         copied_row_count = self._transfers.copied_row_count
@@ -156,15 +157,25 @@ class HeldRuns:
     def _handle_mirror(self, sender: int, mirror: Mirror) -> None:
         run = self.runs.get(mirror.run_id)
         if run is None:
-            return
-        if not self.checks.is_valid_mirror(mirror, run.stream):
+            self._network.send(sender, PassDeclined(mirror.run_id, mirror.position))
+        elif not self.checks.is_valid_mirror(mirror, run.stream):
             self._network.count_malformed_message()
-        elif self.record_tokens(run, mirror.position, mirror.token_ids):
+        elif (error := self._cache.record_tokens(run.stream, mirror.position, mirror.token_ids)) is not None:
+            # A mirror without memory costs only redundancy. The next Mirror is declined.
+            if error is not MEMORY_FULL:
+                self._network.send(run.station, RunFailed(run.run_id, mirror.position, error))
+            self._close_run(run, is_handover=True)
+        else:
             run.activity_time = self._environment.now
             for layer, data in mirror.rows.items():
                 run.stream.layers[layer].write_rows(mirror.position, data)
             if run.request.prefill is None and run.get_row_count(run.request.layers) < mirror.position:
                 self.fetch_rows(run, mirror.position, run.request.layers, [sender])
+
+    def _report_absence(self, sender: int, decline: PassDeclined) -> None:
+        run = self.runs.get(decline.run_id)
+        if run is not None and run.request.prefill is None:
+            self._network.send(run.station, HolderAbsent(run.run_id, sender))
 
     def _handle_close(self, _station: int, request: CloseRun) -> None:
         self._leases.record_close(request)

@@ -17,7 +17,7 @@ from orbitmesh.protocol.streams import Token, TraceEntry
 from orbitmesh.routing.network import Network
 from orbitmesh.satellite.bands.group_pass import GroupPass
 from orbitmesh.satellite.bands.held_runs import HeldRun, HeldRuns
-from orbitmesh.satellite.bands.routes import list_served
+from orbitmesh.satellite.bands.routes import is_same_plan, list_served
 
 
 class DecodeRun:
@@ -34,6 +34,8 @@ class DecodeRun:
         """The station's latest route, until a pass has it."""
         self.end_position = 0
         self.candidate: HeadCandidate | None = None
+        self.candidate_receivers: list[int] = []
+        """The members that joined during the head, to which the last ring sends no candidate."""
         self.next_handoff: GroupHandoff | None = None
         """The pass that starts as soon as end_position allows."""
 
@@ -53,12 +55,11 @@ class DecodeRun:
         self.end_position = max(self.end_position, handoff.end_position)
 
     def get_route(self, route: Route, now: float, is_between_tokens: bool = False) -> Route:
-        """Return the route on which a pass that has route continues. A token has one lane and one plan."""
+        """Return the route on which a pass that has route continues."""
         latest = self.latest_route
         if latest is None or now < latest.start_time:
             return route
-        is_same_plan = (latest.plan_digest, latest.lane.lane_id) == (route.plan_digest, route.lane.lane_id)
-        return latest if is_same_plan or is_between_tokens else route
+        return latest if is_between_tokens or is_same_plan(latest, route) else route
 
 
 class PassOutput:
@@ -115,6 +116,12 @@ class PassOutput:
             current, run.get_route(current.handoff.route, self._environment.now), candidate
         )
 
+    def forward_candidate(self, run: DecodeRun) -> None:
+        candidate = run.candidate
+        if candidate is not None and run.handoff is not None and candidate.position == run.handoff.position:
+            while run.candidate_receivers:
+                self._network.send(run.candidate_receivers.pop(), candidate, is_repeated=True)
+
     def compute_candidate(self, run: DecodeRun, current: GroupPass) -> float:
         """Compute the last ring's part of the head here, and return its board time."""
         context = self._context
@@ -143,8 +150,7 @@ class PassOutput:
             digest = self._context.kernels.get_state_digest(current.memory.get_state_array())
             trace = None if current.trace is None else (*current.trace, *candidate.trace)
             token = Token(position, token_id, current.epoch, digest, trace)
-            absent_members = current.handoff.route.absent_members
-            report = TokenReport(current.run_id, token, absent_members, self._environment.lateness_s)
+            report = TokenReport(current.run_id, token, (), self._environment.lateness_s)
             self._network.send(run.held.station, report, is_repeated=True)
         if request.ignore_eos or token_id not in self._context.model.eos_token_ids:
             trace_entries: list[TraceEntry] | None = [] if request.return_trace else None
@@ -162,20 +168,26 @@ class PassOutput:
         return True
 
     def take_next_pass(self, run: DecodeRun) -> GroupHandoff | None:
-        """Return the next pass if the station permits it, after sending it to any new members."""
+        """Return the next pass if the station permits it, and announce it if its lane or epoch is new.
+
+        The other members may have ended the token before the new route started.
+        """
         handoff = run.next_handoff
         if handoff is None or handoff.position >= run.end_position:
             return None
-        previous = handoff.route.lane
+        old_route, previous = handoff.route, handoff.route.lane
         route = run.get_route(handoff.route, self._environment.now, is_between_tokens=True)
         is_entering = route.lane.lane_id != previous.lane_id
         handoff = replace(handoff, route=route, end_position=run.end_position, is_entering=is_entering)
-        for member in route.lane.groups[0]:
-            if member not in previous.groups[0]:
+        if route is not old_route and (route.lane, route.epoch) != (previous, old_route.epoch):
+            for member in sorted({*previous.groups[0], *route.lane.groups[0]} - {self._node_id}):
                 self._network.send(member, handoff, is_repeated=True)
         return handoff
 
     def _send_to_next_ring(self, current: GroupPass, route: Route, message: Message) -> None:
+        """The members divide the receivers, unless the lane is new: the others may not have switched yet."""
         groups = route.lane.groups
-        for receiver in list_served(self._node_id, current.group, groups[(current.ring + 1) % len(groups)]):
+        receivers = groups[(current.ring + 1) % len(groups)]
+        is_new = route is not current.handoff.route and route.lane != current.handoff.route.lane
+        for receiver in receivers if is_new else list_served(self._node_id, current.group, receivers):
             self._network.send(receiver, message, is_repeated=True)

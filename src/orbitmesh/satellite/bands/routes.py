@@ -16,6 +16,11 @@ def get_precedence(handoff: GroupHandoff, head_step: int) -> Precedence:
     return handoff.position, is_head, route.version, route.attempt, route.lane.groups, handoff.step
 
 
+def is_same_plan(route: Route, other: Route) -> bool:
+    """Return whether a pass can change between the two routes. A token has one lane and one plan."""
+    return (route.plan_digest, route.lane.lane_id) == (other.plan_digest, other.lane.lane_id)
+
+
 def list_served(member: int, group: Group, receivers: Sequence[int]) -> list[int]:
     """Return the receivers to which member is the nearest of group. Ids ascend along a ring."""
     return [other for other in receivers if min(group, key=lambda sender: abs(sender - other)) == member]

@@ -102,7 +102,13 @@ class FleetView:
         return np.where(is_lasting, self._ring_delays[band].max(axis=0), np.inf)
 
     def get_route_delays(self, node: int) -> FloatArray:
-        """Return the delay over scheduled links from a satellite or a station to each satellite."""
+        """Return the delay from a satellite or a station to each satellite, around the silent ones."""
+        self.get_usable()
+        graph, link_delays = self._contact_plan.graph, self._live_link_delays
+        if node in self._silent:
+            links = graph.links[graph.offsets[node] : graph.offsets[node + 1]]
+            link_delays = link_delays.copy()
+            link_delays[links] = self._link_delays[links]
         roots = (
             [(node, 0.0)]
             if node < self.satellite_count
@@ -110,9 +116,7 @@ class FleetView:
         )
         satellites = np.array([satellite for satellite, _ in roots], np.int64)
         delays = np.array([delay_s for _, delay_s in roots], np.float64)
-        return search_tree(self._contact_plan.graph, self._link_delays, satellites, delays)[0].astype(
-            np.float64
-        )
+        return search_tree(graph, link_delays, satellites, delays)[0].astype(np.float64)
 
     def _get_bands(self, satellites: Iterable[int]) -> set[int]:
         return {self.coordinates[satellite][0] for satellite in satellites if satellite in self.coordinates}
@@ -121,10 +125,15 @@ class FleetView:
         self._is_stale = False
         self._is_usable = np.ones(self.satellite_count, bool)
         self._live_delays = self._ring_delays.copy()
-        lost = {*self._dead_satellites, *self._suspect_times}
+        self._silent = set(self._dead_satellites)
         for _, report in self._reports.values():
-            lost.update(report.silent_neighbors)
+            self._silent.update(report.silent_neighbors)
             if report.failed_neighbors and report.satellite in self.coordinates:
                 band, ring, column = self.coordinates[report.satellite]
                 self._live_delays[band, ring, column : column + 1] = np.inf
-        self._is_usable[list(lost.intersection(self.coordinates))] = False
+        self._is_usable[list(self._silent.union(self._suspect_times).intersection(self.coordinates))] = False
+        self._live_link_delays, graph = self._link_delays.copy(), self._contact_plan.graph
+        for satellite in self._silent:
+            self._live_link_delays[graph.links[graph.offsets[satellite] : graph.offsets[satellite + 1]]] = (
+                np.inf
+            )

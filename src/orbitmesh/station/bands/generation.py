@@ -6,7 +6,14 @@ from collections.abc import Callable, Collection, Sequence
 from dataclasses import dataclass
 from enum import Enum
 
-from orbitmesh.protocol.band_messages import Lane, Placement, RowsHeld, StreamRequirements, Workers
+from orbitmesh.protocol.band_messages import (
+    HolderAbsent,
+    Lane,
+    Placement,
+    RowsHeld,
+    StreamRequirements,
+    Workers,
+)
 from orbitmesh.protocol.context import NodeContext
 from orbitmesh.protocol.data_messages import (
     PrefillProgress,
@@ -187,10 +194,12 @@ class BandGeneration(GenerationBase):
             if reply.position < len(self.token_ids):
                 self.fail(reply.error)
         elif isinstance(reply, RunRejected):
-            if run is self._holders.run:
-                self._services.report_change([satellite])
-            else:
+            if run is not self._holders.run:
                 self._handle_failed_workers([satellite])
+            elif self._placement and any(satellite in group for group in self._placement.lane.groups):
+                self._services.report_change([satellite])
+        elif isinstance(reply, HolderAbsent):
+            self._holders.record_absence(reply.satellite)
         elif isinstance(reply, RowsHeld):
             # A worker without layers of its own reports the full capacity.
             has_layers = reply.row_count < get_row_capacity(self.request)
@@ -213,10 +222,6 @@ class BandGeneration(GenerationBase):
         now = self._environment.now
         if self._receive_token(report.token, now, self._services.context.model.eos_token_ids):
             self._stalls.expect_token(now, self._get_token_time())
-            if report.absent_members and (absent := self.routes.filter_new_absences(report.absent_members)):
-                for satellite in absent:
-                    self._holders.record_absence(satellite)
-                self._advance_phase()
 
     def _handle_failed_workers(self, workers: Sequence[int]) -> None:
         self._services.report_change(workers)

@@ -5,7 +5,7 @@ from collections.abc import Iterable, Mapping
 from dataclasses import dataclass
 from typing import Protocol, get_args
 
-from orbitmesh.protocol.band_messages import HoldRows, PrefillPlan, RowsHeld
+from orbitmesh.protocol.band_messages import HolderAbsent, HoldRows, PrefillPlan, RowsHeld
 from orbitmesh.protocol.data_messages import (
     CloseRun,
     PrefillProgress,
@@ -21,7 +21,7 @@ from orbitmesh.routing.network import Network
 from orbitmesh.station.lane_run import get_row_capacity
 from orbitmesh.station.run_opening import MEMBER_TIMEOUT_S, RESEND_INTERVAL_S
 
-RunReply = RowsHeld | RunRejected | RunFailed | PrefillProgress | TokenReport
+RunReply = RowsHeld | HolderAbsent | RunRejected | RunFailed | PrefillProgress | TokenReport
 LEASE_RENEWAL_S = 10.0
 
 

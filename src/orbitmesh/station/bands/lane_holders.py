@@ -28,6 +28,8 @@ class LaneHolders:
         self._use_times: dict[int, float] = {}
         self._mirrored: set[int] = set()
         """The holders whose copy reached the rows that mirrors keep up to date."""
+        self._dropped: set[int] = set()
+        """The satellites that a placement has named and the latest does not. They may have failed."""
         self._first_request_number = 0
         """Earlier requests named another source, so their failures say nothing about the present one."""
 
@@ -44,11 +46,11 @@ class LaneHolders:
         """Return the most rows, up to row_count, that some holder of every ring has."""
         rings = [self._count_ring_rows(ring, row_count) for ring in range(len(self._layers))]
         row_count = min(max([0, *counts.values()]) for counts in rings)
-        holders = {
-            layer: tuple(key for key, count in counts.items() if count >= max(row_count, 1))
-            for counts, layers in zip(rings, self._layers, strict=True)
-            for layer in layers
-        }
+        holders: dict[int, tuple[int, ...]] = {}
+        for counts, layers in zip(rings, self._layers, strict=True):
+            complete = [key for key, count in counts.items() if count >= max(row_count, 1)]
+            named = [key for key in complete if key not in self._dropped]
+            holders |= dict.fromkeys(layers, tuple(named or complete))
         return RowSource(self._stream_id, row_count, holders)
 
     def is_settled(self, placement: Placement) -> bool:
@@ -86,6 +88,7 @@ class LaneHolders:
     ) -> None:
         """in_use has the groups that decode, if any. source has the rows that are outside these holders."""
         now, row_count = self._environment.now, len(token_ids) - 1
+        self._dropped = set(self.run.holders).difference(*placement.holders)
         if in_use:
             self._mirrored.update(
                 key
@@ -126,7 +129,7 @@ class LaneHolders:
             if not is_complete:
                 min_count = max(min_count - 1, 0) + MIN_EARLY_COPY_COUNT
             peers = [key for key, count in counts.items() if count >= max(min_count, 1)]
-            peers.sort(key=lambda key: abs(key - satellite))
+            peers.sort(key=lambda key: (key in self._dropped, abs(key - satellite)))
             is_adjacent = bool(peers) and abs(peers[0] - satellite) == self._column_stride
             # The first pass waits for a member, and a holder of the source has nothing to copy.
             is_urgent = (

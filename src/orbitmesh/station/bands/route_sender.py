@@ -1,7 +1,7 @@
 """A station's control of a decoding run: its first pass, its route and its credit."""
 
 import math
-from collections.abc import Iterable, Sequence
+from collections.abc import Sequence
 
 from orbitmesh.placement.plan import LanePlan
 from orbitmesh.protocol.band_messages import ROUTE_LEAD_S, Group, GroupHandoff, Lane, Route, RouteUpdate
@@ -18,7 +18,6 @@ class RouteSender:
         self._environment = environment
         self._network = network
         self._run_id = 0
-        self._absent: set[int] = set()
         self._epoch_times: dict[tuple[int, int], float] = {}
         """By (band, epoch), the time until which a pass may use that plan."""
 
@@ -59,7 +58,6 @@ class RouteSender:
             return
         version = previous.version + 1 if previous else 0
         self.route = Route(version, 0, lane, plan.epoch, plan.digest, holders, now + ROUTE_LEAD_S)
-        self._absent.clear()
         self._epoch_times = {
             key: min(time, now + RELEASE_DELAY_S) for key, time in self._epoch_times.items() if time > now
         }
@@ -70,12 +68,6 @@ class RouteSender:
 
     def extend_credit(self, end_position: int) -> None:
         self._send_update(self.groups[0], end_position, is_urgent=True)
-
-    def filter_new_absences(self, satellites: Iterable[int]) -> set[int]:
-        """Every token of a route version repeats the satellites that its passes have left out."""
-        new = set(satellites) - self._absent
-        self._absent |= new
-        return new
 
     def _send_update(self, members: Sequence[int], end_position: int, is_urgent: bool) -> None:
         """A bundle takes one long route, but is lost if the satellite that unpacks it has failed."""

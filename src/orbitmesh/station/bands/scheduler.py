@@ -24,6 +24,8 @@ from orbitmesh.station.bands.worker_choice import WorkerChooser
 
 STATION_COST_PER_S = 3.0
 """The cost of the route delay between a lane and its station. A long route has more changing detours."""
+NO_ROUTE_DELAY_S = 1e4
+"""A seat that the station cannot reach costs more than any other."""
 COPY_COST_PER_ROW_S = 0.012
 """The cost of copying one position's rows over one second of route delay."""
 MOVE_GAIN = 12.0
@@ -178,7 +180,7 @@ class BandScheduler:
     def _seat_stream(self, stream: ScheduledStream, max_cost: float) -> bool:
         """Give the stream its cheapest seat, as its lane or its next one, if that costs under max_cost."""
         requirements = stream.requirements
-        costs = STATION_COST_PER_S * np.minimum(self.view.get_route_delays(stream.station), 1.0)
+        costs = STATION_COST_PER_S * np.minimum(self.view.get_route_delays(stream.station), NO_ROUTE_DELAY_S)
         anchor = (
             stream.lane.message.groups[0][0] if stream.lane and stream.lane.message else requirements.anchor
         )
