@@ -57,3 +57,20 @@ Granite 3.1 1B loads in 17 to 27 s on the busy host, and takes about 30 ms per p
   decoder's threads. Each signature now has its own dispatcher.
 - Granite's first load peaks at 8.2 GB of resident memory: the mapped file, the packed blocks, and their
   copy in one array. Packing in place would save 2.8 GB (calculated), and is not done.
+
+## Version 2: projections in pieces
+
+The figures above are of version 1. In it, RMSNorm scaled the state before the projection, so no product could start before the
+last column of the state had arrived. Version 2 applies the scalar afterwards, and cuts an expert into 16 slices instead of 4.
+
+- **Pieces.** A float32 accumulator takes the input rows in index order, so a cut between rows or columns changes no bit.
+  `tests/model/test_pieces.py` computes random pieces in NumPy and compares the bytes, in float32 and bfloat16.
+- **Groups.** `tests/bands/test_step.py` runs every class split of two and three members. Each member's missing quarter is NaN
+  in its weights, so a read of it fails the test.
+- **The router is unchanged.** The design defined its logits as a fixed-point sum of per-unit terms, which would have made a
+  derived matrix part of the arithmetic. The preview is only a prediction instead. On the stand-in it names the router's experts
+  in more than 99.5% of 512 layer passes, and a negated preview changes no bit.
+- **The preview's own bits matter anyway,** since it became a block that satellites on different hosts exchange and verify.
+  `np.einsum` does not promise an order of additions, so the matrix is now a sum of outer products in row order.
+- **Granite 3.1 1B** still gives the 30 greedy tokens of `transformers` in float32, with every head shard's best logit
+  within 0.001 (measured).

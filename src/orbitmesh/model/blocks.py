@@ -30,7 +30,7 @@ class BlockCatalog:
         self._digests = {name: hashlib.sha256(block.data).hexdigest() for name, block in self._blocks.items()}
 
     def add_blocks(self, named_blocks: Iterable[tuple[str, Block]]) -> None:
-        """Add blocks that repeat parts of weights. Satellites verify them, and the kernels read weights."""
+        """Add blocks that are derived from weights. Satellites hold and verify them like the others."""
         self._blocks.update(named_blocks)
 
     def list_block_ids(self) -> list[str]:

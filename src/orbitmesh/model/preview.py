@@ -23,5 +23,7 @@ def derive_previews(catalog: BlockCatalog, config: ModelConfig) -> FloatArray:
         inputs = (unpack_matrix(tiles, shape.hidden_size)[: shape.expert_count] * gains).T
         tiles = catalog.get_block(get_attention_block_id(layer))[-shape.hidden_size * shape.query_size :]
         output = unpack_matrix(convert_to_floats(tiles), shape.query_size) * config.residual_scale
-        previews.append(np.concatenate([inputs, np.einsum("hq,he->qe", output, inputs)]))
+        # Each layer's matrix is a block that hosts exchange, so the sum needs an order that no CPU changes.
+        heads = sum(map(np.outer, output, inputs))
+        previews.append(np.concatenate([inputs, heads]))
     return np.array(previews, np.float32)

@@ -55,6 +55,10 @@ def get_router_block_id(layer: int) -> str:
     return f"layer-{layer}-router"
 
 
+def get_preview_block_id(layer: int) -> str:
+    return f"layer-{layer}-preview"
+
+
 def get_quarter_block_id(layer: int, quarter: int) -> str:
     """Return the block that has the same quarter of the slices of each of the layer's experts."""
     return f"layer-{layer}-quarter-{quarter}"

@@ -35,13 +35,6 @@ def get_total_bytes(block_ids: Iterable[str], costs: CostModel) -> float:
     return sum(costs.get_block_bytes(block_id) for block_id in block_ids)
 
 
-def get_preview_bytes(plan: LanePlan, satellite: int, costs: CostModel) -> int:
-    """Return the size of the router previews, which a member of a band derives from its blocks."""
-    if plan.decode_mode != "band":
-        return 0
-    return len(plan.get_attention_layers(plan.stages[plan.stage_indexes[satellite]])) * costs.preview_bytes
-
-
 def get_stage_block_ids(first_step: int, end_step: int, layer_count: int) -> set[str]:
     """Return the blocks that every member of a stage holds: all but the experts."""
     return {steps.get_step_block_id(step, layer_count) for step in range(first_step, end_step)}

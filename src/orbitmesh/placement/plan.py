@@ -152,6 +152,7 @@ class LanePlan(msgspec.Struct, frozen=True, dict=True):
             if stage.first_step == 0:
                 yield "head"
             for layer in steps.get_expert_layers(stage.first_step, stage.end_step):
+                yield steps.get_preview_block_id(layer)
                 for quarter in range(steps.QUARTER_COUNT):
                     if quarter != stage.missing_quarters[member_index]:
                         yield steps.get_quarter_block_id(layer, quarter)

@@ -14,7 +14,7 @@ from orbitmesh.placement.bands.group_model import GROUP_SIZES, GroupModel
 from orbitmesh.placement.forecast import LaneEstimate, LaneForecaster
 from orbitmesh.placement.lane_shape import STREAMS_PER_SATELLITE
 from orbitmesh.placement.layout_choice import choose_layout
-from orbitmesh.placement.memory import MemoryLedger, get_preview_bytes, get_total_bytes
+from orbitmesh.placement.memory import MemoryLedger, get_total_bytes
 from orbitmesh.placement.paths import BoolArray, find_dead_links
 from orbitmesh.placement.plan import LanePlan, Plan
 from orbitmesh.placement.step_times import TYPICAL_CONTEXT_LENGTH, StepTimes
@@ -112,9 +112,6 @@ def summarize_plan(
         forecaster = LaneForecaster(contact_plan, costs, activations, scenario.service.overlap)
         layout, group_forecasts = "lanes", []
     used_bytes = MemoryLedger(costs, satellite_count, plan).used_bytes
-    for lane in plan:
-        for satellite in lane.stage_indexes:
-            used_bytes[satellite] += get_preview_bytes(lane, satellite, costs)
     nodes = NodeDirectory(scenario)
     used_bytes[list(nodes.dead_satellites)] = 0
     lanes = [
@@ -122,8 +119,7 @@ def summarize_plan(
             lane,
             forecaster.estimate_lane(lane, start_s),
             {
-                satellite: (get_total_bytes(block_ids, costs) + get_preview_bytes(lane, satellite, costs))
-                / BYTES_PER_MB
+                satellite: get_total_bytes(block_ids, costs) / BYTES_PER_MB
                 for satellite, block_ids in lane.satellite_blocks.items()
             },
         )

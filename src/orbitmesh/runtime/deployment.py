@@ -10,6 +10,7 @@ from orbitmesh.model.kernels import Kernels
 from orbitmesh.model.packing import pack_quarters
 from orbitmesh.model.preview import derive_previews
 from orbitmesh.model.profile import measure_activations
+from orbitmesh.model.steps import get_preview_block_id
 from orbitmesh.orbit.contact_plan import ContactPlan
 from orbitmesh.placement.bands.planner import create_group_model
 from orbitmesh.placement.paths import compile_path_search
@@ -88,9 +89,11 @@ def _prepare_bands(context: NodeContext, plan: Plan) -> NodeContext:
     """Derive and compile what the nodes of bands share, so that none of them does it by itself."""
     context.catalog.add_blocks(pack_quarters(context.catalog.get_block, context.model.shape))
     group_model = create_group_model(plan, context.scenario, context.contact_plan, context.costs)
-    context = replace(
-        context, group_model=group_model, previews=derive_previews(context.catalog, context.model)
+    previews = derive_previews(context.catalog, context.model)
+    context.catalog.add_blocks(
+        (get_preview_block_id(layer), item.ravel()) for layer, item in enumerate(previews)
     )
+    context = replace(context, group_model=group_model, previews=previews)
     StepKernels(context)
     compile_searches(group_model)
     return context

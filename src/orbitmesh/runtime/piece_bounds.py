@@ -31,7 +31,7 @@ class StepCost:
     def __init__(self, costs: CostModel, step: int) -> None:
         shape, get_duration = costs.shape, costs.get_duration
         kind = steps.get_step_kind(step, shape.layer_count)
-        self.block_id: str = steps.get_step_block_id(step, shape.layer_count)
+        self.block_ids: list[str] = [steps.get_step_block_id(step, shape.layer_count)]
         self.quarter_block_ids: list[str] = []
         self.router_s: float = get_duration(costs.get_router_work(1))
         """Each member spends it in full. In attention, it is the preview's term for the layer's input."""
@@ -44,6 +44,7 @@ class StepCost:
             self.row_s = get_duration(costs.get_attention_core_work(1))
             self.preview_s = get_duration(costs.get_preview_work()) - self.router_s
             self.row_bytes, self.preview_bytes = float(costs.kv_row_bytes), 4.0 * shape.expert_count
+            self.block_ids.append(steps.get_preview_block_id(steps.get_step_layer(step)))
         elif kind == "experts":
             matrix_s = shape.top_k * get_duration(costs.get_expert_work(1)) / 3
             self.unit_count, self.input_s, self.output_s = EXPERT_SLICE_COUNT, 2 * matrix_s, matrix_s
@@ -57,7 +58,7 @@ class StepCost:
         return unit_mask.bit_count() / self.unit_count
 
     def list_block_ids(self, unit_mask: int) -> list[str]:
-        block_ids = [self.block_id]
+        block_ids = self.block_ids.copy()
         for block_id in self.quarter_block_ids:
             if unit_mask % (1 << _QUARTER_SIZE):
                 block_ids.append(block_id)

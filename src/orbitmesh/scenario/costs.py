@@ -93,6 +93,7 @@ class CostModel:
             "attention": self.attention_bytes,
             "router": self.router_bytes,
             "expert": self.expert_bytes,
+            "preview": self.preview_bytes,
             "quarter": self.expert_bytes * shape.expert_count // 4,
             "head": self.head_bytes,
         }

@@ -11,7 +11,7 @@ from orbitmesh.orbit.link_graph import IntArray
 from orbitmesh.placement.bands.group_model import GroupModel
 from orbitmesh.placement.bands.step_timing import MAX_UNIT_COUNT
 from orbitmesh.placement.lane_shape import STREAMS_PER_SATELLITE
-from orbitmesh.placement.memory import get_kv_layer_limit, get_preview_bytes, get_total_bytes
+from orbitmesh.placement.memory import get_kv_layer_limit, get_total_bytes
 from orbitmesh.placement.plan import FIRST_EPOCH, NO_QUARTER, LanePlan, Plan, Stage
 from orbitmesh.scenario.costs import CostModel
 from orbitmesh.scenario.settings import Scenario
@@ -99,10 +99,7 @@ def _choose_layout(scenario: Scenario, costs: CostModel) -> tuple[int, bool] | N
     for ring_count in range(2, limit + 1):
         for is_sliced in (False, True) if requested_count in (None, ring_count) else ():
             band = _create_band(scenario, costs, 0, ring_count, is_sliced, 0.0)
-            weight_bytes = max(
-                get_total_bytes(blocks, costs) + get_preview_bytes(band, satellite, costs)
-                for satellite, blocks in band.satellite_blocks.items()
-            )
+            weight_bytes = max(get_total_bytes(blocks, costs) for blocks in band.satellite_blocks.values())
             layer_count = max(len(band.get_attention_layers(stage)) for stage in band.stages)
             if weight_bytes <= costs.weight_capacity_bytes and layer_count <= get_kv_layer_limit(
                 scenario, costs
