@@ -11,13 +11,22 @@ from safetensors.numpy import load_file, save_file
 from orbitmesh.errors import UsageError
 from orbitmesh.model.checkpoint import load_checkpoint
 from orbitmesh.model.reference import ReferenceDecoder
+from orbitmesh.protocol.band_messages import GroupHandoff, PrefillChunk
 from orbitmesh.protocol.data_messages import ExpertReply, ExpertRequest, Handoff, Mirror, Partial, RowsReply
 from orbitmesh.station.token_sequence import TokenSequence
 from tests.support.mesh_client import create_token_ids, filter_messages, open_stream
-from tests.support.mesh_cluster import create_lane, start_mesh
+from tests.support.mesh_cluster import SLICED_BANDS, create_lane, start_mesh
 
 REMOTE_EXPERT_LANE = msgspec.structs.replace(create_lane(), expert_hosts=(((16, 17),) * 8,) * 4)
 OVERFLOW_TOKEN_ID = 700
+
+
+@pytest.fixture(params=["lanes", "bands"])
+def start_cluster(request):
+    """Like start_mesh. On bands, the planner's plan replaces the given lanes."""
+    if request.param == "lanes":
+        return start_mesh
+    return lambda checkpoint, _plan, *overrides: start_mesh(checkpoint, None, *SLICED_BANDS, *overrides)
 
 
 def create_scaled_model(source_directory, directory, name_parts, factor, row=slice(None)):
@@ -31,8 +40,10 @@ def create_scaled_model(source_directory, directory, name_parts, factor, row=sli
     return load_checkpoint(directory)
 
 
-def test_damaged_token_id_is_an_error_and_leaves_the_prefix_cache_intact(tiny_model, monkeypatch):
-    cluster = start_mesh(tiny_model, (create_lane(),))
+def test_damaged_token_id_is_an_error_and_leaves_the_prefix_cache_intact(
+    start_cluster, tiny_model, monkeypatch
+):
+    cluster = start_cluster(tiny_model, (create_lane(),))
     prompt = create_token_ids(30)
     stream = open_stream(cluster, prompt, 2000)
     stream.wait_for_tokens(20)
@@ -65,21 +76,21 @@ def test_damaged_token_id_is_an_error_and_leaves_the_prefix_cache_intact(tiny_mo
         (["lm_head"], 1e39),
     ],
 )
-def test_overflow_is_an_error(tiny_model_directory, tmp_path, name_parts, factor):
+def test_overflow_is_an_error(start_cluster, tiny_model_directory, tmp_path, name_parts, factor):
     model = create_scaled_model(tiny_model_directory, tmp_path / "model", name_parts, factor)
     with pytest.raises(UsageError, match="NaN"):
         ReferenceDecoder(model).decode(create_token_ids(5), 20, True)
-    cluster = start_mesh(model, (REMOTE_EXPERT_LANE,))
+    cluster = start_cluster(model, (REMOTE_EXPERT_LANE,))
     stream = open_stream(cluster, create_token_ids(5), 20)
     stream.wait_for_end(3)
     assert not stream.tokens and stream.error.code == "numeric_overflow"
 
 
-def test_overflow_ends_only_its_own_stream(tiny_model_directory, tmp_path):
+def test_overflow_ends_only_its_own_stream(start_cluster, tiny_model_directory, tmp_path):
     model = create_scaled_model(
         tiny_model_directory, tmp_path / "model", ["embed_tokens"], 1e12, OVERFLOW_TOKEN_ID
     )
-    cluster = start_mesh(model, None)
+    cluster = start_cluster(model, None)
     other_stream = open_stream(cluster, create_token_ids(5), 30)
     stream = open_stream(cluster, (*create_token_ids(5), OVERFLOW_TOKEN_ID), 30)
     other_stream.check_reply()
@@ -97,7 +108,7 @@ def test_overflow_ends_only_its_own_stream(tiny_model_directory, tmp_path):
     ],
     ids=["empty", "scalar", "truncated", "halved", "doubled"],
 )
-def test_tensor_of_the_wrong_size_is_dropped_and_counted(tiny_model, monkeypatch, resize):
+def test_tensor_of_the_wrong_size_is_dropped_and_counted(start_cluster, tiny_model, monkeypatch, resize):
     """The first message with each tensor is damaged, and the stream recovers."""
     fields = [
         (Handoff, "state"),
@@ -108,8 +119,10 @@ def test_tensor_of_the_wrong_size_is_dropped_and_counted(tiny_model, monkeypatch
         (ExpertReply, "partial"),
         (RowsReply, "rows"),
     ]
+    cluster = start_cluster(tiny_model, (REMOTE_EXPERT_LANE,))
+    if cluster.context.group_model:
+        fields = [(PrefillChunk, "states"), (RowsReply, "rows"), (GroupHandoff, "state"), (Mirror, "rows")]
     field_count = len(fields)
-    cluster = start_mesh(tiny_model, (REMOTE_EXPERT_LANE,))
 
     def damage_message(network, destination, message):
         message_type, name = fields[0] if fields else (None, "")
@@ -133,13 +146,13 @@ def test_tensor_of_the_wrong_size_is_dropped_and_counted(tiny_model, monkeypatch
     assert malformed_count + cluster.sum_statuses("malformed_frames", cluster.nodes.satellites) == field_count
 
 
-def test_resume_that_can_never_fit_is_refused_for_good(tiny_model):
+def test_resume_that_can_never_fit_is_refused_for_good(start_cluster, tiny_model):
     """The cluster restarts on the same store with less KV memory."""
-    cluster = start_mesh(tiny_model, (create_lane(),))
+    cluster = start_cluster(tiny_model, (create_lane(),))
     stream = open_stream(cluster, create_token_ids(10), 2000)
     stream.wait_for_tokens(3)
     overrides = ("board.kv_memory_mb=20", "service.context_limit=256")
-    restarted = start_mesh(tiny_model, (create_lane(),), *overrides)
+    restarted = start_cluster(tiny_model, (create_lane(),), *overrides)
     restarted.store = cluster.store
     stream._cluster = restarted
     resumed = stream.resume(0)

@@ -15,6 +15,9 @@ def count_healthy_stations(cluster):
 
 
 def start_cluster(checkpoint, placement, *overrides):
+    """placement may also be `bands`, the `mesh` placement with that layout."""
+    if placement == "bands":
+        placement, overrides = "mesh", (*overrides, "service.layout=bands")
     cluster = MeshCluster(checkpoint, [*RELIABLE_LINKS, *overrides], placement)
     cluster.wait_until(lambda: count_healthy_stations(cluster) == 3, HEALTH_TIMEOUT_S)
     return cluster
@@ -26,11 +29,19 @@ def get_expert_hosts(cluster, layer):
 
 @pytest.mark.parametrize(
     ("placement", "layer", "prompt_length"),
-    [("mesh", 3, 200), ("mesh", 0, 200), ("spacemoe", 2, 200), ("spacemoe", 2, 2000)],
+    [
+        ("mesh", 3, 200),
+        ("mesh", 0, 200),
+        ("bands", 3, 200),
+        ("bands", 0, 200),
+        ("spacemoe", 2, 200),
+        ("spacemoe", 2, 2000),
+    ],
 )
 def test_stalled_prefill_is_refused(tiny_model, placement, layer, prompt_length):
     """A remote expert of the last layer would not do: positions that do not choose it still finish."""
-    cluster = start_cluster(tiny_model, placement, "board.gflops=7.28", "service.stage_count=4")
+    stages = "service.ring_count=4" if placement == "bands" else "service.stage_count=4"
+    cluster = start_cluster(tiny_model, placement, "board.gflops=7.28", stages)
     stream = open_stream(cluster, create_token_ids(prompt_length), 10)
     cluster.run_for(1)
     assert not stream.tokens
@@ -40,7 +51,7 @@ def test_stalled_prefill_is_refused(tiny_model, placement, layer, prompt_length)
     assert count_healthy_stations(cluster) == 0
 
 
-@pytest.mark.parametrize("placement", ["mesh", "spacemoe"])
+@pytest.mark.parametrize("placement", ["mesh", "bands", "spacemoe"])
 def test_health_names_the_missing_block(tiny_model, placement):
     cluster = start_cluster(tiny_model, placement)
     hosts = get_expert_hosts(cluster, 3)
@@ -52,16 +63,18 @@ def test_health_names_the_missing_block(tiny_model, placement):
     open_stream(cluster, create_token_ids(5), 3).check_reply()
 
 
-def test_health_fails_after_every_block_is_destroyed(tiny_model):
-    cluster = start_cluster(tiny_model, "mesh")
+@pytest.mark.parametrize("placement", ["mesh", "bands"])
+def test_health_fails_after_every_block_is_destroyed(tiny_model, placement):
+    cluster = start_cluster(tiny_model, placement)
     cluster.inject("wipe", cluster.nodes.satellites, 0.1)
     cluster.wait_until(lambda: count_healthy_stations(cluster) == 0, HEALTH_TIMEOUT_S)
     cluster.run_for(2)
     assert "lacks blocks" in cluster.get_node(cluster.nodes.stations[0]).find_unavailable_reason()
 
 
-def test_health_holds_while_one_lane_is_lost(tiny_model):
-    cluster = start_cluster(tiny_model, "mesh")
+@pytest.mark.parametrize("placement", ["mesh", "bands"])
+def test_health_holds_while_one_lane_is_lost(tiny_model, placement):
+    cluster = start_cluster(tiny_model, placement)
     for plan in cluster.initial_plan:
         cluster.inject("kill", plan.stages[0].members, 8)
         for _ in range(16):

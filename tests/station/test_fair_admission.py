@@ -6,9 +6,10 @@ from tests.support.mesh_client import create_token_ids, open_stream
 from tests.support.mesh_cluster import start_mesh
 
 
+@pytest.mark.parametrize("layout", ["lanes", "bands"])
 @pytest.mark.parametrize("station_index", [0, 1])
-def test_second_key_is_served_while_the_first_fills_the_mesh(tiny_model, station_index):
-    cluster = start_mesh(tiny_model, None, "board.gflops=2")
+def test_second_key_is_served_while_the_first_fills_the_mesh(tiny_model, station_index, layout):
+    cluster = start_mesh(tiny_model, None, "board.gflops=2", f"service.layout={layout}")
     long_streams, short_streams = [], []
     for second in range(10):
         for index in range(30):

@@ -81,6 +81,8 @@ class RowsHeld(LazyMessage):
     row_count: int
     """The number of leading positions whose rows the satellite holds in all the requested layers."""
     is_copying: bool
+    total_row_count: int
+    """The sum over those layers, which shows the progress of a copy that goes layer by layer."""
 
 
 class RouteUpdate(LazyMessage):
@@ -203,6 +205,8 @@ class Placement(msgspec.Struct, frozen=True, array_like=True, gc=False):
     is_vacant: bool
     """False while another lane still computes on the groups' boards."""
     prefill_deadline: float
+    lost_holders: Group = ()
+    """Those of StreamRequirements.ready_holders that the scheduler believes to have failed."""
 
 
 class StreamRequirements(msgspec.Struct, array_like=True, gc=False):

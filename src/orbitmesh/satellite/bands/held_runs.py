@@ -150,9 +150,9 @@ class HeldRuns:
     def _report_rows(self, run: HeldRun) -> None:
         run.report_time, request = self._environment.now, run.request
         row_count = run.get_row_count(request.layers)
-        self._network.send(
-            run.station, RowsHeld(run.run_id, request.request_number, row_count, run.is_reply_owed)
-        )
+        total_count = sum(run.stream.layers[layer].row_count for layer in request.layers)
+        reply = RowsHeld(run.run_id, request.request_number, row_count, run.is_reply_owed, total_count)
+        self._network.send(run.station, reply)
 
     def _handle_mirror(self, sender: int, mirror: Mirror) -> None:
         run = self.runs.get(mirror.run_id)

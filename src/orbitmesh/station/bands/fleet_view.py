@@ -85,6 +85,9 @@ class FleetView:
             self._apply_failures()
         return self._is_usable
 
+    def filter_lost(self, satellites: Iterable[int]) -> tuple[int, ...]:
+        return tuple(filter(self._silent.__contains__, satellites))
+
     def get_live_delays(self, band: int) -> FloatArray:
         """Return [ring, link], with inf for a link that is down."""
         self.get_usable()

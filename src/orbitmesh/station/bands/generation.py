@@ -201,9 +201,7 @@ class BandGeneration(GenerationBase):
         elif isinstance(reply, HolderAbsent):
             self._holders.record_absence(reply.satellite)
         elif isinstance(reply, RowsHeld):
-            # A worker without layers of its own reports the full capacity.
-            has_layers = reply.row_count < get_row_capacity(self.request)
-            if has_layers and self.progress.record_copy((-1, satellite), reply.row_count):
+            if self.progress.record_copy((-1, satellite), reply.total_row_count):
                 self._record_progress()
         elif self._job and self._job.start_position is not None and self.phase is Phase.PREFILLING:
             self._handle_progress(self._job, reply)

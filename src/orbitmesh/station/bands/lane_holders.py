@@ -28,8 +28,6 @@ class LaneHolders:
         self._use_times: dict[int, float] = {}
         self._mirrored: set[int] = set()
         """The holders whose copy reached the rows that mirrors keep up to date."""
-        self._dropped: set[int] = set()
-        """The satellites that a placement has named and the latest does not. They may have failed."""
         self._first_request_number = 0
         """Earlier requests named another source, so their failures say nothing about the present one."""
 
@@ -49,8 +47,7 @@ class LaneHolders:
         holders: dict[int, tuple[int, ...]] = {}
         for counts, layers in zip(rings, self._layers, strict=True):
             complete = [key for key, count in counts.items() if count >= max(row_count, 1)]
-            named = [key for key in complete if key not in self._dropped]
-            holders |= dict.fromkeys(layers, tuple(named or complete))
+            holders |= dict.fromkeys(layers, tuple(complete))
         return RowSource(self._stream_id, row_count, holders)
 
     def is_settled(self, placement: Placement) -> bool:
@@ -88,7 +85,8 @@ class LaneHolders:
     ) -> None:
         """in_use has the groups that decode, if any. source has the rows that are outside these holders."""
         now, row_count = self._environment.now, len(token_ids) - 1
-        self._dropped = set(self.run.holders).difference(*placement.holders)
+        for satellite in self._mirrored.intersection(placement.lost_holders):
+            self._drop_lost_holder(satellite)
         if in_use:
             self._mirrored.update(
                 key
@@ -129,7 +127,7 @@ class LaneHolders:
             if not is_complete:
                 min_count = max(min_count - 1, 0) + MIN_EARLY_COPY_COUNT
             peers = [key for key, count in counts.items() if count >= max(min_count, 1)]
-            peers.sort(key=lambda key: (key in self._dropped, abs(key - satellite)))
+            peers.sort(key=lambda key: abs(key - satellite))
             is_adjacent = bool(peers) and abs(peers[0] - satellite) == self._column_stride
             # The first pass waits for a member, and a holder of the source has nothing to copy.
             is_urgent = (
@@ -150,6 +148,18 @@ class LaneHolders:
             elif min_count == 0 and not row_count:
                 sources[satellite] = RowSource(self._stream_id, 0, {})
         return sources
+
+    def _drop_lost_holder(self, satellite: int) -> None:
+        """Restart the copies that would wait for satellite. A ring's last copy is kept, as it may return."""
+        if sum(self._rings[key] == self._rings[satellite] for key in self._mirrored) < 2:
+            return
+        self.record_absence(satellite)
+        self.forget_failures()
+        for holder in self.run.holders.values():
+            if (source := holder.request.source) and any(
+                satellite in keys for keys in source.holders.values()
+            ):
+                holder.is_pending = False
 
     def _has_failed(self, holder: Holder) -> bool:
         is_recent = holder.request.request_number >= self._first_request_number

@@ -268,6 +268,7 @@ class BandScheduler:
                 stream.job_number,
                 stream.lane.is_vacant,
                 stream.prefill_deadline,
+                self.view.filter_lost(stream.requirements.ready_holders or ()),
             )
 
     def _get_idle_shares(self) -> FloatArray:
