@@ -91,6 +91,7 @@ class AuditRun:
         time_s, status = time.monotonic(), await self._cluster.call_admin("/status")
         leaders = [n["name"] for n in status["nodes"] if n.get("leader") and n["state"] == "running"]
         stopped_nodes = [node["name"] for node in status["nodes"] if node["state"] != "running"]
+        stopped_nodes = [name for name in stopped_nodes if name not in status["dead_satellites"]]
         figures = (status["epoch"], status["migrated_bytes"], status["lateness_p99_ms"])
         samples = self.record.samples
         if not samples or samples[-1].epoch != status["epoch"] or len(samples) % 5 == 0:

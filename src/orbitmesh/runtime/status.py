@@ -50,6 +50,7 @@ class StatusBuilder:
             "placement": self._deployment.placement,
             "layout": "bands" if self._deployment.context.group_model else "lanes",
             "band_lanes": self._describe_band_lanes(entries),
+            "dead_satellites": [self._nodes.get_name(node) for node in sorted(self._nodes.dead_satellites)],
             "model": str(self._deployment.checkpoint.directory),
             "time_scale": scenario.emulation.time_scale,
             "epoch": self._plans.get_latest_epoch(),

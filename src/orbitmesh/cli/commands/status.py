@@ -53,7 +53,9 @@ def create_summary(status: dict[str, Any]) -> list[tuple[str, str]]:
     names_by_state = defaultdict(list)
     for node in nodes:
         if node["state"] != "running":
-            names_by_state[node["state"]].append(node["name"])
+            names_by_state["dead" if node["name"] in status["dead_satellites"] else node["state"]].append(
+                node["name"]
+            )
     rows += [(state, join_names(names)) for state, names in names_by_state.items()]
     rows += [
         ("migration", ", ".join(f"{key} {value}" for key, value in migration.items()))

@@ -23,14 +23,28 @@ export class RouteView {
     this.#trace = trace.toSorted((a, b) => a.layer - b.layer);
     const path = this.#trace.map((entry) => this.cluster.ids.get(entry.satellite));
     this.#satellites = [...new Set(path)];
-    const hops = path.slice(1).map((node, index) => [path[index], node]).filter(([a, b]) => a !== b);
-    this.#hops = [...new Map(hops.map((hop) => [hop.toSorted().join(), hop])).values()];
+    this.#hops = [...new Map(this.#listHops().map((hop) => [hop.toSorted().join(), hop])).values()];
     // An animation as long as the previous gap ends at about the time when the next token arrives.
     this.#durationMs = Math.min(MAX_ANIMATION_MS, performance.now() - this.#startTime);
     this.#startTime = performance.now();
     getElement("route-summary").textContent =
       `token ${sequenceNumber} · epoch ${epoch} · ${this.#satellites.length} satellites`;
     this.drawViews();
+  }
+
+  /** Joins the members of each attention step, and each new satellite to the nearest of the step before. */
+  #listHops() {
+    const steps = Map.groupBy(this.#trace, ({ layer, block }) => `${layer} ${block.split("-")[0]}`);
+    let senders = [];
+    return [...steps].flatMap(([step, entries]) => {
+      const members = [...new Set(entries.map((entry) => this.cluster.ids.get(entry.satellite)))].sort((a, b) => a - b);
+      const hops = step.endsWith("attention") ? members.slice(1).map((member, index) => [members[index], member]) : [];
+      for (const member of senders.length ? members.filter((node) => !senders.includes(node)) : []) {
+        hops.push([senders.toSorted((a, b) => Math.abs(a - member) - Math.abs(b - member))[0], member]);
+      }
+      senders = members;
+      return hops;
+    });
   }
 
   drawViews() {
