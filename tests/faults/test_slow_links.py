@@ -8,10 +8,15 @@ from tests.support.mesh_cluster import MeshCluster
 MAX_GAP_S = 3.0
 
 
-@pytest.mark.parametrize(("placement", "rate_mbit_s"), [("mesh", 10), ("pipeline", 5)])
-def test_slow_links_serve_steadily(stand_in, placement, rate_mbit_s):
+@pytest.mark.parametrize(
+    ("placement", "layout", "rate_mbit_s"),
+    [("mesh", "lanes", 10), ("mesh", "bands", 100), ("pipeline", "lanes", 5)],
+)
+def test_slow_links_serve_steadily(stand_in, placement, layout, rate_mbit_s):
     cluster = MeshCluster(
-        stand_in, [f"links.rate_mbit_s={rate_mbit_s}", "links.failure_probability=0"], placement
+        stand_in,
+        [f"links.rate_mbit_s={rate_mbit_s}", "links.failure_probability=0", f"service.layout={layout}"],
+        placement,
     )
     cluster.wait_until(lambda: all(cluster.get_node(node).can_serve() for node in cluster.nodes.stations), 20)
     streams = []

@@ -16,6 +16,8 @@ from orbitmesh.placement.step_times import StepTimes
 from orbitmesh.scenario.costs import CostModel
 from orbitmesh.scenario.settings import Scenario, ServiceSettings
 
+MAX_MIRROR_TIME_SHARE = 0.1
+"""Bands move every row several times, which stalls tokens on slower links (journal/band-faults.md)."""
 MAX_BAND_TIME_SHARE = 0.75
 """A pair that needs more of one board's token time than this is limited by its link. It then gains less than
 the boards that it wastes would give to unsharded lanes."""
@@ -60,6 +62,10 @@ def choose_layout(scenario: Scenario, contact_plan: ContactPlan, costs: CostMode
     speed = f"a pair takes {share:.0%} of one board's token time (limit {MAX_BAND_TIME_SHARE:.0%})"
     if share >= MAX_BAND_TIME_SHARE:
         return LayoutChoice(None, f"the links are too slow for bands: {speed}")
+    mirror_share = costs.get_transmission_time(costs.shape.layer_count * costs.kv_row_bytes) / token_time_s
+    if mirror_share >= MAX_MIRROR_TIME_SHARE:
+        rows = f"a token's KV rows take {mirror_share:.0%} of its time (limit {MAX_MIRROR_TIME_SHARE:.0%})"
+        return LayoutChoice(None, f"the links are too slow for bands: {rows}")
     return LayoutChoice(bands, f"{speed}, and {spares} (minimum {MIN_SPARE_COUNT:g})")
 
 
