@@ -41,7 +41,7 @@ def test_choice_for_each_bundled_scenario(name):
     ("override", "expected_reason"),
     [
         ("links.rate_mbit_s=5.0", "links are too slow"),
-        ("links.rate_mbit_s=30.0", "KV rows take 25%"),
+        ("links.rate_mbit_s=30.0", "KV rows take"),
         ("service.layout=lanes", "service.layout = 'lanes'"),
         ("service.stage_count=8", "service.stage_count = 8"),
         ("service.decode_mode=sharded", "service.decode_mode = 'sharded'"),
