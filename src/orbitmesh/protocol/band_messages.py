@@ -181,7 +181,6 @@ class StartPrefill(LazyMessage):
     """Asks the first worker to cut the prompt into chunks from position on."""
 
     run_id: int
-    version: int
     position: int
 
 

@@ -135,7 +135,7 @@ class PrefillWorker:
 
     def _handle_message(self, _sender: int, message: PrefillChunk | StartPrefill) -> None:
         run = self._runs.get(message.run_id)
-        if run is None or run.plan.version < message.version:
+        if run is None or self._needs_later_plan(run, message):
             self._early_messages.append(message)
         elif isinstance(message, StartPrefill):
             count, size = len(run.held.request.token_ids), run.plan.chunk_size
@@ -156,6 +156,15 @@ class PrefillWorker:
             self._add_chunk(run, chunk)
         else:
             self._network.count_malformed_message()
+
+    def _needs_later_plan(self, run: PrefillRun, message: PrefillChunk | StartPrefill) -> bool:
+        """A new plan goes only to the workers that it concerns, so the others keep an earlier one."""
+        if isinstance(message, StartPrefill) or message.version <= run.plan.version:
+            return False
+        return (
+            self._is_valid_chunk(run, message)
+            and run.get_worker(message.pipeline, message.task) != self._node_id
+        )
 
     def _is_valid_chunk(self, run: PrefillRun, chunk: PrefillChunk) -> bool:
         state_count = 2 if chunk.task % TASKS_PER_LAYER == QUARTER_TASK else chunk.task > 0

@@ -74,15 +74,17 @@ class PrefillJob:
             return
         source = self.get_source()
         source.row_count = len(self._token_ids)
+        receivers: set[int] = set()
         for old_workers, new_workers in zip(plan.workers, workers, strict=True):
-            for layer, (old, new) in enumerate(zip(old_workers[::2], new_workers[::2], strict=True)):
+            for index, (old, new) in enumerate(zip(old_workers, new_workers, strict=True)):
                 if old != new:
-                    self._replaced[layer].append(old)
+                    receivers.update([old, new_workers[max(index - 1, 0)], *(row[index] for row in workers)])
+                    self._replaced[index // 2] += [] if index % 2 else [old]
         self._plan = PrefillPlan(plan.version + 1, workers, plan.chunk_size, plan.deadline)
-        self._open_workers(source)
+        self._open_workers(source, receivers)
 
-    def _open_workers(self, source: RowSource | None) -> None:
-        """Send the plan to all workers, earlier ones included. Each copies the layers that are new to it."""
+    def _open_workers(self, source: RowSource | None, receivers: set[int] | None = None) -> None:
+        """Send the plan to receivers, or to all workers. Each copies the layers that are new to it."""
         layers = {satellite: list(holder.request.layers) for satellite, holder in self.run.holders.items()}
         new_layers: dict[int, list[int]] = defaultdict(list)
         for workers in self._plan.workers:
@@ -96,11 +98,12 @@ class PrefillJob:
                 select_layers(source, new_layers[worker]) if source and new_layers[worker] else None,
             )
             for worker, own in layers.items()
+            if receivers is None or worker in receivers
         }
         self.run.request_rows(self._token_ids, sources, self._plan)
 
     def _start_chunks(self, position: int) -> None:
         self.start_position = self.row_count = min(position, len(self._token_ids))
         if not self.is_finished:
-            start = StartPrefill(self.run.run_id, self._plan.version, position)
+            start = StartPrefill(self.run.run_id, position)
             self._network.send(self._plan.workers[0][0], start, is_repeated=True)

@@ -1,5 +1,6 @@
 """Places every station's streams on lanes and their prompts on workers. It has no I/O and only soft state."""
 
+import math
 from collections import Counter
 from collections.abc import Container, Mapping
 from random import Random
@@ -8,13 +9,8 @@ import numpy as np
 
 from orbitmesh.orbit.geometry import FloatArray
 from orbitmesh.placement.plan import LanePlan
-from orbitmesh.protocol.band_messages import (
-    LinkReport,
-    Placement,
-    Placements,
-    StationRequirements,
-    StreamRequirements,
-)
+from orbitmesh.placement.step_times import get_chunk_time
+from orbitmesh.protocol.band_messages import LinkReport, Placement, Placements, StationRequirements, StreamRequirements
 from orbitmesh.protocol.context import NodeContext
 from orbitmesh.station.bands.band_lanes import BandLanes, ScheduledLane, ScheduledStream
 from orbitmesh.station.bands.fleet_view import FleetView
@@ -30,8 +26,9 @@ COPY_COST_PER_ROW_S = 0.012
 """The cost of copying one position's rows over one second of route delay."""
 MOVE_GAIN = 12.0
 """A stream moves to another lane, which costs it one long gap, only to save this cost."""
-FULL_PRICE_LOAD = 0.6
-"""The share of the boards in lanes at which an idle one costs service.spare_price. Below it, less."""
+PRICED_BACKLOG_S = 2.0
+"""The prefill backlog at which an idle board costs service.spare_price."""
+PRICE_SMOOTHING_S = 10.0
 MIRROR_MEMORY_SHARE = 0.9
 """Mirrors leave the rest of the KV memory to new members and to prefill."""
 MIRROR_IDLE_SHARE = 0.8
@@ -66,6 +63,8 @@ class BandScheduler:
         self._stale_homes: set[int] = set()
         self._stale_groups: set[int] = set()
         self._next_band = 0
+        self._position_s = get_chunk_time(context.costs, 1)
+        self._price_time = now
         self.free_seat_count = 0
         self._backlogged_scopes: tuple[str, ...] | None = ()
 
@@ -111,10 +110,6 @@ class BandScheduler:
     def schedule(self, now: float) -> None:
         """Bring every stream's placement up to date."""
         streams = [stream for streams in self._streams.values() for stream in streams.values()]
-        load = 2 * sum(len(band.lanes) for band in self._bands) / self.view.members[:, 0].size
-        self._pricings["board_price"] = (
-            self._context.scenario.service.spare_price * (load / FULL_PRICE_LOAD) ** 2
-        )
         seat_counts = Counter(item.requirements.scope for item in streams if item.lane)
         waiting = sorted(
             (item for item in streams if item.lane is None),
@@ -139,7 +134,10 @@ class BandScheduler:
         self._stale_homes, self._stale_groups = set(), set()
         idle_shares = self._get_idle_shares()
         self._update_workers([stream for stream in streams if stream.lane], idle_shares, now)
-        self.free_seat_count = 0 if is_full else self._count_free_seats(streams, idle_shares)
+        position_s = self._position_s / max(idle_shares[self.view.members].sum(), 1.0)
+        self._update_price(position_s * sum(stream.requirements.prefill_count for stream in streams), now)
+        self._backlogged_scopes = find_backlogged_scopes((item.requirements for item in streams), position_s)
+        self.free_seat_count = 0 if is_full else self._count_free_seats(len(streams))
 
     def create_message(self, placements: dict[int, Placement]) -> Placements:
         scopes = self._backlogged_scopes
@@ -275,7 +273,7 @@ class BandScheduler:
         idle_shares = np.where(self._pinned_rows > 0, MIRROR_IDLE_SHARE, 1.0)
         for band in self._bands:
             for lane in band.lanes:
-                share = MIRROR_IDLE_SHARE * (1 - len(lane.streams) / self._ring_count)
+                share = MIRROR_IDLE_SHARE * (1 - len(lane.list_decoding_streams()) / self._ring_count)
                 for group in lane.message.groups if lane.message else ():
                     for member in group:
                         idle_shares[member] = share
@@ -307,15 +305,15 @@ class BandScheduler:
                 stream.prefill_deadline = queue.add_job(requirements, now)
             self._update_placement(stream)
 
-    def _count_free_seats(self, streams: list[ScheduledStream], idle_shares: FloatArray) -> int:
-        position_s = self._context.costs.get_duration(self._context.costs.get_attention_work(0, 1))
-        position_s += self._context.costs.shape.top_k * self._context.costs.get_duration(
-            self._context.costs.get_expert_work(1)
-        )
-        position_s *= self._context.costs.shape.layer_count / max(idle_shares[self.view.members].sum(), 1.0)
-        self._backlogged_scopes = find_backlogged_scopes((item.requirements for item in streams), position_s)
+    def _update_price(self, backlog_s: float, now: float) -> None:
+        """An idle board is worth more the longer the idle boards need for the admitted prompts."""
+        price = self._context.scenario.service.spare_price * backlog_s / PRICED_BACKLOG_S
+        weight, self._price_time = 1 - math.exp((self._price_time - now) / PRICE_SMOOTHING_S), now
+        self._pricings["board_price"] += weight * (price - self._pricings["board_price"])
+
+    def _count_free_seats(self, stream_count: int) -> int:
         link_count = int((self.view.link_ends_s > 0).sum())
-        return max((link_count + len(self._bands)) // 2 * self._ring_count - len(streams), 1)
+        return max((link_count + len(self._bands)) // 2 * self._ring_count - stream_count, 1)
 
 
 def get_row_limit(context: NodeContext, plan: LanePlan) -> int:
