@@ -22,11 +22,12 @@ COMPILED_MODULES = {
     "orbit": "contact_plan satellite_links",
     "routing": "bulk_queue channel counters duplicates forwarder frames link network routes",
     "runtime": "datagrams ground_driver host_clock host_transport inbox piece_bounds piece_check "
-    "process_driver",
+    "process_driver satellite_driver",
     "satellite": "activations board compute decode_queue executor expert_server expert_step forwarding "
     "inventory kv_cache message_checks partners remote_experts row_transfer runner sharded_runner sharding "
     "solo_runner state turns",
-    "satellite/bands": "decoder group_pass held_runs node pass_memory pass_output prefill_worker routes",
+    "satellite/bands": "decoder group_pass held_runs node pass_loan pass_memory pass_output "
+    "prefill_worker routes",
     "scenario": "costs",
 }
 

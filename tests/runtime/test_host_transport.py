@@ -9,7 +9,8 @@ from select import select
 import pytest
 
 from orbitmesh.runtime import host_transport
-from orbitmesh.runtime.datagrams import FRAME_KIND, AddressBook, DatagramEndpoint
+from orbitmesh.runtime.datagram_format import FRAME_KIND
+from orbitmesh.runtime.datagrams import AddressBook, DatagramEndpoint
 from orbitmesh.runtime.host_clock import HostClock
 from orbitmesh.runtime.inbox import SOCKET_BUFFER_BYTES, create_inboxes
 from orbitmesh.scenario.loading import load_scenario

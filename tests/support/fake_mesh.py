@@ -46,8 +46,11 @@ class FakeEnvironment:
             self.fired_timer_count += 1
             callback(*arguments)
 
-    def transmit_frame(self, neighbor, frame, extra_bytes):
-        return self.mesh.transmit_frame(self.node_id, neighbor, frame, extra_bytes) + self.skew_s
+    def transmit_frame(self, neighbor, frame, extra_bytes, copy_count=1):
+        end_times = [
+            self.mesh.transmit_frame(self.node_id, neighbor, frame, extra_bytes) for _ in range(copy_count)
+        ]
+        return end_times[-1] + self.skew_s
 
     def reserve_frame(self, neighbor, frame, extra_bytes, ready_time):
         self.call_at(ready_time, self.transmit_frame, neighbor, frame, extra_bytes)

@@ -57,7 +57,7 @@ class EmulatedEnvironment(NodeClock):
         self._has_links = node_id < context.nodes.stations.stop
         self._board = Board(self, context.costs)
         loss_random = Random(random.getrandbits(64))
-        self._links = Links(node_id, self, context, failure_draw, loss_random, driver.deliver_frame)
+        self.links = Links(node_id, self, context, failure_draw, loss_random, driver.deliver_frame)
         self._terrestrial = TerrestrialNetwork(
             node_id, self, context, driver.deliver_terrestrial, driver.execute_transactions
         )
@@ -66,11 +66,11 @@ class EmulatedEnvironment(NodeClock):
         self.hold_board = self._board.hold
         self.charge_board = self._board.charge
         self.release_board = self._board.release
-        self.reserve_burst = self._links.reserve_burst
+        self.reserve_burst = self.links.reserve_burst
         self.get_utilization = self._board.get_utilization
-        self.transmit_frame = self._links.transmit_frame
-        self.reserve_frame = self._links.reserve_frame
-        self.receive_frame = self._links.receive_frame
+        self.transmit_frame = self.links.transmit_frame
+        self.reserve_frame = self.links.reserve_frame
+        self.receive_frame = self.links.receive_frame
         self.receive_terrestrial = self._terrestrial.receive_payload
         self.request_store = self._terrestrial.request_store
         self.node: Node
@@ -87,16 +87,16 @@ class EmulatedEnvironment(NodeClock):
         self.node = node
         self._terrestrial.attach_node(node)
         if self._has_links:
-            self._links.attach_node(node)
+            self.links.attach_node(node)
 
     def set_link_faults(self, faults: LinkFaults) -> None:
         self._terrestrial.is_isolated = faults.is_isolated
-        self._links.set_faults(faults)
+        self.links.set_faults(faults)
 
     def get_report(self) -> NodeReport:
         return NodeReport(
             self.get_utilization(),
             self._board.get_busy_time(),
-            self._links.frame_count,
+            self.links.frame_count,
             self.node.get_status(),
         )

@@ -7,6 +7,9 @@ from dataclasses import dataclass
 from random import Random
 from typing import Final
 
+import numpy as np
+
+from orbitmesh.emulation.burst_timing import LinkTimes, time_burst
 from orbitmesh.emulation.clock import ROUNDING_MARGIN_S, NodeClock, Timer
 from orbitmesh.emulation.failure_draw import FailureDraw
 from orbitmesh.emulation.faults import LinkFaults, can_link
@@ -16,6 +19,8 @@ from orbitmesh.scenario.costs import FRAME_HEADER_BYTES
 
 DELAY_CACHE_S: Final = 1.0
 """A link's delay is the larger of its values at the two ends of a window of this length."""
+
+MAX_BURST_FRAME_COUNT: Final = 8
 
 DeliverPayload = Callable[[int, int, float, bytes], None]
 """Takes (source, destination, arrival time, payload)."""
@@ -52,6 +57,9 @@ class Links:
     ) -> None:
         self.faults = LinkFaults()
         self.frame_count = 0
+        self.lossless_count = -1
+        """The frames of bursts before the next lost one, or -1 until it is drawn."""
+        self._end_times = np.empty(MAX_BURST_FRAME_COUNT)
         self._node_id = node_id
         self._clock = clock
         self._context = context
@@ -81,25 +89,35 @@ class Links:
             self._change_timer.cancel()
             self._handle_change()
 
-    def transmit_frame(self, neighbor: int, frame: bytes, extra_bytes: int) -> float:
+    def transmit_frame(self, neighbor: int, frame: bytes, extra_bytes: int, copy_count: int = 1) -> float:
         """Queue frame, decide whether it is lost, and return the node's time when its last bit leaves."""
-        transmitter = self._transmitters.get(neighbor) or self._add_transmitter(neighbor)
+        transmitter, is_delivered = self.get_transmitter(neighbor), False
         duration_s = self._count_bytes(frame, extra_bytes) * transmitter.seconds_per_byte
-        if max(transmitter.idle_time, self._clock.time) + duration_s > transmitter.reserved_start_time:
-            transmitter.close_gap()
-        start_time = max(transmitter.idle_time, self._clock.time)
-        transmitter.idle_time = start_time + duration_s
-        return self._propagate_frame(neighbor, transmitter, frame, start_time, transmitter.idle_time)
+        for _ in range(copy_count):
+            if max(transmitter.idle_time, self._clock.time) + duration_s > transmitter.reserved_start_time:
+                transmitter.close_gap()
+            start_time = max(transmitter.idle_time, self._clock.time)
+            transmitter.idle_time = start_time + duration_s
+            arrival_time = self._draw_arrival_time(neighbor, transmitter, start_time, transmitter.idle_time)
+            if arrival_time < math.inf and not is_delivered:
+                self._deliver_frame(self._node_id, neighbor, arrival_time, frame)
+                is_delivered = True
+        return transmitter.idle_time + self._clock.skew_s
 
     def reserve_frame(self, neighbor: int, frame: bytes, extra_bytes: int, ready_time: float) -> float:
         """Like transmit_frame, but start at the node's time ready_time or later."""
-        transmitter = self._transmitters.get(neighbor) or self._add_transmitter(neighbor)
+        transmitter = self.get_transmitter(neighbor)
         duration_s = self._count_bytes(frame, extra_bytes) * transmitter.seconds_per_byte
         transmitter.close_gap()
         start_time = max(max(transmitter.idle_time, self._clock.time), ready_time - self._clock.skew_s)
         transmitter.reserved_start_time = start_time
         transmitter.reserved_end_time = start_time + duration_s
-        return self._propagate_frame(neighbor, transmitter, frame, start_time, transmitter.reserved_end_time)
+        arrival_time = self._draw_arrival_time(
+            neighbor, transmitter, start_time, transmitter.reserved_end_time
+        )
+        if arrival_time < math.inf:
+            self._deliver_frame(self._node_id, neighbor, arrival_time, frame)
+        return transmitter.reserved_end_time + self._clock.skew_s
 
     def reserve_burst(
         self,
@@ -111,28 +129,34 @@ class Links:
         copy_count: int,
     ) -> None:
         """Charge and draw each copy of each frame by itself, and deliver them in one payload."""
-        transmitter = self._transmitters.get(neighbor) or self._add_transmitter(neighbor)
-        if transmitter.reserved_start_time <= self._clock.time:
-            transmitter.close_gap()
-        time, start_time = max(transmitter.idle_time, transmitter.reserved_end_time), math.inf
-        end_times: list[float] = []
+        transmitter = self.get_transmitter(neighbor)
+        skew_s, overhead_bytes = self._clock.skew_s, FRAME_HEADER_BYTES + metadata_bytes
+        times: tuple[LinkTimes, float] = time_burst(
+            (transmitter.idle_time, transmitter.reserved_start_time, transmitter.reserved_end_time),
+            self._clock.time,
+            transmitter.seconds_per_byte,
+            overhead_bytes,
+            tuple([time - skew_s for time in ready_times]) if skew_s else ready_times,
+            byte_counts,
+            copy_count,
+            self._end_times,
+        )
+        (
+            (transmitter.idle_time, transmitter.reserved_start_time, transmitter.reserved_end_time),
+            start_time,
+        ) = times
+        end_times: list[float] = self._end_times.tolist()[: len(byte_counts)]
         end_time, is_complete = -math.inf, True
-        for index in range(len(ready_times)):
+        for index in range(len(end_times)):
             if byte_counts[index] >= 0:
-                duration_s = (
-                    FRAME_HEADER_BYTES + metadata_bytes + byte_counts[index]
-                ) * transmitter.seconds_per_byte
-                time = max(time, ready_times[index] - self._clock.skew_s)
-                start_time, lost_count = min(start_time, time), 0
-                while lost_count < copy_count and self._draw_uniform() < self._loss_probability:
+                lost_count = 0
+                while lost_count < copy_count and self._draw_burst_loss():
                     lost_count += 1
                 is_complete = is_complete and lost_count < copy_count
-                end_time = time + (1 + lost_count) * duration_s
-                time += copy_count * duration_s
+                duration_s = (overhead_bytes + byte_counts[index]) * transmitter.seconds_per_byte
+                end_time = end_times[index] + lost_count * duration_s
                 self.frame_count += copy_count
-            end_times.append(end_time)
-        transmitter.reserved_start_time = min(transmitter.reserved_start_time, start_time)
-        transmitter.reserved_end_time = time
+            end_times[index] = end_time
         arrival_time = self._get_arrival_time(neighbor, transmitter, start_time, end_time)
         if is_complete and arrival_time < math.inf:
             offsets = array("d", [end_time - frame_time for frame_time in end_times])
@@ -148,20 +172,40 @@ class Links:
                 return
         self._node.handle_frame(neighbor, frame)
 
+    def get_transmitter(self, neighbor: int) -> Transmitter:
+        return self._transmitters.get(neighbor) or self._add_transmitter(neighbor)
+
+    def get_expiry_time(self, neighbor: int, transmitter: Transmitter) -> float:
+        """Return the time until which frames arrive after transmitter.delay_s, unless a draw loses them."""
+        if self._has_faults or neighbor not in self._live_neighbors:
+            return -math.inf
+        return min(self._next_change_time, transmitter.delay_start_time + DELAY_CACHE_S)
+
+    def _draw_burst_loss(self) -> bool:
+        """The distance to the next loss is geometric, so this equals an independent draw for each frame."""
+        if self.lossless_count < 0:
+            probability = min(max(self._loss_probability, 1e-15), 1 - 1e-15)
+            self.lossless_count = int(math.log(1.0 - self._draw_uniform()) / math.log1p(-probability))
+        self.lossless_count -= 1
+        return self.lossless_count < 0
+
     def _count_bytes(self, frame: bytes, extra_bytes: int) -> int:
         byte_count = FRAME_HEADER_BYTES + len(frame) + extra_bytes
         if byte_count > self._max_frame_bytes:
             raise ValueError(f"frame of {byte_count} bytes exceeds max_frame_bytes={self._max_frame_bytes}")
         return byte_count
 
-    def _propagate_frame(
-        self, neighbor: int, transmitter: Transmitter, frame: bytes, start_time: float, end_time: float
+    def _draw_arrival_time(
+        self, neighbor: int, transmitter: Transmitter, start_time: float, end_time: float
     ) -> float:
+        """Count a frame, and return inf if it is lost."""
         arrival_time = self._get_arrival_time(neighbor, transmitter, start_time, end_time)
         self.frame_count += 1
-        if arrival_time < math.inf and self._draw_uniform() >= self._loss_probability:
-            self._deliver_frame(self._node_id, neighbor, arrival_time, frame)
-        return end_time + self._clock.skew_s
+        return (
+            arrival_time
+            if arrival_time < math.inf and self._draw_uniform() >= self._loss_probability
+            else math.inf
+        )
 
     def _get_arrival_time(
         self, neighbor: int, transmitter: Transmitter, start_time: float, end_time: float

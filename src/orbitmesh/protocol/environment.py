@@ -58,10 +58,11 @@ class Environment(Protocol):
 
     def call_at(self, time: float, callback: Callable[..., None], *arguments: Any) -> Cancellable: ...
 
-    def transmit_frame(self, neighbor: int, frame: bytes, extra_bytes: int) -> float:
+    def transmit_frame(self, neighbor: int, frame: bytes, extra_bytes: int, copy_count: int = 1) -> float:
         """Queue a frame on the link to neighbor, and return the time at which its last bit leaves.
 
-        The link charges 64 + len(frame) + extra_bytes. The frame may be lost without notice.
+        The link charges 64 + len(frame) + extra_bytes. The frame may be lost without notice. Of
+        copy_count copies, each of which is charged, the neighbor gets the first that is not lost.
         """
 
     def reserve_frame(self, neighbor: int, frame: bytes, extra_bytes: int, ready_time: float) -> float:

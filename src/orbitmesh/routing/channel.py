@@ -105,9 +105,7 @@ class Channel:
         if ready_time > self._environment.now:
             start_time = self._reserve_frame(packet, ready_time)
         else:
-            self._transmit_frame(self._sequence, packet)
-            if packet.is_repeated:
-                self._transmit_frame(self._sequence, packet)
+            self._transmit_frame(self._sequence, packet, 1 + packet.is_repeated)
             start_time = self.idle_time
         if packet.is_lazy:
             start_time += self._lazy_delay_s
@@ -193,10 +191,10 @@ class Channel:
         data = self._encode_frame(self._sequence, packet)
         return self._reserve_link(self._neighbor, data, packet.extra_bytes, ready_time)
 
-    def _transmit_frame(self, sequence: int | None, packet: Packet | None) -> None:
+    def _transmit_frame(self, sequence: int | None, packet: Packet | None, copy_count: int = 1) -> None:
         data = self._encode_frame(sequence, packet)
         extra_bytes = 0 if packet is None else packet.extra_bytes
-        self.idle_time = self._environment.transmit_frame(self._neighbor, data, extra_bytes)
+        self.idle_time = self._environment.transmit_frame(self._neighbor, data, extra_bytes, copy_count)
 
     def _transmit_acknowledgements(self) -> None:
         self._counters.acknowledgement_frames += 1

@@ -5,26 +5,25 @@ import mmap
 import secrets
 import select
 import socket
-import struct
 from collections.abc import Callable
 from dataclasses import dataclass
 from typing import Final
 
+from orbitmesh.pointers import get_address
+from orbitmesh.runtime.datagram_format import (
+    COALESCING_DELAY_S,
+    FAULT_NOTICE_KIND,
+    HEADER,
+    MAX_DATAGRAM_BYTES,
+    MAX_FRAGMENT_BYTES,
+)
 from orbitmesh.runtime.host_clock import HostClock
 from orbitmesh.runtime.host_transport import Address, HostTransport
 from orbitmesh.runtime.host_transport import Arrival as Arrival
 from orbitmesh.runtime.inbox import Inbox
+from orbitmesh.runtime.system_calls import InboxHandles
 
-FRAME_KIND: Final = 0
-TERRESTRIAL_KIND: Final = 1
-FAULT_NOTICE_KIND: Final = 2
-COALESCING_DELAY_S: Final = 0.0007
-"""Real time by which a wake-up is postponed, so that nearby events share it. It counts as lateness."""
-MAX_FRAGMENT_BYTES: Final = 60_000
-MAX_DATAGRAM_BYTES: Final = 65_536
 MAX_PARTIAL_PAYLOAD_COUNT: Final = 64
-HEADER: Final = struct.Struct("<BIdIHH")
-"""(kind, source, arrival time, payload number, fragment index, fragment count)"""
 HEADER_BYTES: Final = HEADER.size
 _pack_header: Final = HEADER.pack
 _unpack_header: Final = HEADER.unpack_from
@@ -55,15 +54,12 @@ class DatagramEndpoint:
         if udp_socket and book.cluster_key:
             self._transport = HostTransport(node_id, udp_socket, book.addresses, book.cluster_key, clock)
         self.sockets = {each.fileno(): each for each in (self._inbox.socket, udp_socket) if each}
-        socket_poller, wake_poller = select.poll(), select.poll()
+        self.has_transport = self._transport is not None
+        self._remote_descriptor = udp_socket.fileno() if udp_socket and self._transport else -1
+        poller = select.poll()
         for descriptor in self.sockets:
-            socket_poller.register(descriptor, select.POLLIN)
-        wake_poller.register(self._inbox.timer_descriptor, select.POLLIN)
-        if udp_socket:
-            wake_poller.register(udp_socket, select.POLLIN)
-        self._poll_sockets: Callable[[int], list[tuple[int, int]]] = socket_poller.poll
-        self.wait_for_wake: Callable[[], object] = wake_poller.poll
-        """Blocks until the wake time, or until a packet from another host, which cannot set the timer."""
+            poller.register(descriptor, select.POLLIN)
+        self._poll_sockets: Callable[[int], list[tuple[int, int]]] = poller.poll
         self._buffer = mmap.mmap(-1, MAX_DATAGRAM_BYTES, mmap.MAP_PRIVATE)
         self._node_id = node_id
         self._inboxes = book.inboxes
@@ -81,9 +77,26 @@ class DatagramEndpoint:
         elif self._transport is not None:
             self._transport.send_payload(kind, destination, time, payload)
 
-    def set_next_time(self, time: float) -> None:
-        """Set the wake time for the node's next event. The waiting datagrams must be read afterwards."""
-        self._inbox.set_wake_time(self._get_wake_time(time))
+    def get_loop_fields(self) -> dict[str, int]:
+        """Return what wait_loop needs to read this node's inbox."""
+        return {
+            "read_descriptor": self._inbox_descriptor,
+            "timer_descriptor": self._inbox.handles[1],
+            "wake_address": self._inbox.handles[2],
+            "remote_descriptor": self._remote_descriptor,
+            "buffer": get_address(self._buffer),
+        }
+
+    def get_inbox_handles(self, node: int) -> InboxHandles | None:
+        inbox = self._inboxes.get(node)
+        return None if inbox is None else inbox.handles
+
+    def receive_remote_payloads(self, max_count: int) -> list[Arrival | None]:
+        """Read the waiting packets from other hosts, and return the payload that each completes."""
+        arrivals: list[Arrival | None] = []
+        while len(arrivals) < max_count and self._remote_descriptor in dict(self._poll_sockets(0)):
+            arrivals.append(self.receive_datagram(self._remote_descriptor))
+        return arrivals
 
     def list_readable_sockets(self) -> list[tuple[int, int]]:
         """Return (descriptor, events) pairs, which costs less than a BlockingIOError."""
@@ -94,9 +107,12 @@ class DatagramEndpoint:
         if descriptor != self._inbox_descriptor and self._transport is not None:
             return self._transport.receive_packet()
         try:
-            size = self._read_inbox(self._buffer)
+            return self.decode_datagram(self._read_inbox(self._buffer))
         except BlockingIOError:
             return None
+
+    def decode_datagram(self, size: int) -> Arrival | None:
+        """Return the payload that the datagram in the buffer completes."""
         header: tuple[int, int, float, int, int, int] = _unpack_header(self._buffer)
         kind, source, time, number, index, count = header
         body = self._buffer[HEADER_BYTES:size]

@@ -5,6 +5,7 @@ import mmap
 import time
 from typing import Final
 
+from orbitmesh.pointers import get_address
 from orbitmesh.scenario.settings import Scenario
 
 _read_monotonic_clock: Final = time.monotonic
@@ -17,6 +18,7 @@ class HostClock:
         self.time_scale: float = scenario.emulation.time_scale
         self._origin = memoryview(mmap.mmap(-1, 8)).cast("d")
         self._origin[0] = math.inf
+        self.origin_address = get_address(self._origin)
 
     @property
     def is_started(self) -> bool:

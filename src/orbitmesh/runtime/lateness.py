@@ -1,18 +1,34 @@
 """How long after its emulated time each event ran, as a logarithmic histogram."""
 
+import math
 from collections import deque
 from typing import Final
 
 import numpy as np
 from numpy.typing import NDArray
 
+from orbitmesh.jit import compile_cached
+from orbitmesh.pointers import view_memory
+
 LATENESS_UNIT_S: Final = 50e-6
 BINS_PER_OCTAVE: Final = 16
 BIN_COUNT: Final = 256
 """Lateness x goes to bin floor(BINS_PER_OCTAVE * log2(1 + x / LATENESS_UNIT_S)), or to the last bin."""
+LATENESS_WEIGHT: Final = 0.05
+"""The weight of each event in Environment.lateness_s."""
+MAX_LATENESS_SAMPLE_S: Final = 0.25
+"""Limits what one paused event adds to Environment.lateness_s."""
 MAX_SAMPLE_COUNT = 4 * 3600
 
 Histogram = NDArray[np.int64]
+
+
+@compile_cached
+def record_lateness(histogram_address: int, average_s: float, lateness_s: float) -> float:
+    """Count an event, and return the new moving average."""
+    index = int(BINS_PER_OCTAVE * math.log2(1.0 + max(lateness_s, 0.0) / LATENESS_UNIT_S))
+    view_memory(histogram_address, BIN_COUNT, np.int64)[min(index, BIN_COUNT - 1)] += 1
+    return average_s + LATENESS_WEIGHT * (min(lateness_s, MAX_LATENESS_SAMPLE_S) - average_s)
 
 
 def get_percentile_ms(histogram: Histogram, share: float) -> float:

@@ -24,6 +24,7 @@ from orbitmesh.runtime.node_programs import START_POLL_INTERVAL_S, NodePrograms
 from orbitmesh.runtime.options import LaunchOptions
 from orbitmesh.runtime.ports import HostPorts
 from orbitmesh.runtime.priorities import SatellitePriority
+from orbitmesh.runtime.satellite_driver import compile_wait_loop
 from orbitmesh.runtime.shared_memory import SharedMemory
 from orbitmesh.runtime.state_directory import StateDirectory
 from orbitmesh.scenario.settings import Scenario
@@ -53,6 +54,7 @@ def run_launcher(scenario: Scenario, options: LaunchOptions) -> None:
     programs = NodePrograms(deployment, options, ports, state, shared, host_store)
     if not IS_COMPILED:
         logger.warning("running from source, which uses more CPU; install with a C compiler to avoid that")
+    compile_wait_loop(deployment)
     freeze_heap()
     local_host = LocalHost(programs)
     try:

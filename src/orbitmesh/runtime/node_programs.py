@@ -18,7 +18,7 @@ from orbitmesh.runtime.host_store import HostStore
 from orbitmesh.runtime.logs import configure_logging
 from orbitmesh.runtime.options import LaunchOptions
 from orbitmesh.runtime.ports import HostPorts
-from orbitmesh.runtime.process_driver import ProcessDriver
+from orbitmesh.runtime.satellite_driver import SatelliteDriver
 from orbitmesh.runtime.shared_memory import SharedMemory
 from orbitmesh.runtime.state_directory import StateDirectory
 from orbitmesh.runtime.status import NodeStatus
@@ -59,7 +59,7 @@ class NodePrograms:
         self.shared.statuses.write_value(node, NodeStatus("starting", os.getpid()))
         self._wait_for_start()
         if node in nodes.satellites:
-            driver = ProcessDriver(node, self.deployment, self.shared, endpoint, disk)
+            driver = SatelliteDriver(node, self.deployment, self.shared, endpoint, disk)
             driver.run_event_loop()
         else:
             asyncio.run(self._run_ground_node(node, endpoint, disk))

@@ -4,23 +4,22 @@ import math
 import os
 import time
 from random import Random
-from typing import Final
+from typing import Any, Final
+
+import numba
 
 from orbitmesh.emulation.clock import NodeClock, Timer, TimerQueue
 from orbitmesh.emulation.environment import EmulatedEnvironment
 from orbitmesh.emulation.faults import LinkFaults
+from orbitmesh.model.kernels import specialize_operation
+from orbitmesh.pointers import get_address
 from orbitmesh.protocol.environment import Disk
 from orbitmesh.protocol.transactions import StoreCallback, Transaction
-from orbitmesh.runtime.datagrams import (
-    FAULT_NOTICE_KIND,
-    FRAME_KIND,
-    TERRESTRIAL_KIND,
-    Arrival,
-    DatagramEndpoint,
-)
+from orbitmesh.runtime.datagram_format import FAULT_NOTICE_KIND, FRAME_KIND, TERRESTRIAL_KIND
+from orbitmesh.runtime.datagrams import Arrival, DatagramEndpoint
 from orbitmesh.runtime.deployment import Deployment
 from orbitmesh.runtime.heap import trim_heap
-from orbitmesh.runtime.lateness import BIN_COUNT, BINS_PER_OCTAVE, LATENESS_UNIT_S
+from orbitmesh.runtime.lateness import record_lateness
 from orbitmesh.runtime.shared_memory import SharedMemory
 from orbitmesh.runtime.status import NodeStatus
 
@@ -29,11 +28,11 @@ PAUSE_THRESHOLD_S: Final = 0.5
 MAX_RECEIVE_BATCH: Final = 4096
 TRIM_INTERVAL_S: Final = 60.0
 """Without trimming, each satellite would keep the memory of the most KV rows that it has ever held."""
-LATENESS_WEIGHT: Final = 0.05
-"""The weight of each event in Environment.lateness_s."""
-MAX_LATENESS_SAMPLE_S: Final = 0.25
-"""Limits what one paused event adds to Environment.lateness_s."""
-BINS_PER_NATURAL_LOG: Final = BINS_PER_OCTAVE / math.log(2)
+
+
+def compile_lateness_recorder() -> Any:
+    """A launcher calls this before it forks."""
+    return specialize_operation(record_lateness, numba.int64, numba.float64, numba.float64)
 
 
 class ProcessDriver:
@@ -55,7 +54,8 @@ class ProcessDriver:
         self._endpoint = endpoint
         self._clock = shared.clock
         self._time_scale = shared.clock.time_scale
-        self._lateness_counts = shared.get_lateness_counts(node_id)
+        self._lateness_address = get_address(shared.get_lateness_counts(node_id))
+        self._record_lateness = compile_lateness_recorder()
         self._resume_time = -math.inf
         self._incarnation = time.time_ns()
         self.environment = EmulatedEnvironment(
@@ -83,18 +83,6 @@ class ProcessDriver:
     def is_node_ready(self) -> bool:
         return True
 
-    def run_event_loop(self) -> None:
-        endpoint = self._endpoint
-        while True:
-            wake_time = math.inf
-            while self.get_next_time() < wake_time:
-                wake_time = self.get_next_time()
-                endpoint.set_next_time(wake_time)
-                self.receive_datagrams()
-            endpoint.wait_for_wake()
-            self.receive_datagrams()
-            self.run_due_timers()
-
     def get_next_time(self) -> float:
         timer = self.timers.get_next_timer()
         assert timer is not None, "the status timer is always pending"
@@ -111,9 +99,7 @@ class ProcessDriver:
             if not events:
                 return
             for descriptor, _events in events:
-                arrival = self._endpoint.receive_datagram(descriptor)
-                if arrival is not None:
-                    self._schedule_arrival(arrival)
+                self._schedule_arrival(self._endpoint.receive_datagram(descriptor))
 
     def run_due_timers(self) -> float:
         """Run the timers that are due on entry, and return the time of entry."""
@@ -125,10 +111,9 @@ class ProcessDriver:
             present = end_time if is_first_event else self._clock.get_time()
             is_first_event = False
             lateness_s = present - event_time
-            index = int(BINS_PER_NATURAL_LOG * math.log(1.0 + lateness_s / LATENESS_UNIT_S))
-            self._lateness_counts[index if index < BIN_COUNT else -1] += 1
-            sample_s = min(lateness_s, MAX_LATENESS_SAMPLE_S)
-            environment.lateness_s += LATENESS_WEIGHT * (sample_s - environment.lateness_s)
+            environment.lateness_s = self._record_lateness(
+                self._lateness_address, environment.lateness_s, lateness_s
+            )
             if lateness_s * self._time_scale > PAUSE_THRESHOLD_S:
                 event_time = self._resume_time = present
             environment.advance_time(event_time)
@@ -136,7 +121,9 @@ class ProcessDriver:
             callback(*timer.arguments)
         return end_time
 
-    def _schedule_arrival(self, arrival: Arrival) -> None:
+    def _schedule_arrival(self, arrival: Arrival | None) -> None:
+        if arrival is None:
+            return
         environment = self.environment
         kind, source, arrival_time, payload = arrival
         if kind == FAULT_NOTICE_KIND:

@@ -1,12 +1,14 @@
 """KV rows by stream, within the board's KV memory."""
 
 import hashlib
+from array import array
 from collections.abc import Callable, Iterable, Sequence
 from typing import Final
 
 import numpy as np
 from numpy.typing import NDArray
 
+from orbitmesh.pointers import get_address
 from orbitmesh.protocol.band_messages import HoldRows
 from orbitmesh.protocol.context import NodeContext
 from orbitmesh.protocol.data_messages import OpenRun, count_reserved_rows
@@ -26,10 +28,11 @@ MEMORY_FULL: Final = StreamError(
 class LayerRows:
     """One stream's rows in one layer. They may arrive in any order; row_count is the gapless prefix."""
 
-    __slots__ = ("_is_present", "_waiters", "row_count", "rows")
+    __slots__ = ("_is_present", "_waiters", "address", "row_count", "rows")
 
     def __init__(self, rows: Rows) -> None:
         self.rows = rows
+        self.address = get_address(rows)
         self.row_count = 0
         self._is_present = bytearray(len(rows) + 1)
         """Marks the rows that arrived after a gap."""
@@ -80,6 +83,13 @@ class StreamRows:
                 return False
         known_ids[:] = token_ids
         return True
+
+    def get_layer_addresses(self, layer_count: int) -> bytes:
+        """Return an int64 for each layer: the address of its rows, or 0."""
+        addresses = [
+            self.layers[layer].address if layer in self.layers else 0 for layer in range(layer_count)
+        ]
+        return array("q", addresses).tobytes()
 
     def count_known_tokens(self, limit: int) -> int:
         """Return the number of leading positions, up to limit, whose token ids are known."""

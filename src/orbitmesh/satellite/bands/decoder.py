@@ -30,6 +30,7 @@ from orbitmesh.protocol.streams import StreamError, TraceEntry
 from orbitmesh.routing.network import Network
 from orbitmesh.satellite.bands.group_pass import GroupPass, ShareExchange
 from orbitmesh.satellite.bands.held_runs import HeldRun, HeldRuns
+from orbitmesh.satellite.bands.pass_loan import PassLoan
 from orbitmesh.satellite.bands.pass_memory import PassMemory, StepKernels
 from orbitmesh.satellite.bands.pass_output import DecodeRun, PassOutput
 from orbitmesh.satellite.bands.routes import find_fallback, get_precedence, is_same_plan, replace_group
@@ -83,6 +84,8 @@ class Decoder:
         """The end of the board's committed work, or inf while decoding does not hold the board."""
         self._served_pass: GroupPass | None = None
         self._timer: Cancellable | None = None
+        self._timer_time = inf
+        self._loan: PassLoan | None = None
         self._timeout_count = 0
         self._call_at = environment.call_at
         self._charge_board = environment.charge_board
@@ -108,6 +111,48 @@ class Decoder:
             run.current.relay_shares()
             if self._queue and run is self._queue[0] and run.current.has_all_shares():
                 self._advance_passes(is_last_share=True)
+
+    def lend_pass(self) -> tuple[int, int, int] | None:
+        """Lend the first pass if nothing but its shares decides its next steps (protocol/step_loan.py)."""
+        run = self._queue[0] if self._queue else None
+        current = run.current if run else None
+        if (
+            run is None
+            or current is None
+            or run.latest_route
+            or current.trace is not None
+            or self._timeout_count
+        ):
+            return None
+        stop_step = min(current.end_step, self._head_step) - 1
+        if (
+            not (current.has_earlier_rows and current.is_step_started and current.step < stop_step)
+            or current.has_any_share()
+        ):
+            return None
+        for member in current.list_adjacent_members():
+            if not self._network.is_link_usable(member):
+                return None
+        if run.plan is None or not self._inventory.is_ready(run.plan):
+            return None
+        if self._loan is None:
+            self._loan = PassLoan(
+                self._node_id, self._context, self._kernels, self._exchange, self._share_timeout_s
+            )
+        deadline = self._timer_time
+        self._set_timer(inf, self._advance_callback)
+        return self._loan.lend_pass(current, stop_step, deadline)
+
+    def return_pass(self) -> None:
+        current = self._queue[0].current
+        assert current is not None and self._loan is not None
+        deadline = self._loan.return_pass()
+        self._free_time = max(self._free_time, current.step_end_time)
+        self._charge_board(self._free_time)
+        if current.is_step_started and not current.has_all_shares():
+            self._set_timer(deadline, self._timeout_callback)
+        else:
+            self._advance_passes()
 
     def _handle_routed_share(self, _sender: int, message: RoutedShare) -> None:
         self.handle_burst(message.payload)
@@ -246,7 +291,7 @@ class Decoder:
             self._exchange,
             self._head_step,
         )
-        run.plan = plan
+        run.plan, run.current.has_earlier_rows = plan, missing_count <= 0
         end_time, last_run_id = self._stage_end
         if handoff.is_entering and (
             self._queue or (last_run_id != held.run_id and now < end_time + self._phase_timeout_s)
@@ -392,6 +437,8 @@ class Decoder:
             self._timeout_count = 0
         if self._free_time < inf:
             self._environment.release_board()
+            if self._loan:
+                self._loan.release_pass()
             self._free_time, self._timeout_count, self._served_pass = inf, 0, None
 
     def _set_timeout(self) -> None:
@@ -401,7 +448,7 @@ class Decoder:
     def _set_timer(self, time: float, callback: Callable[[], None]) -> None:
         if self._timer is not None:
             self._timer.cancel()
-        self._timer = self._call_at(time, callback) if time < inf else None
+        self._timer, self._timer_time = self._call_at(time, callback) if time < inf else None, time
 
     def _advance_pass(self, run: DecodeRun, current: GroupPass) -> bool:
         """Join the pass's step and take its next action. Return False if that has to wait."""

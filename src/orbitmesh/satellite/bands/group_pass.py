@@ -8,7 +8,7 @@ from orbitmesh.errors import NumericRangeError
 from orbitmesh.model import steps
 from orbitmesh.model.arithmetic import FloatArray
 from orbitmesh.placement.bands import group_model
-from orbitmesh.placement.bands.group_model import MemberSchedule
+from orbitmesh.placement.bands.group_model import MemberSchedule, Transfer
 from orbitmesh.placement.bands.step_timing import FRAME_COUNT
 from orbitmesh.protocol.band_messages import GroupHandoff, RoutedShare
 from orbitmesh.protocol.environment import Environment
@@ -19,6 +19,7 @@ from orbitmesh.satellite.bands.pass_memory import (
     HEADER_BYTES,
     TIMES_BYTES,
     PassMemory,
+    Share,
     ShareKey,
     StepKernels,
     add_arrival_time,
@@ -52,10 +53,13 @@ class ShareExchange:
         self._network = network
         self._burst_bytes = kernels.share_bytes + TIMES_BYTES
 
-    def send_share(self, receiver: int, memory: PassMemory, slot: int) -> None:
-        share, ready_times, byte_counts = memory.get_share(slot)
+    def send_share(self, receiver: int, frames: Share, is_transmitted: bool = False) -> None:
+        """is_transmitted means that a step loan has sent the burst, so that it is only kept for a request."""
+        share, ready_times, byte_counts = frames
         sent = (receiver, share, ready_times[FRAME_COUNT - 1], byte_counts)
         self._sent.append(sent)
+        if is_transmitted:
+            return
         if self._network.is_link_usable(receiver):
             self._reserve_burst(receiver, share, HEADER_BYTES, ready_times, byte_counts, COPY_COUNT)
         else:
@@ -76,9 +80,11 @@ class ShareExchange:
         if len(burst) != self._burst_bytes:
             self._network.count_malformed_message()
             return None
-        key = get_share_key(burst)
-        if key not in self.received:
-            self.received[key] = add_arrival_time(burst, self._environment.now)
+        return self.add_share(add_arrival_time(burst, self._environment.now))
+
+    def add_share(self, share: bytes) -> int:
+        key = get_share_key(share)
+        self.received.setdefault(key, share)
         if len(self.received) > MAX_SHARE_COUNT:
             del self.received[next(iter(self.received))]
         return key[0]
@@ -117,16 +123,19 @@ class GroupPass:
         self.step: int = max(handoff.step, 1)
         self.mirrored_step: int = self.step
         """The rows of earlier steps are marked as present and have been sent to the other holders."""
+        self.has_earlier_rows = False
+        """Whether no layer had to wait for rows when the pass arrived."""
         self.is_step_started = False
         self.step_end_time = -inf
         self._kind = ATTENTION
         self._node_id = node_id
+        self.schedule: Final = schedule
         self._steps = schedule.steps
         self._transfers = schedule.transfers
         self._expected_masks = schedule.expected_masks
         self._pending_relays: list[tuple[int, int]] = []
         """(receiver, the units of the other end's share)"""
-        self._stream = stream
+        self.stream: Final = stream
         self._exchange = exchange
         self._head_step = head_step
         self._rows: FloatArray = next(iter(stream.layers.values())).rows
@@ -155,7 +164,7 @@ class GroupPass:
         if step == self._head_step:
             kind = LAST_HEAD if self.ring else FIRST_HEAD
         elif step % 2:
-            kind, self._rows = ATTENTION, self._stream.layers[step // 2].rows
+            kind, self._rows = ATTENTION, self.stream.layers[step // 2].rows
         else:
             kind = EXPERTS
         end_time = self.memory.run_step(self._steps, self._rows, step, kind, free_time)
@@ -166,7 +175,7 @@ class GroupPass:
             if relayed_mask:
                 self._pending_relays.append((self.group[receiver], relayed_mask))
             else:
-                self._exchange.send_share(self.group[receiver], self.memory, portion)
+                self._exchange.send_share(self.group[receiver], self.memory.get_share(portion))
 
     def relay_shares(self) -> None:
         """As the hub, send on each end's share that has arrived."""
@@ -175,7 +184,25 @@ class GroupPass:
             if share is not None:
                 self._pending_relays.remove(relay)
                 self.memory.relay_share(share)
-                self._exchange.send_share(relay[0], self.memory, RELAY_SLOT)
+                self._exchange.send_share(relay[0], self.memory.get_share(RELAY_SLOT))
+
+    def list_transfers(self) -> list[Transfer]:
+        return self._transfers[self._kind]
+
+    def skip_to_step(self, step: int, is_started: bool, end_time: float, relay_flags: int) -> None:
+        """Take over from a step loan. Bit i of relay_flags is set if transfer i waits for the other end."""
+        self.step, self.is_step_started, self.step_end_time = step, is_started, end_time
+        self._kind, self._rows = ATTENTION if step % 2 else EXPERTS, self.stream.layers[(step - 1) // 2].rows
+        self._pending_relays = [
+            (self.group[transfer.receiver], transfer.relayed_mask)
+            for index, transfer in enumerate(self.list_transfers() if relay_flags else [])
+            if relay_flags >> index & 1
+        ]
+
+    def has_any_share(self) -> bool:
+        return any(
+            self._get_key(mask) in self._exchange.received for mask in self._expected_masks[self._kind]
+        )
 
     def has_all_shares(self) -> bool:
         for mask in self._expected_masks[self._kind]:

@@ -38,6 +38,12 @@ class BandSatellite:
     def handle_link_change(self, neighbor: int, is_up: bool) -> None:
         self.network.handle_link_change(neighbor, is_up)
 
+    def lend_pass(self) -> tuple[int, int, int] | None:
+        return self._decoder.lend_pass()
+
+    def return_pass(self) -> None:
+        self._decoder.return_pass()
+
     def get_status(self) -> dict[str, Any]:
         return {
             **self.network.get_status(),

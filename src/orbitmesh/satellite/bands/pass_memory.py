@@ -9,6 +9,7 @@ import numpy as np
 from orbitmesh.model.arithmetic import FixedArray, FloatArray
 from orbitmesh.model.kernels import specialize_operation
 from orbitmesh.placement.bands.step_timing import FRAME_COUNT, PIECE_COUNT, STEP_DTYPE, Steps
+from orbitmesh.pointers import get_address
 from orbitmesh.protocol.context import NodeContext
 from orbitmesh.satellite.bands import step
 
@@ -24,6 +25,8 @@ _unpack_authors: Final = struct.Struct(f"{step.AUTHOR * WORD_BYTES}x2q").unpack_
 _unpack_token: Final = struct.Struct(f"{step.TOKEN_ID * WORD_BYTES}xqd").unpack_from
 _pack_time: Final = struct.Struct("d").pack
 
+Share = tuple[bytes, tuple[float, ...], tuple[float, ...]]
+"""A slot's share, the time at which each frame is ready, and the frames' full sizes."""
 ShareKey = tuple[int, int, int, int, int]
 """(run id, position, epoch, step, unit mask)"""
 
@@ -71,6 +74,14 @@ class StepKernels:
         self.relay_share = specialize_operation(step.relay_share, model[0], memory, data)
 
 
+def read_share(slots: bytearray, index: int, kernels: StepKernels) -> Share:
+    start = index * kernels.slot_bytes
+    end = start + kernels.share_bytes
+    ready_times: tuple[float, ...] = _unpack_frames(slots, end)
+    byte_counts: tuple[float, ...] = _unpack_frames(slots, end + TIMES_BYTES)
+    return bytes(slots[start:end]), ready_times, byte_counts
+
+
 class PassMemory:
     def __init__(
         self, kernels: StepKernels, run_id: int, position: int, epoch: int, author: int, state: bytes
@@ -111,13 +122,11 @@ class PassMemory:
     def relay_share(self, share: bytes) -> None:
         self._kernels.relay_share(self._kernels.parameters, self._data, share)
 
-    def get_share(self, slot: int) -> tuple[bytes, tuple[float, ...], tuple[float, ...]]:
-        """Return the slot's share, the time at which each frame is ready, and the frames' full sizes."""
-        start = slot * self._kernels.slot_bytes
-        end = start + self._kernels.share_bytes
-        ready_times: tuple[float, ...] = _unpack_frames(self._data, end)
-        byte_counts: tuple[float, ...] = _unpack_frames(self._data, end + TIMES_BYTES)
-        return bytes(self._data[start:end]), ready_times, byte_counts
+    def get_share(self, slot: int) -> Share:
+        return read_share(self._data, slot, self._kernels)
+
+    def get_address(self) -> int:
+        return get_address(self._data)
 
     def get_state(self, slot: int = _STATE_SLOT) -> bytes:
         start = slot * self._kernels.slot_bytes + HEADER_BYTES

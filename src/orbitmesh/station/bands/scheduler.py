@@ -10,7 +10,13 @@ import numpy as np
 from orbitmesh.orbit.geometry import FloatArray
 from orbitmesh.placement.plan import LanePlan
 from orbitmesh.placement.step_times import get_chunk_time
-from orbitmesh.protocol.band_messages import LinkReport, Placement, Placements, StationRequirements, StreamRequirements
+from orbitmesh.protocol.band_messages import (
+    LinkReport,
+    Placement,
+    Placements,
+    StationRequirements,
+    StreamRequirements,
+)
 from orbitmesh.protocol.context import NodeContext
 from orbitmesh.station.bands.band_lanes import BandLanes, ScheduledLane, ScheduledStream
 from orbitmesh.station.bands.fleet_view import FleetView

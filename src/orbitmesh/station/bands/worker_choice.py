@@ -75,7 +75,7 @@ class WorkerChooser:
         return tuple(tuple(replacements.get(worker, worker) for worker in pipeline) for pipeline in workers)
 
     def _count_backlogs(self, load: float) -> None:
-        """Count the positions of one layer by which each board delays a prompt. Longer prompts yield to it."""
+        """Count the positions of one layer by which each board delays a prompt. Longer prompts yield."""
         self._backlogs = np.zeros(self._view.satellite_count)
         for workers, position_count in self._jobs:
             np.add.at(

@@ -1,0 +1,50 @@
+"""Memory and functions by address, for compiled loops that a process enters thousands of times per second.
+
+Numba allocates a reference for each array that Python passes, and an integer costs nothing. The caller must
+keep the memory alive.
+"""
+
+import ctypes
+from collections.abc import Callable
+from typing import Any
+
+import numba
+from llvmlite import ir  # type: ignore[import-untyped]
+from numba import types
+
+_numba: Any = numba
+
+
+def get_address(buffer: Any) -> int:
+    """Return the address of a writable buffer's first byte."""
+    return ctypes.addressof(ctypes.c_char.from_buffer(buffer))
+
+
+def _define_pointer_cast(typing_context: Any, address: Any) -> Any:
+    def emit(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
+        return builder.inttoptr(arguments[0], context.get_value_type(types.voidptr))
+
+    return types.voidptr(types.int64), emit
+
+
+def _define_call(typing_context: Any, function: Any, first: Any, second: Any, time: Any) -> Any:
+    def emit(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
+        function_type = ir.FunctionType(ir.IntType(64), [argument.type for argument in arguments[1:]])
+        return builder.call(builder.inttoptr(arguments[0], function_type.as_pointer()), arguments[1:])
+
+    return types.int64(types.int64, types.int64, types.int64, types.float64), emit
+
+
+_convert_to_pointer: Callable[[int], Any] = _numba.extending.intrinsic(_define_pointer_cast)
+call_function: Callable[[int, int, int, float], int] = _numba.extending.intrinsic(_define_call)
+"""In compiled code, calls the C function int64(int64, int64, float64) at an address."""
+
+
+def _view_memory(address: int, shape: Any, dtype: Any) -> Any:
+    return _numba.carray(_convert_to_pointer(address), shape, dtype)
+
+
+view_memory: Callable[[int, Any, Any], Any] = _numba.njit(forceinline=True, no_cpython_wrapper=True)(
+    _view_memory
+)
+"""In compiled code, returns the array at an address."""

@@ -1,0 +1,25 @@
+"""The datagrams between the processes of one host."""
+
+import struct
+from typing import Final
+
+import numpy as np
+
+FRAME_KIND: Final = 0
+TERRESTRIAL_KIND: Final = 1
+FAULT_NOTICE_KIND: Final = 2
+COALESCING_DELAY_S: Final = 0.0007
+"""Real time by which a wake-up is postponed, so that nearby events share it. It counts as lateness."""
+MAX_FRAGMENT_BYTES: Final = 60_000
+MAX_DATAGRAM_BYTES: Final = 65_536
+HEADER_DTYPE: Final = np.dtype(
+    [
+        ("kind", np.uint32),
+        ("source", np.uint32),
+        ("time", np.float64),  # Of the arrival.
+        ("payload_number", np.uint32),
+        ("fragment_index", np.uint16),
+        ("fragment_count", np.uint16),
+    ]
+)
+HEADER: Final = struct.Struct("".join(HEADER_DTYPE[name].char for name in HEADER_DTYPE.names or ()))
