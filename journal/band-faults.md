@@ -16,6 +16,8 @@ later seed has. Exact sums make every fork and repetition harmless, so all the b
 The seed numbers below are of that first run. The draws of prompt length and board speed changed afterwards,
 because a sixth of those seeds spent their 30 s in prefill and saw hardly a token.
 
+On commit 63d45a5, compiled, 304 seeds ran from seed 0 on, and all passed. The goal of 10,000 is still open.
+
 ## Bugs
 
 | Found by | Bug | Fix |
@@ -55,6 +57,8 @@ because a sixth of those seeds spent their 30 s in prefill and saw hardly a toke
   exceeds 2 s there. Keeping the input in the previous ring would save about 0.6 s, and cost a timer for each stage.
 - A token report that is lost, or 0.3 s late, restarts the run, as on fixed lanes.
 - A lost worker restarts its prompt from the rows that survive, not only its own chunks.
+- By review, untested: a last layer's worker that already holds its rows reports a prompt as finished too early. The
+  lane's copy then fails, and prefill starts again from the rows that exist, which costs time.
 - Prefill has no minimum share of a board. A prompt behind earlier deadlines for 8.5 s gets `generation_stalled`.
 - Bands do not work on slow links. With the 32-layer model, the slow-link test that fixed lanes pass at 10 Mbit/s
   ends streams with `generation_stalled` on bands, and passes at 100 Mbit/s. Sending decode mirrors as bulk

@@ -5,9 +5,12 @@ those on bands.
 """
 
 import os
+import subprocess
+import sys
 
 import pytest
 
+from orbitmesh.native import get_build_directory
 from orbitmesh.satellite.kv_cache import KvCache, LayerRows
 from orbitmesh.station import generation
 from orbitmesh.station.lane_chooser import LaneChooser
@@ -52,6 +55,15 @@ def test_promises_hold_while_streams_change_lanes_continually(tiny_model, monkey
 def test_promises_hold_on_bands(tiny_model, seed):
     if failure := BandFaultRun(tiny_model, seed).find_failure():
         pytest.fail(failure, pytrace=False)
+
+
+@pytest.mark.skipif(not get_build_directory().exists(), reason="the compiled modules are not built")
+def test_promises_hold_on_compiled_bands():
+    """Compiled modules check their annotations at run time, on paths that only faults take."""
+    environment = {**os.environ, "ORBITMESH_INTERPRETED": "0", "ORBITMESH_BAND_SEEDS": "12:16"}
+    command = [sys.executable, "-m", "pytest", "-q", f"{__file__}::test_promises_hold_on_bands"]
+    result = subprocess.run(command, env=environment, capture_output=True, text=True, check=False)
+    assert result.returncode == 0, result.stdout
 
 
 def test_simulation_reports_wrong_rows_and_leaks(tiny_model, monkeypatch):
