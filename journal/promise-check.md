@@ -1,7 +1,7 @@
 # An independent check of the promises
 
 `bench` was written together with the system, so a misreading of a promise could be in both. `audit/` is a
-second client and checker, written from the brief and the documents. It imports nothing from `orbitmesh`,
+second client and checker, written from the requirements and the documents. It imports nothing from `orbitmesh`,
 and uses only `orbitmesh up`, the HTTP API, the admin API and `orbitmesh reference`. All figures are
 measured on real processes on one host with 32 cores, unless they say otherwise.
 
@@ -12,13 +12,13 @@ measured on real processes on one host with 32 cores, unless they say otherwise.
 
 | Promise | Source | Check in `audit/checks.py` |
 | --- | --- | --- |
-| Token ids and state digests equal the reference | Brief | `reference_output` |
-| In order, with no gap or duplicate | Brief | `order` |
-| An acknowledged token never changes, nor do its epoch, text and trace | Brief, `store.md` | `immutability` |
-| Acknowledged tokens are saved, and survive a restart | Brief, `operations.md` | `durability` |
-| One committed epoch per token | Brief, `epochs.md` | `single_epoch` |
-| No silent truncation | Brief | `no_truncation` |
-| No gap over 10 s without an error, from a connection's first new token | Brief, interface | `gaps` |
+| Token ids and state digests equal the reference | Requirements | `reference_output` |
+| In order, with no gap or duplicate | Requirements | `order` |
+| An acknowledged token never changes, nor do its epoch, text and trace | Requirements, `store.md` | `immutability` |
+| Acknowledged tokens are saved, and survive a restart | Requirements, `operations.md` | `durability` |
+| One committed epoch per token | Requirements, `epochs.md` | `single_epoch` |
+| No silent truncation | Requirements | `no_truncation` |
+| No gap over 10 s without an error, from a connection's first new token | Requirements, interface | `gaps` |
 | A running station sends keep-alives, and answers within 12 s | `api.md` | `responsiveness` |
 | A prefill without progress ends in an error after 10 s (2 s of tolerance) | Interface | `prefill_timeout` |
 | Refusals are 429 or 503 with `Retry-After`; no `token_conflict` or `internal_error` | `api.md` | `errors` |
@@ -116,7 +116,7 @@ blind spot in both checkers: a stall that follows a new token within the first s
 **Stopping the clock while a station is paused: rejected.** In fault seeds 428 and 575 a station is paused
 during a stall, before its error is due. The interface excuses the station, and makes the client responsible
 instead. With only the 5 s silence timeout, the client waited for up to 13 s; the first run above shows 11 to
-13 s on four real connections. The brief allows 10 s, so the client was at fault.
+13 s on four real connections. The promise allows 10 s, so the client was at fault.
 
 Since abcb610 the client resumes elsewhere 9.8 s after a new token. Alone, that would hide a station that
 never sends its error, so the checker keeps its 10 s limit and gains a rule: that timeout is a violation
