@@ -1,4 +1,4 @@
-"""schedule_step against timelines that are worked out by hand, and against a work-conserving board."""
+"""schedule_step against explicit timelines, and against a work-conserving board."""
 
 from random import Random
 

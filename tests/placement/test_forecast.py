@@ -1,4 +1,4 @@
-"""Path delays and lane forecasts, against SciPy and sums written out by hand."""
+"""Path delays and lane forecasts, against SciPy and explicit sums."""
 
 import numpy as np
 import pytest
