@@ -64,3 +64,7 @@ On commit 63d45a5, compiled, 304 seeds ran from seed 0 on, and all passed. The g
   ends streams with `generation_stalled` on bands, and passes at 100 Mbit/s. Sending decode mirrors as bulk
   traffic, as the lanes do, did not cure 10 Mbit/s, and left a gap of 3.5 s at 30, so it was not kept. The planner would
   have chosen bands on `lumara` at both rates. It now takes lanes where a token's rows need a tenth of its time on a link.
+- Four directed cases passed on 63d45a5 and fail on 0232414, after the new board price and the compiled step loop.
+  Both two-kill cases have a gap of 2.04 to 2.09 s, and a failed link in the last ring has one of 0.69 s. The cause
+  is not known. A trace of a similar cut showed a smaller cost: a link that fails during the last ring's head leaves
+  one member of the first ring without its candidate for a timeout, about 55 ms. The 22 seeds run on 0232414 passed.
