@@ -25,6 +25,12 @@ def test_replay_of_several_pages_is_whole(client):
     assert content == "".join(map(get_token_text, range(TOKEN_COUNT)))
 
 
+def test_replay_of_several_pages_has_the_traces_of_the_live_response(client):
+    live = client.post(CHAT_PATH, json=create_body(max_tokens=TOKEN_COUNT, return_trace=True)).json()
+    assert len(live["traces"]) == TOKEN_COUNT and all(live["traces"])
+    assert client.get(f"{CHAT_PATH}/{live['id']}").json() == live
+
+
 def test_unread_replay_stops_reading_pages(client, station, monkeypatch):
     url = create_traced_stream(client)
     station.trace_length = 500

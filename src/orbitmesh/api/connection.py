@@ -5,6 +5,9 @@ from collections import deque
 from collections.abc import Callable
 from typing import Any
 
+from msgspec import Raw
+from msgspec.structs import replace
+
 from orbitmesh.api.errors import ApiError
 from orbitmesh.api.formatting import Delivery
 from orbitmesh.api.metrics import StationMetrics, StreamMeter
@@ -18,6 +21,7 @@ StreamOpener = Callable[[StreamListener], Cancellable]
 
 _TOKEN_BYTES = 300
 _TRACE_ENTRY_BYTES = 130
+_ENCODED_TRACE_OVERHEAD_BYTES = 90
 
 
 class Connection:
@@ -33,9 +37,12 @@ class Connection:
         self.is_closed = False
         """Whether the station has stopped calling this listener."""
         self.replayed_bytes = 0
-        """An estimate of the memory of all replayed tokens, which no other connection shares."""
+        """An estimate of the peak memory of all replayed tokens, which no other connection shares."""
+        self.encoded_traces: list[Raw] = []
+        """The JSON that has replaced the traces of the first deliveries."""
         self.changed = asyncio.Event()
         self._read_next_page: Callable[[], None] | None = None
+        self._held_bytes = 0
         self._enter_node = enter_node
         self._metrics = metrics
         self._time_scale = time_scale
@@ -44,6 +51,20 @@ class Connection:
         self._meter: StreamMeter | None = None
         """None during the replay of saved tokens, and after the connection has closed."""
         self._subscription: Cancellable = enter_node(open_stream, self)
+
+    @property
+    def is_between_pages(self) -> bool:
+        """Whether a replay delivers no further token before wait_for_change."""
+        return self._read_next_page is not None
+
+    def replace_traces(self, encoded_traces: list[Raw]) -> None:
+        """Replace the traces of the next deliveries by their JSON, which takes half the memory."""
+        self._count_bytes(sum(_ENCODED_TRACE_OVERHEAD_BYTES + len(trace) for trace in encoded_traces))
+        for index in range(len(self.encoded_traces), len(self.encoded_traces) + len(encoded_traces)):
+            token, text, finish_reason = self.deliveries[index]
+            self.deliveries[index] = replace(token, trace=None), text, finish_reason
+            self._count_bytes(-_TRACE_ENTRY_BYTES * len(token.trace or ()))
+        self.encoded_traces += encoded_traces
 
     def handle_start(self, stream_id: str, request: StreamRequest) -> None:
         self.stream = stream_id, request
@@ -56,7 +77,7 @@ class Connection:
         if self._meter:
             self._meter.record_token(token.sequence_number, self._get_time())
         else:
-            self.replayed_bytes += _TOKEN_BYTES + _TRACE_ENTRY_BYTES * len(token.trace or ())
+            self._count_bytes(_TOKEN_BYTES + _TRACE_ENTRY_BYTES * len(token.trace or ()))
 
     def call_when_drained(self, callback: Callable[[], None]) -> None:
         self._read_next_page = callback
@@ -86,7 +107,7 @@ class Connection:
             self._mark_closed()
             self._enter_node(self._subscription.cancel)
         self.deliveries.clear()
-        self.finish = None
+        self.finish, self.encoded_traces = None, []
 
     async def wait_for_change(self) -> None:
         """Wait for the station. The caller has taken the tokens so far, so a replay may continue."""
@@ -95,6 +116,10 @@ class Connection:
             self._enter_node(read_next_page)
         await self.changed.wait()
         self.changed.clear()
+
+    def _count_bytes(self, byte_count: int) -> None:
+        self._held_bytes += byte_count
+        self.replayed_bytes = max(self.replayed_bytes, self._held_bytes)
 
     def _mark_closed(self) -> None:
         self.is_closed = True

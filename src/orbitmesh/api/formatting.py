@@ -81,9 +81,13 @@ class CompletionFormatter:
             )
         return events + b"data: [DONE]\n\n"
 
+    def encode_traces(self, deliveries: Sequence[Delivery]) -> list[msgspec.Raw]:
+        return [msgspec.Raw(msgspec.json.encode(self._format_trace(token))) for token, _, _ in deliveries]
+
     def encode_completion(
         self,
         deliveries: Sequence[Delivery],
+        first_traces: list[msgspec.Raw],
         finish_reason: FinishReason,
         token_count: int,
         held_text: str,
@@ -104,7 +108,7 @@ class CompletionFormatter:
         if self._options.return_token_ids:
             choice["token_ids"] = [token.token_id for token in tokens]
         if self._request.return_trace:
-            completion["traces"] = [self._format_trace(token) for token in tokens]
+            completion["traces"] = first_traces + self.encode_traces(deliveries[len(first_traces) :])
         return msgspec.json.encode(completion)
 
     def _create_choice(self, chat_key: str, text: str, finish_reason: FinishReason | None) -> dict[str, Any]:

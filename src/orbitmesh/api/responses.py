@@ -83,6 +83,8 @@ class CompletionResponse(Response):
         """Count replayed tokens against the client's share: all for a JSON body, and one page for events."""
         reserved_bytes = 0
         while True:
+            if connection.is_between_pages and not self._is_streaming:
+                await self._encode_page_traces(connection)
             try:
                 if byte_count := connection.replayed_bytes - reserved_bytes:
                     reservations.enter_context(self._context.buffers.reserve_amount(self._client, byte_count))
@@ -94,6 +96,17 @@ class CompletionResponse(Response):
             if connection.is_closed or (self._is_streaming and connection.stream):
                 return
             await connection.wait_for_change()
+
+    async def _encode_page_traces(self, connection: Connection) -> None:
+        """Reduce the memory of a replay to about that of its body, which counts against the same share."""
+        assert connection.stream is not None
+        context = self._context
+        if connection.stream[1].return_trace:
+            formatter = CompletionFormatter(*connection.stream, context.model_name, context.nodes)
+            page = list(connection.deliveries)[len(connection.encoded_traces) :]
+            traces = await context.worker.run_function(self._client, formatter.encode_traces, page)
+            if not connection.is_closed:
+                connection.replace_traces(traces)
 
     async def _send_events_or_create_response(
         self, connection: Connection, scope: Scope, send: Send
@@ -113,7 +126,11 @@ class CompletionResponse(Response):
                 # With traces, a long completion is tens of megabytes of JSON.
                 deliveries = list(connection.deliveries)
                 body = await context.worker.run_function(
-                    self._client, formatter.encode_completion, deliveries, *connection.finish
+                    self._client,
+                    formatter.encode_completion,
+                    deliveries,
+                    connection.encoded_traces,
+                    *connection.finish,
                 )
                 response = BufferedResponse(context, self._client, body)
             if response:
