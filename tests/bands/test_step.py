@@ -7,7 +7,6 @@ import numpy as np
 import pytest
 
 from orbitmesh.model.kernels import EXPERT_SLICE_COUNT
-from orbitmesh.model.reference import ReferenceDecoder
 from orbitmesh.placement.bands.group_model import (
     ATTENTION,
     DELAY_COUNT,
@@ -19,8 +18,7 @@ from orbitmesh.placement.bands.group_model import (
 )
 from orbitmesh.placement.bands.units import FIRST_CLASS_MEMBERS, assign_units, list_unit_counts
 from orbitmesh.satellite.bands.pass_memory import StepKernels
-from tests.support.group_steps import StepGroup, create_band_context, create_member_kernels
-from tests.support.models import ForwardPass, create_chat_prompt
+from tests.support.group_steps import LastPosition, StepGroup, create_band_context, create_member_kernels
 
 MISSING_QUARTERS = ([0, 3], [3, 0], [0, 3, 0], [3, 0, 3])
 
@@ -33,23 +31,6 @@ def context(tiny_model):
 @pytest.fixture(scope="module")
 def member_kernels(context):
     return {quarter: create_member_kernels(context, quarter) for quarter in (0, 3)}
-
-
-class LastPosition:
-    """The inputs and the expected results of the pass for a prompt's last token."""
-
-    def __init__(self, checkpoint, seed):
-        prompt = create_chat_prompt(checkpoint, seed % 8, 5 + seed, seed)
-        forward_pass = ForwardPass(checkpoint, len(prompt))
-        forward_pass.run_tokens(prompt)
-        self.position = len(prompt) - 1
-        self.state = forward_pass.kernels.embed_tokens(
-            checkpoint.get_block("embedding"), prompt[-1:]
-        ).tobytes()
-        self.expected_rows = np.array(forward_pass.rows)
-        self.rows = self.expected_rows.copy()
-        self.rows[:, -1] = np.nan
-        self.reply = ReferenceDecoder(checkpoint).decode(prompt, 1, True)
 
 
 def list_schedules(context, quarters, delay_index=0, position=0):

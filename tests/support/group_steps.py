@@ -7,6 +7,7 @@ import numpy as np
 from orbitmesh.model import steps
 from orbitmesh.model.checkpoint import Checkpoint
 from orbitmesh.model.packing import pack_tensors, unpack_matrix
+from orbitmesh.model.reference import ReferenceDecoder
 from orbitmesh.placement.bands.group_model import ATTENTION, MemberSchedule
 from orbitmesh.protocol.context import NodeContext
 from orbitmesh.runtime.deployment import create_deployment
@@ -20,6 +21,7 @@ from orbitmesh.satellite.bands.pass_memory import (
     get_share_key,
 )
 from orbitmesh.scenario.loading import load_scenario
+from tests.support.models import ForwardPass, create_chat_prompt
 
 BAND_SETTINGS = ("service.layout=bands", "board.gflops=7.28", "board.memory_bandwidth_gb_s=12.8")
 
@@ -44,6 +46,23 @@ def create_member_kernels(context: NodeContext, missing_quarter: int) -> StepKer
     kernels = StepKernels(context)
     kernels.model = (*kernels.model[:2], weights, *kernels.model[3:])
     return kernels
+
+
+class LastPosition:
+    """The inputs and the expected results of the pass for a prompt's last token."""
+
+    def __init__(self, checkpoint, seed):
+        prompt = create_chat_prompt(checkpoint, seed % 8, 5 + seed, seed)
+        forward_pass = ForwardPass(checkpoint, len(prompt))
+        forward_pass.run_tokens(prompt)
+        self.position = len(prompt) - 1
+        self.state = forward_pass.kernels.embed_tokens(
+            checkpoint.get_block("embedding"), prompt[-1:]
+        ).tobytes()
+        self.expected_rows = np.array(forward_pass.rows)
+        self.rows = self.expected_rows.copy()
+        self.rows[:, -1] = np.nan
+        self.reply = ReferenceDecoder(checkpoint).decode(prompt, 1, True)
 
 
 class StepGroup:

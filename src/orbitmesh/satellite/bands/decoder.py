@@ -121,6 +121,7 @@ class Decoder:
             or current is None
             or run.latest_route
             or current.trace is not None
+            or self._is_sampled(current)
             or self._timeout_count
         ):
             return None
@@ -454,8 +455,7 @@ class Decoder:
         """Join the pass's step and take its next action. Return False if that has to wait."""
         if current.is_step_started:
             current.join_step()
-            is_sampled = current.position % ACTIVATION_SAMPLE_INTERVAL == 0
-            if is_sampled and current.step % 2 and self._node_id == current.group[0]:
+            if current.step % 2 and self._is_sampled(current):
                 self._inventory.count_activations(current.step // 2 - 1, current.memory.copy_gates())
         if current.step == current.end_step:
             return self._finish_pass(run, current)
@@ -469,6 +469,10 @@ class Decoder:
             self._output.send_state(run, current, run.get_route(current.handoff.route, self._environment.now))
             self._end_stage(run)
         return True
+
+    def _is_sampled(self, current: GroupPass) -> bool:
+        """Return whether this member counts the pass's experts, which a step loan does not do."""
+        return current.position % ACTIVATION_SAMPLE_INTERVAL == 0 and self._node_id == current.group[0]
 
     def _begin_layer(self, run: DecodeRun, current: GroupPass) -> bool:
         """Return False if the pass has left this group or waits for rows."""

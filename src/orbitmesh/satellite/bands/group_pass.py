@@ -200,9 +200,16 @@ class GroupPass:
         ]
 
     def has_any_share(self) -> bool:
-        return any(
-            self._get_key(mask) in self._exchange.received for mask in self._expected_masks[self._kind]
-        )
+        """Return whether the exchange holds a share of this step or a later one, which a loan would miss."""
+        for run_id, position, epoch, step, _ in self._exchange.received:
+            if (
+                run_id == self.run_id
+                and position == self.position
+                and epoch == self.epoch
+                and step >= self.step
+            ):
+                return True
+        return False
 
     def has_all_shares(self) -> bool:
         for mask in self._expected_masks[self._kind]:
