@@ -37,7 +37,7 @@ PRICED_BACKLOG_S = 2.0
 PRICE_SMOOTHING_S = 10.0
 MIRROR_MEMORY_SHARE = 0.9
 """Mirrors leave the rest of the KV memory to new members and to prefill."""
-MIRROR_IDLE_SHARE = 0.8
+MIRROR_IDLE_SHARE = 0.7
 """A lane may take a mirror's board at any time, so prefill prefers others."""
 
 
@@ -279,7 +279,9 @@ class BandScheduler:
         idle_shares = np.where(self._pinned_rows > 0, MIRROR_IDLE_SHARE, 1.0)
         for band in self._bands:
             for lane in band.lanes:
-                share = MIRROR_IDLE_SHARE * (1 - len(lane.list_decoding_streams()) / self._ring_count)
+                # The streams that do not decode yet will soon, so they count as one in two.
+                seat_count = (len(lane.list_decoding_streams()) + len(lane.streams)) / 2
+                share = MIRROR_IDLE_SHARE * (1 - seat_count / self._ring_count) ** 2
                 for group in lane.message.groups if lane.message else ():
                     for member in group:
                         idle_shares[member] = share

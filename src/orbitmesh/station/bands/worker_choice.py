@@ -16,7 +16,7 @@ REACH_S = 0.03
 """A worker this much further from the previous one costs as much as one that takes twice the time."""
 SHORT_LOAD = 48
 """Fewer positions than this spend most of their time filling the pipeline, so they prefer near workers."""
-ORIGIN_WEIGHT = 0.4
+ORIGIN_WEIGHT = 0.25
 """The weight of the distance from the lane, over which each row travels once, in frames of many rows."""
 MIN_IDLE_SHARE = 0.02
 """What a board that decodes all the time still gives to prefill."""
@@ -34,14 +34,16 @@ class WorkerChooser:
         self._idle_shares = np.where(
             view.get_usable(), np.maximum(idle_shares, MIN_IDLE_SHARE), MIN_IDLE_SHARE**3
         )
-        self._jobs = list(jobs)
+        self._backlogs = np.zeros(view.satellite_count)
+        """In positions of one layer."""
+        for workers, position_count in jobs:
+            np.add.at(self._backlogs, np.array(workers)[:, ::2].ravel(), position_count / len(workers))
 
     def choose_workers(self, position_count: int, origin: int) -> Workers:
         """origin is near the satellites to which the rows will go."""
         pipeline_count = min(1 + position_count // POSITIONS_PER_PIPELINE, MAX_PIPELINE_COUNT)
         pipelines: list[list[int]] = [[] for _ in range(pipeline_count)]
         load, origin_delays = position_count / pipeline_count, self._view.get_route_delays(origin)
-        self._count_backlogs(load)
         for layer, ring in enumerate(self._rings):
             is_first = self._rings[max(layer - 1, 0) : layer] != (ring,)
             is_last = self._rings[layer + 1 : layer + 2] != (ring,)
@@ -58,8 +60,7 @@ class WorkerChooser:
                 workers += [first, second]
                 if workers is pipelines[0] and pipeline_count > 1:
                     pulls = self._view.get_route_delays(second)
-        self._jobs.append((tuple(map(tuple, pipelines)), position_count))
-        return self._jobs[-1][0]
+        return tuple(map(tuple, pipelines))
 
     def replace_workers(self, workers: Workers, position_count: int) -> Workers:
         """Replace each worker that is lost, or that a full lane has taken, by one with the same blocks."""
@@ -68,19 +69,10 @@ class WorkerChooser:
             if self._idle_shares[worker] <= MIN_IDLE_SHARE:
                 quarters = set(self._view.missing_quarters.ravel().tolist()) - {self._get_quarter(worker)}
                 ring, load = self._view.coordinates[worker][1], position_count / len(workers)
-                self._count_backlogs(load)
                 candidate = self._choose_worker(ring, worker, min(quarters, default=None), load, 0.0)
                 if self._idle_shares[candidate] > self._idle_shares[worker]:
                     replacements[worker] = candidate
         return tuple(tuple(replacements.get(worker, worker) for worker in pipeline) for pipeline in workers)
-
-    def _count_backlogs(self, load: float) -> None:
-        """Count the positions of one layer by which each board delays a prompt. Longer prompts yield."""
-        self._backlogs = np.zeros(self._view.satellite_count)
-        for workers, position_count in self._jobs:
-            np.add.at(
-                self._backlogs, np.array(workers)[:, ::2].ravel(), min(position_count / len(workers), load)
-            )
 
     def _get_quarter(self, satellite: int) -> int:
         return int(self._view.missing_quarters[self._view.coordinates[satellite]])
