@@ -56,7 +56,7 @@ class PrefillPlan(msgspec.Struct, frozen=True, array_like=True, gc=False):
     workers: Workers
     chunk_size: int
     deadline: float
-    """Boards serve the earliest deadline first."""
+    """A prompt yields a board to those with earlier deadlines."""
 
 
 class HoldRows(LazyMessage):

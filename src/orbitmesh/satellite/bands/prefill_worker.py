@@ -5,6 +5,7 @@ and the quarters of the experts that it holds. Its second worker adds the missin
 next layer's first. With several pipelines, the workers of a layer exchange their rows before they attend.
 """
 
+import math
 from collections import deque
 from dataclasses import dataclass, field
 from functools import partial
@@ -37,6 +38,10 @@ REPORTING_LAYER_COUNT: Final = 8
 FETCH_DELAY_S: Final = 0.5
 """A chunk that has waited this long for earlier rows, with no work before it, fetches them."""
 MAX_EARLY_MESSAGE_COUNT: Final = 1024
+MAX_YIELD_S: Final = 1.0
+YIELD_SCALE_S: Final = 10.0
+"""Operations run in the order of their submission, except that one yields to later ones for up to MAX_YIELD_S
+if its prompt's deadline is far. With deadlines alone, a prompt could make no progress behind older ones."""
 _POSITION_PRIORITY: Final = 1e-6
 
 
@@ -249,7 +254,9 @@ class PrefillWorker:
                 duration_s, new_layer = duration_s + self._make_rows(run, result, layer), layer
                 if has_peers:
                     break
-        priority = run.plan.deadline + chunk.position * _POSITION_PRIORITY
+        now = self._environment.now
+        yield_s = MAX_YIELD_S * math.tanh(max(run.plan.deadline - now, 0.0) / YIELD_SCALE_S)
+        priority = now + yield_s + chunk.position * _POSITION_PRIORITY
         work = (duration_s * self._context.scenario.board.gflops * 1e9, 0.0)
         chunk.operation = self._environment.run_operation(
             work, priority, self._finish_tasks, run, chunk, result, new_layer

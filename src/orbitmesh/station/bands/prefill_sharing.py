@@ -14,7 +14,7 @@ MAX_KEY_BACKLOG_S = MAX_BACKLOG_S / 4
 
 
 class PrefillQueue:
-    """The unfinished jobs of all stations. Boards serve the earliest deadline first."""
+    """The unfinished jobs of all stations. Boards prefer earlier deadlines."""
 
     def __init__(self, jobs: Iterable[tuple[StreamRequirements, float]], context_limit: int) -> None:
         """jobs has the deadline of each stream that has workers."""
