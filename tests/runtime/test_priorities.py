@@ -6,13 +6,13 @@ import numpy as np
 import pytest
 
 from orbitmesh.runtime.lateness import BIN_COUNT
-from orbitmesh.runtime.priorities import SatellitePriority
+from orbitmesh.runtime.priorities import RECOVERY_INTERVAL_COUNT, SatellitePriority
 
-PUNCTUAL_BIN, LATE_BIN = 10, 200
+PUNCTUAL_BIN, LATE_BIN, SATURATED_BIN = 10, 140, 200  # 0.03, 22 and 300 ms.
 
 
 @pytest.mark.parametrize(("is_privileged", "final_niceness"), [(True, 3), (False, 15)])
-def test_satellites_yield_only_to_sustained_saturation(monkeypatch, is_privileged, final_niceness):
+def test_satellites_yield_until_the_host_has_recovered(monkeypatch, is_privileged, final_niceness):
     niceness = {1: 3, 2: 3}
 
     def set_priority(_, pid, value):
@@ -27,14 +27,15 @@ def test_satellites_yield_only_to_sustained_saturation(monkeypatch, is_privilege
     histogram = np.zeros(BIN_COUNT, np.int64)
     priority = SatellitePriority(histogram.copy())
 
-    def run_intervals(*late_percentages):
-        for percentage in late_percentages:
-            histogram[[LATE_BIN, PUNCTUAL_BIN]] += percentage, 100 - percentage
+    def run_intervals(*tail_bins):
+        for tail_bin in tail_bins:
+            histogram[PUNCTUAL_BIN] += 95
+            histogram[tail_bin] += 5
             priority.update_niceness(histogram.copy(), [99, 1, 2])
         return list(niceness.values())
 
-    assert run_intervals(100, 0, 40, 40, 40, 100) == [3, 3]
-    assert run_intervals(60) == [15, 15]
+    assert run_intervals(PUNCTUAL_BIN, LATE_BIN, LATE_BIN) == [3, 3]
+    assert run_intervals(SATURATED_BIN) == [15, 15]
     niceness[1] = 3  # A restarted satellite.
-    assert run_intervals(0) == [15, 15]
-    assert run_intervals(0) == [final_niceness] * 2
+    assert run_intervals(LATE_BIN, *[PUNCTUAL_BIN] * (RECOVERY_INTERVAL_COUNT - 1)) == [15, 15]
+    assert run_intervals(PUNCTUAL_BIN) == [final_niceness] * 2

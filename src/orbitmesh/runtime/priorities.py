@@ -13,8 +13,10 @@ from orbitmesh.protocol.environment import MAX_LATENESS_S
 from orbitmesh.runtime.lateness import Histogram, get_percentile_ms
 
 SATURATED_NICENESS_INCREMENT = 12
-WINDOW_INTERVAL_COUNT = 2
-"""The host is saturated if its median event was over MAX_LATENESS_S late in each of this many intervals."""
+SATURATED_LATENESS_S = 4 * MAX_LATENESS_S
+"""The host is saturated from an interval with this p99 lateness. A new snapshot can saturate it briefly."""
+RECOVERY_INTERVAL_COUNT = 15
+"""Saturation ends after this many intervals with a p99 within MAX_LATENESS_S, which is over one snapshot."""
 
 
 class SatellitePriority:
@@ -24,20 +26,20 @@ class SatellitePriority:
         """histogram is the host's cumulative lateness."""
         self._base_niceness = os.getpriority(os.PRIO_PROCESS, 0)
         self._histogram = histogram
-        self._were_intervals_late = deque([False], maxlen=WINDOW_INTERVAL_COUNT)
+        self._recent_lateness_s: deque[float] = deque(maxlen=RECOVERY_INTERVAL_COUNT)
         self._is_lowered = False
 
     def update_niceness(self, histogram: Histogram, pids: Collection[int]) -> None:
         """End an interval, and set the niceness of pids, which may include restarted satellites."""
-        median_ms = get_percentile_ms(histogram - self._histogram, 0.5)
+        lateness_s = get_percentile_ms(histogram - self._histogram, 0.99) / 1000
         self._histogram = histogram
-        self._were_intervals_late.append(median_ms > 1000 * MAX_LATENESS_S)
-        if self._is_lowered and not any(self._were_intervals_late):
+        self._recent_lateness_s.append(lateness_s)
+        if self._is_lowered and max(self._recent_lateness_s) <= MAX_LATENESS_S:
             # Without CAP_SYS_NICE or a sufficient RLIMIT_NICE, the priority stays low.
             with contextlib.suppress(PermissionError):
                 set_niceness(pids, self._base_niceness)
                 self._is_lowered = False
-        if self._is_lowered or all(self._were_intervals_late):
+        if self._is_lowered or lateness_s > SATURATED_LATENESS_S:
             self._is_lowered = True
             set_niceness(pids, self._base_niceness + SATURATED_NICENESS_INCREMENT)
 

@@ -374,6 +374,7 @@ class Decoder:
             if current.ring:
                 self._drop_pass(run)
             return
+        self._output.send_report(run)
         step, state, trace = current.get_restart_point()
         handoff = replace(
             current.handoff,
@@ -523,6 +524,7 @@ class Decoder:
     def _request_shares(self, run: DecodeRun) -> None:
         current = run.current
         assert current is not None
+        self._output.send_report(run)
         request = ShareRequest(replace(current.handoff, priority=run.priority), current.step)
         for member in current.list_adjacent_members():
             self._network.send(member, request)

@@ -36,6 +36,8 @@ class DecodeRun:
         self.candidate: HeadCandidate | None = None
         self.candidate_receivers: list[int] = []
         """The members that joined during the head, to which the last ring sends no candidate."""
+        self.unsent_report: TokenReport | None = None
+        """The last token, which the group's first member reports unless it has missed it."""
         self.next_handoff: GroupHandoff | None = None
         """The pass that starts as soon as end_position allows."""
 
@@ -146,12 +148,12 @@ class PassOutput:
         if candidate.logit > logit:
             token_id = candidate.token_id
         position = current.position + 1
+        digest = self._context.kernels.get_state_digest(current.memory.get_state_array())
+        trace = None if current.trace is None else (*current.trace, *candidate.trace)
+        token = Token(position, token_id, current.epoch, digest, trace)
+        run.unsent_report = TokenReport(current.run_id, token, (), self._environment.lateness_s)
         if self._node_id == current.group[0]:
-            digest = self._context.kernels.get_state_digest(current.memory.get_state_array())
-            trace = None if current.trace is None else (*current.trace, *candidate.trace)
-            token = Token(position, token_id, current.epoch, digest, trace)
-            report = TokenReport(current.run_id, token, (), self._environment.lateness_s)
-            self._network.send(run.held.station, report, is_repeated=True)
+            self.send_report(run)
         if request.ignore_eos or token_id not in self._context.model.eos_token_ids:
             trace_entries: list[TraceEntry] | None = [] if request.return_trace else None
             run.next_handoff = GroupHandoff(
@@ -166,6 +168,11 @@ class PassOutput:
                 trace_entries,
             )
         return True
+
+    def send_report(self, run: DecodeRun) -> None:
+        if run.unsent_report is not None:
+            self._network.send(run.held.station, run.unsent_report, is_repeated=True)
+        run.unsent_report = None
 
     def take_next_pass(self, run: DecodeRun) -> GroupHandoff | None:
         """Return the next pass if the station permits it, and announce it if its lane or epoch is new.

@@ -39,9 +39,9 @@ FETCH_DELAY_S: Final = 0.5
 """A chunk that has waited this long for earlier rows, with no work before it, fetches them."""
 MAX_EARLY_MESSAGE_COUNT: Final = 1024
 MAX_YIELD_S: Final = 1.0
-YIELD_SCALE_S: Final = 10.0
+YIELD_SCALE_S: Final = 4.0
 """Operations run in the order of their submission, except that one yields to later ones for up to MAX_YIELD_S
-if its prompt's deadline is far. With deadlines alone, a prompt could make no progress behind older ones."""
+if its prompt arrived with a far deadline. By deadline alone, a prompt could starve behind older ones."""
 _POSITION_PRIORITY: Final = 1e-6
 
 
@@ -61,6 +61,7 @@ class Chunk:
 class PrefillRun:
     held: HeldRun
     plan: PrefillPlan
+    yield_s: float
     chunks: list[Chunk] = field(default_factory=list)
     seen_tasks: set[tuple[int, int]] = field(default_factory=set)
     """The (position, task) of each chunk that has arrived."""
@@ -110,7 +111,8 @@ class PrefillWorker:
         plan = held.request.prefill
         if plan is None:
             return
-        run = self._runs.setdefault(held.run_id, PrefillRun(held, plan))
+        yield_s = MAX_YIELD_S * math.tanh(max(plan.deadline - self._environment.now, 0.0) / YIELD_SCALE_S)
+        run = self._runs.setdefault(held.run_id, PrefillRun(held, plan, yield_s))
         run.plan = plan
         for chunk in list(run.chunks):
             if run.get_worker(chunk.pipeline, chunk.task) != self._node_id:
@@ -254,9 +256,7 @@ class PrefillWorker:
                 duration_s, new_layer = duration_s + self._make_rows(run, result, layer), layer
                 if has_peers:
                     break
-        now = self._environment.now
-        yield_s = MAX_YIELD_S * math.tanh(max(run.plan.deadline - now, 0.0) / YIELD_SCALE_S)
-        priority = now + yield_s + chunk.position * _POSITION_PRIORITY
+        priority = self._environment.now + run.yield_s + chunk.position * _POSITION_PRIORITY
         work = (duration_s * self._context.scenario.board.gflops * 1e9, 0.0)
         chunk.operation = self._environment.run_operation(
             work, priority, self._finish_tasks, run, chunk, result, new_layer

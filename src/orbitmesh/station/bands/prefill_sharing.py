@@ -7,9 +7,9 @@ from orbitmesh.protocol.band_messages import StreamRequirements
 
 DEADLINE_PER_POSITION_S = 0.02
 """A prompt's deadline is later by this for each position, so that short ones go first and none starves."""
-MAX_BACKLOG_S = 15.0
+MAX_BACKLOG_S = 30.0
 """No seat is offered while the idle boards need longer than this for the admitted prompts."""
-MAX_KEY_BACKLOG_S = MAX_BACKLOG_S / 4
+MAX_KEY_BACKLOG_S = MAX_BACKLOG_S / 8
 """A key's backlog beyond this costs only its own prompts their seats."""
 
 

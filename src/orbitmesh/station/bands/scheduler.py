@@ -32,7 +32,7 @@ COPY_COST_PER_ROW_S = 0.012
 """The cost of copying one position's rows over one second of route delay."""
 MOVE_GAIN = 12.0
 """A stream moves to another lane, which costs it one long gap, only to save this cost."""
-PRICED_BACKLOG_S = 2.0
+PRICED_BACKLOG_S = 0.5
 """The prefill backlog at which an idle board costs service.spare_price."""
 PRICE_SMOOTHING_S = 10.0
 MIRROR_MEMORY_SHARE = 0.9
