@@ -27,6 +27,8 @@ BANDS = (
 )
 SLICED_BANDS = (*BANDS, "board.weight_memory_mb=620")
 """With a model of 4 layers, each satellite then lacks a quarter of every expert."""
+PAIR_PRICE = 1e12
+"""A service.spare_price at which the backlog of one short prompt keeps all groups at two members."""
 IDLE_KEYS = (
     "run_count",
     "pass_count",

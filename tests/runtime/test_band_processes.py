@@ -1,0 +1,54 @@
+"""Bands on real processes, whose satellites run the steps of untraced passes in the compiled loop."""
+
+from concurrent.futures import ThreadPoolExecutor
+
+import httpx
+import pytest
+
+from orbitmesh.model.reference import ReferenceDecoder
+from orbitmesh.satellite.bands.decoder import ACTIVATION_SAMPLE_INTERVAL
+from tests.support.cluster import REQUEST_TIMEOUT_S, start_cluster, wait_until
+from tests.support.mesh_client import create_token_ids
+from tests.support.mesh_cluster import PAIR_PRICE, SLICED_BANDS
+
+PROMPT_LENGTH = 10
+TOKEN_COUNT = 50
+STREAM_COUNT = 4
+
+
+def request_tokens(station_url, prompt):
+    body = {"prompt": prompt, "max_tokens": TOKEN_COUNT, "ignore_eos": True, "return_token_ids": True}
+    response = httpx.post(f"{station_url}/v1/completions", json=body, timeout=REQUEST_TIMEOUT_S)
+    completion = response.raise_for_status().json()
+    return completion["choices"][0]["token_ids"], completion["state_digests"]
+
+
+def count_fewest_activations(cluster):
+    """Return the lowest count of activations in any layer."""
+    leaders = [node for node in cluster.get_status()["nodes"] if node.get("leader")]
+    return min((sum(counts) for node in leaders for counts in node["details"]["activations"]), default=0)
+
+
+@pytest.mark.parametrize(("spare_price", "group_size"), [(PAIR_PRICE, 2), (0, 3)])
+def test_groups_give_the_reference_tokens(
+    tmp_path, tiny_model, tiny_model_directory, spare_price, group_size
+):
+    prompts = [list(create_token_ids(PROMPT_LENGTH, seed)) for seed in range(STREAM_COUNT)]
+    group_sizes = set()
+    arguments = [f"--set={setting}" for setting in (*SLICED_BANDS, f"service.spare_price={spare_price}")]
+    with start_cluster(tmp_path, tiny_model_directory, *arguments) as cluster, ThreadPoolExecutor() as pool:
+        results = [pool.submit(request_tokens, cluster.station_urls[0], prompt) for prompt in prompts]
+
+        def record_group_sizes():
+            group_sizes.update(len(group) for lane in cluster.get_status()["band_lanes"] for group in lane)
+            return all(result.done() for result in results)
+
+        wait_until(record_group_sizes, 2 * REQUEST_TIMEOUT_S, 0.2)
+        decoder = ReferenceDecoder(tiny_model)
+        assert [result.result() for result in results] == [
+            tuple(decoder.decode(prompt, TOKEN_COUNT, True)) for prompt in prompts
+        ]
+        assert group_size in group_sizes
+        sample_count = STREAM_COUNT * (TOKEN_COUNT // ACTIVATION_SAMPLE_INTERVAL)
+        # Each sample counts two experts. A step loan would count none.
+        wait_until(lambda: count_fewest_activations(cluster) >= sample_count, interval_s=0.5)
