@@ -40,6 +40,9 @@ On commit 63d45a5, compiled, 304 seeds ran from seed 0 on, and all passed. The g
 | Two kills | A new holder waited 1 s for each dead source: 2.1 s | `Placement.lost_holders`, which restarts those copies |
 | Lost plane | The scheduler measured routes through dead satellites, and chose workers and lanes across the cut | Routes avoid silent satellites, and an unreachable seat costs the most |
 | Slow links | A copy goes layer by layer, and reported the minimum over its layers, so it showed no progress | It reports the sum |
+| Link in a group of three | The member that reports tokens still waited for its candidate when the hub's next pass replaced its own. The report was lost, and the station restarted the run: 0.69 s | It reports the token with which that pass starts |
+| Two kills, groups of three | The scheduler had no group without the dead hub at 0.55 s, and the station waited for its stall timeout until 0.82 s: 2.04 s | Such a placement leaves the run one more token time |
+| Two kills, groups of three | After a partial reply, a copy asked a dead holder before one that had replied in this run, and waited 1 s: 2.18 s | Holders that have replied come first |
 
 ## What was tried and dropped
 
@@ -47,6 +50,8 @@ On commit 63d45a5, compiled, 304 seeds ran from seed 0 on, and all passed. The g
   per route version, and a restarted mirror was still never noticed. One message for both cases replaced it.
 - Treating a holder that the placement no longer names as dead. When a lane moves, its live holders leave the
   placement together with the dead ones, so that says nothing. The scheduler now names them.
+- Restarting at once when the scheduler's groups include a lost holder. The members had already slid to a pair that
+  the placement no longer named, and their token was 50 ms away.
 - Timing a failed pair link at the client. The report's route used the same link, and its detour of 88 ms on `small`
   hid the slide. The test times tokens where they are chosen.
 
@@ -64,7 +69,7 @@ On commit 63d45a5, compiled, 304 seeds ran from seed 0 on, and all passed. The g
   ends streams with `generation_stalled` on bands, and passes at 100 Mbit/s. Sending decode mirrors as bulk
   traffic, as the lanes do, did not cure 10 Mbit/s, and left a gap of 3.5 s at 30, so it was not kept. The planner would
   have chosen bands on `lumara` at both rates. It now takes lanes where a token's rows need a tenth of its time on a link.
-- Four directed cases passed on 63d45a5 and fail on 0232414, after the new board price and the compiled step loop.
-  Both two-kill cases have a gap of 2.04 to 2.09 s, and a failed link in the last ring has one of 0.69 s. The cause
-  is not known. A trace of a similar cut showed a smaller cost: a link that fails during the last ring's head leaves
-  one member of the first ring without its candidate for a timeout, about 55 ms. The 22 seeds run on 0232414 passed.
+- A link that fails during the last ring's head leaves one member of the first ring without its candidate for a
+  timeout, about 55 ms.
+- A lane at a band's edge has three holders per ring, so the loss of the hub leaves it no pair. Its three new members
+  then each copy all rows over the same long route: 0.8 s for 456 positions. The two-kill test has little margin there.

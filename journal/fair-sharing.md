@@ -64,3 +64,9 @@ Closing the newest socket at the limit punishes the client who comes next. Now t
 is closed, and never one with an authenticated request. Requests and buffers cannot be taken back, so they use a dynamic
 threshold, as in shared-memory switches: a key may grow while it holds less than remains free. That needs no list of active
 keys. The total was doubled, so that one key keeps its 2,048 requests.
+
+## Replays of traced responses
+
+A replay without streaming counted 130 bytes per decoded trace entry, and the body has about 65. A response that
+filled more than half of its key's share was served live, and refused on every later GET. Each page's traces are now
+encoded on the worker thread before the next page is read, so a replay needs its body's size and one decoded page.

@@ -10,9 +10,10 @@ from orbitmesh.protocol.band_messages import PrefillChunk, StationRequirements
 from orbitmesh.protocol.data_messages import TokenReport
 from orbitmesh.station.bands.lane_holders import LaneHolders
 from tests.support.mesh_client import create_token_ids, filter_messages, open_stream
-from tests.support.mesh_cluster import BANDS, SLICED_BANDS, start_mesh
+from tests.support.mesh_cluster import BANDS, PAIR_PRICE, SLICED_BANDS, start_mesh
 
 PLANE_SIZE = 8
+SPARE_PRICES = (0, 1000, PAIR_PRICE)
 
 
 def start_stream(checkpoint, *overrides, prompt_length=10, max_tokens=60):
@@ -31,7 +32,7 @@ def list_holders(cluster):
     return [node for node, status in statuses.items() if status["kv_bytes"] or status["kv_cache_bytes"]]
 
 
-@pytest.mark.parametrize("spare_price", [0, 1000])
+@pytest.mark.parametrize("spare_price", SPARE_PRICES)
 @pytest.mark.parametrize("ring", [0, 1])
 def test_failed_pair_link_costs_one_token_little(tiny_model, monkeypatch, ring, spare_price):
     """Tokens are timed where they are chosen, because the route to the station may use that link too."""
@@ -55,7 +56,7 @@ def test_failed_pair_link_costs_one_token_little(tiny_model, monkeypatch, ring, 
     assert not cluster.sum_statuses("restart_total", cluster.nodes.stations)
 
 
-@pytest.mark.parametrize("spare_price", [0, 1000])
+@pytest.mark.parametrize("spare_price", SPARE_PRICES)
 def test_two_killed_satellites_cause_no_refusal_and_no_long_gap(tiny_model, spare_price):
     """Each round kills two other members of the lane, at another phase of a token."""
     cluster, stream = start_stream(tiny_model, f"service.spare_price={spare_price}", max_tokens=700)

@@ -139,6 +139,11 @@ class BandGeneration(GenerationBase):
             self._listener.handle_admitted()
             if not self.is_stopped:
                 self._open_lane()
+        elif self.phase is Phase.DECODING and any(
+            member in placement.lost_holders for group in placement.lane.groups for member in group
+        ):
+            # The scheduler has no group without that member.
+            self._stalls.expect_repaired_token(self._environment.now, self._get_token_time())
         self._advance_phase()
 
     @fail_on_exception

@@ -143,7 +143,11 @@ class LaneHolders:
                 sources[satellite] = RowSource(self._stream_id, counts[peers[0]], holders)
             elif outside:
                 if peers and outside.stream_id == self._stream_id:
-                    outside.holders = {layer: (peers[0], *keys) for layer, keys in outside.holders.items()}
+                    # Peers have replied in this run. The source's other holders may have failed.
+                    outside.holders = {
+                        layer: tuple(dict.fromkeys((*peers, *keys)))
+                        for layer, keys in outside.holders.items()
+                    }
                 sources[satellite] = outside
             elif min_count == 0 and not row_count:
                 sources[satellite] = RowSource(self._stream_id, 0, {})
