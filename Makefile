@@ -1,6 +1,6 @@
 PYTHON ?= python3
 BIN := .venv/bin
-PYTEST = $(BIN)/pytest --numprocesses $$(nproc) --maxprocesses 8
+PYTEST = $(BIN)/pytest --numprocesses $$(nproc) --maxprocesses 8 --dist worksteal
 # Installing compiles the modules that src/orbitmesh/native.py lists, if they have changed.
 INSTALL_INPUTS := pyproject.toml constraints.txt $(shell find src -name "*.py")
 export PATH := $(CURDIR)/$(BIN):$(PATH)
@@ -12,6 +12,7 @@ demo: .venv/installed
 
 # Unlike "auto", nproc counts only the cores that this process may use.
 test: lint system-packages
+	$(BIN)/python -m tests.support.fill_numba_cache
 	$(PYTEST)
 	ORBITMESH_INTERPRETED=0 $(PYTEST) tests/faults/test_seeds.py::test_promises_hold_under_random_faults
 
