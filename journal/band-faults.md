@@ -40,7 +40,7 @@ On commit 63d45a5, compiled, 304 seeds ran from seed 0 on, and all passed. The g
 | Two kills | A new holder waited 1 s for each dead source: 2.1 s | `Placement.lost_holders`, which restarts those copies |
 | Lost plane | The scheduler measured routes through dead satellites, and chose workers and lanes across the cut | Routes avoid silent satellites, and an unreachable seat costs the most |
 | Slow links | A copy goes layer by layer, and reported the minimum over its layers, so it showed no progress | It reports the sum |
-| Link in a group of three | The member that reports tokens still waited for its candidate when the hub's next pass replaced its own. The report was lost, and the station restarted the run: 0.69 s | It reports the token with which that pass starts |
+| Link in a group of three | The member that reports tokens still waited for its candidate when the hub's next pass replaced its own. The report was lost, and the station restarted the run: 0.69 s | Every member keeps the report, and sends it before it requests a share or regroups |
 | Two kills, groups of three | The scheduler had no group without the dead hub at 0.55 s, and the station waited for its stall timeout until 0.82 s: 2.04 s | Such a placement leaves the run one more token time |
 | Two kills, groups of three | After a partial reply, a copy asked a dead holder before one that had replied in this run, and waited 1 s: 2.18 s | Holders that have replied come first |
 
