@@ -49,7 +49,8 @@ at once, and a station that needs a third of a core gets an equal share with eac
 
 The launcher lowered the satellites' priority only after two seconds of median lateness ([host-transport.md](host-transport.md)), which a burst
 of 300 ms never causes. With the satellites at niceness 12, station and clients agreed: 810 and 812 ms, on a host that was busier with tests.
-The launcher now lowers them after one second with a p99 lateness over 48 ms, and restores them after 15 quiet seconds.
+The launcher now lowers them after one second with a p99 lateness over 12 ms, and restores them after 15 quiet seconds. I first tried 48 ms,
+to spare small hosts. It never fired in a run whose busiest station waited for a core 30% of the time (628 ms at the stations, 703 at the clients).
 
 ## What it costs
 

@@ -6,9 +6,9 @@ import numpy as np
 import pytest
 
 from orbitmesh.runtime.lateness import BIN_COUNT
-from orbitmesh.runtime.priorities import RECOVERY_INTERVAL_COUNT, SatellitePriority
+from orbitmesh.runtime.priorities import WINDOW_INTERVAL_COUNT, SatellitePriority
 
-PUNCTUAL_BIN, LATE_BIN, SATURATED_BIN = 10, 140, 200  # 0.03, 22 and 300 ms.
+PUNCTUAL_BIN, DELAYED_BIN, LATE_BIN = 10, 110, 140  # 0.03, 6 and 22 ms.
 
 
 @pytest.mark.parametrize(("is_privileged", "final_niceness"), [(True, 3), (False, 15)])
@@ -34,8 +34,8 @@ def test_satellites_yield_until_the_host_has_recovered(monkeypatch, is_privilege
             priority.update_niceness(histogram.copy(), [99, 1, 2])
         return list(niceness.values())
 
-    assert run_intervals(PUNCTUAL_BIN, LATE_BIN, LATE_BIN) == [3, 3]
-    assert run_intervals(SATURATED_BIN) == [15, 15]
+    assert run_intervals(PUNCTUAL_BIN, DELAYED_BIN, DELAYED_BIN) == [3, 3]
+    assert run_intervals(LATE_BIN) == [15, 15]
     niceness[1] = 3  # A restarted satellite.
-    assert run_intervals(LATE_BIN, *[PUNCTUAL_BIN] * (RECOVERY_INTERVAL_COUNT - 1)) == [15, 15]
+    assert run_intervals(LATE_BIN, *[PUNCTUAL_BIN] * (WINDOW_INTERVAL_COUNT - 1)) == [15, 15]
     assert run_intervals(PUNCTUAL_BIN) == [final_niceness] * 2

@@ -13,10 +13,9 @@ from orbitmesh.protocol.environment import MAX_LATENESS_S
 from orbitmesh.runtime.lateness import Histogram, get_percentile_ms
 
 SATURATED_NICENESS_INCREMENT = 12
-SATURATED_LATENESS_S = 4 * MAX_LATENESS_S
-"""The host is saturated from an interval with this p99 lateness. A new snapshot can saturate it briefly."""
-RECOVERY_INTERVAL_COUNT = 15
-"""Saturation ends after this many intervals with a p99 within MAX_LATENESS_S, which is over one snapshot."""
+WINDOW_INTERVAL_COUNT = 15
+"""The host is saturated if one of this many intervals had a p99 lateness over MAX_LATENESS_S. The window is
+longer than a snapshot, whose link changes can saturate a host for a fraction of a second."""
 
 
 class SatellitePriority:
@@ -26,20 +25,20 @@ class SatellitePriority:
         """histogram is the host's cumulative lateness."""
         self._base_niceness = os.getpriority(os.PRIO_PROCESS, 0)
         self._histogram = histogram
-        self._recent_lateness_s: deque[float] = deque(maxlen=RECOVERY_INTERVAL_COUNT)
+        self._were_intervals_late: deque[bool] = deque(maxlen=WINDOW_INTERVAL_COUNT)
         self._is_lowered = False
 
     def update_niceness(self, histogram: Histogram, pids: Collection[int]) -> None:
         """End an interval, and set the niceness of pids, which may include restarted satellites."""
         lateness_s = get_percentile_ms(histogram - self._histogram, 0.99) / 1000
         self._histogram = histogram
-        self._recent_lateness_s.append(lateness_s)
-        if self._is_lowered and max(self._recent_lateness_s) <= MAX_LATENESS_S:
+        self._were_intervals_late.append(lateness_s > MAX_LATENESS_S)
+        if self._is_lowered and not any(self._were_intervals_late):
             # Without CAP_SYS_NICE or a sufficient RLIMIT_NICE, the priority stays low.
             with contextlib.suppress(PermissionError):
                 set_niceness(pids, self._base_niceness)
                 self._is_lowered = False
-        if self._is_lowered or lateness_s > SATURATED_LATENESS_S:
+        if self._is_lowered or any(self._were_intervals_late):
             self._is_lowered = True
             set_niceness(pids, self._base_niceness + SATURATED_NICENESS_INCREMENT)
 
