@@ -162,15 +162,44 @@ def check_recovery(record: Record) -> Iterator[str]:
     """A standby controller takes over, nodes return after their faults, and committed epochs persist."""
     samples = [sample for sample in record.samples if sample.time_s < record.killed_s]
     leader_times_s = [record.started_s, *(sample.time_s for sample in samples if sample.leaders)]
-    for start_s, end_s in pairwise([*leader_times_s, record.killed_s]):
+    # A disk round stops every store member, so there is no lease, and members wait for each other.
+    outages = [(item.start_s, item.returned_s) for item in record.disk_rounds]
+    leader_times_s += [time_s for outage in outages for time_s in outage]
+    for start_s, end_s in pairwise([*sorted(leader_times_s), record.killed_s]):
+        if any(first_s <= start_s < last_s for first_s, last_s in outages):
+            continue
         if end_s - start_s > MAX_LEADERLESS_S:
             yield f"no controller led for {end_s - start_s:.0f} s from {start_s - record.started_s:.0f} s"
     for sample in samples:
         faults = [fault for fault in record.faults if sample.time_s < fault.end_s + MAX_RESTART_S]
-        if names := set(sample.stopped_nodes).difference(*(item.body.get("nodes", ()) for item in faults)):
+        names = set(sample.stopped_nodes)
+        if any(first_s <= sample.time_s < last_s + MAX_RESTART_S for first_s, last_s in outages):
+            names = {name for name in names if not name.startswith("store")}
+        if names := names.difference(*(item.body.get("nodes", ()) for item in faults)):
             yield f"{sorted(names)} did not run at {sample.time_s - record.started_s:.0f} s"
     if record.samples[-1].epoch < samples[-1].epoch:
         yield f"the epoch fell from {samples[-1].epoch} to {record.samples[-1].epoch} in the restart"
+
+
+def check_disk_recovery(record: Record) -> Iterator[str]:
+    """Service returns without an operator once a current store disk is present."""
+    for disk_round in record.disk_rounds:
+        if disk_round.recovered_s is None:
+            yield f"service did not return after {disk_round.disks}"
+
+
+def check_stale_store(record: Record) -> Iterator[str]:
+    """A store without any current disk serves nothing, and a launcher does not become ready with it."""
+    if record.has_started_stale:
+        yield "the launcher became ready with old store disks"
+    for disk_round in (item for item in record.disk_rounds if item.is_store_stale):
+        if set(disk_round.stale_health_statuses) != {503}:
+            yield f"GET /health returned {disk_round.stale_health_statuses} with {disk_round.disks}"
+        for stream, connection in record.iterate_connections():
+            if connection.opened_s > disk_round.stopped_s and any(
+                token.time_s < disk_round.restored_s for token in connection.tokens
+            ):
+                yield f"{_describe(record, stream, connection)} received a token with {disk_round.disks}"
 
 
 def check_process_exit(record: Record) -> Iterator[str]:
@@ -193,6 +222,8 @@ CHECKS: list[Check] = [
     check_deletion,
     check_continuation,
     check_recovery,
+    check_disk_recovery,
+    check_stale_store,
     check_process_exit,
 ]
 

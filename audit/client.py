@@ -88,6 +88,18 @@ class Client:
             connection.ended_s = time.monotonic()
         return connection
 
+    async def list_health_statuses(self) -> list[int]:
+        """Return the status of each station's GET /health, or 0 without a response."""
+
+        async def get_status(url: str) -> int:
+            try:
+                async with asyncio.timeout(SILENCE_TIMEOUT_S), self._session.get(f"{url}/health") as response:
+                    return response.status
+            except (aiohttp.ClientError, OSError):
+                return 0
+
+        return await asyncio.gather(*map(get_status, self.station_urls))
+
     def _create_request(self, stream: Stream, connection: Connection) -> dict[str, Any]:
         url = self.station_urls[connection.station] + stream.path
         post = {"method": "POST", "url": url, "headers": {"Idempotency-Key": stream.key}}

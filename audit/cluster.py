@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+import os
 import signal
 import sys
 import time
@@ -26,19 +27,30 @@ class Cluster:
         self._session = session
         self._log_path = directory / "cluster.log"
         self._admin_url = f"http://127.0.0.1:{admin_port}"
-        self._arguments = [*arguments, f"--admin-port={admin_port}", f"--state-directory={directory}/state"]
+        self.state_directory = directory / "state"
+        self._arguments = [
+            *arguments,
+            f"--admin-port={admin_port}",
+            f"--state-directory={self.state_directory}",
+        ]
         self._launcher: asyncio.subprocess.Process | None = None
 
-    async def start_launcher(self) -> None:
+    async def start_launcher(self, source_directory: Path | None = None) -> None:
+        """source_directory holds the orbitmesh package of another release."""
+        environment = dict(os.environ)
+        if source_directory:
+            paths = [str(source_directory), environment.get("PYTHONPATH")]
+            environment["PYTHONPATH"] = os.pathsep.join(filter(None, paths))
         with self._log_path.open("ab") as log:
             self._launcher = await asyncio.create_subprocess_exec(
-                *COMMAND, "up", *self._arguments, stdout=asyncio.subprocess.PIPE, stderr=log
+                *COMMAND, "up", *self._arguments, stdout=asyncio.subprocess.PIPE, stderr=log, env=environment
             )
         assert self._launcher.stdout
         async with asyncio.timeout(START_TIMEOUT_S):
             async for line in self._launcher.stdout:
                 if line.startswith(b"ready"):
                     return
+        await self._launcher.wait()
         raise RuntimeError(f"orbitmesh up exited before it was ready; see {self._log_path}")
 
     def list_processes(self) -> list[psutil.Process]:
@@ -54,7 +66,7 @@ class Cluster:
         deadline_s = time.monotonic() + EXIT_TIMEOUT_S
         while processes and time.monotonic() < deadline_s:
             await asyncio.sleep(0.2)
-            processes = [process for process in processes if _is_alive(process)]
+            processes = [process for process in processes if is_process_alive(process.pid)]
         for process in processes:
             with suppress(psutil.NoSuchProcess):
                 process.kill()
@@ -86,8 +98,8 @@ async def add_reference_output(model_directory: str, streams: list[Stream]) -> N
         stream.expected = list(zip(reply["token_ids"], reply["state_digests"], strict=True))
 
 
-def _is_alive(process: psutil.Process) -> bool:
+def is_process_alive(pid: int) -> bool:
     try:
-        return process.is_running() and process.status() != psutil.STATUS_ZOMBIE
+        return psutil.Process(pid).status() != psutil.STATUS_ZOMBIE
     except psutil.NoSuchProcess:
         return False

@@ -80,7 +80,7 @@ class ScheduledFault(NamedTuple):
     duration_s: float
 
 
-LOAD_DURATION_S = 180.0
+LOAD_DURATION_S = 178.0
 SCHEDULE = [
     # A satellite counts as failed after 45 s, so the first fault causes migrations and new epochs.
     ScheduledFault(20, "wipe", TargetChooser.choose_satellites, 80),
@@ -100,8 +100,6 @@ SCHEDULE = [
     ScheduledFault(130, "pause", TargetChooser.choose_station, 12),
     ScheduledFault(144, "pause", TargetChooser.choose_store_member, 8),
     ScheduledFault(154, "isolate", TargetChooser.choose_station, 12),
-    # The launcher is killed during this fault, so a token that was sent before it was saved is lost.
-    ScheduledFault(LOAD_DURATION_S - 2, "pause", TargetChooser.choose_store_quorum, 30),
 ]
 
 
@@ -111,10 +109,21 @@ async def inject_fault(cluster: Cluster, name: str, body: dict[str, Any]) -> Fau
     return Fault(name, start_s, start_s + body["duration_s"], body)
 
 
+async def pause_store_quorum(cluster: Cluster, record: Record, random: Random) -> None:
+    """The launcher is killed during this fault, so a token that was sent before it was saved is lost."""
+    chooser = TargetChooser(await cluster.call_admin("/status"), record, random)
+    body = {"action": "pause", "duration_s": 30, **chooser.choose_store_quorum()}
+    record.faults.append(await inject_fault(cluster, "pause store_quorum", body))
+    await asyncio.sleep(2)
+
+
 async def run_schedule(cluster: Cluster, record: Record, random: Random) -> None:
     for time_s, action, choose_targets, duration_s in SCHEDULE:
         await asyncio.sleep(record.started_s + time_s - time.monotonic())
-        targets = choose_targets(TargetChooser(await cluster.call_admin("/status"), record, random))
+        chooser = TargetChooser(await cluster.call_admin("/status"), record, random)
+        targets = choose_targets(chooser)
+        if action == "wipe" and targets["nodes"] == [node["name"] for node in chooser.list_nodes("store")]:
+            action = "kill"  # The admin API refuses to wipe the embedded store. audit/disks.py erases it.
         name = f"{action} {choose_targets.__name__.removeprefix('choose_')}"
         body = {"action": action, "duration_s": duration_s, **targets}
         record.faults.append(await inject_fault(cluster, name, body))

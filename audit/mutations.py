@@ -1,12 +1,13 @@
 """Defects that are planted in a copy of a real record, to show that each check can fail on that record."""
 
+import math
 from collections.abc import Callable, Iterator
 from copy import copy
 
 import msgspec
 
 from audit import checks
-from audit.records import Connection, Record, Stream, Token
+from audit.records import Connection, DiskRound, Record, Stream, Token
 
 Mutation = Callable[[Record, Stream], None]
 """Modifies a record and its only stream."""
@@ -83,6 +84,20 @@ def add_surviving_process(record: Record, _stream: Stream) -> None:
     record.surviving_pids = [*record.surviving_pids, 0]
 
 
+def add_stale_round(**fields: object) -> Mutation:
+    """Add a round whose store is stale during the whole run if restored_s is math.inf."""
+
+    def mutate_rounds(record: Record, _stream: Stream) -> None:
+        disk_round = DiskRound(0.0, {}, True, stale_health_statuses=[503], recovered_s=0.0)
+        record.disk_rounds = [msgspec.structs.replace(disk_round, **fields)]
+
+    return mutate_rounds
+
+
+def start_stale_launcher(record: Record, _stream: Stream) -> None:
+    record.has_started_stale = True
+
+
 ERROR = {"message": "m", "type": "t", "code": "overloaded"}
 MUTATIONS: list[tuple[checks.Check, Selector, Mutation]] = [
     (checks.check_reference_output, is_plain, set_token(0, token_id=-1)),
@@ -115,6 +130,10 @@ MUTATIONS: list[tuple[checks.Check, Selector, Mutation]] = [
     (checks.check_continuation, is_continued, set_connection(-1, ending="disconnected", tokens=[])),
     (checks.check_recovery, is_plain, set_samples(leaders=[])),
     (checks.check_recovery, is_plain, set_samples(stopped_nodes=["sat-99-99"])),
+    (checks.check_disk_recovery, is_plain, add_stale_round(recovered_s=None)),
+    (checks.check_stale_store, is_plain, add_stale_round(stale_health_statuses=[503, 200])),
+    (checks.check_stale_store, is_plain, add_stale_round(restored_s=math.inf)),
+    (checks.check_stale_store, is_plain, start_stale_launcher),
     (checks.check_process_exit, is_plain, add_surviving_process),
 ]
 

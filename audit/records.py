@@ -13,6 +13,9 @@ Purpose = Literal["read", "replay", "continue", "conflict", "delete"]
 """read: during the load. replay: after the restart, without satellites. continue: after that, with them.
 conflict: a POST with the stream's Idempotency-Key and another body."""
 
+DiskState = Literal["current", "old", "empty", "wiped"]
+"""old: a copy from an earlier round. empty: the directories without their files. wiped: no directory."""
+
 REPLAY_WINDOW_S = 1.0
 """Tokens that arrive this soon after the headers of a resumed connection may be saved ones."""
 
@@ -81,6 +84,21 @@ class Fault(msgspec.Struct):
     body: dict[str, Any]
 
 
+class DiskRound(msgspec.Struct):
+    start_s: float
+    disks: dict[str, DiskState]
+    """By node, in the order of return."""
+    is_store_stale: bool
+    """Whether no store member kept its current disk from stopped_s to restored_s."""
+    stopped_s: float = 0.0
+    restored_s: float = 0.0
+    stale_health_statuses: list[int] = []
+    returned_s: float = 0.0
+    """When the last fault of the round ended."""
+    recovered_s: float | None = None
+    """When all nodes ran, all stations were healthy and a new token had arrived."""
+
+
 class Sample(msgspec.Struct):
     time_s: float
     leaders: list[str]
@@ -102,6 +120,9 @@ class Record(msgspec.Struct):
     faults: list[Fault] = []
     outage: Fault | None = None
     """The isolation of all satellites after the restart."""
+    disk_rounds: list[DiskRound] = []
+    has_started_stale: bool = False
+    """Whether a launcher became ready with an old disk on every store member."""
     samples: list[Sample] = []
     plans: list[dict[str, Any]] = []
     surviving_pids: list[int] = []

@@ -33,8 +33,12 @@ def collect_figures(record: Record) -> dict[str, object]:
         for start_s, end_s in pairwise([*(t.time_s for t in stream.list_new_tokens(item)), item.ended_s])
     ]
     stream_gaps_s = [max(_list_stream_gaps(stream), default=0.0) for stream in record.streams]
+    recovery_times_s = [item.recovered_s - item.returned_s for item in record.disk_rounds if item.recovered_s]
     return {
         "faults": len(record.faults),
+        "disk rounds": len(record.disk_rounds),
+        "disk rounds with a stale store": sum(item.is_store_stale for item in record.disk_rounds),
+        "longest recovery from a disk round, s": round(max(recovery_times_s, default=0), 1),
         "streams": len(record.streams),
         "acknowledged tokens": sum(stream.count_tokens("read") for stream in record.streams),
         "replayed tokens": sum(stream.count_tokens("replay") for stream in record.streams),

@@ -15,7 +15,8 @@ import aiohttp
 
 from audit.client import Client
 from audit.cluster import Cluster, add_reference_output
-from audit.faults import inject_fault, run_schedule
+from audit.disks import DiskSchedule
+from audit.faults import inject_fault, pause_store_quorum, run_schedule
 from audit.records import Record, Sample, Stream
 from audit.sessions import ORDINARY_TOKEN_IDS, Session, create_stream
 
@@ -41,12 +42,20 @@ async def run_in_background(jobs: Iterable[Job]) -> AsyncIterator[list[asyncio.T
 
 
 class AuditRun:
-    def __init__(self, session: aiohttp.ClientSession, cluster: Cluster, seed: int) -> None:
+    def __init__(
+        self, session: aiohttp.ClientSession, cluster: Cluster, seed: int, disk_round_count: int
+    ) -> None:
+        """With disk_round_count above 0, the rounds of audit/disks.py replace the fault schedule."""
         self.record = Record()
         self._client = Client(session, [])
         self._cluster = cluster
         self._seed = seed
         self._random = Random(seed)
+        self._disk_schedule = (
+            DiskSchedule(cluster, self._client, self.record, seed, disk_round_count)
+            if disk_round_count
+            else None
+        )
 
     async def run_phases(self, session_count: int) -> None:
         record, cluster = self.record, self._cluster
@@ -58,6 +67,8 @@ class AuditRun:
             record.satellites_per_plane = scenario["constellation"]["satellites_per_plane"]
             self._client.station_urls = status["station_urls"]
             await self._run_load(session_count)
+            if self._disk_schedule:
+                await self._disk_schedule.damage_stopped_cluster()
             await cluster.start_launcher()
             print(f"restarted in {time.monotonic() - record.killed_s:.0f} s", flush=True)
             satellites = [node["name"] for node in status["nodes"] if node["role"] == "satellite"]
@@ -72,12 +83,17 @@ class AuditRun:
     async def _run_load(self, session_count: int) -> None:
         record = self.record
         record.started_s = time.monotonic()
-        async with run_in_background(
-            Session(self._client, record.streams, index, self._seed).run_turns(RAMP_S * index / session_count)
-            for index in range(session_count)
-        ):
+        control, *sessions = (
+            Session(self._client, record.streams, index, self._seed) for index in range(-1, session_count)
+        )
+        jobs = [session.run_turns(RAMP_S * index / session_count) for index, session in enumerate(sessions)]
+        async with run_in_background([control.run_control_turns(), *jobs]):
             async with run_in_background([self._record_samples()]):
-                await run_schedule(self._cluster, record, self._random)
+                if self._disk_schedule:
+                    await self._disk_schedule.run_rounds()
+                else:
+                    await run_schedule(self._cluster, record, self._random)
+                await pause_store_quorum(self._cluster, record, self._random)
             await self._record_sample()
             record.killed_s = time.monotonic()
             record.surviving_pids += await self._cluster.stop_launcher(signal.SIGKILL)

@@ -43,6 +43,17 @@ class Session:
             previous = stream if has_room and self._random.random() < 0.5 else None
             await asyncio.sleep(self._draw_log_normal(8, 0.5, 30))
 
+    async def run_control_turns(self) -> None:
+        """Add the traced and the deleted stream that the mutations need, before the first fault."""
+        traced, deleted = (
+            create_stream(
+                f"control-{count}", count, True, prompt=self._random.choices(ORDINARY_TOKEN_IDS, k=4)
+            )
+            for count in (8, 500)
+        )
+        self._streams += [traced, deleted]
+        await asyncio.gather(self._read_plainly(traced), self._delete_early(deleted, 4))
+
     def _draw_log_normal(self, mean: float, sigma: float, maximum: int) -> int:
         return min(maximum, math.ceil(self._random.lognormvariate(math.log(mean) - sigma**2 / 2, sigma)))
 
@@ -75,8 +86,8 @@ class Session:
         await asyncio.gather(*(self._client.read_stream(stream, self._station + step) for step in (0, 1)))
         await self._client.send_request(stream, self._station + 2, "conflict")
 
-    async def _delete_early(self, stream: Stream) -> None:
-        count = self._random.randint(1, stream.body["max_tokens"])
+    async def _delete_early(self, stream: Stream, count: int = 0) -> None:
+        count = count or self._random.randint(1, stream.body["max_tokens"])
         async with asyncio.TaskGroup() as tasks:
             reader = tasks.create_task(self._read_plainly(stream))
             while stream.count_tokens("read") < count and not reader.done():
