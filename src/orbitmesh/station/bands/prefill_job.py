@@ -81,17 +81,27 @@ class PrefillJob:
                     receivers.update([old, new_workers[max(index - 1, 0)], *(row[index] for row in workers)])
                     self._replaced[index // 2] += [] if index % 2 else [old]
         self._plan = PrefillPlan(plan.version + 1, workers, plan.chunk_size, plan.deadline)
-        self._open_workers(source, receivers)
+        self._open_workers(source, receivers, plan.workers)
 
-    def _open_workers(self, source: RowSource | None, receivers: set[int] | None = None) -> None:
-        """Send the plan to receivers, or to all workers. Each copies the layers that are new to it."""
+    def _open_workers(
+        self, source: RowSource | None, receivers: set[int] | None = None, old_workers: Workers = ()
+    ) -> None:
+        """Send the plan to receivers, or to all workers. Each copies the layers that it gains."""
         layers = {satellite: list(holder.request.layers) for satellite, holder in self.run.holders.items()}
         new_layers: dict[int, list[int]] = defaultdict(list)
         for workers in self._plan.workers:
             for index, worker in enumerate(workers):
-                if index // 2 not in layers.setdefault(worker, []) and index % 2 == 0:
-                    layers[worker].append(index // 2)
-                    new_layers[worker].append(index // 2)
+                own, layer = layers.setdefault(worker, []), index // 2
+                if (
+                    index % 2
+                    or layer in new_layers[worker]
+                    or any(row[index] == worker for row in old_workers)
+                ):
+                    continue
+                # A worker that returns to a layer lacks the rows that its replacements made.
+                new_layers[worker].append(layer)
+                if layer not in own:
+                    own.append(layer)
         sources = {
             worker: (
                 tuple(own),

@@ -39,6 +39,8 @@ MIRROR_MEMORY_SHARE = 0.9
 """Mirrors leave the rest of the KV memory to new members and to prefill."""
 MIRROR_IDLE_SHARE = 0.7
 """A lane may take a mirror's board at any time, so prefill prefers others."""
+REBALANCE_GROWTH = 1.2
+"""All prompts get new workers once the usable boards exceed their lowest count since by this factor."""
 
 
 class BandScheduler:
@@ -69,6 +71,7 @@ class BandScheduler:
         self._stale_homes: set[int] = set()
         self._stale_groups: set[int] = set()
         self._next_band = 0
+        self._lowest_usable_count = self.view.satellite_count
         self._position_s = get_chunk_time(context.costs, 1)
         self._price_time = now
         self.free_seat_count = 0
@@ -297,14 +300,22 @@ class BandScheduler:
                 self._update_placement(stream)
         streams = [stream for stream in streams if stream.requirements.prefill_count]
         jobs = [(stream.workers, stream.requirements.prefill_count) for stream in streams if stream.workers]
-        chooser = WorkerChooser(self.view, self._plan, idle_shares, jobs)
+        usable_count = int(self.view.get_usable().sum())
+        is_rebalancing = usable_count > REBALANCE_GROWTH * self._lowest_usable_count
+        if is_rebalancing or usable_count < self._lowest_usable_count:
+            self._lowest_usable_count = usable_count
+        chooser = WorkerChooser(self.view, self._plan, idle_shares, [] if is_rebalancing else jobs)
         queue = PrefillQueue(
             ((stream.requirements, stream.prefill_deadline) for stream in streams if stream.workers),
             self._context.scenario.service.context_limit,
         )
         for stream in streams:
             requirements = stream.requirements
-            if stream.workers:
+            if stream.workers and is_rebalancing:
+                stream.workers = chooser.choose_workers(
+                    requirements.prefill_count, min(stream.holders), len(stream.workers)
+                )
+            elif stream.workers:
                 stream.workers = chooser.replace_workers(stream.workers, requirements.prefill_count)
             else:
                 origin = min(stream.holders)

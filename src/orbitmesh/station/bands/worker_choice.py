@@ -39,9 +39,11 @@ class WorkerChooser:
         for workers, position_count in jobs:
             np.add.at(self._backlogs, np.array(workers)[:, ::2].ravel(), position_count / len(workers))
 
-    def choose_workers(self, position_count: int, origin: int) -> Workers:
-        """origin is near the satellites to which the rows will go."""
-        pipeline_count = min(1 + position_count // POSITIONS_PER_PIPELINE, MAX_PIPELINE_COUNT)
+    def choose_workers(self, position_count: int, origin: int, pipeline_count: int = 0) -> Workers:
+        """origin is near the satellites to which the rows will go. A running job keeps its pipeline_count."""
+        pipeline_count = pipeline_count or min(
+            1 + position_count // POSITIONS_PER_PIPELINE, MAX_PIPELINE_COUNT
+        )
         pipelines: list[list[int]] = [[] for _ in range(pipeline_count)]
         load, origin_delays = position_count / pipeline_count, self._view.get_route_delays(origin)
         for layer, ring in enumerate(self._rings):

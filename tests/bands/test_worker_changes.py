@@ -1,0 +1,50 @@
+"""How a running prompt's workers change."""
+
+from random import Random
+
+from orbitmesh.protocol.band_messages import StationRequirements, StreamRequirements
+from orbitmesh.station.bands.fleet_view import REPORT_LIFETIME_S
+from orbitmesh.station.bands.scheduler import BandScheduler
+from orbitmesh.station.bands.worker_choice import WorkerChooser
+from tests.support.mesh_client import create_token_ids, open_stream
+from tests.support.mesh_cluster import BANDS, start_mesh
+
+
+def test_running_prompts_spread_over_the_boards_that_return(tiny_model):
+    cluster = start_mesh(tiny_model, None, *BANDS)
+    scheduler = BandScheduler(
+        cluster.context, dict(enumerate(cluster.get_current_plan())), (), Random(0), 0.0
+    )
+    station = cluster.nodes.stations[0]
+    kept = set(scheduler.view.members[0, :, :4].ravel().tolist())
+    streams = [StreamRequirements(key, 201, 256, 200, 0, -1, False, None, None, "") for key in range(4)]
+    suspects = tuple(set(cluster.nodes.satellites) - kept)
+    scheduler.record_requirements(station, StationRequirements(streams, suspects), 0.0)
+
+    def collect_workers(now):
+        scheduler.view.refresh_links(now)
+        scheduler.schedule(now)
+        placements = scheduler.get_placements(station).values()
+        return {worker for placement in placements for worker in placement.workers[0]}
+
+    assert collect_workers(0.0) == kept
+    assert len(collect_workers(REPORT_LIFETIME_S)) > len(kept)
+
+
+def test_worker_that_returns_to_a_layer_copies_the_newer_rows(tiny_model, monkeypatch):
+    cluster = start_mesh(tiny_model, None, *BANDS)
+    start_time, original_workers = cluster.now, []
+
+    def replace_workers(_chooser, workers, _position_count):
+        """Move each worker to an adjacent plane from 1 s to 3 s."""
+        original_workers.append(workers)
+        offset = 8 if 1 < cluster.now - start_time < 3 else 0
+        return tuple(
+            tuple(worker - offset if worker >= offset else worker + offset for worker in pipeline)
+            for pipeline in original_workers[0]
+        )
+
+    monkeypatch.setattr(WorkerChooser, "replace_workers", replace_workers)
+    open_stream(cluster, create_token_ids(280), 1).check_reply()
+    assert len(set(original_workers)) == 2 and original_workers[-1] == original_workers[0]
+    assert not cluster.sum_statuses("restart_total", cluster.nodes.stations)
