@@ -9,14 +9,11 @@ from orbitmesh.routing.network import Network
 from orbitmesh.station.bands.generation import BandGeneration, BandServices
 from orbitmesh.station.bands.holder_set import RunDirectory
 from orbitmesh.station.bands.scheduler import get_row_limit
-from orbitmesh.station.bands.scheduler_host import SchedulerHost
+from orbitmesh.station.bands.scheduler_host import SchedulerHost, get_batch_delay
 from orbitmesh.station.congestion_window import CongestionWindow
 from orbitmesh.station.generation_base import GenerationBase
 from orbitmesh.station.plan_directory import PlanDirectory
 from orbitmesh.station.prefix_index import PrefixIndex
-
-REPORT_DELAY_S = 0.02
-"""Changes within this time share one report to the scheduler."""
 
 
 class BandPlane:
@@ -95,7 +92,8 @@ class BandPlane:
         self._suspects.update(suspects)
         if not self._is_report_due:
             self._is_report_due = True
-            self._environment.call_at(self._environment.now + REPORT_DELAY_S, self._send_requirements)
+            time = self._environment.now + get_batch_delay(self._environment)
+            self._environment.call_at(time, self._send_requirements)
 
     def _send_requirements(self) -> None:
         self._generations = {generation.key: generation for generation in self._list_running()}

@@ -17,8 +17,16 @@ STATION_TIMEOUT_S = 10.0
 """A station that is silent for this long loses its seats."""
 BATCH_DELAY_S = 0.02
 """The link reports of one snapshot arrive over several times this, and those within it share one search."""
+LATENESS_FACTOR = 4.0
+"""A batch is longer by this multiple of the station's lateness. With a fixed delay, searches that take longer
+than that delay would keep a late station from ever catching up."""
 REVIEW_INTERVAL_S = 4.0
 """Each band is rearranged this often."""
+
+
+def get_batch_delay(environment: Environment) -> float:
+    """Return how long changes are collected before they are reported, or before they are scheduled."""
+    return BATCH_DELAY_S + LATENESS_FACTOR * environment.lateness_s
 
 
 class SchedulerHost:
@@ -52,7 +60,7 @@ class SchedulerHost:
     def _handle_link_report(self, sender: int, report: LinkReport) -> None:
         if self._scheduler:
             self._scheduler.record_links(report, self._environment.now)
-            self._request_schedule(BATCH_DELAY_S)
+            self._request_schedule()
         elif sender == report.satellite:
             self._network.send(self.leader, report)
 
@@ -61,7 +69,7 @@ class SchedulerHost:
             self._station_times[station] = self._environment.now
             self._sent_placements.pop(station, None)
             self._scheduler.record_requirements(station, message, self._environment.now)
-            self._request_schedule(BATCH_DELAY_S)
+            self._request_schedule()
 
     def _send_heartbeats(self) -> None:
         environment, now = self._environment, self._environment.now
@@ -82,9 +90,9 @@ class SchedulerHost:
         for station in self._context.nodes.stations:
             self._network.send(station, self._scheduler.create_message({}))
 
-    def _request_schedule(self, delay_s: float) -> None:
+    def _request_schedule(self) -> None:
         if not self._is_scheduled:
-            self._is_scheduled = True
+            self._is_scheduled, delay_s = True, get_batch_delay(self._environment)
             # A new scheduler first hears of all the lanes that exist.
             time = max(self._environment.now + delay_s, self._start_time + HEARTBEAT_INTERVAL_S / 2)
             self._environment.call_at(time, self._run_scheduler)
