@@ -9,6 +9,7 @@ from orbitmesh.emulation.faults import Fault
 from orbitmesh.protocol.band_messages import PrefillChunk, StationRequirements
 from orbitmesh.protocol.data_messages import TokenReport
 from orbitmesh.station.bands.lane_holders import LaneHolders
+from orbitmesh.station.bands.scheduler_host import SchedulerHost
 from tests.support.mesh_client import create_token_ids, filter_messages, open_stream
 from tests.support.mesh_cluster import BANDS, PAIR_PRICE, SLICED_BANDS, start_mesh
 
@@ -60,6 +61,7 @@ def test_failed_pair_link_costs_one_token_little(tiny_model, monkeypatch, ring, 
 def test_two_killed_satellites_cause_no_refusal_and_no_long_gap(tiny_model, spare_price):
     """Each round kills two other members of the lane, at another phase of a token."""
     cluster, stream = start_stream(tiny_model, f"service.spare_price={spare_price}", max_tokens=700)
+    cluster.run_for(phase_s)
     pairs = list(combinations(range(len(stream.get_satellites())), 2))
     for index, pair in enumerate(pairs):
         members = sorted(stream.get_satellites())
@@ -138,6 +140,22 @@ def test_streams_continue_without_a_scheduler(tiny_model, monkeypatch):
     cluster.inject("kill", list_group(stream, 0)[:1])
     stream.check_reply()
     assert stream.get_max_gap() < 1
+
+
+def test_late_scheduler_runs_less_often(tiny_model, monkeypatch):
+    """Otherwise searches that take longer than a batch keep its station from catching up."""
+    times = []
+    run_scheduler = SchedulerHost._run_scheduler
+
+    def run_late(host):
+        host._environment.lateness_s = 0.25
+        times.append(host._environment.now)
+        run_scheduler(host)
+
+    monkeypatch.setattr(SchedulerHost, "_run_scheduler", run_late)
+    _, stream = start_stream(tiny_model)
+    stream.check_reply()
+    assert min(later - earlier for earlier, later in pairwise(times)) >= 1
 
 
 def test_exception_in_a_generation_ends_only_its_stream(tiny_model, monkeypatch):

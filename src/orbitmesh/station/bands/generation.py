@@ -144,6 +144,8 @@ class BandGeneration(GenerationBase):
         ):
             # The scheduler has no group without that member.
             self._stalls.expect_repaired_token(self._environment.now, self._get_token_time())
+        elif self.phase is Phase.COPYING and self._source:
+            self._avoid_lost_sources(self._source, set(placement.lost_holders))
         self._advance_phase()
 
     @fail_on_exception
@@ -248,6 +250,16 @@ class BandGeneration(GenerationBase):
 
     def _set_source(self, source: RowSource) -> None:
         self._source = source if source.row_count > 0 and all(source.holders.values()) else None
+
+    def _avoid_lost_sources(self, source: RowSource, lost: set[int]) -> None:
+        """A layer's last holder is kept, as it may return."""
+        holders = {
+            layer: tuple(key for key in keys if key not in lost) or keys
+            for layer, keys in source.holders.items()
+        }
+        if holders != source.holders:
+            source.holders = holders
+            self._holders.restart_copies(lost)
 
     def _enter_phase(self, phase: Phase) -> None:
         assert phase in TRANSITIONS[self.phase], f"{self.phase} cannot become {phase}"

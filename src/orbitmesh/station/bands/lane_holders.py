@@ -66,6 +66,13 @@ class LaneHolders:
     def forget_failures(self) -> None:
         self._first_request_number = self.run.request_number + 1
 
+    def restart_copies(self, lost: set[int]) -> None:
+        """Have update_holders request again each copy that would wait for one of lost."""
+        self.forget_failures()
+        for holder in self.run.holders.values():
+            if (source := holder.request.source) and not all(map(lost.isdisjoint, source.holders.values())):
+                holder.is_pending = False
+
     def count_obtainable_rows(self, placement: Placement, source: RowSource) -> int:
         """Return source.row_count, or a lower bound once a ring has shown that it cannot get those rows."""
         row_count = source.row_count
@@ -154,16 +161,11 @@ class LaneHolders:
         return sources
 
     def _drop_lost_holder(self, satellite: int) -> None:
-        """Restart the copies that would wait for satellite. A ring's last copy is kept, as it may return."""
+        """A ring's last copy is kept, as it may return."""
         if sum(self._rings[key] == self._rings[satellite] for key in self._mirrored) < 2:
             return
         self.record_absence(satellite)
-        self.forget_failures()
-        for holder in self.run.holders.values():
-            if (source := holder.request.source) and any(
-                satellite in keys for keys in source.holders.values()
-            ):
-                holder.is_pending = False
+        self.restart_copies({satellite})
 
     def _has_failed(self, holder: Holder) -> bool:
         is_recent = holder.request.request_number >= self._first_request_number
