@@ -64,7 +64,7 @@ On commit 63d45a5, compiled, 304 seeds ran from seed 0 on, and all passed. The g
 - A lost worker restarts its prompt from the rows that survive, not only its own chunks.
 - By review, untested: a last layer's worker that already holds its rows reports a prompt as finished too early. The
   lane's copy then fails, and prefill starts again from the rows that exist, which costs time.
-- Prefill has no minimum share of a board. A prompt behind earlier deadlines for 8.5 s gets `generation_stalled`.
+- Prefill has no minimum share of a board that decodes. Between prompts, starvation is [fixed](prefill-pipelines.md#the-order-on-a-board).
 - Bands do not work on slow links. With the 32-layer model, the slow-link test that fixed lanes pass at 10 Mbit/s
   ends streams with `generation_stalled` on bands, and passes at 100 Mbit/s. Sending decode mirrors as bulk
   traffic, as the lanes do, did not cure 10 Mbit/s, and left a gap of 3.5 s at 30, so it was not kept. The planner would

@@ -73,7 +73,7 @@ forecast's context lengths differ.
 
 ## Prefill between keys
 
-Boards serve the earliest deadline, which was the arrival time plus 20 ms per position. A virtual clock per key would have
+Boards then served the earliest deadline ([later changed](prefill-pipelines.md#the-order-on-a-board)), which was the arrival time plus 20 ms per position. A virtual clock per key would have
 changed the order for a single key too, and a station sees only its own jobs. So the scheduler sets the deadline: as before,
 or just ahead of another key's first job that waits behind at least as many positions as this one needs.
 

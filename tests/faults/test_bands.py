@@ -57,8 +57,8 @@ def test_failed_pair_link_costs_one_token_little(tiny_model, monkeypatch, ring, 
     assert not cluster.sum_statuses("restart_total", cluster.nodes.stations)
 
 
-@pytest.mark.parametrize("spare_price", SPARE_PRICES)
-def test_two_killed_satellites_cause_no_refusal_and_no_long_gap(tiny_model, spare_price):
+@pytest.mark.parametrize(("spare_price", "phase_s"), [*((price, 0) for price in SPARE_PRICES), (0, 0.06)])
+def test_two_killed_satellites_cause_no_refusal_and_no_long_gap(tiny_model, spare_price, phase_s):
     """Each round kills two other members of the lane, at another phase of a token."""
     cluster, stream = start_stream(tiny_model, f"service.spare_price={spare_price}", max_tokens=700)
     cluster.run_for(phase_s)
