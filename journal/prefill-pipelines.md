@@ -1,0 +1,61 @@
+# Prefill on the whole fleet
+
+## Problem
+
+On fixed lanes a prompt runs on its lane's 16 boards, between that lane's tokens. First tokens took 10 s at p50 and 60 s at p99, while
+a third of the fleet idled near the poles. A band's lane has four boards and no time for prompts, so bands cannot work without another answer.
+A position costs about 0.9 board-seconds.
+
+## The shape
+
+| Option | Figures | Verdict |
+| --- | --- | --- |
+| Offload only the stateless work, and attend in the lane | The attention core of 3,000 tokens is 324 board-seconds (calculated) | Cannot serve long prompts |
+| Context parallelism: each worker takes some positions through all of a ring's layers | 6 / 16 s at p50 / p99, in a fluid model that ignores missing quarters (estimate) | Not built. Every layer's rows go to all later workers, and each worker needs a second one for its missing quarter in every layer |
+| **A pipeline of layers**, with one worker per layer, whose successor adds its missing quarter | Below | Built. A chunk makes one hop per layer, and a layer's rows stay on one board |
+
+A pipeline has at most 32 boards at work, so a prompt gets one more for each 300 positions, up to four. They exchange rows, which is context
+parallelism of a small degree.
+
+## Measurements
+
+Real processes, `lumara` with 400 sessions, from 100 to 160 s. That is the minute after the ramp, when the backlog of prompts is longest. Each row
+adds to the one above, and is a single run on a host that also ran tests, so differences of a few seconds are noise.
+
+| Change | First token p50 / p99, s | Refusals and errors | Prompts in flight |
+| --- | --- | --- | --- |
+| First version | 23.5 / 70 | Host saturated | |
+| A replaced worker's plan goes only to the workers that it concerns, and third members are priced by the prefill backlog | 18 / 59 | | |
+| The [step loan](step-loop.md) | 17.6 / 48 | 20 `generation_stalled` | 60 to 98 |
+| Workers are chosen by their whole backlog, and lanes that will soon decode are avoided | 13.6 / 47 | 67 `overloaded`, 11 `generation_stalled` | 45 to 73 |
+| An operation yields for at most 1 s (and satellites at niceness 12 under other load) | 17.1 / 56 | 12 `overloaded` | 43 to 77 |
+| Four times the price of a third member, and a backlog limit of 30 s instead of 15 | 12.3 / 44 | None | 30 to 60 |
+| The yield follows the prompt's length, not the time to its deadline | 11.9 / 49 | None | 31 to 71 |
+
+With 20 sessions the simulator gives 5.4 s at p50, and with a light load that is the pipeline's own latency.
+
+Wrong guesses:
+
+- I sent each new plan to all of a prompt's workers. Lanes slide onto workers all the time, so a prompt has 3 to 20 plans, and those messages were
+  a fifth of the host's CPU.
+- I first capped the backlog that a worker counts at the new prompt's own length, reasoning that a prompt shares a board and does not
+  queue. Short prompts then saw no difference between near boards, and the polar ones stayed 30 to 45% busy.
+
+## The order on a board
+
+Earliest deadline first starved long prompts. One starved layer stops the whole pipeline, the station sees no progress for 5 s, and
+its restart discards the chunks in flight: 178 restarts in one run. Now operations run in the order of their submission, and those of a
+prompt with a far deadline yield for up to 1 s. Restarts fell to 11 to 27 per run, and no stream ended.
+
+A prompt has one operation ready per layer, so this order is a round robin in which a long prompt skips rounds. While the yield shrank as
+the deadline came near, every long prompt soon had none. Fixing it when the prompt arrives took prompts of under 30 positions from 7.1 to 6.1 s,
+and those of over 200 from 26 to 31 s.
+
+## Why it misses the goal
+
+First tokens are no faster than on fixed lanes, against a goal of 4 / 15 s. After the ramp the fleet is 71 to 74% busy, so about 280 boards idle while 50 prompts
+wait. A pipeline runs at the rate of its slowest worker, a prompt has 30 to 75 workers, and the scheduler only predicts their idle time. Almost every prompt
+has one that shares its board with a lane or with several other prompts. Prompts in flight also hold their seats, so their lanes idle too.
+
+Not tried: workers that report their queues, a chunk that picks the idlest holder of its next layer as it goes, and a seat that is taken only
+when the prefill ends. I would try them in that order.
