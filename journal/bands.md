@@ -32,7 +32,7 @@ eager moves between bands raised p99.9 by 220 ms, and speculation cannot help, b
 | Router | Its logits are redefined as a sum over units | A preview predicts the experts, and the router decides | The reference keeps its router. A wrong preview costs time, and never a bit |
 | Missing quarter | Rotates through all four | The first or the last, by parity | Each member's slices are one range, and a pair's split is one index. Neighbors always complement each other |
 | Head | Each ring holds its part | Both rings hold all of it | The first ring can replace a candidate that is overdue, and needs no embedding row from the other |
-| Mirrors | Two on each side | One | Each costs the host a message per stage. The model charges 610 against 617 ms for it, with a worse p99.9 |
+| Mirrors | Two on each side | One | Each costs the host a message per stage. The model's p99 with one is 610 ms. Two were not measured |
 | Lost frames | Repeat, or negative acknowledgements | Each frame is sent twice in its burst | No timer in the compiled step |
 | Scheduler | One per band | One, on the last station | Seats and prefill workers are chosen across bands |
 | Third member | Borrowed by a late pass at each layer | Planned by the scheduler, at a price | A member must have the rows, and prefill needs the same boards |
@@ -54,7 +54,7 @@ Under the main job on real processes, the stations' view of the tokens between 1
 | Undisturbed, with third members in both rings | 1% | 490 / 550 | None |
 
 So the median is the model's, 537 against 531 ms, and the tail is not. Two thirds of it is in the second after a snapshot. The host is then
-saturated, with up to 500 runnable processes, and half of the lanes have no spare to slide to in some ring.
+saturated, with up to 500 runnable processes, and 60% of the tokens are in lanes that have no spare to slide to in some ring.
 
 ## Third members do not pay at 400 sessions
 

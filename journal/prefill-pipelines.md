@@ -36,8 +36,8 @@ With 20 sessions the simulator gives 5.4 s at p50, and with a light load that is
 
 Wrong guesses:
 
-- I sent each new plan to all of a prompt's workers. Lanes slide onto workers all the time, so a prompt has 3 to 20 plans, and those messages were
-  a fifth of the host's CPU.
+- I sent each new plan to all of a prompt's workers. Lanes slide onto workers all the time, so a prompt has 3 to 20 plans. CPU per token fell by a
+  fifth in the run that stopped this.
 - I first capped the backlog that a worker counts at the new prompt's own length, reasoning that a prompt shares a board and does not
   queue. Short prompts then saw no difference between near boards, and the polar ones stayed 30 to 45% busy.
 
@@ -45,7 +45,7 @@ Wrong guesses:
 
 Earliest deadline first starved long prompts. One starved layer stops the whole pipeline, the station sees no progress for 5 s, and
 its restart discards the chunks in flight: 178 restarts in one run. Now operations run in the order of their submission, and those of a
-prompt with a far deadline yield for up to 1 s. Restarts fell to 11 to 27 per run, and no stream ended.
+prompt with a far deadline yield for up to 1 s. The next two runs had 27 and 11, and no stream ended.
 
 A prompt has one operation ready per layer, so this order is a round robin in which a long prompt skips rounds. While the yield shrank as
 the deadline came near, every long prompt soon had none. Fixing it when the prompt arrives took prompts of under 30 positions from 7.1 to 6.1 s,
