@@ -1,5 +1,6 @@
 """Directed faults on bands: what each one may cost a stream."""
 
+from collections import defaultdict
 from itertools import combinations, pairwise
 from statistics import median
 
@@ -144,18 +145,18 @@ def test_streams_continue_without_a_scheduler(tiny_model, monkeypatch):
 
 def test_late_scheduler_runs_less_often(tiny_model, monkeypatch):
     """Otherwise searches that take longer than a batch keep its station from catching up."""
-    times = []
+    times = defaultdict(list)
     run_scheduler = SchedulerHost._run_scheduler
 
     def run_late(host):
         host._environment.lateness_s = 0.25
-        times.append(host._environment.now)
+        times[host._environment.node_id].append(host._environment.now)
         run_scheduler(host)
 
     monkeypatch.setattr(SchedulerHost, "_run_scheduler", run_late)
-    _, stream = start_stream(tiny_model)
+    cluster, stream = start_stream(tiny_model)
     stream.check_reply()
-    assert min(later - earlier for earlier, later in pairwise(times)) >= 1
+    assert min(later - earlier for earlier, later in pairwise(times[cluster.nodes.stations[-1]])) >= 1
 
 
 def test_exception_in_a_generation_ends_only_its_stream(tiny_model, monkeypatch):
