@@ -116,14 +116,10 @@ class Decoder:
         """Lend the first pass if nothing but its shares decides its next steps (protocol/step_loan.py)."""
         run = self._queue[0] if self._queue else None
         current = run.current if run else None
-        if (
-            run is None
-            or current is None
-            or run.latest_route
-            or current.trace is not None
-            or self._is_sampled(current)
-            or self._timeout_count
-        ):
+        if run is None or current is None or current.trace is not None or self._timeout_count:
+            return None
+        route = run.latest_route
+        if self._is_sampled(current) or (route and route.lane.groups[current.ring] != current.group):
             return None
         stop_step = min(current.end_step, self._head_step) - 1
         if (
