@@ -9,9 +9,9 @@ from orbitmesh.protocol.context import NodeContext
 from orbitmesh.protocol.data_messages import RowSource
 from orbitmesh.station.bands.holder_set import HolderSet, RunDirectory, RunOwner, select_layers
 
-POSITIONS_PER_CHUNK_STEP = 48
+POSITIONS_PER_CHUNK_STEP = 16
 """A pipeline's chunks grow by one position for this many. Larger ones need fewer frames, but fill later."""
-MAX_CHUNK_SIZE = 4
+MAX_CHUNK_SIZE = 6
 
 
 class PrefillJob:
