@@ -6,6 +6,8 @@ and uses only `orbitmesh up`, the HTTP API, the admin API and `orbitmesh referen
 measured on real processes on one host with 32 cores, unless they say otherwise.
 
     python -m audit run lumara --sessions 120 --seed 23 --output-directory DIR
+    python -m audit run small --sessions 14 --store embedded --disk-rounds 6 --output-directory DIR
+    python -m audit upgrade small --earlier-source RELEASE/src --output-directory DIR
     python -m audit check DIR
 
 ## The promises
@@ -26,16 +28,20 @@ measured on real processes on one host with 32 cores, unless they say otherwise.
 | `DELETE` ends a stream for good | `store.md` | `deletion` |
 | An unfinished stream continues after a restart (the 40 shortest) | `api.md` | `continuation` |
 | A standby controller takes over, nodes return, epochs persist | `epochs.md` | `recovery` |
+| Service returns by itself, within 60 s, once one store disk is current | `store.md` | `disk_recovery` |
+| A store with no current disk answers nothing, and `up` does not become ready with it | `store.md` | `stale_store` |
+| Streams of 0.1.0 replay unchanged, and continue as the new reference does | `store.md`, `promises.md` | `audit/upgrade.py` |
 | No process outlives the launcher | Interface | `process_exit` |
 
 Not checked here: the 1.5x bound on p99 ITL, which needs a pair of runs without node faults
-(`orbitmesh verify --baseline`); retention; API keys; several hosts; power loss. A chat's prompt token ids
+(`orbitmesh verify --baseline`); retention; API keys; several hosts; power loss; damaged entries;
+`--accept-stale-store`; backups. A chat's prompt token ids
 are the station's own; half of the sessions send token ids instead. A trace is what the satellites report.
 
 ## The run
 
 Sessions start over 30 s and run until 180 s. Of the turns, 15% are traced, 10% disconnect and resume at an
-earlier index, 10% race at two stations with one key, and 5% are deleted. The store is etcd.
+earlier index, 10% race at two stations with one key, and 5% are deleted. The store is etcd unless a run says otherwise.
 
 | Time, s | Faults |
 | --- | --- |
@@ -52,7 +58,7 @@ with satellites a lost token would be computed again and look saved.
 
 ## Each check can fail
 
-Every run plants 27 defects in copies of its own record (`audit/mutations.py`), and fails unless each is
+Every run plants 31 defects in copies of its own record (`audit/mutations.py`), and fails unless each is
 reported. In addition, `small` ran with a station that sends tokens before they are saved and has no gap or
 prefill timeout. The audit reported 11 violations of `durability`, 356 of `immutability`, 3 of `gaps`, 3 of
 `prefill_timeout`, 11 of `errors` and 9 of `continuation`.
@@ -106,6 +112,71 @@ which reaped 1,071 children one by one. The kernel now reaps them, and the stop 
 **Resuming is not always quick.** In run 4 the longest gap within a connection was 8.3 s. Across connections,
 45 of 313 streams had a gap over 10 s, the longest 54 s. The interface counts the wait on a resumed connection
 as prefill, and allows it.
+
+## Damaged disks, bands and the upgrade
+
+These runs are on `small`, compiled, on hosts of 8 cores with one or two clusters each. Bands use
+`service.layout=bands`, `board.gflops=7.28`, 10 planes and `raan_spread_deg=50`.
+
+**A disk round** (`audit/disks.py`) kills the busiest pair, the busiest station, the leading controller and every store
+member under load. Each gets an old, empty or wiped disk, and they return 1.5 s apart. One etcd member dies 2 s earlier, so
+that a known member has every confirmed write, and that one keeps its disk. In some rounds no member does: the store must then
+refuse until the current disks are back. After the final SIGKILL, `up` must refuse old store disks, and then start with
+damaged disks on the other roles and on one etcd member. `recovery` counts its 15 s without a leader from the end of a round,
+since there is no lease without a store.
+
+Each cell has the runs that passed every check, out of all. Runs have 10 to 30 sessions. Both stores are in every cell.
+
+| Commit | Lanes, fault schedule | Bands, fault schedule | Lanes, disk rounds | Bands, disk rounds | Upgrade |
+| --- | --- | --- | --- | --- | --- |
+| 399abcf | 3 of 3 | 1 of 5 | 9 of 11 | 6 of 9 | 4 of 4 |
+| f9d0251 with the rebalancing below | | 3 of 5 | 8 of 8 | 3 of 5 | |
+| 8e29f73 | | 0 of 4 | 5 of 6 | 4 of 6 | |
+| ad2658b | 2 of 2 | 2 of 4: 14 sessions pass, 30 fail | 2 of 2 | 2 of 2 | 4 of 4 |
+
+Of the 22 runs that did not pass, 15 failed `continuation`, all on bands, 2 failed `recovery`, and 5 had only a fault of
+the checker. None of 233,020 acknowledged tokens was wrong, changed, lost or reordered, and no stream was truncated silently.
+
+The 274 recorded disk rounds have every disk state on every role. The embedded store's 104 have all 24 orders of return on
+each layout, and etcd's 170 have 152 of the 720. The store was refused in all 118 rounds without a current disk.
+Fault schedules used seeds 101 to 108, and disk rounds seeds 0 to 23, 30, 31, 40 and 41.
+
+**The upgrade** has 8b50e60 save 16 streams (finished, ended by a stop string, deleted and suspended) and die by SIGKILL. In 8 runs, with
+both stores and both layouts, 2,062 saved tokens replayed with the same id, digest, epoch, text and trace, also by `Idempotency-Key`. The
+suspended streams continued as the current reference does from their saved tokens.
+
+### What failed
+
+**`continuation` on bands: not fixed.** After the restart and the outage, all unfinished streams resume at once, and each
+must get a token within 60 s. The earlier audit's restarts were real on 399abcf: boards served by deadline alone, so a prompt that
+only waited counted as stalled after 5 s, lost its place, and got "Prefill made no progress" after 8.5 s. The five runs had 2 to 30
+errors on these resumes. Since 09af55f they are rare, but the check still fails on throughput. Of nine records, those with up to 1,500 positions to
+recompute passed, those near 1,800 went either way, and those from 2,200 on failed. The 80 boards could compute 1,800 in 20 s (calculated).
+Simulated, with 9 prompts of 1,632 positions and no fault, the boards work for 18 s on average, but from 1 to 33 s each, and the last
+token comes at 49 s. Because boards serve all prompts in turn, short ones finish almost as late as long ones.
+
+The table is simulated: the time of the last first token after an outage of 30 s, for those 9 prompts, over seeds 0 to 3.
+
+| Code | Last token, s | Kept |
+| --- | --- | --- |
+| 9344cf9 | 65, 82, 56, 94 | |
+| With new workers for every prompt once the usable boards grow by a fifth | 56, 57, 47, 55 | Yes, 8e29f73 |
+| Also with a message that expedites the next chunk of a prompt without progress for 2 s | 50, 56, 55, 50 | No |
+
+- While nearly every satellite counted as lost, all prompts moved to the few others, up to 43 layers on one board, and stayed
+  there. I first blamed starvation alone. Expediting alone made this case far worse, because the stall restarts had been the only rebalancing.
+- Expediting removed the remaining stall errors, but 16 prompts without an outage took 89 to 95 s instead of 76 to 89 s.
+- A worker that returned to a layer got no source for the rows made meanwhile, and stalled its prompt for 5 s. Fixed in 8e29f73.
+- A worker renews a run's lease by its own work, so prompts that were closed during the outage compute 570 to 1,230 more operations.
+  Without that renewal they compute 8 to 143, and the mean time of 11 prompts falls only from 71 to 68 s. Not changed.
+
+**`recovery` with etcd: not fixed.** In two rounds both damaged members returned before the current one, and service came back after 18 and
+24 s instead of a few. Nothing was lost. Both members logged "its log is behind" within 15 ms of each other while the current one ran.
+The likely cause, not confirmed, is in `MemberStarter.wait_for_proof`: they take their locks together, see each other, and both
+release them, and the random delay of 0.1 to 0.3 s is too short, or too early in the loop, to separate them.
+
+**The checker itself.** Four early runs lacked a traced or a deleted stream for the mutations, so every run now begins with one of each.
+Two ended in a race of the checker with a launcher that had refused a stale store. Band runs stay in one epoch, so `single_epoch` saw no change of plan there.
 
 ## Two changes to the checker of `bench`
 
