@@ -34,7 +34,7 @@ QUARTER_TASK: Final = 2
 TASKS_PER_LAYER: Final = 3
 REPORT_INTERVAL_S: Final = 1.0
 REPORTING_LAYER_COUNT: Final = 8
-"""The workers of this many evenly spaced layers report their progress."""
+"""The workers of this many evenly spaced layers keep reporting their progress."""
 FETCH_DELAY_S: Final = 0.5
 """A chunk that has waited this long for earlier rows, with no work before it, fetches them."""
 MAX_EARLY_MESSAGE_COUNT: Final = 1024
@@ -280,16 +280,16 @@ class PrefillWorker:
             run.held.stream.layers[new_layer].mark_present(
                 chunk.position, chunk.end_position - chunk.position
             )
-            is_reporting = (self._layer_count - 1 - new_layer) % -(
-                -self._layer_count // REPORTING_LAYER_COUNT
-            ) == 0
-            if (
-                is_reporting
-                and not chunk.pipeline
-                and self._environment.now >= run.report_times.get(new_layer, -np.inf) + REPORT_INTERVAL_S
-            ):
+            if not chunk.pipeline and self._is_report_due(run, new_layer):
                 self._report_progress(run, new_layer)
         self._advance_chunk(run, chunk)
+
+    def _is_report_due(self, run: PrefillRun, layer: int) -> bool:
+        """Each layer reports its first chunk, whose way through a few busy boards can exceed the timeout."""
+        if layer not in run.report_times:
+            return True
+        is_reporting = (self._layer_count - 1 - layer) % -(-self._layer_count // REPORTING_LAYER_COUNT) == 0
+        return is_reporting and self._environment.now >= run.report_times[layer] + REPORT_INTERVAL_S
 
     def _report_progress(self, run: PrefillRun, layer: int) -> None:
         run.report_times[layer] = self._environment.now
