@@ -31,8 +31,9 @@ adds to the one above, and is a single run on a host that also ran tests, so dif
 | An operation yields for at most 1 s (and satellites at niceness 12 under other load) | 17.1 / 56 | 12 `overloaded` | 43 to 77 |
 | Four times the price of a third member, and a backlog limit of 30 s instead of 15 | 12.3 / 44 | None | 30 to 60 |
 | The yield follows the prompt's length, not the time to its deadline | 11.9 / 49 | None | 31 to 71 |
+| Chunks of up to 6 positions instead of 4, reached by shorter prompts, on a nearly idle host | 13.5 / 51 | None | 31 to 71 |
 
-With 20 sessions the simulator gives 5.4 s at p50, and with a light load that is the pipeline's own latency.
+The larger chunks, with loans during a route change, cut CPU per token from 44.4 to 42.8 ms. With 20 sessions the simulator gives 5.4 s at p50, and with a light load that is the pipeline's own latency.
 
 Wrong guesses:
 
@@ -51,9 +52,13 @@ A prompt has one operation ready per layer, so this order is a round robin in wh
 the deadline came near, every long prompt soon had none. Fixing it when the prompt arrives took prompts of under 30 positions from 7.1 to 6.1 s,
 and those of over 200 from 26 to 31 s.
 
+The full run then had 37 restarts and 5 errors. Only every fourth layer reported its progress, and with a yield of 1 s at each
+worker, a long prompt's first chunk can need 5 s for four layers. Repeated work is no progress, so an error soon followed such a restart. Now every
+layer reports its first chunk.
+
 ## Why it misses the goal
 
-First tokens are no faster than on fixed lanes, against a goal of 4 / 15 s. After the ramp the fleet is 71 to 74% busy, so about 280 boards idle while 50 prompts
+First tokens are slower than on fixed lanes, against a goal of 4 / 15 s. After the ramp the fleet is 71 to 74% busy, so about 280 boards idle while 50 prompts
 wait. A pipeline runs at the rate of its slowest worker, a prompt has 30 to 75 workers, and the scheduler only predicts their idle time. Almost every prompt
 has one that shares its board with a lane or with several other prompts. Prompts in flight also hold their seats, so their lanes idle too.
 
