@@ -56,6 +56,12 @@ Under the main job on real processes, the stations' view of the tokens between 1
 So the median is the model's, 537 against 531 ms, and the tail is not. Two thirds of it is in the second after a snapshot. The host is then
 saturated, with up to 500 runnable processes, and 60% of the tokens are in lanes that have no spare to slide to in some ring.
 
+Alternated with 8b50e60 on an idle host, commit f9d0251 had a median p99 of 713 ms against 768. It was host-limited in every run, with 26.5 cores
+in use. One run of 160 s that was not host-limited gave 620 ms. In full runs the host's load rises with the contexts, from 23 to 27 cores, and the p99 of
+20-second windows from 600 to over 800 ms. So the host's CPU is the first thing to improve, and the snapshot's second the next.
+
+I kept bands as the default because the p99 is the project's number. Their first tokens, their p99.9 and their on-time share are worse than those of fixed lanes.
+
 ## Third members do not pay at 400 sessions
 
 I expected them to take the last 25 ms. At the first price, about 35 lanes of 170 had them. They cut their own tokens from 540 to 490 ms, but the p99 is set by the
