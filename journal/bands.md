@@ -60,6 +60,7 @@ Alternated with 8b50e60 on an idle host, commit f9d0251 had a median p99 of 713 
 in use. One run of 160 s that was not host-limited gave 620 ms. In full runs the host's load rises with the contexts, from 23 to 27 cores, and the p99 of
 20-second windows from 600 to over 800 ms. So the host's CPU is the first thing to improve, and the snapshot's second the next.
 
+Two full runs gave 677 and 784 ms, the second with 0.8 cores of steal, and 5 and 2 connections ended with `generation_stalled`.
 I kept bands as the default because the p99 is the project's number. Their first tokens, their p99.9 and their on-time share are worse than those of fixed lanes.
 
 ## Third members do not pay at 400 sessions

@@ -54,7 +54,7 @@ and those of over 200 from 26 to 31 s.
 
 The full run then had 37 restarts and 5 errors. Only every fourth layer reported its progress, and with a yield of 1 s at each
 worker, a long prompt's first chunk can need 5 s for four layers. Repeated work is no progress, so an error soon followed such a restart. Now every
-layer reports its first chunk.
+layer reports its first chunk. The next full run had 26 restarts of a prefill and 2 errors, so that was at most a part of the cause.
 
 ## Why it misses the goal
 
