@@ -5,6 +5,8 @@ from typing import Literal, Protocol
 
 import msgspec
 
+from orbitmesh.model.sampling_options import GREEDY, SamplingOptions, TokenLogprobs
+
 FinishReason = Literal["stop", "length", "cancelled"]
 
 
@@ -24,6 +26,13 @@ class Token(msgspec.Struct, frozen=True, array_like=True, gc=False):
     trace: tuple[TraceEntry, ...] | None = None
     cached_count: int = 0
     """The prompt's tokens whose KV rows came from the prefix cache. All saved tokens of a stream agree."""
+    logprobs: TokenLogprobs | None = None
+    """Present if the request has a top_logprob_count."""
+    prompt_logprobs: tuple[TokenLogprobs, ...] | None = None
+    """On token 0, if the request returns_prompt_logprobs: one for each prompt token but the first.
+
+    So a request for only the prompt's log probabilities has max_tokens 1, and the HTTP API omits that token.
+    """
 
 
 class StreamRequest(msgspec.Struct, frozen=True, kw_only=True):
@@ -44,6 +53,7 @@ class StreamRequest(msgspec.Struct, frozen=True, kw_only=True):
     """The reply's text continues the prompt's, and so keeps a leading space. A new chat message does not."""
     cache_salt: str = ""
     """A digest of the request's cache_salt, if it has one."""
+    sampling: SamplingOptions = GREEDY
 
     @property
     def cache_scope(self) -> str:
