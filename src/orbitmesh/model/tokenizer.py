@@ -27,12 +27,13 @@ class Tokenizer:
     """An EOS token that ends a reply has no text. Elsewhere it keeps its text, so that the ids re-encode."""
 
     def __init__(self, directory: Path, eos_token_ids: frozenset[int]) -> None:
-        self._eos_token_ids = eos_token_ids
+        self.eos_token_ids = eos_token_ids
         self._tokenizer = _load_tokenizer(directory)
         self._backend = self._tokenizer.backend_tokenizer
         self._backend.no_truncation()
         self._backend.no_padding()
         self._token_bytes = TokenBytes(self._tokenizer)
+        self.special_ids = self._token_bytes.special_ids
         control_tokens = _find_control_tokens(self._tokenizer)
         spellings = sorted((token.content for token in control_tokens.values()), key=len, reverse=True)
         self._control_pattern = re.compile("|".join(map(re.escape, spellings)) or "(?!)")
@@ -95,11 +96,19 @@ class Tokenizer:
         self, skip_special_tokens: bool = False, context_ids: Sequence[int] = ()
     ) -> IncrementalDecoder:
         """context_ids are the tokens whose text the decoded text continues."""
-        return IncrementalDecoder(self._token_bytes, self._eos_token_ids, skip_special_tokens, context_ids)
+        return IncrementalDecoder(self._token_bytes, self.eos_token_ids, skip_special_tokens, context_ids)
 
     def get_token_strings(self, token_ids: Iterable[int]) -> list[str | None]:
         """Return each token as the vocabulary spells it."""
         return [self._backend.id_to_token(token_id) for token_id in token_ids]
+
+    def get_token_bytes(self, token_id: int) -> bytes:
+        """Return the bytes that the token adds to a text. An id that only pads the vocabulary has none."""
+        return self._token_bytes.get_bytes(token_id, is_first=False) or b""
+
+    def find_special_id(self, spelling: str) -> int | None:
+        token_id: int | None = self._backend.token_to_id(spelling)
+        return token_id if token_id in self.special_ids else None
 
     def _mark_control_tokens(self, message: Mapping[str, str]) -> dict[str, str]:
         """sanitize_control_tokens would also mark an assistant's content, which must re-encode unchanged."""

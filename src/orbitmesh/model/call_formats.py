@@ -1,0 +1,34 @@
+"""The notations in which models write function calls."""
+
+from dataclasses import dataclass
+
+
+@dataclass(frozen=True)
+class CallFormat:
+    """A call is the JSON object {"name": ..., "arguments": {...}}."""
+
+    start_markers: tuple[str, ...]
+    """The first is the one that the chat template names. Models of the family also write the others."""
+    end_marker: str = ""
+    """If set, each call has its own pair of markers. Otherwise one marker precedes a JSON array of calls."""
+
+    def render_calls(self, calls: list[str]) -> str:
+        """calls are JSON objects."""
+        marker = self.start_markers[0]
+        if self.end_marker:
+            return "\n".join(f"{marker}\n{call}\n{self.end_marker}" for call in calls)
+        return f"{marker}[{', '.join(calls)}]"
+
+
+CALL_FORMATS = {
+    "granite": CallFormat(("<|tool_call|>", "<tool_call>")),
+    "mistral": CallFormat(("[TOOL_CALLS]",)),
+    "hermes": CallFormat(("<tool_call>",), "</tool_call>"),
+}
+"""By the name that a saved stream holds."""
+
+
+def find_call_format_name(chat_template: str) -> str | None:
+    return next(
+        (name for name, value in CALL_FORMATS.items() if value.start_markers[0] in chat_template), None
+    )

@@ -1,0 +1,194 @@
+"""Grammars for JSON and function calls, and the tokens that a grammar allows next.
+
+A grammar is a string in llguidance's Lark notation. Its mask depends only on the generated token ids, so
+any node can continue a constrained stream.
+"""
+
+import json
+from collections.abc import Mapping, Sequence
+from functools import lru_cache
+from typing import Any
+
+import numpy as np
+from llguidance import LLMatcher, LLParserLimits, LLTokenizer, TokenizerWrapper
+from numpy.typing import NDArray
+
+from orbitmesh.errors import UsageError
+from orbitmesh.model.call_formats import CallFormat
+from orbitmesh.model.tokenizer import Tokenizer
+
+MAX_GRAMMAR_BYTES = 32 * 1024
+MAX_SCHEMA_DEPTH = 24
+"""Nested JSON objects and arrays in the text of one schema."""
+
+# The fuel limits count operations, so every node refuses the same grammars.
+_PARSER_LIMITS = LLParserLimits(max_grammar_size=50_000, max_lexer_states=50_000, verbose_errors=False)
+# Forcing would allow only the tokenizer's own split of a literal, which its normalizer can alter.
+_HEADER = '%llguidance {"no_forcing": true}\n'
+# Unbounded whitespace lets a model fill max_tokens with it.
+_JSON_OPTIONS = {"whitespace_pattern": r"\x20|\n[\x20\t]{0,20}"}
+_ANNOTATION_KEYWORDS = frozenset({"description", "title", "examples", "default", "$comment", "x-guidance"})
+_SCHEMA_MAP_KEYWORDS = frozenset({"properties", "patternProperties", "$defs", "definitions"})
+_SCHEMA_KEYWORDS = frozenset({"items", "prefixItems", "additionalProperties", "anyOf", "allOf", "oneOf"})
+
+Schema = Mapping[str, Any]
+
+
+class GrammarError(UsageError):
+    """The grammar is invalid or too complex, or it does not allow the given tokens."""
+
+
+def create_json_grammar(schema: Schema) -> str:
+    return _join_rules([f"start: {_render_schema(schema, is_strict=True)}"])
+
+
+def create_call_grammar(
+    tokenizer: Tokenizer,
+    call_format: CallFormat,
+    functions: Mapping[str, tuple[Schema, bool]],
+    allows_many_calls: bool = True,
+    allows_text: bool = False,
+    reply_schema: Schema | None = None,
+) -> str:
+    """functions maps a name to the schema of its arguments, and whether an unenforceable keyword is an error.
+
+    allows_text also permits a reply without calls. With reply_schema, that reply is JSON of the schema.
+    """
+    rules = [f"call: {' | '.join(f'call_{index}' for index in range(len(functions)))}"]
+    for index, (name, (schema, is_strict)) in enumerate(functions.items()):
+        prefix = json.dumps(f'{{"name": {json.dumps(name)}, "arguments": ')
+        rules.append(f'call_{index}: {prefix} {_render_schema(schema, is_strict)} "}}"')
+    start = _render_marker(tokenizer, call_format.start_markers[0])
+    if call_format.end_marker:
+        rules.append(f'body: "\\n" call "\\n" {_render_marker(tokenizer, call_format.end_marker)}')
+        rules.append("calls: body" + f' ("\\n" {start} body)*' * allows_many_calls)
+    else:
+        rules.append('calls: " "? "[" call' + ' (", " call)*' * allows_many_calls + ' "]"')
+    if not allows_text:
+        rules.append(f"start: {start} calls")
+    elif reply_schema is not None:
+        rules.append(f"start: {start} calls | {_render_schema(reply_schema, is_strict=True)}")
+    else:
+        rules += ["start: TEXT | preamble calls", r"TEXT: /(.|\n)*/"]
+        # A marker that is text must end the TEXT lexeme, which would otherwise include it.
+        attribute = "[lazy]" if start.startswith('"') else ""
+        rules.append(f"preamble{attribute}: TEXT {start}")
+    return _join_rules(rules)
+
+
+def check_grammar(tokenizer: Tokenizer, vocabulary_size: int, grammar: str) -> None:
+    """Raise GrammarError unless grammar compiles and allows a first token. Compiling releases the GIL."""
+    GrammarMatcher(tokenizer, vocabulary_size, grammar).compute_mask(())
+
+
+class GrammarMatcher:
+    """A process's first matcher indexes the vocabulary, which takes about 7 us per token."""
+
+    def __init__(self, tokenizer: Tokenizer, vocabulary_size: int, grammar: str) -> None:
+        """vocabulary_size is the model's. Ids that only pad it are never allowed."""
+        self._vocabulary = load_vocabulary(tokenizer, vocabulary_size)
+        self._eos_token_ids = tokenizer.eos_token_ids
+        self._initial_matcher = LLMatcher(self._vocabulary, grammar, log_level=0, limits=_PARSER_LIMITS)
+        self._matcher = self._initial_matcher.deep_copy()
+        self._token_ids: list[int] = []
+        self._raise_error()
+
+    def compute_mask(self, token_ids: Sequence[int]) -> NDArray[np.bool_]:
+        """Return, for each id of the vocabulary, whether it may follow the generated token_ids.
+
+        At least one may. Only EOS tokens may follow a complete reply. Any token_ids are accepted in any
+        order of calls, and those that extend the previous call's cost only their new tokens.
+        """
+        self._move_to(token_ids)
+        mask = np.frombuffer(self._matcher.compute_logit_bias(), np.uint8).astype(np.bool_)
+        self._raise_error()
+        return mask
+
+    def is_complete(self, token_ids: Sequence[int]) -> bool:
+        """Return whether token_ids satisfy the grammar and cannot be extended, except with EOS."""
+        self._move_to(token_ids)
+        return self._matcher.is_stopped()
+
+    def _move_to(self, token_ids: Sequence[int]) -> None:
+        consumed_count = len(self._token_ids)
+        if self._matcher.is_error() or list(token_ids[:consumed_count]) != self._token_ids:
+            self._matcher, self._token_ids, consumed_count = self._initial_matcher.deep_copy(), [], 0
+        for token_id in map(int, token_ids[consumed_count:]):
+            self._token_ids.append(token_id)
+            if not (self._matcher.is_stopped() and token_id in self._eos_token_ids):
+                self._matcher.consume_token(token_id)
+        self._raise_error()
+
+    def _raise_error(self) -> None:
+        if self._matcher.is_error():
+            reason = self._matcher.get_error().strip().partition("\n")[0]
+            raise GrammarError(f"the schema cannot be enforced: {reason[:300]}")
+
+
+@lru_cache(maxsize=4)
+def load_vocabulary(tokenizer: Tokenizer, vocabulary_size: int) -> LLTokenizer:
+    """Index the bytes that a reply's text is made of, so that the text is what the grammar matched."""
+    eos_token_ids = sorted(tokenizer.eos_token_ids)
+    if not eos_token_ids:
+        raise GrammarError("the model has no EOS token with which to end a constrained reply")
+    wrapper = TokenizerWrapper(_VocabularySource(tokenizer, vocabulary_size))
+    return LLTokenizer(wrapper, eos_token=eos_token_ids, slices=LLTokenizer.json_slices())
+
+
+class _VocabularySource:
+    """The attributes that llguidance.TokenizerWrapper reads."""
+
+    def __init__(self, tokenizer: Tokenizer, vocabulary_size: int) -> None:
+        self._tokenizer = tokenizer
+        self.eos_token_id = min(tokenizer.eos_token_ids)
+        self.bos_token_id = None
+        self.tokens = [tokenizer.get_token_bytes(token_id) for token_id in range(vocabulary_size)]
+        special_ids = tokenizer.special_ids | tokenizer.eos_token_ids
+        self.special_token_ids = sorted(token_id for token_id in special_ids if token_id < vocabulary_size)
+
+    def __call__(self, data: bytes) -> list[int]:
+        return self._tokenizer.encode_text(data.decode(), add_special_tokens=False)
+
+
+def _render_marker(tokenizer: Tokenizer, marker: str) -> str:
+    token_id = tokenizer.find_special_id(marker)
+    return json.dumps(marker) if token_id is None else f"<[{token_id}]>"
+
+
+def _render_schema(schema: Schema, is_strict: bool) -> str:
+    _check_depth(schema, MAX_SCHEMA_DEPTH)
+    options = {"x-guidance": _JSON_OPTIONS | {"lenient": not is_strict}}
+    return "%json " + json.dumps(_remove_annotations(schema) | options, separators=(",", ":"))
+
+
+def _check_depth(value: Any, remaining_depth: int) -> None:
+    if isinstance(value, dict | list):
+        if remaining_depth == 0:
+            raise GrammarError(f"the schema nests more than {MAX_SCHEMA_DEPTH} levels; use $defs and $ref")
+        for item in value.values() if isinstance(value, dict) else value:
+            _check_depth(item, remaining_depth - 1)
+
+
+def _remove_annotations(schema: Any) -> Any:
+    """A grammar travels over the links, and descriptions are most of a typical schema's bytes."""
+    if isinstance(schema, list):
+        return [_remove_annotations(item) for item in schema]
+    if not isinstance(schema, dict):
+        return schema
+    result = {key: value for key, value in schema.items() if key not in _ANNOTATION_KEYWORDS}
+    for key, value in result.items():
+        if key in _SCHEMA_KEYWORDS:
+            result[key] = _remove_annotations(value)
+        elif key in _SCHEMA_MAP_KEYWORDS and isinstance(value, dict):
+            result[key] = {name: _remove_annotations(item) for name, item in value.items()}
+    return result
+
+
+def _join_rules(rules: list[str]) -> str:
+    grammar = _HEADER + "\n".join(rules)
+    if len(grammar) > MAX_GRAMMAR_BYTES:
+        raise GrammarError(
+            f"the schemas have {len(grammar)} bytes without their descriptions, "
+            f"and the limit is {MAX_GRAMMAR_BYTES}; send fewer or smaller ones"
+        )
+    return grammar
