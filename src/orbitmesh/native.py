@@ -26,8 +26,8 @@ COMPILED_MODULES = {
     "satellite": "activations board compute decode_queue executor expert_server expert_step forwarding "
     "inventory kv_cache message_checks partners remote_experts row_transfer runner sharded_runner sharding "
     "solo_runner state turns",
-    "satellite/bands": "decoder group_pass held_runs node pass_loan pass_memory pass_output "
-    "prefill_worker routes",
+    "satellite/bands": "decoder group_pass group_repair held_runs node pass_lender pass_loan pass_memory "
+    "pass_output pass_queue pass_runner prefill_worker routes",
     "scenario": "costs",
 }
 

@@ -6,7 +6,7 @@ import httpx
 import pytest
 
 from orbitmesh.model.reference import ReferenceDecoder
-from orbitmesh.satellite.bands.decoder import ACTIVATION_SAMPLE_INTERVAL
+from orbitmesh.satellite.bands.pass_runner import ACTIVATION_SAMPLE_INTERVAL
 from tests.support.cluster import REQUEST_TIMEOUT_S, start_cluster, wait_until
 from tests.support.mesh_client import create_token_ids
 from tests.support.mesh_cluster import PAIR_PRICE, SLICED_BANDS

@@ -1,51 +1,39 @@
-"""The decode passes on this satellite: which one has the board, and what happens when a share is overdue.
+"""The decode passes on this satellite: its parts, and the messages that start and change a pass.
 
 Every way of computing a pass gives the same bits, so the members need no agreement. Where their views of a
 pass differ, a timeout makes them exchange it, and the copy with the higher precedence continues.
 """
 
-from collections.abc import Callable
-from math import inf
 from typing import Final
-
-from msgspec.structs import replace
 
 from orbitmesh.errors import NumericRangeError
 from orbitmesh.model import steps
 from orbitmesh.placement.plan import LanePlan
 from orbitmesh.protocol.band_messages import (
-    Group,
     GroupHandoff,
     HeadCandidate,
     PassDeclined,
-    Route,
     RoutedShare,
     RouteUpdate,
     ShareRequest,
 )
 from orbitmesh.protocol.context import NodeContext
-from orbitmesh.protocol.data_messages import RunFailed
-from orbitmesh.protocol.environment import Cancellable, Environment
-from orbitmesh.protocol.streams import StreamError, TraceEntry
+from orbitmesh.protocol.environment import Environment
 from orbitmesh.routing.network import Network
 from orbitmesh.satellite.bands.group_pass import GroupPass, ShareExchange
+from orbitmesh.satellite.bands.group_repair import GroupRepair
 from orbitmesh.satellite.bands.held_runs import HeldRun, HeldRuns
+from orbitmesh.satellite.bands.pass_lender import PassLender
 from orbitmesh.satellite.bands.pass_loan import PassLoan
 from orbitmesh.satellite.bands.pass_memory import PassMemory, StepKernels
 from orbitmesh.satellite.bands.pass_output import DecodeRun, PassOutput
-from orbitmesh.satellite.bands.routes import find_fallback, get_precedence, is_same_plan, replace_group
+from orbitmesh.satellite.bands.pass_queue import PassQueue
+from orbitmesh.satellite.bands.pass_runner import PassRunner
+from orbitmesh.satellite.bands.routes import get_precedence
 from orbitmesh.satellite.inventory import Inventory
 
-SHARE_TIMEOUT_HOP_COUNT: Final = 10
-"""A share is requested this many link delays after the end of the own work, which allows for a detour."""
-MAX_TIMEOUT_COUNT: Final = 6
-"""Each timeout is twice the previous one. After the last, the pass is left to the station's recovery."""
 MAX_MISSING_ROW_COUNT: Final = 4
 """A member that lacks more rows declines the pass. It fetches fewer while the others wait."""
-ACTIVATION_SAMPLE_INTERVAL: Final = 16
-"""One position in this many counts its experts. No plan of a band depends on them, so they are only shown."""
-PHASE_TIMEOUT_FACTOR: Final = 1.5
-"""After this many token times without a stage's end, the lane's other streams count as gone."""
 
 
 class Decoder:
@@ -59,11 +47,8 @@ class Decoder:
         kernels: StepKernels,
     ) -> None:
         assert context.group_model is not None
-        self.pass_total = 0
-        self.repair_total = 0
         self._environment = environment
         self._node_id: int = environment.node_id
-        self._context = context
         self._model = context.group_model
         self._network = network
         self._inventory = inventory
@@ -72,25 +57,15 @@ class Decoder:
         self._exchange = ShareExchange(environment, network, self._kernels)
         self._output = PassOutput(environment, context, network, held)
         self._head_step: int = self._output.head_step
-        self._share_timeout_s: float = SHARE_TIMEOUT_HOP_COUNT * self._model.get_hop_time()
-        self._phase_timeout_s: float = PHASE_TIMEOUT_FACTOR * self._model.get_typical_token_time()
         self._runs: dict[int, DecodeRun] = {}
-        self._queue: list[DecodeRun] = []
-        """The runs that have a pass here, by priority. Only the first starts steps."""
-        self._entering: list[DecodeRun] = []
-        self._stage_end = (-inf, 0)
-        """The time and the run id of the last stage that ended here."""
-        self._free_time = inf
-        """The end of the board's committed work, or inf while decoding does not hold the board."""
-        self._served_pass: GroupPass | None = None
-        self._timer: Cancellable | None = None
-        self._timer_time = inf
-        self._loan: PassLoan | None = None
-        self._timeout_count = 0
-        self._call_at = environment.call_at
-        self._charge_board = environment.charge_board
-        self._timeout_callback: Callable[[], None] = self._handle_timeout
-        self._advance_callback: Callable[[], None] = self._advance_passes
+        token_time_s, hop_time_s = self._model.get_typical_token_time(), self._model.get_hop_time()
+        self._queue = PassQueue(environment, network, self._output, token_time_s, self._advance_passes)
+        self._repair = GroupRepair(self._node_id, network, self._queue, self._output, self._accept_handoff)
+        self._runner = PassRunner(
+            environment, inventory, self._queue, self._output, self._repair, hop_time_s, self._start_next_pass
+        )
+        loan = PassLoan(self._node_id, context, kernels, self._exchange, self._runner.share_timeout_s)
+        self.lender = PassLender(network, inventory, self._queue, self._runner, loan, self._head_step)
         held.close_handlers.append(self._close_run)
         network.subscribe(GroupHandoff, self._handle_handoff)
         network.subscribe(RouteUpdate, self._handle_update)
@@ -102,54 +77,18 @@ class Decoder:
 
     @property
     def pass_count(self) -> int:
-        return len(self._queue) + len(self._entering)
+        return len(self._queue.ready) + len(self._queue.entering)
+
+    def get_status(self) -> dict[str, int]:
+        return {"sharded_pass_total": self._runner.pass_total, "repair_total": self._repair.repair_total}
 
     def handle_burst(self, burst: bytes) -> None:
         run_id = self._exchange.receive_burst(burst)
         run = None if run_id is None else self._runs.get(run_id)
         if run is not None and run.current is not None:
             run.current.relay_shares()
-            if self._queue and run is self._queue[0] and run.current.has_all_shares():
-                self._advance_passes(is_last_share=True)
-
-    def lend_pass(self) -> tuple[int, int, int] | None:
-        """Lend the first pass if nothing but its shares decides its next steps (protocol/step_loan.py)."""
-        run = self._queue[0] if self._queue else None
-        current = run.current if run else None
-        if run is None or current is None or current.trace is not None or self._timeout_count:
-            return None
-        route = run.latest_route
-        if self._is_sampled(current) or (route and route.lane.groups[current.ring] != current.group):
-            return None
-        stop_step = min(current.end_step, self._head_step) - 1
-        if (
-            not (current.has_earlier_rows and current.is_step_started and current.step < stop_step)
-            or current.has_any_share()
-        ):
-            return None
-        for member in current.list_adjacent_members():
-            if not self._network.is_link_usable(member):
-                return None
-        if run.plan is None or not self._inventory.is_ready(run.plan):
-            return None
-        if self._loan is None:
-            self._loan = PassLoan(
-                self._node_id, self._context, self._kernels, self._exchange, self._share_timeout_s
-            )
-        deadline = self._timer_time
-        self._set_timer(inf, self._advance_callback)
-        return self._loan.lend_pass(current, stop_step, deadline)
-
-    def return_pass(self) -> None:
-        current = self._queue[0].current
-        assert current is not None and self._loan is not None
-        deadline = self._loan.return_pass()
-        self._free_time = max(self._free_time, current.step_end_time)
-        self._charge_board(self._free_time)
-        if current.is_step_started and not current.has_all_shares():
-            self._set_timer(deadline, self._timeout_callback)
-        else:
-            self._advance_passes()
+            if self._queue.ready and run is self._queue.ready[0] and run.current.has_all_shares():
+                self._runner.advance_passes(is_last_share=True)
 
     def _handle_routed_share(self, _sender: int, message: RoutedShare) -> None:
         self.handle_burst(message.payload)
@@ -161,15 +100,15 @@ class Decoder:
 
     def _close_run(self, held: HeldRun) -> None:
         if run := self._runs.pop(held.run_id, None):
-            self._drop_pass(run)
+            self._queue.drop_pass(run)
             self._advance_passes()
 
     def _handle_update(self, _station: int, update: RouteUpdate) -> None:
         if run := self._get_run(update.run_id):
             run.apply_update(update, self._environment.now)
             self._start_next_pass(run)
-            if run.current is not None and not self._is_connected(run.current):
-                self._follow_station(run, run.current)
+            if run.current is not None and not self._repair.is_connected(run.current):
+                self._repair.follow_station(run, run.current)
             self._advance_passes()
 
     def _handle_candidate(self, _sender: int, candidate: HeadCandidate) -> None:
@@ -197,7 +136,7 @@ class Decoder:
                     self._network.send(sender, run.handoff)
             elif run.current:
                 # Members that rank two passes differently would wait for each other.
-                self._enqueue_run(run, min(run.priority, handoff.priority))
+                self._queue.enqueue_run(run, min(run.priority, handoff.priority))
             elif not has_share:
                 self._network.send(sender, PassDeclined(handoff.run_id, handoff.position))
         self._advance_passes()
@@ -205,14 +144,14 @@ class Decoder:
     def _handle_decline(self, sender: int, decline: PassDeclined) -> None:
         run = self._runs.get(decline.run_id)
         if run and run.current and run.current.position == decline.position and sender in run.current.group:
-            self._repair_group(run, may_defer=False, declining=(sender,))
+            self._repair.repair_group(run, may_defer=False, declining=(sender,))
             self._advance_passes()
 
     def _handle_link_change(self, neighbor: int, is_usable: bool) -> None:
-        for run in [] if is_usable else self._queue + self._entering:
+        for run in [] if is_usable else self._queue.ready + self._queue.entering:
             if run.current and neighbor in run.current.list_adjacent_members():
-                if not self._repair_group(run, may_defer=True) and run.current.is_step_started:
-                    self._request_shares(run)
+                if not self._repair.repair_group(run, may_defer=True) and run.current.is_step_started:
+                    self._repair.request_shares(run)
                 self._advance_passes()
 
     def _accept_handoff(self, handoff: GroupHandoff) -> None:
@@ -224,7 +163,7 @@ class Decoder:
         if run is not None and run.handoff is not None:
             if get_precedence(handoff, self._head_step) <= get_precedence(run.handoff, self._head_step):
                 return
-            self._drop_pass(run)
+            self._queue.drop_pass(run)
         ring = next((index for index, group in enumerate(route.lane.groups) if self._node_id in group), None)
         if run is not None:
             run.set_handoff(handoff, self._environment.now)
@@ -267,7 +206,7 @@ class Decoder:
         try:
             state = handoff.state or self._output.embed_token(handoff.token_id)
         except NumericRangeError as error:
-            self._fail_run(run, error)
+            self._queue.fail_run(run, error)
             return True
         quarters = [stage.missing_quarters[stage.members.index(member)] for member in group]
         schedule = self._model.get_schedule(
@@ -289,259 +228,15 @@ class Decoder:
             self._head_step,
         )
         run.plan, run.current.has_earlier_rows = plan, missing_count <= 0
-        end_time, last_run_id = self._stage_end
-        if handoff.is_entering and (
-            self._queue or (last_run_id != held.run_id and now < end_time + self._phase_timeout_s)
-        ):
-            self._entering.append(run)
-            self._call_at(now + self._phase_timeout_s, self._end_phase_wait, run, run.current)
-        else:
-            self._enqueue_run(run, handoff.priority)
-        if not self._is_connected(run.current):
-            self._repair_group(run, may_defer=True)
-        self._yield_to_pairs()
+        self._queue.add_pass(run, run.current)
+        if not self._repair.is_connected(run.current):
+            self._repair.repair_group(run, may_defer=True)
+        self._repair.yield_to_pairs()
         return True
-
-    def _enqueue_run(self, run: DecodeRun, priority: float) -> None:
-        if run in self._entering:
-            self._entering.remove(run)
-        if run not in self._queue:
-            self._queue.append(run)
-        run.priority = priority
-        self._queue.sort(key=lambda other: (other.priority, other.held.run_id))
-
-    def _end_phase_wait(self, run: DecodeRun, group_pass: GroupPass) -> None:
-        if run.current is group_pass and run in self._entering:
-            self._enqueue_run(run, self._environment.now)
-            self._advance_passes()
-
-    def _yield_to_pairs(self) -> None:
-        """As a third member, leave the group if another lane's pair needs this board."""
-        passes = [run.current for run in self._queue if run.current]
-        pair_lanes = {item.handoff.route.lane.lane_id for item in passes if len(item.group) == 2}
-        for run in self._queue.copy() if pair_lanes else []:
-            current = run.current
-            is_third = current is not None and len(current.group) == 3 and current.group[1] != self._node_id
-            if current and is_third and current.handoff.route.lane.lane_id not in pair_lanes:
-                route, pair = current.handoff.route, tuple(m for m in current.group if m != self._node_id)
-                self.repair_total += 1
-                self._regroup_pass(run, replace_group(route, current.ring, pair, route.absent_members))
-
-    def _repair_group(self, run: DecodeRun, may_defer: bool, declining: Group = ()) -> bool:
-        """Continue the pass on a fallback pair if this member is the one to start it."""
-        current = run.current
-        assert current is not None
-        route, members = current.handoff.route, current.list_adjacent_members()
-        absent = {*route.absent_members, *declining, *filter(self._network.is_neighbor_silent, members)}
-        may_defer = may_defer and absent.isdisjoint(members)
-        pair = find_fallback(
-            route, current.ring, self._node_id, absent, self._network.is_link_usable, may_defer
-        )
-        if pair is None:
-            return not may_defer and self._follow_station(run, current)
-        self.repair_total += 1
-        self._regroup_pass(run, replace_group(route, current.ring, pair, tuple(sorted(absent))))
-        return True
-
-    def _follow_station(self, run: DecodeRun, current: GroupPass) -> bool:
-        """Move a blocked pass to the station's latest route at once, if that has another group."""
-        route = run.latest_route
-        if route is None or route.lane.groups[current.ring] == current.group:
-            return False
-        if is_same_plan(route, current.handoff.route):
-            self._regroup_pass(run, route)
-            return True
-        trace: list[TraceEntry] | None = None if current.trace is None else []
-        handoff = replace(current.handoff, route=route, step=0, state=b"", trace=trace)
-        self._drop_pass(run)
-        for member in route.lane.groups[0]:
-            self._network.send(member, handoff, is_repeated=True)
-        return True
-
-    def _is_connected(self, current: GroupPass) -> bool:
-        return all(map(self._network.is_link_usable, current.list_adjacent_members()))
-
-    def _regroup_pass(self, run: DecodeRun, route: Route) -> None:
-        """Continue the pass from the start of its layer on route's group, and tell the members that leave."""
-        current = run.current
-        assert current is not None
-        if current.step > self._head_step or (current.ring and current.step == self._head_step):
-            # The state has left this ring, and the first ring can compute the whole head.
-            if current.ring:
-                self._drop_pass(run)
-            return
-        self._output.send_report(run)
-        step, state, trace = current.get_restart_point()
-        handoff = replace(
-            current.handoff,
-            route=route,
-            step=step,
-            state=state,
-            trace=trace,
-            priority=run.priority,
-            is_entering=run in self._entering,
-        )
-        for member in sorted({*current.group, *route.lane.groups[current.ring]} - {self._node_id}):
-            self._network.send(member, handoff, is_repeated=True)
-        if step == self._head_step:
-            run.candidate_receivers = [other for other in route.lane.groups[0] if other not in current.group]
-            self._output.forward_candidate(run)
-        self._accept_handoff(handoff)
-
-    def _drop_pass(self, run: DecodeRun) -> None:
-        if run.current is not None:
-            self._output.publish_rows(run)
-        run.current = None
-        for runs in (self._queue, self._entering):
-            if run in runs:
-                runs.remove(run)
-
-    def _fail_run(self, run: DecodeRun, error: NumericRangeError) -> None:
-        assert run.handoff is not None
-        failure = RunFailed(
-            run.held.run_id, run.handoff.position, StreamError("numeric_overflow", str(error))
-        )
-        self._network.send(run.held.station, failure)
-        self._drop_pass(run)
-
-    def _advance_passes(self, is_last_share: bool = False) -> None:
-        """Do everything that is possible now for the first pass, then set the timer or release the board.
-
-        Only the arrival of a step's last share starts work in the past, and only since the pass is the first.
-        """
-        self._set_timer(inf, self._advance_callback)
-        while self._queue:
-            if self._free_time == inf:
-                self._free_time = self._environment.hold_board()
-            run, now = self._queue[0], self._environment.now
-            current = run.current
-            assert current is not None
-            if current is not self._served_pass:
-                self._served_pass, self._free_time = current, max(self._free_time, now)
-            if current.is_step_started and not current.has_all_shares():
-                self._set_timeout()
-                return
-            if now < self._free_time:
-                self._set_timer(self._free_time, self._advance_callback)
-                return
-            if not is_last_share:
-                self._free_time = now
-            try:
-                if not self._advance_pass(run, current):
-                    self._set_timeout()
-                    return
-            except NumericRangeError as error:
-                self._fail_run(run, error)
-            self._timeout_count = 0
-        if self._free_time < inf:
-            self._environment.release_board()
-            if self._loan:
-                self._loan.release_pass()
-            self._free_time, self._timeout_count, self._served_pass = inf, 0, None
-
-    def _set_timeout(self) -> None:
-        timeout_s = self._share_timeout_s * (1 << self._timeout_count)
-        self._set_timer(max(self._free_time, self._environment.now) + timeout_s, self._timeout_callback)
-
-    def _set_timer(self, time: float, callback: Callable[[], None]) -> None:
-        if self._timer is not None:
-            self._timer.cancel()
-        self._timer, self._timer_time = self._call_at(time, callback) if time < inf else None, time
-
-    def _advance_pass(self, run: DecodeRun, current: GroupPass) -> bool:
-        """Join the pass's step and take its next action. Return False if that has to wait."""
-        if current.is_step_started:
-            current.join_step()
-            if current.step % 2 and self._is_sampled(current):
-                self._inventory.count_activations(current.step // 2 - 1, current.memory.copy_gates())
-        if current.step == current.end_step:
-            return self._finish_pass(run, current)
-        if current.step % 2 and not self._begin_layer(run, current):
-            return run.current is not current
-        current.start_step(self._free_time)
-        self._free_time = current.step_end_time
-        self._charge_board(self._free_time)
-        current.relay_shares()
-        if current.ring and current.step == self._head_step:
-            self._output.send_state(run, current, run.get_route(current.handoff.route, self._environment.now))
-            self._end_stage(run)
-        return True
-
-    def _is_sampled(self, current: GroupPass) -> bool:
-        """Return whether this member counts the pass's experts, which a step loan does not do."""
-        return current.position % ACTIVATION_SAMPLE_INTERVAL == 0 and self._node_id == current.group[0]
-
-    def _begin_layer(self, run: DecodeRun, current: GroupPass) -> bool:
-        """Return False if the pass has left this group or waits for rows."""
-        assert run.plan is not None
-        if not self._inventory.is_ready(run.plan):
-            self._drop_pass(run)
-            return False
-        if current.step == self._head_step:
-            return True
-        if run.latest_route is not None:
-            route = run.get_route(current.handoff.route, self._environment.now)
-            if route.lane.groups[current.ring] != current.group:
-                self._regroup_pass(run, route)
-                return False
-        rows = run.held.stream.layers[current.step // 2]
-        if rows.row_count < current.position:
-            rows.wait_for_rows(current.position, self._handle_rows)
-        return rows.row_count >= current.position
-
-    def _handle_rows(self) -> None:
-        self._call_at(self._environment.now, self._advance_callback)
-
-    def _finish_pass(self, run: DecodeRun, current: GroupPass) -> bool:
-        route = run.get_route(current.handoff.route, self._environment.now)
-        if current.step <= self._head_step:
-            self._output.send_state(run, current, route)
-            self._end_stage(run)
-        elif current.ring:
-            self._output.send_candidate(run, current)
-        elif not self._output.emit_token(run, current):
-            return False
-        self.pass_total += current.handoff.step < self._head_step
-        self._drop_pass(run)
-        self._start_next_pass(run)
-        return True
-
-    def _end_stage(self, run: DecodeRun) -> None:
-        now = self._environment.now
-        self._output.publish_rows(run)
-        self._stage_end = (now, run.held.run_id)
-        if self._entering:
-            self._enqueue_run(self._entering[0], max(now, run.priority + 1e-6))
 
     def _start_next_pass(self, run: DecodeRun) -> None:
         if handoff := self._output.take_next_pass(run):
             self._accept_handoff(handoff)
 
-    def _request_shares(self, run: DecodeRun) -> None:
-        current = run.current
-        assert current is not None
-        self._output.send_report(run)
-        request = ShareRequest(replace(current.handoff, priority=run.priority), current.step)
-        for member in current.list_adjacent_members():
-            self._network.send(member, request)
-
-    def _handle_timeout(self) -> None:
-        run, self._timer = self._queue[0], None
-        current = run.current
-        assert current is not None
-        self._timeout_count += 1
-        if current.step > self._head_step:
-            self._compute_missing_candidate(run, current)
-        elif self._timeout_count > MAX_TIMEOUT_COUNT:
-            self._drop_pass(run)
-            self._timeout_count = 0
-        elif self._is_connected(current) or not self._repair_group(run, may_defer=self._timeout_count == 1):
-            self._request_shares(run)
-        self._advance_passes()
-
-    def _compute_missing_candidate(self, run: DecodeRun, current: GroupPass) -> None:
-        try:
-            self._free_time = self._environment.now + self._output.compute_candidate(run, current)
-            self._charge_board(self._free_time)
-        except NumericRangeError as error:
-            self._fail_run(run, error)
+    def _advance_passes(self) -> None:
+        self._runner.advance_passes()

@@ -39,18 +39,17 @@ class BandSatellite:
         self.network.handle_link_change(neighbor, is_up)
 
     def lend_pass(self) -> tuple[int, int, int] | None:
-        return self._decoder.lend_pass()
+        return self._decoder.lender.lend_pass()
 
     def return_pass(self) -> None:
-        self._decoder.return_pass()
+        self._decoder.lender.return_pass()
 
     def get_status(self) -> dict[str, Any]:
         return {
             **self.network.get_status(),
             **self.inventory.get_status(),
             **self._held.get_status(),
+            **self._decoder.get_status(),
             "pass_count": self._decoder.pass_count + self._worker.chunk_count,
-            "sharded_pass_total": self._decoder.pass_total,
             "prefill_pass_total": self._worker.chunk_total,
-            "repair_total": self._decoder.repair_total,
         }

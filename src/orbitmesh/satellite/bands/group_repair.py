@@ -1,0 +1,112 @@
+"""What a member does when its group has lost a link or a member: it requests shares, or changes the group."""
+
+from collections.abc import Callable
+
+from msgspec.structs import replace
+
+from orbitmesh.protocol.band_messages import Group, GroupHandoff, Route, ShareRequest
+from orbitmesh.protocol.streams import TraceEntry
+from orbitmesh.routing.network import Network
+from orbitmesh.satellite.bands.group_pass import GroupPass
+from orbitmesh.satellite.bands.pass_output import DecodeRun, PassOutput
+from orbitmesh.satellite.bands.pass_queue import PassQueue
+from orbitmesh.satellite.bands.routes import find_fallback, is_same_plan, replace_group
+
+
+class GroupRepair:
+    def __init__(
+        self,
+        node_id: int,
+        network: Network,
+        queue: PassQueue,
+        output: PassOutput,
+        accept_handoff: Callable[[GroupHandoff], None],
+    ) -> None:
+        self.repair_total = 0
+        self._node_id = node_id
+        self._network = network
+        self._queue = queue
+        self._output = output
+        self._head_step: int = output.head_step
+        self._accept_handoff = accept_handoff
+
+    def is_connected(self, current: GroupPass) -> bool:
+        return all(map(self._network.is_link_usable, current.list_adjacent_members()))
+
+    def request_shares(self, run: DecodeRun) -> None:
+        current = run.current
+        assert current is not None
+        self._output.send_report(run)
+        request = ShareRequest(replace(current.handoff, priority=run.priority), current.step)
+        for member in current.list_adjacent_members():
+            self._network.send(member, request)
+
+    def repair_group(self, run: DecodeRun, may_defer: bool, declining: Group = ()) -> bool:
+        """Continue the pass on a fallback pair if this member is the one to start it."""
+        current = run.current
+        assert current is not None
+        route, members = current.handoff.route, current.list_adjacent_members()
+        absent = {*route.absent_members, *declining, *filter(self._network.is_neighbor_silent, members)}
+        may_defer = may_defer and absent.isdisjoint(members)
+        pair = find_fallback(
+            route, current.ring, self._node_id, absent, self._network.is_link_usable, may_defer
+        )
+        if pair is None:
+            return not may_defer and self.follow_station(run, current)
+        self.repair_total += 1
+        self.regroup_pass(run, replace_group(route, current.ring, pair, tuple(sorted(absent))))
+        return True
+
+    def follow_station(self, run: DecodeRun, current: GroupPass) -> bool:
+        """Move a blocked pass to the station's latest route at once, if that has another group."""
+        route = run.latest_route
+        if route is None or route.lane.groups[current.ring] == current.group:
+            return False
+        if is_same_plan(route, current.handoff.route):
+            self.regroup_pass(run, route)
+            return True
+        trace: list[TraceEntry] | None = None if current.trace is None else []
+        handoff = replace(current.handoff, route=route, step=0, state=b"", trace=trace)
+        self._queue.drop_pass(run)
+        for member in route.lane.groups[0]:
+            self._network.send(member, handoff, is_repeated=True)
+        return True
+
+    def yield_to_pairs(self) -> None:
+        """As a third member, leave the group if another lane's pair needs this board."""
+        passes = [run.current for run in self._queue.ready if run.current]
+        pair_lanes = {item.handoff.route.lane.lane_id for item in passes if len(item.group) == 2}
+        for run in self._queue.ready.copy() if pair_lanes else []:
+            current = run.current
+            is_third = current is not None and len(current.group) == 3 and current.group[1] != self._node_id
+            if current and is_third and current.handoff.route.lane.lane_id not in pair_lanes:
+                route, pair = current.handoff.route, tuple(m for m in current.group if m != self._node_id)
+                self.repair_total += 1
+                self.regroup_pass(run, replace_group(route, current.ring, pair, route.absent_members))
+
+    def regroup_pass(self, run: DecodeRun, route: Route) -> None:
+        """Continue the pass from the start of its layer on route's group, and tell the members that leave."""
+        current = run.current
+        assert current is not None
+        if current.step > self._head_step or (current.ring and current.step == self._head_step):
+            # The state has left this ring, and the first ring can compute the whole head.
+            if current.ring:
+                self._queue.drop_pass(run)
+            return
+        self._output.send_report(run)
+        step, state, trace = current.get_restart_point()
+        handoff = replace(
+            current.handoff,
+            route=route,
+            step=step,
+            state=state,
+            trace=trace,
+            priority=run.priority,
+            is_entering=run in self._queue.entering,
+        )
+        for member in sorted({*current.group, *route.lane.groups[current.ring]} - {self._node_id}):
+            self._network.send(member, handoff, is_repeated=True)
+        if step == self._head_step:
+            run.candidate_receivers = [other for other in route.lane.groups[0] if other not in current.group]
+            self._output.forward_candidate(run)
+        self._accept_handoff(handoff)
