@@ -29,6 +29,9 @@ class BlockCatalog:
         self._blocks = dict(zip(self.block_ids, np.split(self.weights, self.offsets[1:-1]), strict=True))
         self._digests = {name: hashlib.sha256(block.data).hexdigest() for name, block in self._blocks.items()}
 
+    def __contains__(self, block_id: str) -> bool:
+        return block_id in self._blocks
+
     def add_blocks(self, named_blocks: Iterable[tuple[str, Block]]) -> None:
         """Add blocks that are derived from weights. Satellites hold and verify them like the others."""
         self._blocks.update(named_blocks)

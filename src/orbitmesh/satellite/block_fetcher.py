@@ -152,9 +152,15 @@ class BlockFetcher:
         self._network.send(source, ChunkRequest(transfer.block_id, transfer.chunk_count, indexes))
 
     def _handle_chunk(self, source: int, chunk: BlockChunk) -> None:
+        if chunk.block_id not in self._context.catalog or not 0 <= chunk.chunk_index < chunk.chunk_count:
+            self._network.count_malformed_message()
+            return
         self._fetched_bytes += len(chunk.data) + chunk.get_extra_bytes(self._context.costs)
         transfer = self._transfer
-        if transfer is None or transfer.block_id != chunk.block_id:
+        if transfer is None or (transfer.block_id, transfer.chunk_count) != (
+            chunk.block_id,
+            chunk.chunk_count,
+        ):
             return
         transfer.chunks[chunk.chunk_index] = chunk.data
         transfer.pending_indexes.discard(chunk.chunk_index)

@@ -3,8 +3,10 @@
 from collections.abc import Callable
 
 from orbitmesh.model.blocks import BlockCatalog
+from orbitmesh.protocol.context import NodeContext
 from orbitmesh.protocol.control_messages import BlockChunk, BlockUnavailable, ChunkRequest
 from orbitmesh.routing.network import Network
+from orbitmesh.satellite.block_fetcher import CHUNK_METADATA_BYTES
 
 
 class BlockServer:
@@ -12,15 +14,29 @@ class BlockServer:
         self,
         network: Network,
         catalog: BlockCatalog,
+        context: NodeContext,
         read_block_range: Callable[[str, int, int], bytes | None],
     ) -> None:
         self._network = network
         self._catalog = catalog
+        self._costs = context.costs
+        self._max_chunk_bytes = context.scenario.links.max_frame_bytes - CHUNK_METADATA_BYTES
         self._read_block_range = read_block_range
         self.sent_chunk_count = 0
         network.subscribe(ChunkRequest, self._handle_request)
 
+    def _is_valid_request(self, request: ChunkRequest) -> bool:
+        """Return whether the block and the chunks exist, and each chunk fits in a frame."""
+        return (
+            request.block_id in self._catalog
+            and all(0 <= index < request.chunk_count for index in request.chunk_indexes)
+            and self._costs.get_block_bytes(request.block_id) <= request.chunk_count * self._max_chunk_bytes
+        )
+
     def _handle_request(self, source: int, request: ChunkRequest) -> None:
+        if not self._is_valid_request(request):
+            self._network.count_malformed_message()
+            return
         size = self._catalog.get_size(request.block_id)
         for index in request.chunk_indexes:
             start = index * size // request.chunk_count

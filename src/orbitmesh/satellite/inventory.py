@@ -38,7 +38,7 @@ class Inventory:
         self._context = context
         self._network = network
         self._store = BlockStore(environment.disk, context)
-        self._server = BlockServer(network, context.catalog, self._store.read_block_range)
+        self._server = BlockServer(network, context.catalog, context, self._store.read_block_range)
         self._fetcher = BlockFetcher(environment, context, network, self._store, self._update_missing_blocks)
         self._reporter = Reporter(environment, context, network, self._create_report)
         self._activations = ActivationCounter()

@@ -6,7 +6,7 @@ from typing import Final
 from orbitmesh.placement.bands.group_model import DELAY_COUNT
 from orbitmesh.protocol.band_messages import GroupHandoff
 from orbitmesh.protocol.context import NodeContext
-from orbitmesh.protocol.data_messages import ExpertRequest, Handoff, Mirror, OpenRun
+from orbitmesh.protocol.data_messages import ExpertRequest, Handoff, Mirror, OpenRun, RowsRequest
 from orbitmesh.satellite.kv_cache import StreamRows
 
 FIXED_BYTES: Final = 8
@@ -22,6 +22,7 @@ class MessageChecks:
         self._expert_count: int = shape.expert_count
         self._vocabulary_size: int = shape.vocabulary_size
         self._max_position_count: int = context.model.max_position_count
+        self._frame_row_count: int = context.costs.frame_row_count
         self._normalized_bytes: int = (shape.hidden_size + 1) * FLOAT_BYTES
         self.state_bytes: int = shape.hidden_size * FIXED_BYTES
         self.group_bytes: int = 2 * context.model.head_size * FLOAT_BYTES
@@ -60,6 +61,15 @@ class MessageChecks:
         byte_count = len(mirror.token_ids) * self.row_bytes
         return self.are_valid_tokens(mirror.position, mirror.token_ids, len(stream.token_ids)) and all(
             layer in stream.layers and len(data) == byte_count for layer, data in mirror.rows.items()
+        )
+
+    def is_valid_rows_request(self, request: RowsRequest, stream: StreamRows | None) -> bool:
+        capacity = self._max_position_count if stream is None else len(stream.token_ids)
+        return all(
+            0 <= part.layer < self._layer_count
+            and 0 <= part.first_row < part.end_row <= min(capacity, part.first_row + self._frame_row_count)
+            and 0 <= part.digest_row_count <= part.end_row
+            for part in request.ranges
         )
 
     def is_valid_expert_request(self, request: ExpertRequest) -> bool:

@@ -98,6 +98,9 @@ class RowTransfers:
 
     def _serve_rows(self, requester: int, request: RowsRequest) -> None:
         stream = self._cache.get_stream(request.stream_id)
+        if not self.checks.is_valid_rows_request(request, stream):
+            self.network.count_malformed_message()
+            return
         for part in request.ranges:
             if not (
                 stream

@@ -14,6 +14,8 @@ Load = tuple[int, int, int, int, int]
 BROADCAST_DELAY_S = 0.02
 HEARTBEAT_INTERVAL_S = 1.0
 PEER_TIMEOUT_S = 5.0
+MAX_LOAD = 1 << 48
+"""Keeps the sum of all stations' loads within int64."""
 
 
 class LoadTable:
@@ -55,6 +57,11 @@ class LoadTable:
         self._network.send_to_stations(message)
 
     def _handle_loads(self, station: int, message: LaneLoads) -> None:
+        if not all(
+            0 <= load[0] < len(self.own) and 0 <= min(load) <= max(load) < MAX_LOAD for load in message.loads
+        ):
+            self._network.count_malformed_message()
+            return
         self._remove_peer(station)
         loads = np.array(message.loads, np.int64).reshape(-1, 5)
         self.total[loads[:, 0]] += loads[:, 1:]

@@ -48,7 +48,7 @@ class PlanDirectory:
         """The committed plans. Empty until they are read from the store."""
         self.draining_lanes: set[int] = set()
         self._gateway = SatelliteGateway(environment, context, network)
-        self._server = BlockServer(network, checkpoint.catalog, checkpoint.read_block_range)
+        self._server = BlockServer(network, checkpoint.catalog, context, checkpoint.read_block_range)
         self._keys: DeploymentKeys | None = None
         self._revisions: dict[int, int] = {}
         self._applied_revision = 0
