@@ -1,18 +1,17 @@
 """The launcher's view of its own host: starts nodes, applies faults to them and reads their status."""
 
 import asyncio
-import contextlib
 import logging
 import os
 import socket
 
 import msgspec
-import psutil
 
 from orbitmesh.emulation.faults import ActiveFaults, FaultRecord, NodeState
 from orbitmesh.runtime.cpu_meter import CpuMeter, CpuUsage
 from orbitmesh.runtime.datagrams import send_fault_notice
 from orbitmesh.runtime.forking import fork_process
+from orbitmesh.runtime.memory_meter import estimate_memory
 from orbitmesh.runtime.node_programs import NodePrograms
 from orbitmesh.runtime.status import NodeStatus
 from orbitmesh.runtime.supervisor import NodeCommand, Supervisor
@@ -125,12 +124,8 @@ class LocalHost:
         self._cpu_meter.sample_processes(self._get_roles_by_pid())
 
     def measure_memory(self) -> int:
-        """Return the proportional set size of all local processes in bytes. Takes seconds at full size."""
-        byte_count = 0
-        for pid in self._get_roles_by_pid():
-            with contextlib.suppress(psutil.Error):
-                byte_count += psutil.Process(pid).memory_full_info().pss
-        return byte_count
+        """Return the proportional set size of all local processes in bytes."""
+        return estimate_memory(self._get_roles_by_pid())
 
     def _get_roles_by_pid(self) -> dict[int, str]:
         get_role = self._programs.deployment.context.nodes.get_role
