@@ -1,5 +1,7 @@
 """Checkpoints that all test packages share. Tests must not modify their directories."""
 
+from collections.abc import Callable
+from functools import cache
 from pathlib import Path
 
 import pytest
@@ -31,6 +33,22 @@ def tiny_model_directory(tmp_path_factory: pytest.TempPathFactory) -> Path:
 @pytest.fixture(scope="session")
 def tiny_model(tiny_model_directory: Path) -> Checkpoint:
     return load_checkpoint(tiny_model_directory)
+
+
+@pytest.fixture(scope="session")
+def load_model(
+    tiny_model: Checkpoint, tmp_path_factory: pytest.TempPathFactory
+) -> Callable[[str], Checkpoint]:
+    """Return a function that gives a model of QWEN_MODELS by its name."""
+
+    @cache
+    def load_named_model(name: str) -> Checkpoint:
+        from tests.support.random_models import create_qwen_model, save_model  # PyTorch loads slowly.
+
+        directory = tmp_path_factory.mktemp(name)
+        return load_checkpoint(save_model(create_qwen_model(name), directory, tiny_model.directory))
+
+    return load_named_model
 
 
 @pytest.fixture(scope="session")

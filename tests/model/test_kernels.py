@@ -12,22 +12,24 @@ from orbitmesh.model.packing import pack_tensors
 from orbitmesh.model.reference import ReferenceDecoder
 from orbitmesh.model.simd import LANE_COUNT, load_vector, store_vector
 from tests.support.models import ForwardPass, create_chat_prompt, split_range
+from tests.support.random_models import QWEN_MODELS
 
 
 @pytest.mark.parametrize("seed", range(8))
-def test_random_chunks_groups_slices_and_shards_equal_the_reference(stand_in, seed):
-    random = Random(seed)
-    prompt = create_chat_prompt(stand_in, seed)
-    reply = ReferenceDecoder(stand_in).decode(prompt, 20, True)
+@pytest.mark.parametrize("name", ["stand-in", *QWEN_MODELS])
+def test_random_chunks_groups_slices_and_shards_equal_the_reference(stand_in, load_model, name, seed):
+    random, checkpoint = Random(seed), stand_in if name == "stand-in" else load_model(name)
+    prompt = create_chat_prompt(checkpoint, seed)
+    reply = ReferenceDecoder(checkpoint).decode(prompt, 20, True)
     token_ids = prompt + reply.token_ids[:-1]
-    forward_pass = ForwardPass(stand_in, len(token_ids), random)
+    forward_pass = ForwardPass(checkpoint, len(token_ids), random)
     states = np.concatenate(
         [forward_pass.run_tokens(token_ids[first:end]) for first, end in split_range(len(token_ids), random)]
     )
     for index, (token_id, digest) in enumerate(zip(*reply, strict=True)):
         state = states[: len(prompt) + index]
         candidates = [
-            forward_pass.kernels.run_head(stand_in.get_block("head"), state, *shards)
+            forward_pass.kernels.run_head(checkpoint.get_block("head"), state, *shards)
             for shards in split_range(HEAD_SHARD_COUNT, random)
         ]
         assert max(candidates, key=lambda candidate: candidate[0])[1] == token_id

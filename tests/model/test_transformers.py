@@ -13,6 +13,7 @@ from orbitmesh.model.checkpoint import load_checkpoint
 from orbitmesh.model.kernels import HEAD_SHARD_COUNT
 from orbitmesh.model.reference import ReferenceDecoder
 from tests.support.models import ForwardPass, create_chat_prompt
+from tests.support.random_models import YARN, create_random_model
 
 MESSAGES = [
     {"role": "system", "content": "Be brief."},
@@ -79,15 +80,17 @@ def test_stand_in(stand_in):
     [
         (transformers.MixtralConfig(**SMALL_SHAPE, head_dim=12), torch.float16),
         (transformers.GraniteMoeConfig(**SMALL_SHAPE, **GRANITE_OPTIONS), torch.bfloat16),
+        (
+            transformers.GraniteMoeConfig(
+                **SMALL_SHAPE | {"rope_parameters": YARN}, **GRANITE_OPTIONS, attention_bias=True
+            ),
+            torch.float32,
+        ),
     ],
-    ids=["mixtral", "granitemoe"],
+    ids=["mixtral", "granitemoe", "granitemoe-bias-yarn"],
 )
 def test_sharded_checkpoint_written_by_transformers(config, dtype, tiny_model_directory, tmp_path):
-    torch.manual_seed(0)
-    model = transformers.AutoModelForCausalLM.from_config(config, dtype=dtype)
-    for name, parameter in model.named_parameters():
-        if "norm" in name:
-            torch.nn.init.uniform_(parameter, 0.5, 1.5)
+    model = create_random_model(config, dtype)
     model.save_pretrained(tmp_path, max_shard_size="1MB")
     shutil.copy(tiny_model_directory / "tokenizer.json", tmp_path)
     checkpoint = load_checkpoint(tmp_path)

@@ -23,6 +23,7 @@ from orbitmesh.satellite.bands.pass_memory import (
 from orbitmesh.scenario.loading import load_scenario
 from tests.support.models import ForwardPass, create_chat_prompt
 
+BFLOAT16_NAN = 0x7FC0
 BAND_SETTINGS = ("service.layout=bands", "board.gflops=7.28", "board.memory_bandwidth_gb_s=12.8")
 
 
@@ -31,7 +32,7 @@ def create_band_context(checkpoint: Checkpoint, *overrides: str) -> NodeContext:
 
 
 def create_member_kernels(context: NodeContext, missing_quarter: int) -> StepKernels:
-    """Return kernels whose float32 weights are NaN in that quarter of every expert."""
+    """Return kernels whose weights are NaN in that quarter of every expert."""
     shape, catalog = context.model.shape, context.catalog
     weights, width = catalog.weights.copy(), shape.expert_size // steps.QUARTER_COUNT
     columns = slice(missing_quarter * width, (missing_quarter + 1) * width)
@@ -40,7 +41,9 @@ def create_member_kernels(context: NodeContext, missing_quarter: int) -> StepKer
             block = weights[catalog.offsets[index] : catalog.offsets[index + 1]]
             sizes = (shape.hidden_size, shape.hidden_size, shape.expert_size)
             gate, up, down = map(copy, map(unpack_matrix, np.split(block, 3), sizes))
-            gate[columns] = up[columns] = down[:, columns] = np.nan
+            gate[columns] = up[columns] = down[:, columns] = (
+                BFLOAT16_NAN if block.dtype == np.uint16 else np.nan
+            )
             block[:] = pack_tensors(gate, up, down)
     weights.flags.writeable = False
     kernels = StepKernels(context)

@@ -3,7 +3,7 @@
 import hashlib
 import json
 import re
-from dataclasses import asdict, dataclass
+from dataclasses import dataclass
 from pathlib import Path
 
 import huggingface_hub
@@ -15,14 +15,9 @@ from huggingface_hub.errors import HFValidationError
 from orbitmesh.errors import UsageError
 from orbitmesh.model.arithmetic import Block
 from orbitmesh.model.blocks import BlockCatalog
-from orbitmesh.model.config import (
-    CONFIG_FILE_NAMES,
-    ConfigFile,
-    ModelConfig,
-    read_config_file,
-    read_model_config,
-)
-from orbitmesh.model.identity import ModelIdentity, compute_identity
+from orbitmesh.model.config import ModelConfig, read_model_config
+from orbitmesh.model.config_file import CONFIG_FILE_NAMES, ConfigFile, read_config_file
+from orbitmesh.model.identity import ModelIdentity, compute_identity, get_settings
 from orbitmesh.model.packing import pack_blocks
 from orbitmesh.model.stand_in import STAND_IN_VERSION, create_stand_in
 from orbitmesh.model.tensors import TensorReader
@@ -96,9 +91,8 @@ def _check_memory(directory_or_hub_id: str | Path, config_file: ConfigFile) -> N
 
 
 def _compute_model_digest(config: ModelConfig, catalog: BlockCatalog) -> str:
-    settings = asdict(config) | {"name": None, "eos_token_ids": sorted(config.eos_token_ids)}
     block_digests = [catalog.get_digest(block_id) for block_id in catalog.block_ids]
-    content = json.dumps([ARITHMETIC_VERSION, settings, block_digests], default=str, sort_keys=True)
+    content = json.dumps([ARITHMETIC_VERSION, get_settings(config), block_digests], sort_keys=True)
     return hashlib.sha256(content.encode()).hexdigest()
 
 

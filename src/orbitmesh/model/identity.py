@@ -7,7 +7,7 @@ may enter them only if it changes the output, and only when its value is not the
 import hashlib
 import json
 from collections.abc import Iterator
-from dataclasses import dataclass, field
+from dataclasses import asdict, dataclass, field
 from pathlib import Path
 
 import numpy as np
@@ -36,7 +36,7 @@ def compute_identity(directory: Path, reader: TensorReader, config: ModelConfig)
     group_digests = [_hash_tensors(tensors) for tensors in _read_tensor_groups(reader, config)]
     definition = (directory / "tokenizer.json").read_text(encoding="utf-8")
     return ModelIdentity(
-        _hash_json([_SERIALIZATION_VERSION, _get_settings(config), group_digests], should_sort_keys=True),
+        _hash_json([_SERIALIZATION_VERSION, get_settings(config), group_digests], should_sort_keys=True),
         _hash_json([definition, *_read_tokenizer_settings(directory)], should_sort_keys=False),
         definition,
     )
@@ -55,6 +55,13 @@ def _read_tensor_groups(reader: TensorReader, config: ModelConfig) -> Iterator[l
         yield [weights.attention_gains, projections_by_group, weights.output]
         yield [weights.router_gains, weights.router]
         yield from weights.experts
+        optional_groups = (
+            weights.input_biases,
+            weights.output_biases,
+            weights.head_gains,
+            weights.shared_expert,
+        )
+        yield from filter(None, optional_groups)
     yield list(read_head(reader, config, embedding))
 
 
@@ -69,15 +76,24 @@ def _hash_tensors(tensors: list[Block]) -> str:
     return digest.hexdigest()
 
 
-def _get_settings(config: ModelConfig) -> dict[str, object]:
+def get_settings(config: ModelConfig) -> dict[str, object]:
+    """Return the settings that change the output."""
     shape = config.shape
-    return {
+    optional_settings = {
+        "yarn": config.yarn and asdict(config.yarn),
+        "has_input_bias": shape.has_input_bias,
+        "has_output_bias": shape.has_output_bias,
+        "has_head_norms": shape.has_head_norms,
+        "has_unnormalized_gates": not config.has_normalized_gates,
+        "shared_expert_size": config.shared_expert_size,
+    }
+    return {key: value for key, value in optional_settings.items() if value} | {
         "name": None,
         "architecture": config.architecture,
         "shape": {
             "layer_count": shape.layer_count,
-            "expert_count": shape.expert_count,
-            "top_k": shape.top_k,
+            "expert_count": shape.routed_expert_count,
+            "top_k": shape.routed_top_k,
             "head_group_count": shape.head_group_count,
             "hidden_size": shape.hidden_size,
             "expert_size": shape.expert_size,

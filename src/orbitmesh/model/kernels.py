@@ -9,7 +9,6 @@ NumericRangeError if a value is not finite or exceeds the fixed-point range.
 import hashlib
 from collections.abc import Sequence
 from dataclasses import asdict
-from decimal import Decimal
 from functools import cache
 from typing import Any, Final
 
@@ -21,6 +20,7 @@ from orbitmesh.model import operations
 from orbitmesh.model.arithmetic import Block, FixedArray, FloatArray
 from orbitmesh.model.config import ModelConfig
 from orbitmesh.model.operations import EXPERT_SLICE_COUNT, HEAD_SHARD_COUNT, PARAMETER_DTYPE
+from orbitmesh.model.rope import compute_frequencies
 
 __all__ = ["EXPERT_SLICE_COUNT", "HEAD_SHARD_COUNT", "Kernels", "specialize_operation"]
 
@@ -48,10 +48,7 @@ class Kernels:
         self.parameters = np.array(
             [tuple(values[name] for name in PARAMETER_DTYPE.names or ())], PARAMETER_DTYPE
         )
-        # Decimal's power function, unlike the C library's, gives the same digits on every host.
-        exponents = [Decimal(index) / config.head_size for index in range(0, config.head_size, 2)]
-        powers = [float(Decimal(config.rope_theta) ** exponent) for exponent in exponents]
-        self.frequencies: FloatArray = np.reciprocal(np.array(powers, np.float32))
+        self.frequencies: FloatArray = compute_frequencies(config.rope_theta, config.head_size, config.yarn)
 
         index, floats, fixed = numba.int64, numba.float32[:, ::1], numba.int64[:, ::1]
         block = numba.from_dtype(config.block_dtype)[::1].copy(readonly=True)

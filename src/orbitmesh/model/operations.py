@@ -6,6 +6,7 @@ Each step reports whether its numbers were finite and in range. It cannot raise,
 its arrays.
 """
 
+import math
 from typing import Any, Final
 
 import numpy as np
@@ -48,6 +49,11 @@ PARAMETER_DTYPE = np.dtype(
         ("attention_scale", np.float64),
         ("residual_scale", np.float64),
         ("logit_divisor", np.float64),
+        ("shared_expert_count", np.int32),
+        ("has_input_bias", np.bool_),
+        ("has_output_bias", np.bool_),
+        ("has_head_norms", np.bool_),
+        ("has_normalized_gates", np.bool_),
     ]
 )
 
@@ -63,6 +69,46 @@ def embed_tokens(parameters: Parameters, block: Block, token_ids: FixedArray) ->
             values = load_vector(block, token_id * model.hidden_size + column)
             is_valid &= add_fixed_point(state[row], column, values * model.embedding_scale)
     return state, is_valid
+
+
+@compile_inline
+def count_projected_columns(model: Any) -> int:
+    """Return the width of the query, key and value projections together, with its padding."""
+    return pad_to_tiles(model.query_size + 2 * model.head_size * model.group_count)
+
+
+@compile_inline
+def get_vectors_offset(model: Any) -> int:
+    """Return the offset of the optional vectors in an attention block, which follow its matrices."""
+    offset: int = model.hidden_size * (1 + count_projected_columns(model) + model.query_size)
+    return offset
+
+
+@compile_kernel
+def adjust_heads(model: Any, block: Block, projected: FloatArray, first: int, end: int) -> None:
+    """Add the biases of the groups first to end, and then apply RMSNorm to their queries and keys."""
+    head_size, query_width = model.head_size, model.query_size // model.group_count
+    group_width = query_width + 2 * head_size
+    offset = get_vectors_offset(model) + model.has_output_bias * model.hidden_size
+    if model.has_input_bias:
+        for column in range(first * group_width // LANE_COUNT * LANE_COUNT, end * group_width, LANE_COUNT):
+            store_vector(
+                projected, column, load_vector(projected, column) + load_vector(block, offset + column)
+            )
+        offset += len(projected)
+    if model.has_head_norms:
+        gains = np.empty(pad_to_tiles(2 * head_size), np.float32)
+        for index in range(0, len(gains), LANE_COUNT):
+            store_vector(gains, index, load_vector(block, offset + index))
+        for group in range(first, end):
+            for column in range(0, query_width + head_size, head_size):
+                start, square_sum = group * group_width + column, 0.0
+                for index in range(start, start + head_size):
+                    square_sum += np.float64(projected[index]) * np.float64(projected[index])
+                scale = np.float32(1.0 / math.sqrt(square_sum / head_size + model.norm_epsilon))
+                first_gain = head_size if column == query_width else 0
+                for index in range(head_size):
+                    projected[start + index] = projected[start + index] * scale * gains[first_gain + index]
 
 
 @compile_inline
@@ -135,9 +181,11 @@ def project_groups(
     query_width = model.query_size // model.group_count
     group_width = query_width + 2 * model.head_size
     inputs = np.empty(model.hidden_size, np.float32)
-    projected = np.empty(pad_to_tiles(model.group_count * group_width), np.float32)
+    projected = np.empty(count_projected_columns(model), np.float32)
     scale = apply_gains(block, state_row, model.norm_epsilon, inputs)
     multiply_columns(block, inputs, scale, first_group * group_width, end_group * group_width, projected)
+    if model.has_input_bias or model.has_head_norms:
+        adjust_heads(model, block, projected, first_group, end_group)
     rotate_heads(projected, frequencies, position, first_group, end_group, group_width)
     for group in range(first_group, end_group):
         for index in range(2 * model.head_size):
@@ -181,10 +229,15 @@ def attend_groups(
 
 @compile_inline
 def add_group_output(model: Any, block: Block, attended: FloatArray, group: int, output: FixedArray) -> bool:
-    """Add the output projection of one group's heads to output."""
-    width = model.query_size // model.group_count
-    offset = model.hidden_size * (1 + pad_to_tiles(model.group_count * (width + 2 * model.head_size)))
-    return add_unit(block, offset, attended, group * width, (group + 1) * width, model.residual_scale, output)
+    """Add the output projection of one group's heads to output. The bias belongs to the first group."""
+    width, scale = model.query_size // model.group_count, model.residual_scale
+    offset = model.hidden_size * (1 + count_projected_columns(model))
+    is_valid = add_unit(block, offset, attended, group * width, (group + 1) * width, scale, output)
+    if model.has_output_bias and group == 0:
+        for column in range(0, len(output), LANE_COUNT):
+            bias = load_vector(block, get_vectors_offset(model) + column)
+            is_valid &= add_fixed_point(output, column, bias * scale)
+    return is_valid
 
 
 @compile_inline
@@ -243,15 +296,17 @@ def run_attention(
 def run_router(
     parameters: Parameters, block: Block, state: FixedArray, normalized: FloatArray, gates: FloatArray
 ) -> bool:
-    """Overwrite normalized and gates. The gates are the softmax of the top_k logits.
+    """Overwrite normalized and gates, which are positive for top_k experts.
 
+    A chosen expert's gate is its softmax among the chosen or all routed experts. A shared one's is a sigmoid.
     A row of normalized is the state times the gains, followed by RMSNorm's scalar.
     """
     model = parameters[0]
     if state.shape[1] != model.hidden_size:
         raise ValueError("the width of state does not match the model")
     logits = np.empty(pad_to_tiles(model.expert_count), np.float32)
-    chosen = np.empty(model.top_k, np.int64)
+    routed_count = model.expert_count - model.shared_expert_count
+    chosen = np.empty(model.top_k - model.shared_expert_count, np.int64)
     for row in range(len(state)):
         inputs = normalized[row, : model.hidden_size]
         scale = normalized[row, -1] = apply_gains(block, state[row], model.norm_epsilon, inputs)
@@ -260,21 +315,26 @@ def run_router(
             if not np.isfinite(logits[expert]):
                 return False
             gates[row, expert] = 0
-        for rank in range(model.top_k):
+        for rank in range(len(chosen)):
             best = -1
-            for expert in range(model.expert_count):
+            for expert in range(routed_count):
                 if gates[row, expert] == 0 and (best < 0 or logits[expert] > logits[best]):
                     best = expert
             chosen[rank] = best
             gates[row, best] = 1
-        maximum = logits[chosen[0]]
+        maximum, shared_logit = logits[chosen[0]], logits[model.expert_count - 1]
         for column in range(0, len(logits), LANE_COUNT):
             store_vector(logits, column, compute_exp(load_vector(logits, column) - maximum))
         total = np.float32(0)
-        for expert in chosen:
-            total += logits[expert]
+        for index in range(len(chosen) if model.has_normalized_gates else routed_count):
+            total += logits[chosen[index] if model.has_normalized_gates else index]
         for expert in chosen:
             gates[row, expert] = logits[expert] / total
+        for expert in range(routed_count, model.expert_count):
+            store_vector(
+                logits, 0, broadcast_scalar(1.0) / (compute_exp(broadcast_scalar(-shared_logit)) + 1.0)
+            )
+            gates[row, expert] = logits[0]
     return True
 
 

@@ -3,9 +3,10 @@
 A matrix is stored in tiles of 16 output columns: [tile, input, column], with zeros as padding.
 
     embedding   one row per token, not tiled
-    attention   norm gains; per head group its query, key and value columns; output projection
+    attention   norm gains; per head group its query, key and value columns; output projection; then,
+                where the model has them: output bias; those columns' biases; query and key heads' norm gains
     router      norm gains; one column per expert
-    expert      gate, up and down projections
+    expert      gate, up and down projections. A shared expert is several, with equal router columns
     head        norm gains; one column per token
     quarter     for each expert, a quarter of its gate and up columns and of its down rows, not tiled
 """
@@ -18,7 +19,7 @@ import numpy as np
 from orbitmesh.model.arithmetic import Block
 from orbitmesh.model.config import ModelConfig
 from orbitmesh.model.simd import LANE_COUNT
-from orbitmesh.model.source_weights import read_embedding, read_head, read_layer
+from orbitmesh.model.source_weights import LayerWeights, read_embedding, read_head, read_layer
 from orbitmesh.model.steps import (
     QUARTER_COUNT,
     get_attention_block_id,
@@ -69,6 +70,13 @@ def pack_attention(
     return pack_tensors(gains, np.concatenate(groups, axis=1).reshape(-1, len(gains)), output)
 
 
+def unpack_output(attention: Block, shape: ModelShape) -> Block:
+    """Return the output projection of an attention block."""
+    column_count = shape.query_size + 2 * shape.kv_size
+    tiles = attention[shape.hidden_size * (1 + column_count + -column_count % LANE_COUNT) :]
+    return unpack_matrix(tiles[: shape.hidden_size * shape.query_size], shape.query_size)
+
+
 def pack_blocks(reader: TensorReader, config: ModelConfig) -> Iterator[tuple[str, Block]]:
     """Yield the embedding, then each layer's attention, router and experts, then the head."""
     embedding = read_embedding(reader, config)
@@ -77,12 +85,39 @@ def pack_blocks(reader: TensorReader, config: ModelConfig) -> Iterator[tuple[str
         weights = read_layer(reader, config, layer)
         projections = weights.query, weights.key, weights.value, weights.output
         attention = pack_attention(weights.attention_gains, *projections, config.shape.head_group_count)
-        yield get_attention_block_id(layer), attention
-        yield get_router_block_id(layer), pack_tensors(weights.router_gains, weights.router)
-        for expert, matrices in enumerate(weights.experts):
+        yield get_attention_block_id(layer), pack_tensors(attention, *_list_vectors(weights, config.shape))
+        router, experts = _merge_shared_expert(weights, config.shape)
+        yield get_router_block_id(layer), pack_tensors(weights.router_gains, router)
+        for expert, matrices in enumerate(experts):
             yield get_expert_block_id(layer, expert), pack_tensors(*matrices)
     yield "head", pack_tensors(*read_head(reader, config, embedding))
     if reader.unread_names:
         raise reader.create_error(
             min(reader.unread_names), "is not part of the model that config.json describes"
         )
+
+
+def _list_vectors(weights: LayerWeights, shape: ModelShape) -> list[Block]:
+    """Return the optional vectors of an attention block, each padded to whole tiles."""
+    groups = [bias.reshape(shape.head_group_count, -1) for bias in weights.input_biases]
+    vectors = [
+        np.concatenate(parts, axis=-1).ravel()
+        for parts in (weights.output_biases, groups, weights.head_gains)
+        if parts
+    ]
+    return [np.pad(vector, (0, -len(vector) % LANE_COUNT)) for vector in vectors]
+
+
+def _merge_shared_expert(weights: LayerWeights, shape: ModelShape) -> tuple[Block, list[list[Block]]]:
+    """Return the router's matrix and the experts, with the shared expert cut into experts of the same size.
+
+    An expert's output is a sum over its intermediate columns, to which the padding's zeros add nothing.
+    """
+    if not weights.shared_expert:
+        return weights.router, weights.experts
+    gate, up, down, router_row = weights.shared_expert
+    count = shape.shared_expert_count
+    padding = ((0, count * shape.expert_size - len(gate)), (0, 0))
+    gates, ups, downs = (np.split(np.pad(matrix, padding), count) for matrix in (gate, up, down.T))
+    parts = [[gates[index], ups[index], downs[index].T] for index in range(count)]
+    return np.concatenate([weights.router, *[router_row] * count]), weights.experts + parts

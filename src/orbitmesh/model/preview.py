@@ -3,6 +3,7 @@
 The router is linear up to RMSNorm's scalar, which changes no ranking. So its logits are the sum of a term
 for the layer's input and a term for each head's output. The preview only decides on which experts a board
 starts. The router itself still chooses them, so a preview that differs by rounding costs time and no bit.
+It omits the output projection's bias, with the same effect.
 """
 
 import numpy as np
@@ -10,7 +11,7 @@ import numpy as np
 from orbitmesh.model.arithmetic import FloatArray
 from orbitmesh.model.blocks import BlockCatalog
 from orbitmesh.model.config import ModelConfig
-from orbitmesh.model.packing import convert_to_floats, unpack_matrix
+from orbitmesh.model.packing import convert_to_floats, unpack_matrix, unpack_output
 from orbitmesh.model.steps import get_attention_block_id, get_router_block_id
 
 
@@ -21,8 +22,8 @@ def derive_previews(catalog: BlockCatalog, config: ModelConfig) -> FloatArray:
         router = convert_to_floats(catalog.get_block(get_router_block_id(layer)))
         gains, tiles = np.split(router, [shape.hidden_size])
         inputs = (unpack_matrix(tiles, shape.hidden_size)[: shape.expert_count] * gains).T
-        tiles = catalog.get_block(get_attention_block_id(layer))[-shape.hidden_size * shape.query_size :]
-        output = unpack_matrix(convert_to_floats(tiles), shape.query_size) * config.residual_scale
+        output = unpack_output(catalog.get_block(get_attention_block_id(layer)), shape)
+        output = convert_to_floats(output) * config.residual_scale
         # Each layer's matrix is a block that hosts exchange, so the sum needs an order that no CPU changes.
         heads = sum(map(np.outer, output, inputs))
         previews.append(np.concatenate([inputs, heads]))

@@ -6,7 +6,7 @@ import numpy as np
 
 from orbitmesh.model.arithmetic import Block
 from orbitmesh.model.config import ModelConfig
-from orbitmesh.model.tensors import TensorReader
+from orbitmesh.model.tensors import MATRIX_NAMES, TensorReader
 
 
 @dataclass(frozen=True)
@@ -19,7 +19,15 @@ class LayerWeights:
     router_gains: Block
     router: Block
     experts: list[list[Block]]
-    """Each expert's gate, up and down matrices."""
+    """Each routed expert's gate, up and down matrices."""
+    # The remaining lists are empty if the model lacks the tensors.
+    input_biases: list[Block]
+    """For the query, key and value."""
+    output_biases: list[Block]
+    head_gains: list[Block]
+    """For the query heads and the key heads."""
+    shared_expert: list[Block]
+    """Its gate, up and down matrices, and the matrix of one row whose sigmoid scales its output."""
 
 
 def read_embedding(reader: TensorReader, config: ModelConfig) -> Block:
@@ -29,6 +37,11 @@ def read_embedding(reader: TensorReader, config: ModelConfig) -> Block:
 
 def read_layer(reader: TensorReader, config: ModelConfig, layer: int) -> LayerWeights:
     shape, hidden_size, prefix = config.shape, config.shape.hidden_size, f"model.layers.{layer}"
+
+    def read_vectors(is_present: bool, suffix: str, **sizes: int) -> list[Block]:
+        names = {f"{prefix}.self_attn.{letter}_{suffix}": size for letter, size in sizes.items()}
+        return [reader.read_tensor(name, size) for name, size in names.items() if is_present]
+
     return LayerWeights(
         reader.read_tensor(f"{prefix}.input_layernorm.weight", hidden_size),
         reader.read_tensor(f"{prefix}.self_attn.q_proj.weight", shape.query_size, hidden_size),
@@ -36,7 +49,11 @@ def read_layer(reader: TensorReader, config: ModelConfig, layer: int) -> LayerWe
         reader.read_tensor(f"{prefix}.self_attn.v_proj.weight", shape.kv_size, hidden_size),
         reader.read_tensor(f"{prefix}.self_attn.o_proj.weight", hidden_size, shape.query_size),
         reader.read_tensor(f"{prefix}.post_attention_layernorm.weight", hidden_size),
-        *_read_router_and_experts(reader, config, f"{prefix}.block_sparse_moe"),
+        *_read_router_and_experts(reader, config, prefix),
+        read_vectors(shape.has_input_bias, "proj.bias", q=shape.query_size, k=shape.kv_size, v=shape.kv_size),
+        read_vectors(shape.has_output_bias, "proj.bias", o=hidden_size),
+        read_vectors(shape.has_head_norms, "norm.weight", q=config.head_size, k=config.head_size),
+        _read_shared_expert(reader, config, f"{prefix}.mlp.shared_expert"),
     )
 
 
@@ -51,18 +68,29 @@ def _read_router_and_experts(
     reader: TensorReader, config: ModelConfig, prefix: str
 ) -> tuple[Block, list[list[Block]]]:
     """Return the router's matrix and each expert's gate, up and down matrices."""
-    count, hidden_size, size = config.shape.expert_count, config.shape.hidden_size, config.shape.expert_size
+    shape = config.shape
+    count, hidden_size, size = shape.routed_expert_count, shape.hidden_size, shape.expert_size
+    prefix += ".mlp" if config.architecture.startswith("qwen") else ".block_sparse_moe"
     if config.architecture == "granitemoe":
         inputs = reader.read_tensor(f"{prefix}.input_linear.weight", count, 2 * size, hidden_size)
         outputs = reader.read_tensor(f"{prefix}.output_linear.weight", count, hidden_size, size)
         experts = [[*np.split(inputs[expert], 2), outputs[expert]] for expert in range(count)]
         return reader.read_tensor(f"{prefix}.router.layer.weight", count, hidden_size), experts
-    shapes = {"w1": (size, hidden_size), "w3": (size, hidden_size), "w2": (hidden_size, size)}
-    experts = [
-        [
-            reader.read_tensor(f"{prefix}.experts.{expert}.{name}.weight", *shape)
-            for name, shape in shapes.items()
-        ]
-        for expert in range(count)
-    ]
+    experts = [_read_expert(reader, config, f"{prefix}.experts.{expert}", size) for expert in range(count)]
     return reader.read_tensor(f"{prefix}.gate.weight", count, hidden_size), experts
+
+
+def _read_shared_expert(reader: TensorReader, config: ModelConfig, prefix: str) -> list[Block]:
+    if not config.shared_expert_size:
+        return []
+    matrices = _read_expert(reader, config, prefix, config.shared_expert_size)
+    return [*matrices, reader.read_tensor(f"{prefix}_gate.weight", 1, config.shape.hidden_size)]
+
+
+def _read_expert(reader: TensorReader, config: ModelConfig, prefix: str, size: int) -> list[Block]:
+    hidden_size = config.shape.hidden_size
+    shapes = (size, hidden_size), (size, hidden_size), (hidden_size, size)
+    return [
+        reader.read_tensor(f"{prefix}.{name}.weight", *shape)
+        for name, shape in zip(MATRIX_NAMES[config.architecture], shapes, strict=True)
+    ]

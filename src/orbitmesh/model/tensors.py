@@ -12,7 +12,7 @@ from pydantic import TypeAdapter
 from safetensors import SafetensorError, safe_open
 
 from orbitmesh.errors import UsageError
-from orbitmesh.model.config import Architecture, read_config_file
+from orbitmesh.model.config_file import Architecture, read_config_file
 from orbitmesh.model.files import read_json_object, report_file_errors
 
 SUPPORTED_DTYPES = ("F32", "F16", "BF16")
@@ -25,8 +25,14 @@ PUBLISHED_NAMES: dict[Architecture, dict[str, str]] = {
     },
 }
 """Replacements for parts of the names that transformers 5 uses in memory, and can save."""
-FUSED_MATRIX_NAMES = {"gate_up_proj": ("w1", "w3"), "down_proj": ("w2",)}
-"""Mixtral's fused tensors are [expert, row, column], with the rows of these matrices in order."""
+MATRIX_NAMES: dict[Architecture, tuple[str, ...]] = {
+    "mixtral": ("w1", "w3", "w2"),
+    "qwen2_moe": ("gate_proj", "up_proj", "down_proj"),
+    "qwen3_moe": ("gate_proj", "up_proj", "down_proj"),
+}
+"""An expert's gate, up and down matrices, in the families that publish one tensor for each."""
+FUSED_MATRICES = {"gate_up_proj": slice(0, 2), "down_proj": slice(2, 3)}
+"""Their fused tensors are [expert, row, column], with the rows of these matrices in order."""
 UNUSED_NAME_PATTERN = re.compile(r".*\.rotary_emb\.inv_freq")
 """Older checkpoints hold these buffers, which transformers recomputes from config.json."""
 _WEIGHT_MAP = TypeAdapter(dict[str, str])
@@ -84,9 +90,7 @@ class TensorReader:
     def create_error(self, name: str, problem: str) -> UsageError:
         if (source := self._sources.get(name)) and source.stored_name != name:
             name = f"{name} (stored as {source.stored_name})"
-        return UsageError(
-            f"model {self._directory}: tensor {name} {problem}; use an intact Mixtral or GraniteMoe model"
-        )
+        return UsageError(f"model {self._directory}: tensor {name} {problem}; use an intact checkpoint")
 
 
 def _list_weight_files(directory: Path) -> list[str]:
@@ -103,11 +107,11 @@ def _list_weight_files(directory: Path) -> list[str]:
 def _list_tensors(file: Any, architecture: Architecture) -> Iterator[tuple[str, _TensorSource]]:
     for stored_name in file.keys():  # noqa: SIM118 (the file is not iterable)
         name = stored_name
-        for part, published_part in PUBLISHED_NAMES[architecture].items():
+        for part, published_part in PUBLISHED_NAMES.get(architecture, {}).items():
             name = name.replace(part, published_part)
         prefix, _, suffix = name.rpartition(".")
         shape = file.get_slice(stored_name).get_shape()
-        matrix_names = FUSED_MATRIX_NAMES.get(suffix, ())
+        matrix_names = MATRIX_NAMES.get(architecture, ())[FUSED_MATRICES.get(suffix, slice(0))]
         if matrix_names and len(shape) == 3 and 0 not in shape and shape[1] % len(matrix_names) == 0:
             row_count = shape[1] // len(matrix_names)
             for expert in range(shape[0]):

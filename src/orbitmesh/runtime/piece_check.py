@@ -83,7 +83,7 @@ class PieceCheck:
         self._costs = context.costs
         self._step_costs: list[StepCost] = list_step_costs(context.costs)
         shape = context.model.shape
-        preview_format = f"{HEADER_BYTES + shape.hidden_size * WORD_BYTES}x{shape.expert_count}f"
+        preview_format = f"{HEADER_BYTES + shape.hidden_size * WORD_BYTES}x{shape.routed_expert_count}f"
         self._unpack_preview: Any = struct.Struct(preview_format).unpack_from
         self._passes: dict[int, PassRecord] = {}
         self._arrivals: dict[bytes, list[Arrival]] = {}

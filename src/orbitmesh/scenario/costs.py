@@ -17,6 +17,9 @@ DECODE_LINK_SHARE: Final = 0.5
 PIECE_OVERHEAD_S: Final = 1e-5
 """The board time that each piece of a step's input or output costs, after the first."""
 
+HEAD_NORM_ROW_COUNT: Final = 2
+"""A head's RMSNorm takes 4 FLOPs per value, and is charged as two more input rows of its projection."""
+
 Work = tuple[float, float]
 """(flops, bytes_read)"""
 
@@ -26,6 +29,7 @@ class ModelShape:
     layer_count: int
     expert_count: int
     top_k: int
+    """This and expert_count include shared_expert_count."""
     head_group_count: int
     """The number of KV heads."""
     hidden_size: int
@@ -34,6 +38,28 @@ class ModelShape:
     query_size: int
     kv_size: int
     """KV heads x head dimension."""
+    shared_expert_count: int = 0
+    """A shared expert is cut into this many experts of expert_size, which are last and always chosen."""
+    has_input_bias: bool = False
+    """For attention's query, key and value projections."""
+    has_output_bias: bool = False
+    has_head_norms: bool = False
+    """Whether each query and key head has an RMSNorm."""
+    is_full_size: bool = False
+    """False for the stand-in, whose dimensions are not meant to be charged."""
+
+    @property
+    def routed_expert_count(self) -> int:
+        return self.expert_count - self.shared_expert_count
+
+    @property
+    def routed_top_k(self) -> int:
+        return self.top_k - self.shared_expert_count
+
+    def count_weights(self) -> int:
+        """Return the size of all matrices, with the embedding and the head as two."""
+        layer_rows = 2 * (self.query_size + self.kv_size) + self.expert_count * (3 * self.expert_size + 1)
+        return (self.layer_count * layer_rows + 2 * self.vocabulary_size) * self.hidden_size
 
 
 class CostModel:
@@ -56,7 +82,15 @@ class CostModel:
         self.frame_payload_bytes = scenario.links.max_frame_bytes - FRAME_METADATA_BYTES
         self.frame_row_count = self.frame_payload_bytes // max(self.state_bytes, self.kv_row_bytes)
         """The number of hidden states, or of KV rows, that fit in one frame."""
-        self.attention_bytes: int = 2 * hidden_size * (query_size + kv_size) * weight_bytes
+        value_row_count = hidden_size + int(shape.has_input_bias)  # A bias is one more input row.
+        key_row_count = value_row_count + HEAD_NORM_ROW_COUNT * int(shape.has_head_norms)
+        self._projection_bytes: dict[str, int] = {
+            "query": key_row_count * query_size * weight_bytes,
+            "key": key_row_count * kv_size * weight_bytes,
+            "value": value_row_count * kv_size * weight_bytes,
+            "output": (query_size + int(shape.has_output_bias)) * hidden_size * weight_bytes,
+        }
+        self.attention_bytes: int = sum(self._projection_bytes.values())
         self.router_bytes: int = hidden_size * shape.expert_count * weight_bytes
         self.expert_bytes: int = 3 * hidden_size * expert_size * weight_bytes
         self.preview_bytes: int = 4 * (hidden_size + query_size) * shape.expert_count
@@ -67,10 +101,6 @@ class CostModel:
 
         flops_per_weight_byte = 2 / weight_bytes
         self._flops_per_weight_byte = flops_per_weight_byte
-        sizes_by_name = {"query": query_size, "key": kv_size, "value": kv_size, "output": query_size}
-        self._projection_bytes = {
-            name: hidden_size * size * weight_bytes for name, size in sizes_by_name.items()
-        }
         self._attention_flops = self.attention_bytes * flops_per_weight_byte
         self._router_flops = self.router_bytes * flops_per_weight_byte
         self._expert_flops = self.expert_bytes * flops_per_weight_byte

@@ -226,7 +226,8 @@ def _compute_experts(
     preview, lowest_chosen, highest_other = _get_preview(model, slots[STATE_SLOT]), np.inf, -np.inf
     for expert in range(model.expert_count if is_valid else 0):
         if gates[0, expert] > 0:
-            lowest_chosen = min(lowest_chosen, preview[expert])
+            if expert < model.expert_count - model.shared_expert_count:
+                lowest_chosen = min(lowest_chosen, preview[expert])
             for first in range(len(step.portions) - 1):
                 portion = step.portions[first]
                 if portion >= 0 and not (first and step.portions[first - 1] == portion):
