@@ -20,7 +20,7 @@ COMPILED_MODULES = {
     "emulation": "board clock environment links",
     "model": "kernels steps",
     "orbit": "contact_plan satellite_links",
-    "routing": "bulk_queue channel counters duplicates forwarder frames link network routes",
+    "routing": "bulk_queue channel counters forwarder frames link link_functions network routes",
     "runtime": "datagrams ground_driver host_clock host_transport inbox piece_bounds piece_check "
     "process_driver satellite_driver",
     "satellite": "activations board compute decode_queue executor expert_server expert_step forwarding "

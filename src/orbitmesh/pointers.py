@@ -9,6 +9,7 @@ from collections.abc import Callable
 from typing import Any
 
 import numba
+import numpy as np
 from llvmlite import ir  # type: ignore[import-untyped]
 from numba import types
 
@@ -44,7 +45,19 @@ def _view_memory(address: int, shape: Any, dtype: Any) -> Any:
     return _numba.carray(_convert_to_pointer(address), shape, dtype)
 
 
-view_memory: Callable[[int, Any, Any], Any] = _numba.njit(forceinline=True, no_cpython_wrapper=True)(
-    _view_memory
-)
+def _get_data_address(data: Any) -> int:
+    return np.int64(np.frombuffer(data, np.uint8).ctypes.data)  # type: ignore[return-value]
+
+
+_compile_inline = _numba.njit(forceinline=True, no_cpython_wrapper=True)
+view_memory: Callable[[int, Any, Any], Any] = _compile_inline(_view_memory)
 """In compiled code, returns the array at an address."""
+get_data_address: Callable[[Any], int] = _compile_inline(_get_data_address)
+"""In compiled code, returns the address of bytes or of a contiguous array."""
+
+allocate_memory: Callable[[int], int] = _numba.types.ExternalFunction("malloc", types.int64(types.int64))
+free_memory: Callable[[int], None] = _numba.types.ExternalFunction("free", types.void(types.int64))
+copy_memory: Callable[[int, int, int], int] = _numba.types.ExternalFunction(
+    "memmove", types.int64(types.int64, types.int64, types.int64)
+)
+"""In compiled code, takes the target's address, the source's address and a byte count."""

@@ -2,11 +2,12 @@
 
 import pytest
 
+from orbitmesh.protocol.codec import encode_message
 from orbitmesh.protocol.data_messages import RowsReply
 from orbitmesh.routing.bulk_queue import MAX_QUEUED_PACKETS
-from orbitmesh.routing.duplicates import WINDOW_SIZE, DuplicateFilter
-from orbitmesh.routing.frames import Packet, encode_frame
-from tests.support.fake_mesh import FakeMesh
+from orbitmesh.routing.channel_state import WINDOW_SIZE
+from orbitmesh.routing.frames import Packet
+from tests.support.fake_mesh import FakeMesh, encode_frame
 
 A, B = 32, 64
 
@@ -52,11 +53,17 @@ def test_loss_duplication_and_reordering_deliver_each_message_once(seed):
     assert mesh.sum_status("duplicate_frames") > 0
 
 
-def test_duplicate_filter_covers_its_window_and_accepts_a_new_base():
-    duplicates = DuplicateFilter()
-    assert [duplicates.add_sequence(number) for number in (5000, 5002, 5001, 5001)] == [True] * 3 + [False]
-    assert duplicates.add_sequence(5000 + WINDOW_SIZE - 1)
-    assert [duplicates.add_sequence(number) for number in (5000, 17, 17)] == [False, True, False]
+def test_duplicate_filter_covers_its_window_and_accepts_a_new_base(mesh):
+    def is_delivered(sequence):
+        mesh.deliveries.clear()
+        packet = Packet(A, B, encode_message(RowsReply(0, 0, b"")), 0)
+        mesh.networks[B].handle_frame(A, encode_frame(sequence, packet))
+        return bool(mesh.deliveries)
+
+    assert [is_delivered(number) for number in (5000, 5002, 5001, 5001)] == [True] * 3 + [False]
+    assert is_delivered(5000 + WINDOW_SIZE - 1)
+    assert [is_delivered(number) for number in (5000, 5003, 17, 17)] == [False, True, True, False]
+    assert all(is_delivered(number) for number in range(18, 3 * WINDOW_SIZE))
 
 
 def test_frames_of_a_restarted_neighbor_are_not_duplicates(mesh):
@@ -168,13 +175,13 @@ def test_queues_are_bounded(mesh):
 
 def test_truncated_and_malformed_frames_are_counted_and_dropped(mesh):
     mesh.send(A, B)
-    valid_frame = encode_frame([], 0, mesh.frames[0][3].packet)
+    valid_frame = encode_frame(0, mesh.frames[0][3].packet)
     frames = [valid_frame[:length] for length in range(len(valid_frame))]
     frames += [
         b"\xc1",
-        encode_frame([], 1, Packet(A, B, b"\x92\xa1\xff\x00", 0)),
-        encode_frame([], 2, Packet(A, 60_000, b"", 0)),
-        encode_frame([], 3, Packet(A, -1, b"", 0)),
+        encode_frame(1, Packet(A, B, b"\x92\xa1\xff\x00", 0)),
+        encode_frame(2, Packet(A, 60_000, b"", 0)),
+        encode_frame(3, Packet(A, B, b"", 0)) + b"\0",
     ]
     for frame in frames:
         mesh.networks[B].handle_frame(A, frame)

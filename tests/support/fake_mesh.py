@@ -1,6 +1,7 @@
 """Networks joined by a minimal Environment whose links a test controls."""
 
 import heapq
+import struct
 from collections import defaultdict
 from itertools import count
 from random import Random
@@ -8,13 +9,23 @@ from types import SimpleNamespace
 
 from orbitmesh.orbit.contact_plan import ContactPlan
 from orbitmesh.protocol.data_messages import RowsReply
-from orbitmesh.routing.frames import decode_frame
+from orbitmesh.routing.frame_format import DATA_KIND, locate_packet
+from orbitmesh.routing.frames import decode_packet, encode_packet
 from orbitmesh.routing.network import Network
 from orbitmesh.scenario.costs import FRAME_HEADER_BYTES, CostModel, ModelShape
 from orbitmesh.scenario.loading import load_scenario
 from orbitmesh.scenario.nodes import NodeDirectory
 
 DETECTION_DELAY_S = 0.01
+
+
+def encode_frame(sequence, packet):
+    return struct.pack("<BBI", DATA_KIND, 0, sequence) + encode_packet(packet)
+
+
+def decode_frame(frame):
+    offset = locate_packet(frame)
+    return SimpleNamespace(packet=decode_packet(frame, offset) if offset > 0 else None)
 
 
 class FakeTimer:

@@ -1,11 +1,11 @@
 """Link physics for one node: which links are up, serialization, propagation and loss."""
 
+import ctypes
 import math
 from array import array
 from collections.abc import Callable
-from dataclasses import dataclass
 from random import Random
-from typing import Final
+from typing import Any, Final
 
 import numpy as np
 
@@ -13,6 +13,7 @@ from orbitmesh.emulation.burst_timing import LinkTimes, time_burst
 from orbitmesh.emulation.clock import ROUNDING_MARGIN_S, NodeClock, Timer
 from orbitmesh.emulation.failure_draw import FailureDraw
 from orbitmesh.emulation.faults import LinkFaults, can_link
+from orbitmesh.emulation.transmitter import LinkCounts, Transmitter, compile_transmitter_functions
 from orbitmesh.protocol.context import NodeContext
 from orbitmesh.protocol.environment import Node
 from orbitmesh.scenario.costs import FRAME_HEADER_BYTES
@@ -26,25 +27,6 @@ DeliverPayload = Callable[[int, int, float, bytes], None]
 """Takes (source, destination, arrival time, payload)."""
 
 
-@dataclass(slots=True)
-class Transmitter:
-    """The outgoing direction of one link."""
-
-    seconds_per_byte: float
-    idle_time: float = -math.inf
-    """The end of the last frame, without the reserved one."""
-    reserved_start_time: float = math.inf
-    reserved_end_time: float = -math.inf
-    delay_s: float = 0.0
-    delay_start_time: float = -math.inf
-
-    def close_gap(self) -> None:
-        """Put all further frames after the reserved one."""
-        if self.reserved_end_time > self.idle_time:
-            self.idle_time = self.reserved_end_time
-        self.reserved_start_time = math.inf
-
-
 class Links:
     def __init__(
         self,
@@ -56,9 +38,9 @@ class Links:
         deliver_frame: DeliverPayload,
     ) -> None:
         self.faults = LinkFaults()
-        self.frame_count = 0
-        self.lossless_count = -1
-        """The frames of bursts before the next lost one, or -1 until it is drawn."""
+        self.counts: Any = LinkCounts(lossless_count=-1)
+        self._counts_address: int = ctypes.addressof(self.counts)
+        self._queue_frame, self._send_routine_frame = compile_transmitter_functions()
         self._end_times = np.empty(MAX_BURST_FRAME_COUNT)
         self._node_id = node_id
         self._clock = clock
@@ -68,6 +50,7 @@ class Links:
         self._draw_uniform = random.random
         self._deliver_frame = deliver_frame
         self._max_frame_bytes: int = context.scenario.links.max_frame_bytes
+        self.counts.max_frame_bytes = self._max_frame_bytes
         self._loss_probability: float = context.scenario.links.frame_loss_probability
         self._transmitters: dict[int, Transmitter] = {}
         self._live_neighbors: set[int] = set()
@@ -75,6 +58,11 @@ class Links:
         self._change_timer: Timer | None = None
         self._has_faults = False
         self._node: Node
+
+    @property
+    def frame_count(self) -> int:
+        frame_count: int = self.counts.frame_count
+        return frame_count
 
     def attach_node(self, node: Node) -> None:
         self._node = node
@@ -84,40 +72,40 @@ class Links:
         if faults == self.faults:
             return
         self.faults = faults
-        self._has_faults = faults != LinkFaults()
+        self.counts.has_faults = self._has_faults = faults != LinkFaults()
         if self._change_timer is not None:
             self._change_timer.cancel()
             self._handle_change()
 
     def transmit_frame(self, neighbor: int, frame: bytes, extra_bytes: int, copy_count: int = 1) -> float:
         """Queue frame, decide whether it is lost, and return the node's time when its last bit leaves."""
-        transmitter, is_delivered = self.get_transmitter(neighbor), False
-        duration_s = self._count_bytes(frame, extra_bytes) * transmitter.seconds_per_byte
-        for _ in range(copy_count):
-            if max(transmitter.idle_time, self._clock.time) + duration_s > transmitter.reserved_start_time:
-                transmitter.close_gap()
-            start_time = max(transmitter.idle_time, self._clock.time)
-            transmitter.idle_time = start_time + duration_s
-            arrival_time = self._draw_arrival_time(neighbor, transmitter, start_time, transmitter.idle_time)
-            if arrival_time < math.inf and not is_delivered:
-                self._deliver_frame(self._node_id, neighbor, arrival_time, frame)
-                is_delivered = True
-        return transmitter.idle_time + self._clock.skew_s
+        transmitter, now = self.get_transmitter(neighbor), self._clock.time
+        byte_count = self._count_bytes(frame, extra_bytes)
+        arrival_time: float = self._send_routine_frame(
+            self._counts_address, transmitter.address, now, byte_count, copy_count
+        )
+        if arrival_time == math.inf:
+            for _ in range(copy_count):
+                start_time: float = self._queue_frame(transmitter.address, now, byte_count)
+                copy_time = self._draw_arrival_time(neighbor, transmitter, start_time, transmitter.idle_time)
+                arrival_time = min(arrival_time, copy_time)
+        if arrival_time < math.inf:
+            self._deliver_frame(self._node_id, neighbor, arrival_time, frame)
+        idle_time: float = transmitter.idle_time
+        return idle_time + self._clock.skew_s
 
     def reserve_frame(self, neighbor: int, frame: bytes, extra_bytes: int, ready_time: float) -> float:
         """Like transmit_frame, but start at the node's time ready_time or later."""
         transmitter = self.get_transmitter(neighbor)
-        duration_s = self._count_bytes(frame, extra_bytes) * transmitter.seconds_per_byte
-        transmitter.close_gap()
-        start_time = max(max(transmitter.idle_time, self._clock.time), ready_time - self._clock.skew_s)
-        transmitter.reserved_start_time = start_time
-        transmitter.reserved_end_time = start_time + duration_s
-        arrival_time = self._draw_arrival_time(
-            neighbor, transmitter, start_time, transmitter.reserved_end_time
-        )
+        idle_time: float = max(transmitter.idle_time, transmitter.reserved_end_time)
+        start_time = max(max(idle_time, self._clock.time), ready_time - self._clock.skew_s)
+        end_time: float = start_time + self._count_bytes(frame, extra_bytes) * transmitter.seconds_per_byte
+        transmitter.idle_time = idle_time
+        transmitter.reserved_start_time, transmitter.reserved_end_time = start_time, end_time
+        arrival_time = self._draw_arrival_time(neighbor, transmitter, start_time, end_time)
         if arrival_time < math.inf:
             self._deliver_frame(self._node_id, neighbor, arrival_time, frame)
-        return transmitter.reserved_end_time + self._clock.skew_s
+        return end_time + self._clock.skew_s
 
     def reserve_burst(
         self,
@@ -131,10 +119,11 @@ class Links:
         """Charge and draw each copy of each frame by itself, and deliver them in one payload."""
         transmitter = self.get_transmitter(neighbor)
         skew_s, overhead_bytes = self._clock.skew_s, FRAME_HEADER_BYTES + metadata_bytes
+        seconds_per_byte: float = transmitter.seconds_per_byte
         times: tuple[LinkTimes, float] = time_burst(
             (transmitter.idle_time, transmitter.reserved_start_time, transmitter.reserved_end_time),
             self._clock.time,
-            transmitter.seconds_per_byte,
+            seconds_per_byte,
             overhead_bytes,
             tuple([time - skew_s for time in ready_times]) if skew_s else ready_times,
             byte_counts,
@@ -146,17 +135,18 @@ class Links:
             start_time,
         ) = times
         end_times: list[float] = self._end_times.tolist()[: len(byte_counts)]
-        end_time, is_complete = -math.inf, True
+        end_time, is_complete, frame_count = -math.inf, True, 0
         for index in range(len(end_times)):
             if byte_counts[index] >= 0:
                 lost_count = 0
-                while lost_count < copy_count and self._draw_burst_loss():
+                while lost_count < copy_count and self._draw_loss():
                     lost_count += 1
                 is_complete = is_complete and lost_count < copy_count
-                duration_s = (overhead_bytes + byte_counts[index]) * transmitter.seconds_per_byte
+                duration_s = (overhead_bytes + byte_counts[index]) * seconds_per_byte
                 end_time = end_times[index] + lost_count * duration_s
-                self.frame_count += copy_count
+                frame_count += copy_count
             end_times[index] = end_time
+        self.counts.frame_count += frame_count
         arrival_time = self._get_arrival_time(neighbor, transmitter, start_time, end_time)
         if is_complete and arrival_time < math.inf:
             offsets = array("d", [end_time - frame_time for frame_time in end_times])
@@ -175,19 +165,14 @@ class Links:
     def get_transmitter(self, neighbor: int) -> Transmitter:
         return self._transmitters.get(neighbor) or self._add_transmitter(neighbor)
 
-    def get_expiry_time(self, neighbor: int, transmitter: Transmitter) -> float:
-        """Return the time until which frames arrive after transmitter.delay_s, unless a draw loses them."""
-        if self._has_faults or neighbor not in self._live_neighbors:
-            return -math.inf
-        return min(self._next_change_time, transmitter.delay_start_time + DELAY_CACHE_S)
-
-    def _draw_burst_loss(self) -> bool:
+    def _draw_loss(self) -> bool:
         """The distance to the next loss is geometric, so this equals an independent draw for each frame."""
-        if self.lossless_count < 0:
+        lossless_count: int = self.counts.lossless_count
+        if lossless_count < 0:
             probability = min(max(self._loss_probability, 1e-15), 1 - 1e-15)
-            self.lossless_count = int(math.log(1.0 - self._draw_uniform()) / math.log1p(-probability))
-        self.lossless_count -= 1
-        return self.lossless_count < 0
+            lossless_count = int(math.log(1.0 - self._draw_uniform()) / math.log1p(-probability))
+        self.counts.lossless_count = lossless_count - 1
+        return lossless_count == 0
 
     def _count_bytes(self, frame: bytes, extra_bytes: int) -> int:
         byte_count = FRAME_HEADER_BYTES + len(frame) + extra_bytes
@@ -200,20 +185,16 @@ class Links:
     ) -> float:
         """Count a frame, and return inf if it is lost."""
         arrival_time = self._get_arrival_time(neighbor, transmitter, start_time, end_time)
-        self.frame_count += 1
-        return (
-            arrival_time
-            if arrival_time < math.inf and self._draw_uniform() >= self._loss_probability
-            else math.inf
-        )
+        self.counts.frame_count += 1
+        return math.inf if self._draw_loss() else arrival_time
 
     def _get_arrival_time(
         self, neighbor: int, transmitter: Transmitter, start_time: float, end_time: float
     ) -> float:
         """Return inf unless the link is live from start_time until the last bit arrives."""
-        if not transmitter.delay_start_time <= end_time <= transmitter.delay_start_time + DELAY_CACHE_S:
+        if not transmitter.delay_start_time <= end_time <= transmitter.delay_end_time:
             self._update_delay(neighbor, transmitter, end_time)
-        arrival_time = end_time + transmitter.delay_s
+        arrival_time: float = end_time + transmitter.delay_s
         if arrival_time < self._next_change_time:
             is_live = neighbor in self._live_neighbors
         else:
@@ -226,14 +207,19 @@ class Links:
         is_ground = max(self._node_id, neighbor) not in self._context.nodes.satellites
         transmitter = Transmitter(self._context.costs.get_transmission_time(1, is_ground))
         self._transmitters[neighbor] = transmitter
+        self._update_live_end(neighbor, transmitter)
         return transmitter
 
     def _update_delay(self, neighbor: int, transmitter: Transmitter, time: float) -> None:
-        transmitter.delay_start_time = time
+        transmitter.delay_start_time, transmitter.delay_end_time = time, time + DELAY_CACHE_S
         transmitter.delay_s = max(
             self._contact_plan.get_delay(self._node_id, neighbor, time),
             self._contact_plan.get_delay(self._node_id, neighbor, time + DELAY_CACHE_S),
         )
+
+    def _update_live_end(self, neighbor: int, transmitter: Transmitter) -> None:
+        is_live = neighbor in self._live_neighbors and not self._has_faults
+        transmitter.live_end_time = self._next_change_time if is_live else -math.inf
 
     def _is_live_during(self, neighbor: int, start_time: float, end_time: float) -> bool:
         return (
@@ -263,4 +249,6 @@ class Links:
             self._contact_plan.get_next_change(node_id, time) + ROUNDING_MARGIN_S,
             self._failure_draw.get_next_change(node_id, scheduled_neighbors, time),
         )
+        for neighbor, transmitter in self._transmitters.items():
+            self._update_live_end(neighbor, transmitter)
         self._change_timer = self._clock.add_timer(self._next_change_time, self._handle_change)

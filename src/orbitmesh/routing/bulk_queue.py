@@ -28,20 +28,23 @@ class BulkQueue:
             self._counters.dropped_packets += 1
             return
         self._packets.append(packet)
-        self.byte_count += packet.get_charged_bytes()
+        self._set_byte_count(self.byte_count + packet.get_charged_bytes())
         if not self._has_timer:
             self._send_if_idle(self._environment.now)
 
     def take_packets(self) -> list[Packet]:
         packets = list(self._packets)
         self._packets.clear()
-        self.byte_count = 0
+        self._set_byte_count(0)
         return packets
+
+    def _set_byte_count(self, byte_count: int) -> None:
+        self._channel.state.queued_bulk_bytes = self.byte_count = byte_count
 
     def _send_if_idle(self, time: float) -> None:
         if self._packets and self._channel.idle_time <= time:
             packet = self._packets.popleft()
-            self.byte_count -= packet.get_charged_bytes()
+            self._set_byte_count(self.byte_count - packet.get_charged_bytes())
             self._channel.send_packet(packet)
         self._has_timer = bool(self._packets)
         if self._has_timer:

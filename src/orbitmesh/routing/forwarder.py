@@ -9,9 +9,9 @@ from orbitmesh.protocol.environment import Environment
 from orbitmesh.routing.counters import RoutingCounters
 from orbitmesh.routing.frames import Packet, get_link_key
 from orbitmesh.routing.link import Link
+from orbitmesh.routing.relay import MAX_FAILED_LINKS
 from orbitmesh.routing.routes import SHORT_BUCKET_S, RouteTable
 
-MAX_FAILED_LINKS: Final = 48
 SILENCE_HOP_DIVISOR: Final = 4
 """A reroute from a silent neighbor uses up this fraction of the hop limit. The packet may have arrived
 there, and copies that could be copied without bound would keep a saturated host saturated."""
@@ -38,7 +38,7 @@ class Forwarder:
         self._stations = context.nodes.stations
         self._routes = RouteTable(environment.node_id, context.contact_plan)
         shell = context.scenario.constellation
-        self._max_hop_count: int = 2 * (shell.plane_count + shell.satellites_per_plane) + 16
+        self.max_hop_count: int = 2 * (shell.plane_count + shell.satellites_per_plane) + 16
         self._held_packets: deque[tuple[float, Packet]] = deque()
         """(expiry time, packet), oldest first."""
         self._has_hold_timer = False
@@ -52,14 +52,14 @@ class Forwarder:
         return tree.get_delay(destination)
 
     def forward_packet(self, packet: Packet) -> None:
-        if packet.hop_count >= self._max_hop_count or len(packet.failed_links) > MAX_FAILED_LINKS:
+        if packet.hop_count >= self.max_hop_count or len(packet.failed_links) > MAX_FAILED_LINKS:
             self._counters.dropped_packets += 1
         elif not self._send_packet(packet):
             self._hold_packet(packet)
 
     def reroute_packet(self, packet: Packet, failed_neighbor: int) -> None:
         if self._is_neighbor_silent(failed_neighbor):
-            packet.hop_count += self._max_hop_count // SILENCE_HOP_DIVISOR
+            packet.hop_count += self.max_hop_count // SILENCE_HOP_DIVISOR
         self._discard_route(packet, failed_neighbor)
         self.forward_packet(packet)
 

@@ -1,25 +1,25 @@
-"""The wire format of frames, and of the routed packets that they carry."""
+"""Routed packets, as objects and as the bytes of frame_format."""
 
-from typing import Annotated, Final
+import struct
+from array import array
+from typing import Final
 
-import msgspec
+from orbitmesh.routing import frame_format
 
-NodeId = Annotated[int, msgspec.Meta(ge=0, lt=1 << 16)]
-LinkKey = Annotated[int, msgspec.Meta(ge=0, lt=1 << 32)]
-NonNegative = Annotated[int, msgspec.Meta(ge=0)]
-PacketFields = tuple[
-    NodeId, NodeId, bytes, int, bool, bool, bool, tuple[NodeId, ...], NonNegative, tuple[LinkKey, ...], bool
-]
-FrameFields = tuple[list[int], NonNegative | None, PacketFields | None]
-
-DECODE_ERRORS: Final = (msgspec.DecodeError, UnicodeDecodeError)
-_encode_fields: Final = msgspec.msgpack.Encoder().encode
-_decode_fields: Final = msgspec.msgpack.Decoder(FrameFields).decode
+BULK_FLAG: Final = frame_format.BULK_FLAG
+LAZY_FLAG: Final = frame_format.LAZY_FLAG
+REPEATED_FLAG: Final = frame_format.REPEATED_FLAG
+SECOND_ATTEMPT_FLAG: Final = frame_format.SECOND_ATTEMPT_FLAG
+HEADER_SIZE: Final[int] = frame_format.PACKET_HEADER_SIZE
+PacketHeader = tuple[int, int, int, int, int, int, int, int]
+_HEADER: Final = struct.Struct(
+    "<" + "".join(field[0].char for field in (frame_format.PACKET_HEADER_DTYPE.fields or {}).values())
+)
+_pack_header: Final = _HEADER.pack
+_unpack_header: Final = _HEADER.unpack_from
 
 
 class Packet:
-    """Not a msgspec struct, whose fields compiled code could read only by name."""
-
     def __init__(
         self,
         source: int,
@@ -54,48 +54,48 @@ class Packet:
     def get_charged_bytes(self) -> int:
         return len(self.payload) + self.extra_bytes
 
-    def get_fields(self) -> PacketFields:
-        return (
-            self.source,
-            self.destination,
-            self.payload,
-            self.extra_bytes,
-            self.is_bulk,
-            self.is_lazy,
-            self.is_repeated,
-            self.route,
-            self.hop_count,
-            self.failed_links,
-            self.is_second_attempt,
-        )
 
-
-class Frame:
-    """A data frame, a probe (no packet) or a standalone acknowledgement (no sequence number)."""
-
-    def __init__(self, acknowledgements: list[int], sequence: int | None, packet: Packet | None) -> None:
-        self.acknowledgements = acknowledgements
-        self.sequence = sequence
-        self.packet = packet
-
-
-def encode_frame(acknowledgements: list[int], sequence: int | None, packet: Packet | None) -> bytes:
-    return _encode_fields((acknowledgements, sequence, None if packet is None else packet.get_fields()))
-
-
-def decode_frame(data: bytes) -> Frame:
-    """Raises one of DECODE_ERRORS for malformed data."""
-    frame_fields: FrameFields = _decode_fields(data)
-    acknowledgements, sequence, fields = frame_fields
-    if fields is None:
-        return Frame(acknowledgements, sequence, None)
-    source, target, payload, extra_bytes, is_bulk, is_lazy, is_repeated, route, hops, links, is_second = (
-        fields
+def encode_packet(packet: Packet) -> bytes:
+    flags = (
+        BULK_FLAG * packet.is_bulk
+        + LAZY_FLAG * packet.is_lazy
+        + REPEATED_FLAG * packet.is_repeated
+        + SECOND_ATTEMPT_FLAG * packet.is_second_attempt
     )
-    packet = Packet(
-        source, target, payload, extra_bytes, is_bulk, is_lazy, is_repeated, route, hops, links, is_second
+    payload, route, links = packet.payload, packet.route, packet.failed_links
+    data: bytes = _pack_header(
+        packet.source,
+        packet.destination,
+        len(payload),
+        packet.extra_bytes,
+        flags,
+        packet.hop_count,
+        len(route),
+        len(links),
     )
-    return Frame(acknowledgements, sequence, packet)
+    if route or links:
+        return b"".join([data, array("I", links).tobytes(), payload, array("H", route[::-1]).tobytes()])
+    return data + payload
+
+
+def decode_packet(data: bytes, offset: int = 0) -> Packet:
+    """offset is the result of locate_packet, if data is a frame."""
+    header: PacketHeader = _unpack_header(data, offset)
+    source, destination, payload_bytes, extra_bytes, flags, hop_count, route_length, link_count = header
+    start = offset + HEADER_SIZE + 4 * link_count
+    return Packet(
+        source,
+        destination,
+        data[start : start + payload_bytes],
+        extra_bytes,
+        flags & BULK_FLAG != 0,
+        flags & LAZY_FLAG != 0,
+        flags & REPEATED_FLAG != 0,
+        tuple(array("H", data[start + payload_bytes :]))[::-1] if route_length else (),
+        hop_count,
+        tuple(array("I", data[offset + HEADER_SIZE : start])) if link_count else (),
+        flags & SECOND_ATTEMPT_FLAG != 0,
+    )
 
 
 def get_link_key(a: int, b: int) -> int:

@@ -69,6 +69,7 @@ class Link:
         # A link that is up outside its schedule means that this node's clock is wrong. It stays usable.
         # The factor 2 keeps rounding from rescheduling this check for the current instant.
         self._is_closing = now < end_time <= now + 2 * CLOSING_MARGIN_S
+        self.channel.state.closing_time = end_time - CLOSING_MARGIN_S
         if end_time < inf:
             is_open = end_time > now and not self._is_closing
             check_time = end_time - CLOSING_MARGIN_S if is_open else now + SCHEDULE_RECHECK_S
@@ -78,15 +79,14 @@ class Link:
     def _handle_state_change(self) -> None:
         packets = []
         if not self.is_up or self.channel.is_silent:
-            for transmission in self.channel.take_unacknowledged():
-                if transmission.ready_time > self._environment.now:
-                    self._environment.call_at(
-                        transmission.ready_time, self._handle_change, self, [transmission.packet]
-                    )
+            for ready_time, packet in self.channel.take_unacknowledged():
+                if ready_time > self._environment.now:
+                    self._environment.call_at(ready_time, self._handle_change, self, [packet])
                 else:
-                    packets.append(transmission.packet)
+                    packets.append(packet)
             if self.is_up:
                 self.channel.start_probing()
+        self.channel.state.is_usable = self.is_usable
         if not self.is_usable:
             packets += self.bulk_queue.take_packets()
         self._handle_change(self, packets)

@@ -1,19 +1,27 @@
 """A node's message interface to all other nodes."""
 
+import ctypes
+from array import array
 from collections.abc import Callable, Mapping
-from dataclasses import asdict
 from typing import Any, Final, TypeVar
 
+import msgspec
+
+from orbitmesh.pointers import get_address
 from orbitmesh.protocol.codec import decode_message, encode_message
 from orbitmesh.protocol.context import NodeContext
 from orbitmesh.protocol.environment import Environment
 from orbitmesh.protocol.message import Bundle, LazyMessage, Message
+from orbitmesh.routing.channel import Channel
 from orbitmesh.routing.counters import RoutingCounters
 from orbitmesh.routing.forwarder import Forwarder
-from orbitmesh.routing.frames import DECODE_ERRORS, Packet, decode_frame
+from orbitmesh.routing.frames import Packet, decode_packet
 from orbitmesh.routing.link import Link
+from orbitmesh.routing.link_functions import compile_link_functions
+from orbitmesh.routing.relay import ChannelTable
 
 MessageType = TypeVar("MessageType", bound=Message)
+DECODE_ERRORS: Final = (msgspec.DecodeError, UnicodeDecodeError)
 # mypyc reads a Final from a C variable, and any other global from the module's dictionary.
 _encode_message: Final = encode_message
 _decode_message: Final = decode_message
@@ -38,6 +46,15 @@ class Network:
         self._forwarder = Forwarder(
             environment, context, self._usable_links, self.is_neighbor_silent, self._counters
         )
+        self._functions = compile_link_functions()
+        self._channels: dict[int, Channel] = {}
+        """By address."""
+        self._channel_addresses = array("q")
+        self._table: Any = ChannelTable(self._node_id, self._node_count, self._forwarder.max_hop_count)
+        self._table_address: int = ctypes.addressof(self._table)
+        self._relay_buffer = bytearray(1)
+        self._relay_address = 0
+        self._has_timers = True
         self._message_handlers: dict[type[Message], list[Callable[[int, Any], None]]] = {}
         self._link_handlers: list[Callable[[int, bool], None]] = []
         self.subscribe(Bundle, self._unpack_bundle)
@@ -133,30 +150,43 @@ class Network:
         return self._forwarder.get_route_delay(destination)
 
     def get_status(self) -> dict[str, Any]:
-        return asdict(self._counters) | {
+        return self._counters.get_totals([link.channel.state for link in self._links.values()]) | {
             "usable_link_count": len(self._usable_links),
             "silent_neighbor_count": sum(map(self.is_neighbor_silent, self._links)),
             "held_packet_count": self._forwarder.held_count,
             "queued_bulk_bytes": sum(link.bulk_queue.byte_count for link in self._usable_links.values()),
         }
 
+    def delegate_deadlines(self) -> int:
+        """Set no timers for the link layer, and return the address of the ChannelTable.
+
+        The driver then watches the channels' deadlines. It may send acknowledgements and relay packets
+        with the compiled functions, and calls handle_deadlines for any other deadline.
+        """
+        self._has_timers = False
+        for link in self._links.values():
+            link.channel.has_timer = False
+        return self._table_address
+
+    def handle_deadlines(self) -> None:
+        for link in list(self._links.values()):
+            link.channel.handle_deadlines(self._environment.now)
+
     def handle_frame(self, neighbor: int, frame: bytes) -> None:
-        try:
-            decoded_frame = decode_frame(frame)
-        except DECODE_ERRORS:
+        offset: int = self._functions.locate_packet(frame)
+        if offset < 0:
             self._counters.malformed_frames += 1
             return
-        packet = self._get_link(neighbor).channel.receive_frame(decoded_frame)
-        if packet is None:
+        if not self._get_link(neighbor).channel.receive_frame(frame, offset):
             return
+        packet = decode_packet(frame, offset)
         source, destination = packet.source, packet.destination
         if source >= self._node_count or destination >= self._node_count:
             self._counters.malformed_frames += 1
         elif destination == self._node_id:
             self._deliver_payload(source, packet.payload)
         elif self._node_id < self._satellite_count or source == self._node_id:
-            self._counters.relayed_packets += 1
-            self._forwarder.forward_packet(packet)
+            self._relay_packet(packet, frame, offset)
         else:
             self._counters.dropped_packets += 1
 
@@ -165,6 +195,20 @@ class Network:
 
     def handle_link_change(self, neighbor: int, is_up: bool) -> None:
         self._get_link(neighbor).set_up(is_up)
+
+    def _relay_packet(self, packet: Packet, frame: bytes, offset: int) -> None:
+        now = self._environment.now
+        channel: int = self._functions.choose_next_channel(self._table_address, frame, offset, now)
+        if not channel:
+            self._counters.relayed_packets += 1
+            self._forwarder.forward_packet(packet)
+            return
+        if len(frame) > len(self._relay_buffer):
+            self._relay_buffer = bytearray(len(frame))
+            self._relay_address = get_address(self._relay_buffer)
+        size: int = self._functions.write_relayed_packet(channel, frame, offset, self._relay_address)
+        data = bytes(self._relay_buffer[:size])
+        self._channels[channel].send_encoded_packet(data, packet.extra_bytes, packet.is_repeated)
 
     def _unpack_bundle(self, source: int, bundle: Bundle) -> None:
         for destination, payload in bundle.payloads.items():
@@ -181,6 +225,10 @@ class Network:
         if link is None:
             link = Link(self._environment, self._context, neighbor, self._counters, self._handle_link_state)
             self._links[neighbor] = link
+            link.channel.has_timer = self._has_timers
+            self._channels[link.channel.address] = link.channel
+            self._channel_addresses.append(link.channel.address)
+            self._table.channels, self._table.channel_count = self._channel_addresses.buffer_info()
         return link
 
     def _handle_link_state(self, link: Link, undelivered_packets: list[Packet]) -> None:

@@ -101,12 +101,12 @@ class ProcessDriver:
             for descriptor, _events in events:
                 self._schedule_arrival(self._endpoint.receive_datagram(descriptor))
 
-    def run_due_timers(self) -> float:
-        """Run the timers that are due on entry, and return the time of entry."""
+    def run_due_timers(self, limit_time: float = math.inf) -> float:
+        """Run the timers that are due on entry, except those after limit_time. Return the time of entry."""
         end_time = self._clock.get_time()
         environment = self.environment
         is_first_event = True
-        while timer := self.timers.pop_due_timer(end_time):
+        while timer := self.timers.pop_due_timer(min(end_time, limit_time)):
             event_time = max(timer.time, self._resume_time)
             present = end_time if is_first_event else self._clock.get_time()
             is_first_event = False

@@ -1,0 +1,116 @@
+"""The outgoing direction of a link, and its compiled physics. Links and a process's wait loop both call it.
+
+A *routine* frame needs nothing but these records: its link is known to be live until it arrives, its delay is
+cached, and no copy of it is lost. Links handles all other frames.
+"""
+
+import ctypes
+import math
+from ctypes import c_double, c_int64
+from functools import cache
+from typing import Any, Final
+
+import numba
+import numpy as np
+
+from orbitmesh.jit import compile_cached
+from orbitmesh.model.arithmetic import compile_inline
+from orbitmesh.model.kernels import specialize_operation
+from orbitmesh.pointers import view_memory
+
+
+class Transmitter(ctypes.Structure):
+    _fields_ = (
+        ("seconds_per_byte", c_double),
+        ("idle_time", c_double),  # The end of the last frame, without the reserved one.
+        ("reserved_start_time", c_double),
+        ("reserved_end_time", c_double),
+        ("live_end_time", c_double),  # A frame that arrives before this time has a live link.
+        ("delay_start_time", c_double),  # delay_s applies to the frames that end between these two times.
+        ("delay_end_time", c_double),
+        ("delay_s", c_double),
+        ("address", c_int64),
+    )
+
+    def __init__(self, seconds_per_byte: float) -> None:
+        past = -math.inf
+        super().__init__(seconds_per_byte, past, math.inf, past, past, past, past, 0, ctypes.addressof(self))
+
+
+class LinkCounts(ctypes.Structure):
+    """What the links of one node share."""
+
+    _fields_ = (
+        ("lossless_count", c_int64),  # The frames before the next lost one, or -1 until it is drawn.
+        ("frame_count", c_int64),
+        ("has_faults", c_int64),
+        ("max_frame_bytes", c_int64),
+    )
+
+
+_TRANSMITTER_DTYPE: Final = np.dtype(Transmitter)
+_COUNTS_DTYPE: Final = np.dtype(LinkCounts)
+
+
+@compile_inline
+def view_transmitter(address: int) -> Any:
+    return view_memory(address, 1, _TRANSMITTER_DTYPE)[0]
+
+
+@compile_inline
+def view_counts(address: int) -> Any:
+    return view_memory(address, 1, _COUNTS_DTYPE)[0]
+
+
+@compile_inline
+def is_link_known(link: Any, first_end_time: float, last_end_time: float) -> bool:
+    """Return whether frames that end between the two times arrive after delay_s, unless a draw loses them."""
+    has_delay = link.delay_start_time <= first_end_time and last_end_time <= link.delay_end_time
+    return bool(has_delay and last_end_time + link.delay_s < link.live_end_time)
+
+
+@compile_cached
+def queue_frame(transmitter: int, now: float, byte_count: int) -> float:
+    """Put a frame before the reserved one if it fits, or else after it. Return its start time."""
+    link = view_transmitter(transmitter)
+    duration_s = byte_count * link.seconds_per_byte
+    if max(link.idle_time, now) + duration_s > link.reserved_start_time:
+        link.idle_time, link.reserved_start_time = max(link.idle_time, link.reserved_end_time), np.inf
+    start_time: float = max(link.idle_time, now)
+    link.idle_time = start_time + duration_s
+    return start_time
+
+
+@compile_inline
+def is_routine_frame(counts: int, transmitter: int, now: float, byte_count: int, copy_count: int) -> bool:
+    """If this is True, it is also True for a smaller byte_count."""
+    link, node = view_transmitter(transmitter), view_counts(counts)
+    start_time = max(link.idle_time, now)
+    end_time = max(start_time, link.reserved_end_time) + copy_count * byte_count * link.seconds_per_byte
+    is_lossless = copy_count <= node.lossless_count
+    return is_lossless and byte_count <= node.max_frame_bytes and is_link_known(link, start_time, end_time)
+
+
+@compile_cached
+def send_routine_frame(counts: int, transmitter: int, now: float, byte_count: int, copy_count: int) -> float:
+    """Charge all copies, and return the first one's arrival time. Return inf unless the frame is routine."""
+    if not is_routine_frame(counts, transmitter, now, byte_count, copy_count):
+        return math.inf
+    link, node = view_transmitter(transmitter), view_counts(counts)
+    node.lossless_count -= copy_count
+    node.frame_count += copy_count
+    queue_frame(transmitter, now, byte_count)
+    arrival_time: float = link.idle_time + link.delay_s
+    for _ in range(copy_count - 1):
+        queue_frame(transmitter, now, byte_count)
+    return arrival_time
+
+
+@cache
+def compile_transmitter_functions() -> tuple[Any, Any]:
+    """Return the interpreter's entry points of queue_frame and send_routine_frame."""
+    integer, time = numba.int64, numba.float64
+    return (
+        specialize_operation(queue_frame, integer, time, integer),
+        specialize_operation(send_routine_frame, integer, integer, time, integer, integer),
+    )

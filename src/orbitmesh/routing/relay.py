@@ -1,0 +1,100 @@
+"""The ordinary case of relaying, compiled: the next link of a packet's route can take the packet at once.
+
+Network and a satellite's wait loop both call these functions. Forwarder handles every other case.
+"""
+
+import ctypes
+from ctypes import c_int64
+from typing import Any, Final
+
+import numpy as np
+
+from orbitmesh.jit import compile_cached
+from orbitmesh.model.arithmetic import compile_inline
+from orbitmesh.pointers import copy_memory, get_data_address, view_memory
+from orbitmesh.routing.channel_state import WINDOW_SIZE, view_channel
+from orbitmesh.routing.frame_format import BULK_FLAG, view_packet
+
+MAX_FAILED_LINKS: Final = 48
+
+
+class ChannelTable(ctypes.Structure):
+    """The channels of a node. A parameter named table is its address."""
+
+    _fields_ = (
+        ("node_id", c_int64),
+        ("node_count", c_int64),
+        ("max_hop_count", c_int64),
+        ("channel_count", c_int64),
+        ("channels", c_int64),  # The address of the channels' addresses.
+    )
+
+
+_TABLE_DTYPE: Final = np.dtype(ChannelTable)
+
+
+@compile_inline
+def _list_channels(table: int) -> Any:
+    node = view_memory(table, 1, _TABLE_DTYPE)[0]
+    return view_memory(node.channels, node.channel_count, np.int64)
+
+
+@compile_inline
+def find_channel(table: int, neighbor: int) -> int:
+    """Return the address of the channel to neighbor, or 0."""
+    for channel in _list_channels(table):
+        if view_channel(channel).neighbor == neighbor:
+            return int(channel)
+    return 0
+
+
+@compile_inline
+def find_next_deadline(table: int) -> tuple[float, int]:
+    """Return the earliest deadline of an acknowledgement or retry, and its channel's address."""
+    next_deadline, next_channel = np.inf, 0
+    for channel in _list_channels(table):
+        deadline = min(view_channel(channel).acknowledgement_deadline, view_channel(channel).retry_deadline)
+        if deadline < next_deadline:
+            next_deadline, next_channel = deadline, channel
+    return next_deadline, next_channel
+
+
+@compile_cached
+def choose_next_channel(table: int, frame: Any, packet_offset: int, now: float) -> int:
+    """Return the address of the channel on which the frame's packet can leave now, or 0. Changes nothing."""
+    node, address = view_memory(table, 1, _TABLE_DTYPE)[0], get_data_address(frame)
+    packet = view_packet(address + packet_offset)
+    if (
+        packet.destination == node.node_id
+        or max(packet.source, packet.destination) >= node.node_count
+        or packet.hop_count >= node.max_hop_count
+        or packet.failed_link_count > MAX_FAILED_LINKS
+        or not packet.route_length
+    ):
+        return 0
+    channel = find_channel(table, packet.destination)
+    if not (channel and view_channel(channel).is_usable):
+        channel = find_channel(table, view_memory(address + len(frame) - 2, 1, np.uint16)[0])
+    if not channel:
+        return 0
+    state = view_channel(channel)
+    is_free = state.is_usable and state.transmission_count < WINDOW_SIZE and now < state.timeout_expiry_time
+    if packet.flags & BULK_FLAG:
+        end_time = now + (packet.payload_bytes + packet.extra_bytes) * state.seconds_per_byte
+        is_idle = state.idle_time <= now and not state.queued_bulk_bytes
+        is_free = is_free and is_idle and end_time <= state.closing_time
+    return channel if is_free else 0
+
+
+@compile_cached
+def write_relayed_packet(channel: int, frame: Any, packet_offset: int, target: int) -> int:
+    """Write the frame's packet as it leaves on the result of choose_next_channel, and return its size."""
+    state, source = view_channel(channel), get_data_address(frame) + packet_offset
+    packet = view_packet(source)
+    removed_count = packet.route_length if state.neighbor == packet.destination else 1
+    size: int = len(frame) - packet_offset - 2 * removed_count
+    copy_memory(target, source, size)
+    view_packet(target).route_length -= removed_count
+    view_packet(target).hop_count += 1
+    state.relayed_packets += 1
+    return size

@@ -1,0 +1,93 @@
+"""What a satellite's driver and its compiled wait loop share, and how the loop sends a datagram."""
+
+import ctypes
+from ctypes import c_double, c_int64
+from typing import Any, Final
+
+import numpy as np
+
+from orbitmesh.model.arithmetic import compile_inline
+from orbitmesh.pointers import view_memory
+from orbitmesh.runtime.datagram_format import COALESCING_DELAY_S, FRAME_KIND, HEADER_DTYPE, MAX_DATAGRAM_BYTES
+from orbitmesh.runtime.system_calls import add_datagram
+
+DATAGRAM_HEADER_BYTES: Final = HEADER_DTYPE.itemsize
+SLOT_COUNT: Final = 16
+SLOT_BYTES: Final = MAX_DATAGRAM_BYTES + 64
+"""Not a multiple of the page size, so that the slots' headers use different cache sets."""
+
+
+class LoopState(ctypes.Structure):
+    _fields_ = (
+        # Results of a wait.
+        ("time", c_double),  # The node's clock.
+        ("lateness_s", c_double),
+        ("limit_time", c_double),  # Of the loop's next event, which the interpreter must not run past.
+        ("deadline", c_double),  # The next one of the link layer.
+        # The node.
+        ("node_id", c_int64),
+        ("loan", c_int64),  # 0 unless a pass is lent.
+        ("loan_neighbors", c_int64 * 2),
+        ("channel_table", c_int64),
+        ("link_counts", c_int64),
+        ("ports", c_int64),
+        ("port_count", c_int64),
+        # The process.
+        ("read_descriptor", c_int64),
+        ("timer_descriptor", c_int64),
+        ("wake_address", c_int64),
+        ("remote_descriptor", c_int64),  # -1 on a single host.
+        ("clock_origin", c_int64),
+        ("time_scale", c_double),
+        ("pause_threshold_s", c_double),
+        ("lateness_counts", c_int64),
+        ("buffer", c_int64),
+        ("armed_time", c_double),
+        # Frames stay in slots until their arrival times, so that the interpreter need not see them.
+        ("slots", c_int64),
+        ("slot_times", c_double * SLOT_COUNT),  # inf for a free slot.
+        ("slot_sizes", ctypes.c_int32 * SLOT_COUNT),
+    )
+
+
+_LOOP_DTYPE: Final = np.dtype(LoopState)
+_PORT_DTYPE: Final = np.dtype(
+    [(name, np.int64) for name in ("neighbor", "transmitter", "socket", "timer", "wake_address")]
+)
+"""A neighbor on this host: the address of the link's Transmitter, and the neighbor's InboxHandles."""
+
+
+@compile_inline
+def view_loop(address: int) -> Any:
+    return view_memory(address, 1, _LOOP_DTYPE)[0]
+
+
+@compile_inline
+def list_ports(loop: Any) -> Any:
+    return view_memory(loop.ports, loop.port_count, _PORT_DTYPE)
+
+
+@compile_inline
+def find_port(loop: Any, neighbor: int) -> int:
+    """Return an index into list_ports, or -1."""
+    ports = list_ports(loop)
+    for index in range(len(ports)):
+        if ports[index].neighbor == neighbor:
+            return index
+    return -1
+
+
+@compile_inline
+def get_wake_time(loop: Any, time: float) -> float:
+    origin = view_memory(loop.clock_origin, 1, np.float64)[0]
+    return float(origin + time * loop.time_scale + COALESCING_DELAY_S)
+
+
+@compile_inline
+def send_buffer(loop: Any, port: Any, frame_bytes: int, arrival_time: float) -> None:
+    """Send the frame that follows the room for a header in the loop's buffer."""
+    header = view_memory(loop.buffer, 1, HEADER_DTYPE)[0]
+    header.kind, header.source, header.fragment_count = FRAME_KIND, loop.node_id, 1
+    header.time = arrival_time
+    datagram = view_memory(loop.buffer, DATAGRAM_HEADER_BYTES + frame_bytes, np.uint8)
+    add_datagram((port.socket, port.timer, port.wake_address), datagram, get_wake_time(loop, arrival_time))
