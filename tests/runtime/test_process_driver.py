@@ -11,7 +11,7 @@ from orbitmesh.runtime.disks import DirectoryDisk, MemoryDisk
 from orbitmesh.runtime.host_clock import HostClock
 from orbitmesh.runtime.inbox import Inbox, create_inboxes
 from orbitmesh.runtime.lateness import get_percentile_ms
-from orbitmesh.runtime.satellite_driver import SatelliteDriver
+from orbitmesh.runtime.satellite_driver import SatelliteDriver, compile_wait_loop
 from orbitmesh.runtime.shared_memory import SharedMemory
 from orbitmesh.runtime.system_calls import set_wake_time
 from orbitmesh.scenario.loading import load_scenario
@@ -39,6 +39,7 @@ def create_clock(time):
 
 def create_drivers(checkpoint, book, time_scale):
     deployment = create_probe_deployment(checkpoint, f"emulation.time_scale={time_scale}")
+    compile_wait_loop(deployment)
     shared = SharedMemory(deployment.scenario, 2)
     shared.clock.advance_time(0)
     return shared, [
