@@ -133,6 +133,7 @@ class Decoder:
             has_share = self._exchange.resend_shares(sender, handoff.run_id, handoff.position, request.step)
             if is_stale:
                 if not has_share or run.handoff.position == handoff.position:
+                    self._output.send_report(run)
                     self._network.send(sender, run.handoff)
             elif run.current:
                 # Members that rank two passes differently would wait for each other.

@@ -187,6 +187,7 @@ class PassOutput:
         is_entering = route.lane.lane_id != previous.lane_id
         handoff = replace(handoff, route=route, end_position=run.end_position, is_entering=is_entering)
         if route is not old_route and (route.lane, route.epoch) != (previous, old_route.epoch):
+            self.send_report(run)  # The announcement may reach the first member before it has the token.
             for member in sorted({*previous.groups[0], *route.lane.groups[0]} - {self._node_id}):
                 self._network.send(member, handoff, is_repeated=True)
         return handoff
