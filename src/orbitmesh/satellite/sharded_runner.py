@@ -230,9 +230,11 @@ class ShardedRunner(Runner):
             jobs, remote_experts = self._partition_experts(visit, shares[run.member_index])
             has_partner_share = bool(shares[1 - run.member_index])
         total, duration = self._computer.run_experts(layer, normalized, gates, jobs)
-        trace = (
-            None if visit.trace is None else self._create_entries(visit, (f"expert-{job[0]}" for job in jobs))
-        )
+        trace = None
+        if visit.trace is not None:
+            # With a high top_k, an expert can lie entirely within the common units.
+            own_experts = sorted({job[0] for job in jobs + common_jobs})
+            trace = self._create_entries(visit, (f"expert-{expert}" for expert in own_experts))
         exchange = Exchange(self._exchanges, visit, total.tobytes() if jobs else None, total, trace)
         exchange.has_partner_share = has_partner_share
         if visit.has_skipped_exchange and exchange.share is None:
