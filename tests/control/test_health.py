@@ -4,7 +4,7 @@ import numpy as np
 
 from orbitmesh.controller.activations import HALF_LIFE_S, MIN_POSITION_COUNT, ActivationHistory
 from orbitmesh.controller.fleet import OUTAGE_TIMEOUT_S
-from orbitmesh.satellite.activations import ActivationCounter
+from orbitmesh.satellite.activations import MAX_REPORT_BYTES, ActivationCounter
 from tests.support.control_cluster import ControlCluster
 
 
@@ -69,3 +69,14 @@ def test_outage_of_several_planes_starts_no_repair_for_minutes(tiny_model):
     cluster.inject("kill", range(16))
     cluster.run_for(OUTAGE_TIMEOUT_S + 5)
     assert len(cluster.get_leader_status()["failed_satellites"]) >= 16
+
+
+def test_reports_of_activations_are_bounded_and_checked(tiny_model):
+    counter, history = ActivationCounter(), ActivationHistory(tiny_model.config.shape)
+    for layer in range(4):
+        counter.count_activations(layer, create_gates([1, 4], 100_000))
+    choices = counter.flush_counts()
+    assert sum(map(len, choices.values())) == MAX_REPORT_BYTES
+    assert not history.add_counts(choices | {3: b"\xff"})
+    assert not history.add_counts(choices | {4: choices[0]})
+    assert not history.get_counts().any()

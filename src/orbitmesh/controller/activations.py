@@ -17,15 +17,22 @@ class ActivationHistory:
         self._top_k = shape.top_k
         self._counts = np.zeros((shape.layer_count, shape.expert_count, shape.expert_count))
 
-    def add_counts(self, counts: Mapping[int, bytes]) -> bool:
-        """Return False, and add nothing, if a layer or a size in counts does not match the model."""
-        byte_count = self._counts[0].size * np.dtype("<u4").itemsize
+    def add_counts(self, choices: Mapping[int, bytes]) -> bool:
+        """Add a SatelliteReport's activations. Return False, and add none, if they do not match the model."""
+        layer_count, expert_count, _ = self._counts.shape
+        mask_size = -(-expert_count // 8)
         if not all(
-            0 <= layer < len(self._counts) and len(data) == byte_count for layer, data in counts.items()
+            0 <= layer < layer_count and len(data) % mask_size == 0 for layer, data in choices.items()
         ):
             return False
-        for layer, data in counts.items():
-            self._counts[layer] += np.frombuffer(data, "<u4").reshape(self._counts.shape[1:])
+        samples = {
+            layer: np.unpackbits(np.frombuffer(data, np.uint8).reshape(-1, mask_size), 1, expert_count)
+            for layer, data in choices.items()
+        }
+        if any((is_chosen.sum(axis=1) != self._top_k).any() for is_chosen in samples.values()):
+            return False
+        for layer, is_chosen in samples.items():
+            self._counts[layer] += np.matmul(is_chosen.T, is_chosen, dtype=np.float64)
         return True
 
     def decay_counts(self, duration_s: float) -> None:

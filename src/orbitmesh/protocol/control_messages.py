@@ -29,7 +29,7 @@ class SatelliteReport(LazyMessage):
     unlocated_block_ids: tuple[str, ...]
     """Missing blocks for which the satellite knows no source."""
     activations: dict[int, bytes]
-    """Co-activation counts since the last report by layer, as little-endian uint32 [expert, expert]."""
+    """By layer, a bit mask of the chosen experts for each position since the last report (numpy.packbits)."""
     is_reply_expected: bool
 
 

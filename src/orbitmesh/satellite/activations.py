@@ -1,13 +1,17 @@
-"""Counting which experts the routers on one satellite choose together."""
+"""Recording which experts the routers on one satellite choose together."""
 
 from collections import defaultdict
+from typing import Final
 
 import numpy as np
 from numpy.typing import NDArray
 
+MAX_REPORT_BYTES: Final = 262_144
+"""Half of the smallest links.max_frame_bytes. Positions beyond it are left out of the sample."""
+
 
 class ActivationCounter:
-    """Buffers gates, and does the arithmetic once per report. The report interval bounds the buffer."""
+    """Buffers gates, and encodes them once per report. The report interval bounds the buffer."""
 
     def __init__(self) -> None:
         self._gates: defaultdict[int, list[NDArray[np.float32]]] = defaultdict(list)
@@ -17,10 +21,10 @@ class ActivationCounter:
         self._gates[layer].append(gates)
 
     def flush_counts(self) -> dict[int, bytes]:
-        """Return the counts since the last call, encoded for SatelliteReport.activations."""
-        counts = {}
+        """Return the choices since the last call, encoded for SatelliteReport.activations."""
+        choices = {}
         for layer, gates in self._gates.items():
-            is_chosen = (np.concatenate(gates) > 0).astype("<u4")
-            counts[layer] = (is_chosen.T @ is_chosen).tobytes()
+            masks = np.packbits(np.concatenate(gates) > 0, axis=1)
+            choices[layer] = masks[: MAX_REPORT_BYTES // len(self._gates) // masks.shape[1]].tobytes()
         self._gates.clear()
-        return counts
+        return choices
