@@ -69,9 +69,8 @@ def test_granite_shape_serves_from_quarters(
     torch.manual_seed(0)
     transformers.AutoModelForCausalLM.from_config(config, dtype=torch.bfloat16).save_pretrained(tmp_path)
     shutil.copy(tiny_model_directory / "tokenizer.json", tmp_path)
-    cluster = start_mesh(
-        load_checkpoint(tmp_path), None, *BANDS, f"board.weight_memory_mb={weight_memory_mb}"
-    )
+    overrides = ("cost_model.source=scenario", f"board.weight_memory_mb={weight_memory_mb}")
+    cluster = start_mesh(load_checkpoint(tmp_path), None, *BANDS, *overrides)
     assert (
         len(cluster.initial_plan[0].stages) == 2
         and cluster.initial_plan[0].stages[0].missing_quarters[0] == 0

@@ -37,6 +37,8 @@ def test_default_scenario_depends_on_the_model_size(stand_in_directory, tmp_path
     assert capsys.readouterr().err == ""
     assert choose_scenario(None, large_model) == "granite"
     assert "Using the scenario granite" in capsys.readouterr().err
+    too_large_model = write_config(stand_in_directory, tmp_path, hidden_size=4096, intermediate_size=4096)
+    assert choose_scenario(None, too_large_model) == "lumara"
 
 
 def test_model_that_exceeds_memory_is_refused_before_its_weights_are_read(stand_in_directory, tmp_path):

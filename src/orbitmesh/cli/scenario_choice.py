@@ -7,16 +7,21 @@ LARGE_MODEL_SCENARIO = "granite"
 
 
 def choose_scenario(scenario_name: str | None, model: str | None) -> str:
-    """Return scenario_name, or else the bundled scenario that one host can run with model."""
+    """Return scenario_name, or else the small bundled fleet for a real model that it can hold."""
     if scenario_name is not None:
         return scenario_name
     if model is None:
         return DEFAULT_SCENARIO
 
     from orbitmesh.model.checkpoint import LARGE_MODEL_BYTES, fetch_config_file
+    from orbitmesh.scenario.costs import BYTES_PER_MB
+    from orbitmesh.scenario.loading import load_scenario
 
-    weight_bytes = fetch_config_file(model).estimate_weight_bytes()
-    if weight_bytes < LARGE_MODEL_BYTES:
+    file, scenario = fetch_config_file(model), load_scenario(LARGE_MODEL_SCENARIO)
+    weight_bytes = file.estimate_weight_bytes()
+    charged_mb = file.create_shape().count_weights() * scenario.cost_model.weight_bytes / BYTES_PER_MB
+    pair_count = scenario.constellation.satellite_count // 2  # Both members hold their stage's blocks.
+    if weight_bytes < LARGE_MODEL_BYTES or charged_mb > pair_count * scenario.board.weight_memory_mb:
         return DEFAULT_SCENARIO
     print(
         f"Using the scenario {LARGE_MODEL_SCENARIO}: --model {model} has {weight_bytes / 1e9:.1f} GB of "

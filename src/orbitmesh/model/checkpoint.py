@@ -16,7 +16,8 @@ from orbitmesh.errors import UsageError
 from orbitmesh.model.arithmetic import Block
 from orbitmesh.model.blocks import BlockCatalog
 from orbitmesh.model.config import ModelConfig, read_model_config
-from orbitmesh.model.config_file import CONFIG_FILE_NAMES, ConfigFile, read_config_file
+from orbitmesh.model.config_file import CONFIG_FILE_NAMES, ConfigFile, read_config_file, validate_config
+from orbitmesh.model.files import read_json_object
 from orbitmesh.model.identity import ModelIdentity, compute_identity, get_settings
 from orbitmesh.model.packing import pack_blocks
 from orbitmesh.model.stand_in import STAND_IN_VERSION, create_stand_in
@@ -59,7 +60,8 @@ def load_checkpoint(directory_or_hub_id: str | Path | None) -> Checkpoint:
         directory, name = _cache_stand_in(), "stand-in"
     else:
         # An unsupported or oversized model is rejected before its weights are downloaded.
-        _check_memory(directory_or_hub_id, fetch_config_file(directory_or_hub_id))
+        config_file = read_config_file(_fetch_files(directory_or_hub_id, CONFIG_FILE_NAMES))
+        _check_memory(directory_or_hub_id, config_file)
         directory = _fetch_files(directory_or_hub_id, HUB_FILE_PATTERNS)
         name = directory.name if Path(directory_or_hub_id).is_dir() else str(directory_or_hub_id)
     reader = TensorReader(directory)
@@ -76,7 +78,9 @@ def load_checkpoint(directory_or_hub_id: str | Path | None) -> Checkpoint:
 
 
 def fetch_config_file(directory_or_hub_id: str | Path) -> ConfigFile:
-    """Return the validated config.json without downloading any weights."""
+    """Return the validated config.json without downloading any weights. That file's path is accepted too."""
+    if (path := Path(directory_or_hub_id)).is_file():
+        return validate_config(path, read_json_object(path))
     return read_config_file(_fetch_files(directory_or_hub_id, CONFIG_FILE_NAMES))
 
 

@@ -1,16 +1,18 @@
 """Expert activation counts for the first placement, before there is any traffic."""
 
 from contextlib import suppress
+from pathlib import Path
 from random import Random
 
 import numpy as np
 from numpy.typing import NDArray
 
 from orbitmesh.errors import NumericRangeError
-from orbitmesh.model.checkpoint import Checkpoint
+from orbitmesh.model.checkpoint import LARGE_MODEL_BYTES, Checkpoint, fetch_config_file, load_checkpoint
 from orbitmesh.model.kernels import EXPERT_SLICE_COUNT, Kernels
 from orbitmesh.model.steps import get_attention_block_id, get_expert_block_id, get_router_block_id
 from orbitmesh.model.vocabulary import TOPIC_COUNT, create_prompt
+from orbitmesh.scenario.costs import ModelShape
 
 CALIBRATION_TEXT = (
     "The ship left port on Tuesday with 240 containers, and the captain asked how long the storm would last. "
@@ -20,6 +22,17 @@ CALIBRATION_TEXT = (
 TOPIC_PROMPT_LENGTH = 128
 # Prompts are added until their tokens times the model's weights reach this, which bounds the run time.
 WEIGHT_BUDGET = 10**10
+
+
+def profile_model(model: str | None) -> tuple[ModelShape, NDArray[np.int64]]:
+    """Return the shape, and activation counts that are all zero unless the weights are small and local."""
+    if model is not None:
+        file = fetch_config_file(model)
+        if file.estimate_weight_bytes() >= LARGE_MODEL_BYTES or not any(Path(model).glob("*.safetensors")):
+            shape = file.create_shape()
+            return shape, np.zeros((shape.layer_count, shape.expert_count, shape.expert_count), np.int64)
+    checkpoint = load_checkpoint(model)
+    return checkpoint.config.shape, measure_activations(checkpoint)
 
 
 def measure_activations(checkpoint: Checkpoint) -> NDArray[np.int64]:

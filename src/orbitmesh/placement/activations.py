@@ -13,9 +13,11 @@ def get_probabilities(shape: ModelShape, activations: IntArray | None) -> FloatA
     The diagonal is the probability of one expert. One uniformly routed position is added to the
     counts, so that a layer without counts, or activations=None, gives uniform routing.
     """
-    single = shape.top_k / shape.expert_count
-    prior = np.full((shape.expert_count,) * 2, single * (shape.top_k - 1) / max(shape.expert_count - 1, 1))
-    np.fill_diagonal(prior, single)
+    count, top_k = shape.routed_expert_count, shape.routed_top_k
+    singles = np.array([top_k / count] * count + [1.0] * shape.shared_expert_count)
+    prior = np.outer(singles, singles)
+    prior[:count, :count] = top_k / count * (top_k - 1) / max(count - 1, 1)
+    np.fill_diagonal(prior, singles)
     counts = np.broadcast_to(prior, (shape.layer_count, *prior.shape))
     if activations is not None:
         counts = counts + activations

@@ -1,9 +1,9 @@
 """The full-size costs of operations, tensors and blocks."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import Final
 
-from orbitmesh.scenario.settings import Scenario
+from orbitmesh.scenario.settings import CostModelSettings, Scenario
 
 FRAME_HEADER_BYTES: Final = 64
 FRAME_METADATA_BYTES: Final = 32_768
@@ -62,18 +62,28 @@ class ModelShape:
         return (self.layer_count * layer_rows + 2 * self.vocabulary_size) * self.hidden_size
 
 
+def _resize_shape(shape: ModelShape, settings: CostModelSettings) -> ModelShape:
+    return replace(
+        shape,
+        hidden_size=settings.hidden_size,
+        expert_size=settings.expert_size,
+        vocabulary_size=settings.vocabulary_size,
+        query_size=settings.hidden_size,
+        kv_size=settings.hidden_size,
+    )
+
+
 class CostModel:
     """Costs of the full-size model. `shape` is the served checkpoint's shape, not the charged one."""
 
     def __init__(self, scenario: Scenario, shape: ModelShape) -> None:
         settings = scenario.cost_model
-        if settings.source == "checkpoint":
-            sizes = (shape.hidden_size, shape.expert_size, shape.vocabulary_size)
-            query_size, kv_size = shape.query_size, shape.kv_size
-        else:
-            sizes = (settings.hidden_size, settings.expert_size, settings.vocabulary_size)
-            query_size = kv_size = settings.hidden_size
-        hidden_size, expert_size, vocabulary_size = sizes
+        is_own = settings.source == "checkpoint" or (settings.source == "auto" and shape.is_full_size)
+        self.dimension_source: str = "checkpoint" if is_own else "scenario"
+        self.charged_shape: ModelShape = shape if is_own else _resize_shape(shape, settings)
+        charged = self.charged_shape
+        hidden_size, expert_size = charged.hidden_size, charged.expert_size
+        vocabulary_size, query_size, kv_size = charged.vocabulary_size, charged.query_size, charged.kv_size
         weight_bytes: int = settings.weight_bytes
 
         self.shape = shape

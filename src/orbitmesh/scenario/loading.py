@@ -13,6 +13,8 @@ from orbitmesh.validation import describe_validation_error, read_toml_file
 
 BUNDLED_DIRECTORY = Path(__file__).parent / "bundled"
 
+_DIMENSION_KEYS = frozenset(["hidden_size", "expert_size", "vocabulary_size"])
+
 Table = dict[str, Any]
 
 
@@ -62,6 +64,8 @@ def _read_table(path: Path, descendant_paths: tuple[Path, ...]) -> Table:
 
 def _merge_tables(base: Table, changes: Table) -> Table:
     merged = dict(base)
+    if base.get("source") == "auto" and not _DIMENSION_KEYS.isdisjoint(changes):
+        merged["source"] = "scenario"  # Dimensions that are set on purpose apply to every model.
     for key, value in changes.items():
         is_nested = isinstance(value, dict) and isinstance(base.get(key), dict)
         merged[key] = _merge_tables(base[key], value) if is_nested else value

@@ -70,8 +70,9 @@ class BoardSettings(Section):
 
 
 class CostModelSettings(Section):
-    source: Literal["scenario", "checkpoint"] = "scenario"
-    """With "checkpoint", the served model's dimensions replace the next three values."""
+    source: Literal["scenario", "checkpoint", "auto"] = "scenario"
+    """With "checkpoint", the served model's dimensions replace the next three values. With "auto" they do so
+    for every model but the stand-in."""
     hidden_size: PositiveInt
     expert_size: PositiveInt
     vocabulary_size: PositiveInt

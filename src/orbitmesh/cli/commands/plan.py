@@ -12,6 +12,7 @@ from orbitmesh.errors import UsageError
 
 if TYPE_CHECKING:
     from orbitmesh.placement.summary import FailureForecast, PlanSummary
+    from orbitmesh.scenario.costs import CostModel
     from orbitmesh.scenario.nodes import NodeDirectory
 
 _LISTED_DRAIN_COUNT = 12
@@ -35,8 +36,7 @@ def explain_plan(
     """Show a placement's layout and its reason, memory, predicted token times, roofline and polar drains."""
     import msgspec
 
-    from orbitmesh.model.checkpoint import load_checkpoint
-    from orbitmesh.model.profile import measure_activations
+    from orbitmesh.model.profile import profile_model
     from orbitmesh.orbit.contact_plan import ContactPlan
     from orbitmesh.placement.planner import create_plan
     from orbitmesh.placement.summary import summarize_plan
@@ -45,24 +45,40 @@ def explain_plan(
     from orbitmesh.scenario.nodes import NodeDirectory
 
     scenario = load_scenario(choose_scenario(scenario_name, model), overrides or ())
-    checkpoint = load_checkpoint(model)
-    inputs = (
-        scenario,
-        ContactPlan(scenario),
-        CostModel(scenario, checkpoint.config.shape),
-        measure_activations(checkpoint),
-    )
+    shape, activations = profile_model(model)
+    costs, routing = CostModel(scenario, shape), "measured" if activations.any() else "uniform"
+    inputs = (scenario, ContactPlan(scenario), costs, activations)
     plan = create_plan(placement, *inputs)
     if not 0 <= lane < len(plan):
         raise UsageError(f"--lane {lane} does not exist; use a value from 0 to {len(plan) - 1}")
     summary = summarize_plan(plan, placement, *inputs)
     if as_json:
-        typer.echo(msgspec.json.encode({"scenario": scenario.name, "placement": placement, **vars(summary)}))
+        report = {"scenario": scenario.name, "placement": placement, "routing": routing}
+        charges = {"dimension_source": costs.dimension_source, "charged_shape": costs.charged_shape}
+        typer.echo(msgspec.json.encode(report | charges | vars(summary)))
         return
     typer.echo(f"{scenario.name}, placement {placement}, at {summary.time_s:g} s. All times are calculated.")
+    _print_model(costs, scenario.cost_model.weight_bytes, routing)
     _print_overview(summary)
     (_print_band if summary.layout == "bands" else _print_lane)(summary, lane, NodeDirectory(scenario))
     _print_drains(summary)
+
+
+def _print_model(costs: "CostModel", weight_bytes: int, routing: str) -> None:
+    shape = costs.charged_shape
+    shared = (
+        f", and a shared one as large as {shape.shared_expert_count}" if shape.shared_expert_count else ""
+    )
+    owner = "model's own" if costs.dimension_source == "checkpoint" else "scenario's"
+    evidence = "on sample text" if routing == "measured" else "by assumption, since no weights were read"
+    typer.echo(
+        f"Model:      {shape.layer_count} layers, top-{shape.routed_top_k} of {shape.routed_expert_count} "
+        f"experts{shared}\n"
+        f"Charged:    the {owner} dimensions, {shape.count_weights() * weight_bytes / 1e9:.3g} GB: "
+        f"hidden size {shape.hidden_size}, expert size {shape.expert_size}, "
+        f"vocabulary {shape.vocabulary_size}\n"
+        f"Routing:    {routing} {evidence}"
+    )
 
 
 def _print_overview(summary: "PlanSummary") -> None:
