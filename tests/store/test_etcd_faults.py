@@ -4,13 +4,13 @@ import asyncio
 import os
 import shutil
 import signal
-from contextlib import closing
+from contextlib import closing, suppress
 from random import Random
 
 import pytest
 
 from orbitmesh.protocol.transactions import Transaction
-from orbitmesh.store import etcd_client, etcd_maintenance
+from orbitmesh.store import etcd_client, etcd_gateway, etcd_maintenance
 from orbitmesh.store.client import create_store_client
 from orbitmesh.store.etcd_log import LogPosition, read_log_position
 from orbitmesh.store.etcd_members import QUOTA_VARIABLE, create_command
@@ -88,6 +88,13 @@ async def get_waiting_reason(cluster, member):
     return cluster.waiting_reasons[member]
 
 
+async def wait_for_peer_port(cluster, member):
+    while True:
+        with suppress(StoreUnavailableError):
+            return await etcd_gateway.request_peer_port(member.peer_url, "/version", cluster.tls)
+        await asyncio.sleep(0.05)
+
+
 async def start_members(cluster, members, delays_s=(0, 0, 0)):
     async def start_member(member, delay_s):
         await asyncio.sleep(delay_s)
@@ -141,6 +148,52 @@ def test_stale_members_wait_for_the_only_current_one(cluster, client, run, disk)
     run(cluster.start_all_members())
     stop_process(cluster.processes[current])
     assert read_keys(run, client) == {"saved"}
+
+
+@pytest.mark.parametrize("current_index", range(3))
+def test_lower_index_starts_first_when_two_members_acquire_their_locks_together(
+    cluster, client, run, monkeypatch, current_index
+):
+    current = cluster.members[current_index]
+    first, second = (member for member in cluster.members if member != current)
+    stop_process(cluster.processes[first])
+    write_key(run, client, "saved")
+    cluster.close()
+    change_disk(cluster, second, "wiped")
+    barriers = {member: asyncio.Barrier(2) for member in cluster.members}
+
+    async def request_report_in_lockstep(member):
+        """Each of the two starters reads the locks before the other one can act on its own reading."""
+        await barriers[member].wait()
+        report = cluster.get_disk(member).read_report()
+        await barriers[member].wait()
+        return report
+
+    async def start_in_lockstep():
+        await cluster.start_process(current)
+        await wait_for_peer_port(cluster, current)
+        with monkeypatch.context() as patch:
+            patch.setattr(cluster, "request_report", request_report_in_lockstep)
+            starts = [asyncio.create_task(cluster.start_process(member)) for member in (first, second)]
+            await asyncio.wait(starts, return_when=asyncio.FIRST_COMPLETED)
+        assert starts[1].cancel()
+        await starts[0]
+
+    run(asyncio.wait_for(start_in_lockstep(), 60))
+    assert f"waiting for {second.name} to catch up" in cluster.waiting_reasons[first]
+    assert f"waiting for {first.name} to catch up" in cluster.waiting_reasons[second]
+    run(cluster.start_all_members())
+    assert read_keys(run, client) == {"saved"}
+
+
+def test_start_does_not_wait_for_a_paused_peer_when_the_other_is_down(cluster, run, monkeypatch):
+    paused, down, restarted = cluster.members
+    cluster.processes[paused].send_signal(signal.SIGSTOP)
+    for member in (down, restarted):
+        stop_process(cluster.processes[member])
+    monkeypatch.setattr(etcd_gateway, "CALL_TIMEOUT_S", 3600)
+    cluster.unreachable_hosts = {paused}
+    assert "the host of store-0" in run(get_waiting_reason(cluster, restarted))
 
 
 def test_restart_keeps_the_previous_data_and_survives_the_loss_of_another_disk(cluster, client, run):

@@ -93,14 +93,17 @@ class EtcdCluster:
         )
         return await starter.wait_for_proof(lambda reason: self.waiting_reasons.update({member: reason}))
 
+    async def start_process(self, member: EtcdMember) -> None:
+        command, descriptor = await self.wait_for_proof(member)
+        self.processes[member] = subprocess.Popen(command, pass_fds=[descriptor])
+        os.close(descriptor)
+
     async def start_member(self, member: EtcdMember) -> None:
         """Return once the member serves. Like the supervisor, restart it if it exits."""
         async with asyncio.timeout(60), aclosing(EtcdGateway([member.client_address], self.tls)) as gateway:
             while True:
                 if member not in self.processes or self.processes[member].poll() is not None:
-                    command, descriptor = await self.wait_for_proof(member)
-                    self.processes[member] = subprocess.Popen(command, pass_fds=[descriptor])
-                    os.close(descriptor)
+                    await self.start_process(member)
                 try:
                     await check_store_version(gateway, Witness().table)
                     return

@@ -7,12 +7,14 @@ current one. It starts only with a proof that what it may have forgotten cannot 
 - Or all three disks have been compared. The members with the most advanced log start from it. If those are
   no quorum, one other member starts empty. An empty member cannot be elected, so it votes for them.
 
+A member holds its lock from its last check until its process exits. If two members that are behind acquire
+their locks at the same time, the one with the lower index keeps its lock, and the other one releases its own.
+
 Members keep their ids, so there are always three voters. journal/store.md has the alternatives.
 """
 
 import asyncio
 import os
-import random
 from collections.abc import Awaitable, Callable, Mapping, Sequence
 from contextlib import AsyncExitStack, aclosing
 from dataclasses import dataclass
@@ -25,16 +27,22 @@ from orbitmesh.store.interface import ACCEPT_OPTION, StaleStoreError, StoreUnava
 from orbitmesh.store.tls import TlsFiles
 from orbitmesh.store.witness import EvidenceTable
 
-RETRY_DELAY_RANGE_S = (0.1, 0.3)
-"""Random, because two members that take their locks at the same time both release them."""
+RETRY_DELAY_S = 0.2
 
 
 class UnprovenStartError(Exception):
     """The member must not start yet. The message says what it waits for."""
 
 
+class LockPriorityError(UnprovenStartError):
+    """Only the lock of a member with a higher index prevents the start, so this member keeps its own lock."""
+
+
 def choose_source(name: str, reports: Mapping[str, MemberReport], committed_index: int) -> str:
-    """Return the member whose log the member name starts with, in a cluster that has no quorum."""
+    """Return the member whose log the member name starts with, in a cluster that has no quorum.
+
+    reports is in the order of the members' indexes.
+    """
     best_position = max(report.best_position for report in reports.values())
     if best_position.entry_index < committed_index:
         raise UnprovenStartError(
@@ -46,9 +54,13 @@ def choose_source(name: str, reports: Mapping[str, MemberReport], committed_inde
         return name
     holder = next(other for other, report in reports.items() if report.best_position == best_position)
     running = [other for other, report in reports.items() if report.is_running and other != name]
-    # Two members that are behind could elect each other.
-    if not running or any(reports[other].position < best_position for other in running):
+    behind = [other for other in running if reports[other].position < best_position]
+    if behind == running:
         raise UnprovenStartError(f"its log is behind that of {holder}; waiting for {holder} to serve")
+    if behind:  # Two members that are behind could elect each other.
+        names = list(reports)
+        error_type = LockPriorityError if names.index(name) < names.index(behind[0]) else UnprovenStartError
+        raise error_type(f"its log is behind that of {holder}; waiting for {behind[0]} to catch up first")
     return running[0]
 
 
@@ -73,17 +85,25 @@ class MemberStarter:
                     await self._find_source()
                 descriptor = self.disk.acquire_lock()
                 try:
-                    return [*command, *await self._prepare_start()], descriptor
+                    return [*command, *await self._wait_with_lock(report_reason)], descriptor
                 except BaseException:
                     os.close(descriptor)
                     raise
             except (UnprovenStartError, StoreUnavailableError) as error:
                 report_reason(str(error))
-            await asyncio.sleep(random.uniform(*RETRY_DELAY_RANGE_S))
+            await asyncio.sleep(RETRY_DELAY_S)
 
     @property
     def _peers(self) -> list[EtcdMember]:
         return [each for each in self.members if each != self.member]
+
+    async def _wait_with_lock(self, report_reason: Callable[[str], None]) -> list[str]:
+        while True:
+            try:
+                return await self._prepare_start()
+            except LockPriorityError as error:
+                report_reason(str(error))
+            await asyncio.sleep(RETRY_DELAY_S)
 
     async def _prepare_start(self) -> list[str]:
         if await self._are_peers_serving():
@@ -97,15 +117,29 @@ class MemberStarter:
         return _get_cluster_options([each for each in self.members if find_entry(entries, each)], "existing")
 
     async def _are_peers_serving(self) -> bool:
-        """Return whether both have applied all that is committed. Raises StaleStoreError."""
-        for peer in self._peers:
-            async with aclosing(EtcdGateway([peer.client_address], self.tls)) as gateway:
-                try:
-                    await check_store_version(gateway, self.evidence)
-                except StaleStoreError:
-                    raise
-                except StoreUnavailableError:
+        """Return whether both have applied all that is committed. Raises StaleStoreError.
+
+        The first refusal decides, because a call to a member that has never had a quorum only times out.
+        """
+        tasks = [asyncio.create_task(self._is_peer_serving(peer)) for peer in self._peers]
+        try:
+            for result in asyncio.as_completed(tasks):
+                if not await result:
                     return False
+            return True
+        finally:
+            for task in tasks:
+                task.cancel()
+            await asyncio.gather(*tasks, return_exceptions=True)
+
+    async def _is_peer_serving(self, peer: EtcdMember) -> bool:
+        async with aclosing(EtcdGateway([peer.client_address], self.tls)) as gateway:
+            try:
+                await check_store_version(gateway, self.evidence)
+            except StaleStoreError:
+                raise
+            except StoreUnavailableError:
+                return False
         return True
 
     async def _prepare_peers(self) -> list[dict[str, Any]]:
