@@ -1,4 +1,4 @@
-"""python -m audit run|upgrade SCENARIO --output-directory DIR, or python -m audit check DIR."""
+"""python -m audit run|upgrade SCENARIO --output-directory DIR, or python -m audit check|coverage DIR."""
 
 import asyncio
 from pathlib import Path
@@ -9,8 +9,9 @@ import msgspec
 import typer
 
 from audit.cluster import Cluster
+from audit.orders import list_missing_cases
 from audit.records import Record, Stream
-from audit.report import print_report
+from audit.report import MAX_EXAMPLE_COUNT, print_report
 from audit.run import AuditRun
 from audit.upgrade import find_upgrade_errors, resume_streams, write_streams
 
@@ -20,6 +21,7 @@ MAX_LINE_BYTES = 2**20
 OutputDirectory = Annotated[Path, typer.Option(help="A new directory for the record, log and state.")]
 Overrides = Annotated[list[str] | None, typer.Option("--set", help="As in orbitmesh up.")]
 Store = Literal["etcd", "embedded"]
+MEMBER_COUNTS: dict[Store, int] = {"etcd": 3, "embedded": 1}
 
 app = typer.Typer(add_completion=False, pretty_exceptions_enable=False)
 
@@ -28,6 +30,10 @@ def create_output_directory(path: Path) -> None:
     if path.exists():
         raise typer.BadParameter(f"{path} exists; name a new one", param_hint="--output-directory")
     path.mkdir(parents=True)
+
+
+def read_record(output_directory: Path) -> Record:
+    return msgspec.json.decode((output_directory / RECORD_NAME).read_bytes(), type=Record)
 
 
 def create_session() -> aiohttp.ClientSession:
@@ -112,8 +118,22 @@ def check_upgrade(
 @app.command("check")
 def check_record(output_directory: Path) -> None:
     """Check the record of an earlier run. The exit status is 1 if a check fails."""
-    record = msgspec.json.decode((output_directory / RECORD_NAME).read_bytes(), type=Record)
-    raise typer.Exit(0 if print_report(record) else 1)
+    raise typer.Exit(0 if print_report(read_record(output_directory)) else 1)
+
+
+@app.command("coverage")
+def check_coverage(output_directories: list[Path]) -> None:
+    """List the distinct orders and disks that the runs' disk rounds lack. The exit status is then 1."""
+    disk_rounds = [item for directory in output_directories for item in read_record(directory).disk_rounds]
+    missing_count = 0
+    for store, member_count in MEMBER_COUNTS.items():
+        store_rounds = [item for item in disk_rounds if len(item.plan.member_indexes) == member_count]
+        cases = list_missing_cases(store_rounds, member_count)
+        missing_count += len(cases)
+        print(f"{store}: {len(store_rounds)} rounds, {len(cases)} missing cases")
+        for case in cases[:MAX_EXAMPLE_COUNT]:
+            print("   ", *case)
+    raise typer.Exit(1 if missing_count else 0)
 
 
 app()

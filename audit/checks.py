@@ -192,7 +192,7 @@ def check_stale_store(record: Record) -> Iterator[str]:
     """A store without any current disk serves nothing, and a launcher does not become ready with it."""
     if record.has_started_stale:
         yield "the launcher became ready with old store disks"
-    for disk_round in (item for item in record.disk_rounds if item.is_store_stale):
+    for disk_round in (item for item in record.disk_rounds if item.plan.is_store_stale):
         if set(disk_round.stale_health_statuses) != {503}:
             yield f"GET /health returned {disk_round.stale_health_statuses} with {disk_round.disks}"
         for stream, connection in record.iterate_connections():

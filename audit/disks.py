@@ -4,7 +4,6 @@ import asyncio
 import shutil
 import signal
 import time
-from itertools import permutations
 from pathlib import Path
 from random import Random
 from typing import Any
@@ -12,9 +11,9 @@ from typing import Any
 from audit.client import Client
 from audit.cluster import Cluster, is_process_alive
 from audit.faults import TargetChooser, inject_fault
-from audit.records import DiskRound, DiskState, Record
+from audit.orders import MEMBER_ROLES, NODE_ROLES, list_round_plans
+from audit.records import DAMAGED_STATES, DiskRound, DiskState, Record, RoundPlan
 
-DAMAGED_STATES: tuple[DiskState, ...] = ("old", "empty", "wiped")
 WARM_UP_S = 45.0
 MEMBER_LAG_S = 2.0
 FIRST_RETURN_S = 3.0
@@ -22,12 +21,12 @@ RETURN_INTERVAL_S = 1.5
 STALE_SERVICE_S = 7.0
 STALE_START_TIMEOUT_S = 30.0
 RECOVERY_TIMEOUT_S = 60.0
-SERVICE_S = 8.0
+SERVICE_S = 4.0
 
 
 class DiskSchedule:
     def __init__(self, cluster: Cluster, client: Client, record: Record, seed: int, round_count: int) -> None:
-        """Consecutive seeds with one round_count use different orders of return, until all are used."""
+        """Consecutive seeds with one round_count run consecutive parts of list_round_plans."""
         self._cluster = cluster
         self._client = client
         self._record = record
@@ -42,8 +41,9 @@ class DiskSchedule:
         await self._kill_nodes(dict.fromkeys(stores, FIRST_RETURN_S))
         await self._set_disks(dict.fromkeys([*stores, *names], "current"))
         await asyncio.sleep(WARM_UP_S / 2)
+        plans = list_round_plans(len(stores))
         for index in self._round_indexes:
-            await self._run_round(index)
+            await self._run_round(plans[index % len(plans)])
             if self._record.disk_rounds[-1].recovered_s is None:
                 return
             await asyncio.sleep(SERVICE_S)
@@ -64,27 +64,24 @@ class DiskSchedule:
         damaged_names = [name for name in names if name not in stores] + stores[1:2]
         await self._set_disks({name: self._random.choice(DAMAGED_STATES) for name in damaged_names})
 
-    async def _run_round(self, index: int) -> None:
+    async def _run_round(self, plan: RoundPlan) -> None:
         random, record = self._random, self._record
         chooser = TargetChooser(await self._cluster.call_admin("/status"), record, random)
-        stores = [node["name"] for node in chooser.list_nodes("store")]
-        groups = [chooser.choose_pair()["nodes"], chooser.choose_station()["nodes"]]
-        groups += [chooser.choose_leader()["nodes"], *([name] for name in stores)]
-        orders = list(permutations(range(len(groups))))
-        Random(0).shuffle(orders)
-        groups = [groups[rank] for rank in orders[index % len(orders)]]
+        stores = [chooser.list_nodes("store")[index]["name"] for index in plan.member_indexes]
+        targets = (chooser.choose_pair(), chooser.choose_station(), chooser.choose_leader())
+        groups = [*(target["nodes"] for target in targets), *([name] for name in stores)]
+        role_nodes = dict(zip(NODE_ROLES + MEMBER_ROLES, groups, strict=False))
+        node_roles = {name: role for role in plan.roles for name in role_nodes[role]}
         delays_s = {
-            name: FIRST_RETURN_S + rank * RETURN_INTERVAL_S
-            for rank, group in enumerate(groups)
-            for name in group
+            name: FIRST_RETURN_S + plan.roles.index(role) * RETURN_INTERVAL_S
+            for name, role in node_roles.items()
         }
-        disks = {name: random.choice(DAMAGED_STATES) for name in delays_s}
-        is_store_stale = random.random() < (0.25 if len(stores) > 1 else 0.75)
-        random.shuffle(stores)
-        if not is_store_stale:
+        disks = {name: random.choice(DAMAGED_STATES) for name in node_roles}
+        if not plan.is_store_stale:
             disks[stores[0]] = "current"
-            disks |= {name: "current" for name in stores[1:] if random.random() < 0.25}
-        disk_round = DiskRound(time.monotonic(), disks, is_store_stale)
+            # The lagging member's own disk lacks only the writes of the last MEMBER_LAG_S.
+            disks |= {name: "current" for name in stores[2:] if random.random() < 0.25}
+        disk_round = DiskRound(time.monotonic(), plan, node_roles, disks)
         record.disk_rounds.append(disk_round)
         if len(stores) > 1:
             # Without this member the quorum is the other two, so stores[0] has every confirmed write.
@@ -96,11 +93,11 @@ class DiskSchedule:
         if time.monotonic() > end_s - max(delays_s.values()) + FIRST_RETURN_S:
             raise RuntimeError(f"replacing the disks took longer than FIRST_RETURN_S={FIRST_RETURN_S}")
         await asyncio.sleep(end_s - time.monotonic())
-        if is_store_stale:
+        if plan.is_store_stale:
             await self._probe_stale_store(disk_round)
             end_s = await self._kill_nodes({name: delays_s[name] for name in stores})
             disk_round.restored_s = time.monotonic()
-            await self._set_disks(dict.fromkeys(stores, "old"))  # The copies are the current disks now.
+            await self._set_disks(dict.fromkeys(stores[:2], "old"))  # The copies are the current disks now.
         disk_round.returned_s = end_s
         await asyncio.sleep(end_s - time.monotonic())
         await self._wait_for_recovery(disk_round)
@@ -123,7 +120,8 @@ class DiskSchedule:
                 for token in stream.list_new_tokens(connection)[-1:]
             )
             is_healthy = set(await self._client.list_health_statuses()) == {200}
-            if has_new_token and is_healthy and all(node["state"] == "running" for node in nodes):
+            are_running = all(node["state"] == "running" for node in nodes)
+            if has_new_token and is_healthy and are_running and any(node.get("leader") for node in nodes):
                 disk_round.recovered_s = time.monotonic()
                 return
             await asyncio.sleep(0.5)

@@ -7,7 +7,7 @@ from copy import copy
 import msgspec
 
 from audit import checks
-from audit.records import Connection, DiskRound, Record, Stream, Token
+from audit.records import Connection, DiskRound, Record, RoundPlan, Stream, Token
 
 Mutation = Callable[[Record, Stream], None]
 """Modifies a record and its only stream."""
@@ -88,7 +88,7 @@ def add_stale_round(**fields: object) -> Mutation:
     """Add a round whose store is stale during the whole run if restored_s is math.inf."""
 
     def mutate_rounds(record: Record, _stream: Stream) -> None:
-        disk_round = DiskRound(0.0, {}, True, stale_health_statuses=[503], recovered_s=0.0)
+        disk_round = DiskRound(0.0, RoundPlan((), True), {}, {}, stale_health_statuses=[503], recovered_s=0.0)
         record.disk_rounds = [msgspec.structs.replace(disk_round, **fields)]
 
     return mutate_rounds

@@ -15,6 +15,7 @@ conflict: a POST with the stream's Idempotency-Key and another body."""
 
 DiskState = Literal["current", "old", "empty", "wiped"]
 """old: a copy from an earlier round. empty: the directories without their files. wiped: no directory."""
+DAMAGED_STATES: tuple[DiskState, ...] = ("old", "empty", "wiped")
 
 REPLAY_WINDOW_S = 1.0
 """Tokens that arrive this soon after the headers of a resumed connection may be saved ones."""
@@ -84,19 +85,28 @@ class Fault(msgspec.Struct):
     body: dict[str, Any]
 
 
+class RoundPlan(msgspec.Struct):
+    roles: tuple[str, ...]
+    """The roles of audit/orders.py, in the order of return."""
+    is_store_stale: bool
+    """Whether no store member has its current disk from the round's stopped_s to its restored_s."""
+    member_indexes: tuple[int, ...] = ()
+    """The index of the store member that has each of MEMBER_ROLES."""
+
+
 class DiskRound(msgspec.Struct):
     start_s: float
+    plan: RoundPlan
+    node_roles: dict[str, str]
     disks: dict[str, DiskState]
     """By node, in the order of return."""
-    is_store_stale: bool
-    """Whether no store member kept its current disk from stopped_s to restored_s."""
     stopped_s: float = 0.0
     restored_s: float = 0.0
     stale_health_statuses: list[int] = []
     returned_s: float = 0.0
     """When the last fault of the round ended."""
     recovered_s: float | None = None
-    """When all nodes ran, all stations were healthy and a new token had arrived."""
+    """When all nodes ran, a controller led, all stations were healthy and a new token had arrived."""
 
 
 class Sample(msgspec.Struct):

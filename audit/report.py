@@ -37,7 +37,7 @@ def collect_figures(record: Record) -> dict[str, object]:
     return {
         "faults": len(record.faults),
         "disk rounds": len(record.disk_rounds),
-        "disk rounds with a stale store": sum(item.is_store_stale for item in record.disk_rounds),
+        "disk rounds with a stale store": sum(item.plan.is_store_stale for item in record.disk_rounds),
         "longest recovery from a disk round, s": round(max(recovery_times_s, default=0), 1),
         "streams": len(record.streams),
         "acknowledged tokens": sum(stream.count_tokens("read") for stream in record.streams),
