@@ -1,7 +1,8 @@
-"""Old, empty and full stores under `orbitmesh up`, seen through its HTTP APIs."""
+"""Old, empty, damaged and full disks under `orbitmesh up`, seen through its HTTP APIs."""
 
 import asyncio
 import json
+import os
 import shutil
 import signal
 import subprocess
@@ -11,9 +12,10 @@ from contextlib import aclosing
 import httpx
 import pytest
 
+from orbitmesh.runtime.disks import TEMPORARY_NAME
 from orbitmesh.store.etcd_gateway import EtcdGateway
 from orbitmesh.store.tls import TlsFiles
-from tests.support.cluster import READY_TIMEOUT_S, RunningCluster, start_cluster, wait_until
+from tests.support.cluster import RunningCluster, start_cluster, wait_until
 
 REQUEST = {"prompt": [5, 6, 7], "max_tokens": 4, "ignore_eos": True}
 
@@ -41,9 +43,7 @@ def kill_nodes(cluster, names, duration_s):
 
 def get_start_error(directory, model_directory, *arguments):
     with RunningCluster(directory, model_directory, arguments) as cluster:
-        assert wait_until(lambda: cluster.process.stdout.readline() or "exited", READY_TIMEOUT_S) == "exited"
-        assert cluster.process.wait() == 2
-        return cluster.log_path.read_text().splitlines()[-1]
+        return cluster.wait_for_start_error()
 
 
 def test_stale_embedded_store_is_refused_until_it_is_accepted(tmp_path, tiny_model_directory):
@@ -74,6 +74,60 @@ def test_stale_embedded_store_is_refused_until_it_is_accepted(tmp_path, tiny_mod
         assert wait_for_replay(cluster, early_stream) == early_stream["choices"]
         assert replay_stream(cluster, late_stream).status_code == 404
         create_stream(cluster)
+
+
+def test_truncated_database_gives_one_error_and_an_intact_copy_restores_service(
+    tmp_path, tiny_model_directory
+):
+    store_directory, copy = tmp_path / "state/store-0", tmp_path / "copy"
+    with start_cluster(tmp_path, tiny_model_directory) as cluster:
+        stream = create_stream(cluster)
+        kill_nodes(cluster, ["store-0"], 3)
+        shutil.copytree(store_directory, copy)
+        (store_directory / "store.sqlite-wal").unlink()
+        os.truncate(store_directory / "store.sqlite", 50)
+        node = wait_until(lambda: (node := cluster.get_node("store-0"))["details"] and node)
+        assert "put an intact copy" in node["details"]["waiting_reason"]
+        wait_until(lambda: "cannot open the store" in cluster.log_path.read_text())
+    assert cluster.log_path.read_text().count("cannot open the store") == 1
+    assert "put an intact copy" in get_start_error(tmp_path, tiny_model_directory)
+    assert "Traceback" not in cluster.log_path.read_text()
+
+    shutil.rmtree(store_directory)
+    copy.rename(store_directory)
+    with start_cluster(tmp_path, tiny_model_directory) as cluster:
+        assert wait_for_replay(cluster, stream) == stream["choices"]
+
+
+def fill_node_disk(state_directory, name):
+    """Each write to /dev/full fails with ENOSPC. A failed write deletes this link."""
+    (state_directory / name).mkdir(exist_ok=True)
+    (state_directory / name / TEMPORARY_NAME).symlink_to("/dev/full")
+
+
+def test_full_disk_at_the_start_gives_one_error(tmp_path, tiny_model_directory):
+    state = tmp_path / "state"
+    state.mkdir()
+    (state / "lock").touch()
+    (state / "store-access.json.partial").symlink_to("/dev/full")
+    assert "its disk is full" in get_start_error(tmp_path, tiny_model_directory)
+    for slot in range(8):
+        fill_node_disk(state, f"sat-00-{slot:02d}")
+    assert "its disk is full" in get_start_error(tmp_path, tiny_model_directory)
+    log = (tmp_path / "launcher.log").read_text()
+    assert log.count("its disk is full") == 2 and "Traceback" not in log
+
+
+def test_satellite_with_a_full_disk_keeps_running(tmp_path, tiny_model_directory):
+    with start_cluster(tmp_path, tiny_model_directory) as cluster:
+        name = "sat-00-00"
+        block_count = wait_until(lambda: cluster.get_node(name)["details"].get("block_count"))
+        kill_nodes(cluster, [name], 3)
+        shutil.rmtree(cluster.state_directory / name)
+        fill_node_disk(cluster.state_directory, name)
+        wait_until(lambda: "its disk is full" in cluster.log_path.read_text())
+        wait_until(lambda: cluster.get_node(name)["details"].get("block_count") == block_count)
+        assert "Traceback" not in (log := cluster.log_path.read_text()) and "will restart" not in log
 
 
 @pytest.fixture

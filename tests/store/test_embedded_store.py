@@ -1,5 +1,7 @@
 import asyncio
+import os
 import resource
+import shutil
 import signal
 import sqlite3
 import stat
@@ -109,3 +111,17 @@ def test_other_schema_version_and_damaged_file_are_refused(tmp_path):
 def test_invalid_url_is_a_usage_error(url):
     with pytest.raises(UsageError, match="--store is"):
         create_store_client(url, None)
+
+
+@pytest.mark.parametrize("has_log", [False, True])
+def test_truncated_database_is_refused(tmp_path, has_log):
+    path = tmp_path / "store/store.sqlite"
+    with closing(SqliteStore(path)) as store:
+        store.execute([Transaction(writes={f"{index:04}": bytes(1000) for index in range(100)})])
+    with closing(SqliteStore(path)) as store:
+        if has_log:
+            store.execute([Transaction(writes={"last": bytes(10_000)})])
+        shutil.copytree(path.parent, tmp_path / "copy")
+    os.truncate(tmp_path / "copy/store.sqlite", 40_960)
+    with pytest.raises(UsageError, match="put an intact copy"):
+        SqliteStore(tmp_path / "copy/store.sqlite")

@@ -65,6 +65,14 @@ class RunningCluster:
         is_readable = select.select([self.process.stdout], [], [], READY_TIMEOUT_S)[0]
         assert is_readable and self.process.stdout.readline().startswith(b"ready"), self.log_path.read_text()
 
+    def wait_for_start_error(self) -> str:
+        """Return the last line of the log, once the launcher has refused to start."""
+        assert self.process.stdout is not None
+        is_readable = select.select([self.process.stdout], [], [], READY_TIMEOUT_S)[0]
+        assert is_readable and not self.process.stdout.readline(), self.log_path.read_text()
+        assert self.process.wait() == 2, self.log_path.read_text()
+        return self.log_path.read_text().splitlines()[-1]
+
     def stop(self, signal_number: int = signal.SIGTERM) -> int:
         """Signal the launcher, and return its exit status."""
         self.process.send_signal(signal_number)

@@ -22,7 +22,9 @@ CLUSTER_KEY = b"a cluster key for tests"
 _SERVER_PROGRAM = """
 import asyncio, socket, sys
 from orbitmesh.store.server import serve_store
-asyncio.run(serve_store(sys.argv[1], socket.socket(fileno=int(sys.argv[2])), sys.argv[3].encode() or None))
+from orbitmesh.store.sqlite import SqliteStore
+store = SqliteStore(sys.argv[1])
+asyncio.run(serve_store(store, socket.socket(fileno=int(sys.argv[2])), sys.argv[3].encode() or None))
 """
 
 

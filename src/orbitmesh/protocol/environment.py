@@ -30,7 +30,7 @@ class Disk(Protocol):
         """Return those of the bytes from start to end that exist."""
 
     def write_file(self, name: str, data: bytes) -> None:
-        """Replace the file atomically, and return once it survives a power loss."""
+        """Replace the file atomically, and return once it survives a power loss. A full disk drops it."""
 
     def delete_file(self, name: str) -> None: ...
 

@@ -1,6 +1,8 @@
 """The implementations of a node's disk."""
 
 import os
+from collections.abc import Callable
+from contextlib import AbstractContextManager, nullcontext
 from pathlib import Path
 from urllib.parse import quote, unquote
 
@@ -15,10 +17,14 @@ TEMPORARY_NAME = "#partial"
 
 def replace_file(path: Path, data: bytes, temporary_path: Path) -> None:
     """Replace the file atomically, and return once it survives a power loss."""
-    with temporary_path.open("wb") as file:
-        file.write(data)
-        file.flush()
-        os.fsync(file.fileno())
+    try:
+        with temporary_path.open("wb") as file:
+            file.write(data)
+            file.flush()
+            os.fsync(file.fileno())
+    except OSError:
+        temporary_path.unlink(missing_ok=True)  # On a full disk, the store needs its space.
+        raise
     temporary_path.replace(path)
     sync_directory(path.parent)
 
@@ -62,6 +68,8 @@ class DirectoryDisk:
     def __init__(self, directory: Path) -> None:
         directory.mkdir(parents=True, exist_ok=True)
         self._directory = directory
+        self.guard_write: Callable[[], AbstractContextManager[None]] = nullcontext
+        """Encloses each write, and may suppress its error. The file is then old or missing."""
 
     def read_file(self, name: str) -> bytes | None:
         try:
@@ -78,13 +86,17 @@ class DirectoryDisk:
             return b""
 
     def write_file(self, name: str, data: bytes) -> None:
-        replace_file(self._get_path(name), data, self._directory / TEMPORARY_NAME)
+        with self.guard_write():
+            self._replace_file(name, data)
 
     def delete_file(self, name: str) -> None:
         self._get_path(name).unlink(missing_ok=True)
 
     def list_files(self) -> list[str]:
         return sorted(unquote(path.name) for path in self._directory.iterdir() if path.name != TEMPORARY_NAME)
+
+    def _replace_file(self, name: str, data: bytes) -> None:
+        replace_file(self._get_path(name), data, self._directory / TEMPORARY_NAME)
 
     def _get_path(self, name: str) -> Path:
         return self._directory / quote(name, safe="")
@@ -100,9 +112,9 @@ class DeduplicatingDisk(DirectoryDisk):
         super().__init__(directory)
         self._shared_disk = DirectoryDisk(shared_directory)
 
-    def write_file(self, name: str, data: bytes) -> None:
+    def _replace_file(self, name: str, data: bytes) -> None:
         if not name.startswith(BLOCK_FILE_PREFIX):
-            super().write_file(name, data)
+            super()._replace_file(name, data)
             return
         path, shared_path = self._get_path(name), self._shared_disk._get_path(name)
         if not self._is_shared(name, data):

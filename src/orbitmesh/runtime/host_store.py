@@ -3,7 +3,6 @@
 import asyncio
 import logging
 import mmap
-import socket
 import time
 from collections.abc import Callable
 from dataclasses import astuple
@@ -24,7 +23,7 @@ from orbitmesh.store.client import StoreClient, create_store_client
 from orbitmesh.store.etcd_maintenance import MemberMaintainer
 from orbitmesh.store.etcd_members import EtcdMember, MemberDisk, MemberReport
 from orbitmesh.store.etcd_start import MemberStarter
-from orbitmesh.store.server import serve_store
+from orbitmesh.store.sqlite import SqliteStore
 from orbitmesh.store.witness import EvidenceTable, Witness
 
 logger = logging.getLogger(__name__)
@@ -92,14 +91,15 @@ class HostStore:
         ports = self._ports
         return create_store_client(ports.store_url, ports.store_key, ports.store_tls, witness)
 
-    def run_embedded_store(self, node: int, listening_socket: socket.socket) -> None:
-        path = self._state.get_database_path(self._nodes.get_name(node))
-        asyncio.run(serve_store(path, listening_socket, self._ports.store_key))
+    def open_embedded_store(self, node: int) -> SqliteStore:
+        return SqliteStore(self._state.get_database_path(self._nodes.get_name(node)))
 
     def wait_for_member_start(self, node: int, report_reason: Callable[[str], None]) -> list[str]:
         """Return the command of the node's etcd member, once it may vote. This process must execute it."""
         member, tls = self._ports.etcd_members[node], self._ports.store_tls
         assert tls is not None
+        disk = self._get_disk(member.name)
+        disk.check_free_space()
         warning_time = time.monotonic() + WAIT_WARNING_DELAY_S
         logged_reason = ""
 
@@ -113,7 +113,7 @@ class HostStore:
         starter = MemberStarter(
             member,
             self._members,
-            self._get_disk(member.name),
+            disk,
             tls,
             self._evidence,
             self._request_report,

@@ -15,6 +15,7 @@ from orbitmesh.runtime.admin import serve_admin_api
 from orbitmesh.runtime.capacity import check_disk, check_memory
 from orbitmesh.runtime.cluster import Cluster
 from orbitmesh.runtime.deployment import create_deployment
+from orbitmesh.runtime.disk_errors import DiskErrors, convert_full_disk_error
 from orbitmesh.runtime.heap import freeze_heap
 from orbitmesh.runtime.host_store import HostStore
 from orbitmesh.runtime.layout import Layout, create_layout
@@ -45,13 +46,15 @@ def run_launcher(scenario: Scenario, options: LaunchOptions) -> None:
     deployment = create_deployment(scenario, load_checkpoint(options.model), options.placement)
     nodes = deployment.context.nodes
     layout = create_layout(scenario, deployment.initial_plan, options, store)
-    ports = HostPorts(nodes, layout, options, state)
+    with convert_full_disk_error(options.state_directory):
+        ports = HostPorts(nodes, layout, options, state)
+        host_store = HostStore(nodes, layout, ports, state, options.accept_stale_store)
     check_memory(deployment, layout.local_nodes)
     if state.manifest.preloaded_digest != layout.get_preload_digest(deployment.get_digest()):
         check_disk(deployment, options.state_directory)
     shared = SharedMemory(scenario, nodes.stores.stop)
-    host_store = HostStore(nodes, layout, ports, state, options.accept_stale_store)
-    programs = NodePrograms(deployment, options, ports, state, shared, host_store)
+    disk_errors = DiskErrors(options.state_directory)
+    programs = NodePrograms(deployment, options, ports, state, shared, host_store, disk_errors)
     if not IS_COMPILED:
         logger.warning("running from source, which uses more CPU; install with a C compiler to avoid that")
     compile_wait_loop(deployment)
@@ -99,6 +102,7 @@ class Launcher:
             self._sample_counters(),
             self._adjust_priorities(),
             self._programs.store.maintain_store(),
+            self._programs.disk_errors.watch_errors(lambda: self._cluster.ready_time is not None),
         ]
         try:
             async with asyncio.TaskGroup() as group:
@@ -127,7 +131,8 @@ class Launcher:
         )
         state.manifest.preloaded_digest = digest
         state.manifest.store = self._layout.store
-        state.save_manifest()
+        with convert_full_disk_error(self._programs.options.state_directory):
+            state.save_manifest()
         cluster.is_prepared = True
         await wait_until(
             lambda: clock.is_started or all(peer.is_prepared for peer in cluster.peer_states.values()),

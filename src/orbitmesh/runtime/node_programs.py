@@ -4,13 +4,17 @@ import asyncio
 import os
 import socket
 import time
+from collections.abc import Callable
+from contextlib import closing
 from dataclasses import dataclass
+from functools import partial
 
 from orbitmesh.api.server import serve_api
 from orbitmesh.emulation.node_report import NodeReport
 from orbitmesh.model.checkpoint import LARGE_MODEL_BYTES
 from orbitmesh.runtime.datagrams import DatagramEndpoint
 from orbitmesh.runtime.deployment import Deployment
+from orbitmesh.runtime.disk_errors import DiskErrors, Result
 from orbitmesh.runtime.disks import DeduplicatingDisk, DirectoryDisk
 from orbitmesh.runtime.forking import fork_process
 from orbitmesh.runtime.ground_driver import GroundDriver
@@ -23,6 +27,7 @@ from orbitmesh.runtime.shared_memory import SharedMemory
 from orbitmesh.runtime.state_directory import StateDirectory
 from orbitmesh.runtime.status import NodeStatus
 from orbitmesh.station.node import Station
+from orbitmesh.store.server import serve_store
 
 START_POLL_INTERVAL_S = 0.25
 LISTEN_BACKLOG = 2048
@@ -36,6 +41,7 @@ class NodePrograms:
     state: StateDirectory
     shared: SharedMemory
     store: HostStore
+    disk_errors: DiskErrors
 
     def get_name(self, node: int) -> str:
         return self.deployment.context.nodes.get_name(node)
@@ -47,14 +53,16 @@ class NodePrograms:
         configure_logging(self.get_name(node), self.options.log_level)
         nodes = self.deployment.context.nodes
         if node in nodes.stores:
-            self._run_store(node)
+            self._retry_call(node, lambda: self._run_store(node))
             return
         udp_socket = self.ports.udp_sockets.get(node)
         endpoint = DatagramEndpoint(node, udp_socket, self.ports.address_book, self.shared.clock)
-        disk = self._create_disk(node)
+        disk = self._retry_call(node, lambda: self._create_disk(node))
         if should_preload and node in nodes.satellites:
             # This reads every lane's plan. A temporary child keeps the copied pages out of the node.
-            os.waitpid(fork_process(lambda: self.deployment.preload_satellite(node, disk)), 0)
+            preload_disk = partial(self.deployment.preload_satellite, node, disk)
+            os.waitpid(fork_process(lambda: self.disk_errors.retry_call(preload_disk)), 0)
+        disk.guard_write = self.disk_errors.suppress_full_disk  # A running node can fetch its files again.
         endpoint.discard_datagrams()
         self.shared.statuses.write_value(node, NodeStatus("starting", os.getpid()))
         self._wait_for_start()
@@ -63,6 +71,13 @@ class NodePrograms:
             driver.run_event_loop()
         else:
             asyncio.run(self._run_ground_node(node, endpoint, disk))
+
+    def _retry_call(self, node: int, function: Callable[[], Result]) -> Result:
+        return self.disk_errors.retry_call(function, partial(self._report_reason, node))
+
+    def _report_reason(self, node: int, reason: str) -> None:
+        report = NodeReport(details={"waiting_reason": reason})
+        self.shared.statuses.write_value(node, NodeStatus("starting", os.getpid(), report=report))
 
     def _create_disk(self, node: int) -> DirectoryDisk:
         directory = self.state.get_node_directory(self.get_name(node))
@@ -78,9 +93,8 @@ class NodePrograms:
             time.sleep(min(remaining_s * clock.time_scale, START_POLL_INTERVAL_S))
 
     async def _run_ground_node(self, node: int, endpoint: DatagramEndpoint, disk: DirectoryDisk) -> None:
-        driver = GroundDriver(
-            node, self.deployment, self.shared, endpoint, disk, self.store.create_client(node)
-        )
+        client = self._retry_call(node, lambda: self.store.create_client(node))
+        driver = GroundDriver(node, self.deployment, self.shared, endpoint, disk, client)
         if isinstance(station := driver.environment.node, Station):
             server = serve_api(
                 station,
@@ -93,18 +107,15 @@ class NodePrograms:
         await driver.failure
 
     def _run_store(self, node: int) -> None:
-        def report_reason(reason: str) -> None:
-            report = NodeReport(details={"waiting_reason": reason})
-            self.shared.statuses.write_value(node, NodeStatus("starting", os.getpid(), report=report))
-
         status = NodeStatus("running", os.getpid(), time.time_ns(), is_ready=True)
         if self.ports.etcd_members:
-            command = self.store.wait_for_member_start(node, report_reason)
+            command = self.store.wait_for_member_start(node, partial(self._report_reason, node))
             self.shared.statuses.write_value(node, status)
             os.execv(command[0], command)
-        server_socket = self._create_server_socket(node)
-        self.shared.statuses.write_value(node, status)
-        self.store.run_embedded_store(node, server_socket)
+        with closing(self.store.open_embedded_store(node)) as store:
+            server_socket = self._create_server_socket(node)
+            self.shared.statuses.write_value(node, status)
+            asyncio.run(serve_store(store, server_socket, self.ports.store_key))
 
     def _create_server_socket(self, node: int) -> socket.socket:
         return socket.create_server(self.ports.listen_addresses[node], backlog=LISTEN_BACKLOG)

@@ -49,7 +49,8 @@ class BlockStore:
     def read_block_range(self, block_id: str, start: int, end: int) -> bytes | None:
         if block_id not in self.blocks:
             return None
-        return self._disk.read_file_range(BLOCK_FILE_PREFIX + block_id, start, end)
+        data = self._disk.read_file_range(BLOCK_FILE_PREFIX + block_id, start, end)
+        return data if len(data) == end - start else None  # A full disk has dropped the file.
 
     def _read_file(self, block_id: str) -> bytes:
         return self._disk.read_file(BLOCK_FILE_PREFIX + block_id) or b""

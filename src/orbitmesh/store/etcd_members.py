@@ -1,5 +1,6 @@
 """The etcd members that a launcher starts: their addresses, command lines and disks."""
 
+import errno
 import fcntl
 import os
 import shutil
@@ -18,6 +19,7 @@ from orbitmesh.store.tls import TlsFiles
 DEFAULT_QUOTA_BYTES = 8 * 2**30
 QUOTA_VARIABLE = "ORBITMESH_ETCD_QUOTA_BYTES"
 DATA_DIRECTORY_NAME = "etcd"
+LOG_SEGMENT_BYTES = 64_000_000
 
 
 @dataclass(frozen=True)
@@ -64,6 +66,11 @@ class MemberDisk:
         fcntl.flock(descriptor, fcntl.LOCK_EX)
         os.set_inheritable(descriptor, True)
         return descriptor
+
+    def check_free_space(self) -> None:
+        """Raise the OSError of a full disk if etcd could not allocate a log segment, and would panic."""
+        if shutil.disk_usage(self._directory.parent).free < LOG_SEGMENT_BYTES:
+            raise OSError(errno.ENOSPC, f"an etcd member needs {LOG_SEGMENT_BYTES / 1e6:.0f} MB for its log")
 
     def read_report(self) -> MemberReport:
         directories = (self.data_directory, self._previous_directory)

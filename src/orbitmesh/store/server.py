@@ -7,7 +7,6 @@ import sqlite3
 from collections.abc import Iterator
 from contextlib import closing
 from itertools import islice
-from pathlib import Path
 
 import msgspec
 
@@ -22,10 +21,9 @@ _logger = logging.getLogger(__name__)
 _decode_request = msgspec.msgpack.Decoder(Request).decode
 
 
-async def serve_store(path: Path | str, listening_socket: socket.socket, key: bytes | None) -> None:
-    """Serve the database at path until cancelled. Only clients that have the same key are served."""
-    with closing(SqliteStore(path)) as store:
-        await _StoreServer(store, key).serve(listening_socket)
+async def serve_store(store: SqliteStore, listening_socket: socket.socket, key: bytes | None) -> None:
+    """Serve store until cancelled. Only clients that have the same key are served."""
+    await _StoreServer(store, key).serve(listening_socket)
 
 
 class _StoreServer:

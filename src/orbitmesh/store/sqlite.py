@@ -8,10 +8,26 @@ from pathlib import Path
 
 from orbitmesh.errors import UsageError
 from orbitmesh.protocol.transactions import Transaction, TransactionResult
-from orbitmesh.store.interface import StoreUnavailableError, StoreVersion, get_key_range
+from orbitmesh.store.interface import ACCEPT_OPTION, StoreUnavailableError, StoreVersion, get_key_range
 
 SCHEMA_VERSION = 2
 SNAPSHOT_PAGE_BYTES = 2**17
+
+
+class _DamagedFileError(sqlite3.DatabaseError):
+    sqlite_errorname = "SQLITE_CORRUPT"
+
+
+def _get_advice(error: sqlite3.Error) -> str:
+    name = getattr(error, "sqlite_errorname", "")
+    if name.startswith(("SQLITE_CORRUPT", "SQLITE_NOTADB")):
+        return (
+            "put an intact copy of its directory back, or move that directory away and either run "
+            f"`orbitmesh restore` or start with {ACCEPT_OPTION} to accept the loss"
+        )
+    if name.startswith(("SQLITE_FULL", "SQLITE_IOERR")):
+        return "its disk is full or failing, so free some space or repair the disk"
+    return "repair it or use another --state-directory"
 
 
 class SqliteStore:
@@ -28,9 +44,7 @@ class SqliteStore:
             self.version = StoreVersion(*self._connection.execute("SELECT * FROM version").fetchone())
         except sqlite3.Error as error:
             self.close()
-            raise UsageError(
-                f"cannot open the store {path}: {error}; repair it or use another --state-directory"
-            ) from error
+            raise UsageError(f"cannot open the store {path}: {error}; {_get_advice(error)}") from error
 
     def execute(self, transactions: Sequence[Transaction]) -> list[TransactionResult]:
         """Run the transactions in order, with one sync for all. Raises StoreUnavailableError."""
@@ -90,6 +104,9 @@ class SqliteStore:
         (version,) = self._connection.execute("PRAGMA user_version").fetchone()
         if not 0 <= version <= SCHEMA_VERSION:
             raise sqlite3.DatabaseError(f"schema version is {version}, expected at most {SCHEMA_VERSION}")
+        # SQLite notices a truncated file by itself only if its log is empty.
+        if self._connection.execute("PRAGMA quick_check(1)").fetchone() != ("ok",):
+            raise _DamagedFileError("it fails SQLite's quick_check")
         self._connection.execute("PRAGMA journal_mode = WAL")
         self._connection.execute("PRAGMA synchronous = FULL")
         if version < SCHEMA_VERSION:
