@@ -104,6 +104,28 @@ entries made it the most advanced, and the next one failed for ever with "incomp
 etcd needs a decided cluster version, which takes an election. Tests on one host had passed by starting all three at
 once; the test with three hosts found it. Until the version is decided, the second member starts from its own disk.
 
+**Wrong guess: a random delay separates two members that lock together.** The [promise check](promise-check.md) twice saw service
+return after 18 and 24 s. I reproduced it on an idle `small`, with two wiped members that return before the current one, and read
+`/proc/locks` every 20 ms. Both members locked within 0.1 s of each other, held their locks for 1.5 s, released them, and repeated
+that up to seven times. The current member accepts connections but answers none before it has had a quorum. So each check of the peers
+took the call timeout of 1.5 s, which began for both members when that member started, and a delay of 0.1 to 0.3 s hardly exceeded the
+time between reading the locks and acquiring one. The peers were checked in the order of their indexes, so this needed `store-0` to be
+the current member: otherwise a refused connection came first.
+
+Measured on real processes, with three or four clusters on 4 cores, from the return of the current member until all three run:
+
+| Code | Current member | Rounds | Median | Longest |
+| --- | --- | --- | --- | --- |
+| Random delay | `store-1` or `store-2` | 32 | 1.6 s | 8.8 s |
+| Random delay | `store-0` | 16 | 9.0 s | 24.6 s |
+| The lower index keeps its lock | `store-0` | 16 | 6.0 s | 7.5 s |
+| Random delay, and both peers are checked at once | `store-0` | 16 | 1.4 s | 1.9 s |
+| Both changes, and a constant delay | `store-0` | 16 | 1.5 s | 1.6 s |
+
+The concurrent check gives most of the time, but leaves a race that can repeat without a bound. With the priority, one collision always
+decides. A test forces the two starters into lockstep. Letting the lower index keep its lock at all times would avoid even
+the first collision, but a starter that is paused, or that is no voter, would then block the other member. That was not built.
+
 **The price is availability.** With one host down, a second member that restarts waits for that host or for
 `--accept-stale-store`. It also waits while a member that is behind is paused, unless its own log is the most advanced.
 The running member's commit index could prove some of these starts safe. That was not built.
@@ -143,8 +165,22 @@ recovered, apparently because freed pages count until a commit that a full store
 defragments for at most a fifth of the time, and judges by the file's size: 9 of 9 runs recovered.
 
 etcd 3.4.16 and 3.5.1 passed the other store tests, and failed this one, because they refuse every transaction when
-over the quota (etcd issue 13429). 3.6 and 3.7 were not available. The option that 3.7 removed is chosen by version,
+over the quota (etcd issue 13429). 3.6 and 3.7 were not available: Debian has 3.4.23, and conda-forge's newest build is 3.4.16. The option that 3.7 removed is chosen by version,
 from their documentation.
+
+## A full disk and a damaged database
+
+Every node printed its own traceback, and the supervisor restarted it for ever.
+
+| Option | Outcome |
+| --- | --- |
+| The launcher predicts the space that the start needs | Only for the weights. Hard links, etcd's preallocation and other programs make a prediction wrong |
+| A running satellite exits and waits for space | Not built: it would give up blocks that it can still serve |
+| It keeps unwritten files in memory | Not built: each satellite would hold a second copy of its weights |
+| Nodes write the error to shared memory, and the launcher reports it. A running satellite drops the write | Chosen |
+
+SQLite refuses a truncated file at once only if its log is empty. Otherwise the log gives the page count, and single requests
+fail later. So the store runs `quick_check` when it starts, which took 0.2 to 0.3 s of CPU for a million entries in 217 MB (measured).
 
 ## Backups
 
