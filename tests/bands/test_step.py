@@ -66,7 +66,7 @@ def test_groups_that_change_between_layers_give_the_reference_token(
         head_group.run_step(2 * len(last.rows) + 1, kind, last.rows[0])
         (candidate,) = {memory.get_candidate() for memory in head_group.memories}
         candidates.append(candidate)
-    assert ([max(candidates, key=lambda candidate: candidate[1])[0]], [digest]) == last.reply
+    assert ([max(candidates, key=lambda candidate: candidate[1])[0]], [digest]) == last.reply[:2]
 
 
 @pytest.mark.parametrize("size", GROUP_SIZES)

@@ -28,7 +28,7 @@ REQUEST = {
 @pytest.fixture(scope="module")
 def expected_tokens(tiny_model) -> list[tuple[int, str]]:
     prompt = tiny_model.tokenizer.encode_chat(MESSAGES)
-    return list(zip(*ReferenceDecoder(tiny_model).decode(prompt, TOKEN_COUNT, True), strict=True))
+    return list(zip(*ReferenceDecoder(tiny_model).decode(prompt, TOKEN_COUNT, True)[:2], strict=True))
 
 
 @pytest.fixture

@@ -26,7 +26,7 @@ def test_random_chunks_groups_slices_and_shards_equal_the_reference(stand_in, lo
     states = np.concatenate(
         [forward_pass.run_tokens(token_ids[first:end]) for first, end in split_range(len(token_ids), random)]
     )
-    for index, (token_id, digest) in enumerate(zip(*reply, strict=True)):
+    for index, (token_id, digest) in enumerate(zip(*reply[:2], strict=True)):
         state = states[: len(prompt) + index]
         candidates = [
             forward_pass.kernels.run_head(checkpoint.get_block("head"), state, *shards)

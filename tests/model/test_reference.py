@@ -6,10 +6,13 @@ import subprocess
 import sys
 from pathlib import Path
 
+import msgspec
+import numpy as np
 import pytest
 
 from orbitmesh.model.checkpoint import load_checkpoint
 from orbitmesh.model.reference import ReferenceDecoder, decode_requests
+from orbitmesh.model.sampling_options import SamplingOptions
 from tests.support.models import create_chat_prompt
 
 
@@ -20,11 +23,18 @@ def run_command(*arguments, input_text="", **environment):
     )
 
 
+def get_output_fields(reply):
+    return {"token_ids": reply.token_ids, "state_digests": reply.state_digests}
+
+
 def test_eos_is_included_and_ends_the_reply(tiny_model):
     prompt = create_chat_prompt(tiny_model, 0)
-    token_ids, digests = ReferenceDecoder(tiny_model).decode(prompt, 2000, True)
+    token_ids, digests, *_ = ReferenceDecoder(tiny_model).decode(prompt, 2000, True)
     length = token_ids.index(*tiny_model.config.eos_token_ids) + 1
-    assert ReferenceDecoder(tiny_model).decode(prompt, 2000, False) == (token_ids[:length], digests[:length])
+    assert ReferenceDecoder(tiny_model).decode(prompt, 2000, False)[:2] == (
+        token_ids[:length],
+        digests[:length],
+    )
 
 
 def test_prefix_reuse_and_parallel_decoding_do_not_change_replies(tiny_model):
@@ -46,8 +56,27 @@ def test_command_on_a_generic_cpu_gives_the_same_digests(stand_in):
         "reference", "--model", stand_in.directory, input_text=lines, NUMBA_CPU_NAME="generic"
     )
     assert result.returncode == 0, result.stderr
-    expected = [reply._asdict() for reply in decode_requests(stand_in, requests)]
+    expected = list(map(get_output_fields, decode_requests(stand_in, requests)))
     assert [json.loads(line) for line in result.stdout.splitlines()] == expected
+
+
+def test_command_on_a_generic_cpu_samples_the_same_tokens_and_logprobs(tiny_model):
+    prompt = create_chat_prompt(tiny_model, 0)
+    fields = {"temperature": 1.3, "top_p": 0.95, "top_k": 5000, "seed": -7, "repetition_penalty": 1.2}
+    line = {"prompt_token_ids": prompt, "max_tokens": 100, "ignore_eos": True, **fields}
+    line |= {"logit_bias": {"700": 3}, "top_logprobs": 3, "echo": True}
+    result = run_command(
+        *("reference", "--model", tiny_model.directory),
+        input_text=json.dumps(line),
+        NUMBA_CPU_NAME="generic",
+        NPY_DISABLE_CPU_FEATURES=" ".join(np.show_config("dicts")["SIMD Extensions"].get("found", [])),
+    )
+    assert result.returncode == 0, result.stderr
+    options = SamplingOptions(
+        **fields, logit_bias=((700, 3),), top_logprob_count=3, returns_prompt_logprobs=True
+    )
+    expected = ReferenceDecoder(tiny_model).decode(prompt, 100, True, options)
+    assert json.loads(result.stdout) == json.loads(msgspec.json.encode(expected._asdict()))
 
 
 @pytest.mark.parametrize(
@@ -57,7 +86,10 @@ def test_command_on_a_generic_cpu_gives_the_same_digests(stand_in):
         ('{"prompt_token_ids": [32000], "max_tokens": 1}', "32000"),
         ('{"prompt_token_ids": [5], "max_tokens": 40000}', "40000"),
         ('{"prompt_token_ids": [5], "max_tokens": 1, "Ignore_EOS": true}', "Ignore_EOS = True"),
-        ('{"prompt_token_ids": [5], "max_tokens": 1, "temperature": 0.7}', "temperature = 0.7"),
+        ('{"prompt_token_ids": [5], "max_tokens": 1, "temperature": 0.7}', "temperature = 0.7 needs a seed"),
+        ('{"prompt_token_ids": [5], "max_tokens": 1, "top_p": 1.5}', "top_p"),
+        ('{"prompt_token_ids": [5], "max_tokens": 1, "logit_bias": {"32000": 1}}', "logit_bias has 32000"),
+        ('{"prompt_token_ids": [5], "max_tokens": 1, "json_schema": {"type": "tree"}}', "schema"),
     ],
 )
 def test_command_names_a_bad_line(tiny_model_directory, line, expected_text):
@@ -69,7 +101,7 @@ def test_command_names_a_bad_line(tiny_model_directory, line, expected_text):
 def test_command_reads_a_file_saved_on_windows(tiny_model):
     line = '\ufeff{"prompt_token_ids": [5], "max_tokens": 2, "temperature": 0, "seed": 1}\r\n\r\n'
     result = run_command("reference", "--model", tiny_model.directory, input_text=line * 2)
-    expected = [reply._asdict() for reply in decode_requests(tiny_model, [([5], 2, False)] * 2)]
+    expected = list(map(get_output_fields, decode_requests(tiny_model, [([5], 2, False)] * 2)))
     assert [json.loads(line) for line in result.stdout.splitlines()] == expected
 
 

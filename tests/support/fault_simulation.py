@@ -15,7 +15,7 @@ from orbitmesh.bench.simulated_run import simulate_workload
 from orbitmesh.bench.simulated_transport import SimulatedTransport
 from orbitmesh.bench.stream_client import StreamClient
 from orbitmesh.bench.transport import ChatRequest
-from orbitmesh.bench.workload import LogNormal, Turns, Workload
+from orbitmesh.bench.workload import LogNormal, Sampling, Turns, Workload
 from orbitmesh.emulation.faults import Fault
 from orbitmesh.model.checkpoint import Checkpoint
 from orbitmesh.runtime.impairments import Impairments
@@ -28,6 +28,15 @@ RESUME_TIMEOUT_S = 120.0
 DRAIN_TIMEOUT_S = 60.0
 SLICED_WEIGHT_MEMORY_MB = {2: 620, 3: 500, 4: 440}
 """By ring count, memory in which a model of 4 layers fits only with three quarters of each expert."""
+SCHEMA = {"type": "array", "items": {"enum": ["north", "south", [1, 2], {"a": None}]}, "minItems": 30}
+"""Its mask changes at every token, and few replies reach its end."""
+SAMPLING = (
+    Sampling(share=0.15, temperature=0.7, top_p=0.9),
+    Sampling(
+        share=0.15, temperature=1.2, top_k=50, frequency_penalty=0.5, repetition_penalty=1.3, top_logprobs=2
+    ),
+    Sampling(share=0.15, temperature=1, json_schema=SCHEMA),
+)
 
 
 def draw_overrides(random: Random) -> list[str]:
@@ -192,6 +201,7 @@ class FaultRun:
             seed=self._seed,
             trace_share=0.5,
             turns=turns,
+            sampling=SAMPLING,
         )
         injector = self.injector_type(cluster, random)
         self.history = history = simulate_workload(cluster, self._checkpoint, workload)
@@ -221,7 +231,13 @@ class FaultRun:
         clients = [
             StreamClient(
                 transport,
-                ChatRequest(request.request_id, [], request.max_tokens, request.prompt_token_ids),
+                ChatRequest(
+                    request.request_id,
+                    [],
+                    request.max_tokens,
+                    request.prompt_token_ids,
+                    sampling=request.sampling,
+                ),
                 self._random.randrange(transport.station_count),
                 lambda _client: None,
                 lambda _text: token_times_s.append(transport.get_time()),

@@ -19,7 +19,7 @@ def create_request(
 ) -> RequestRecord:
     """Return a completed request with the reference's tokens, sent at time 0 over one connection."""
     count = len(arrival_times_s)
-    token_ids, digests = ReferenceDecoder(checkpoint).decode(PROMPT_TOKEN_IDS, count, True)
+    token_ids, digests, *_ = ReferenceDecoder(checkpoint).decode(PROMPT_TOKEN_IDS, count, True)
     ended_s = changes.pop("ended_s", arrival_times_s[-1] if arrival_times_s else 0.0)
     connection = ConnectionRecord(
         station=changes.pop("station", 0),

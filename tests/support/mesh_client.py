@@ -10,6 +10,7 @@ import pytest
 
 from orbitmesh.bench.traces import TraceValidator
 from orbitmesh.model.reference import ReferenceDecoder
+from orbitmesh.model.sampling_options import GREEDY, SamplingOptions
 from orbitmesh.protocol.message import Message
 from orbitmesh.protocol.streams import StreamError, StreamRequest, Token
 from orbitmesh.routing.network import Network
@@ -34,7 +35,7 @@ class MeshConnection:
         self._cluster = cluster
 
     def handle_start(self, stream_id, request) -> None:
-        self.stream_id = stream_id
+        self.stream_id, self.request = stream_id, request
 
     def handle_token(self, token, text, finish_reason) -> None:
         self.tokens.append(token)
@@ -78,11 +79,15 @@ class MeshConnection:
     def check_reply(self) -> None:
         """Wait for the end, then compare each token with the reference and with its epoch's plan."""
         self.wait_for_end()
-        assert self.error is None
+        assert self.error is None, self.error
         checkpoint, request = self._cluster.checkpoint, self.request
-        expected = ReferenceDecoder(checkpoint).decode(request.prompt_token_ids, request.max_tokens, True)
-        assert [token.token_id for token in self.tokens] == list(expected[0])
-        assert [token.state_digest for token in self.tokens] == list(expected[1])
+        expected = ReferenceDecoder(checkpoint).decode(
+            request.prompt_token_ids, request.max_tokens, True, request.sampling
+        )
+        assert [token.token_id for token in self.tokens] == expected.token_ids
+        assert [token.state_digest for token in self.tokens] == expected.state_digests
+        assert [token.logprobs for token in self.tokens if token.logprobs] == (expected.logprobs or [])
+        assert list(self.tokens[0].prompt_logprobs or ()) == (expected.prompt_logprobs or [])
         validator = TraceValidator(self._cluster.get_lane_plans(), checkpoint.config.shape)
         for token in self.tokens:
             assert validator.find_error(token.epoch, msgspec.Raw(msgspec.json.encode(token.trace))) is None
@@ -95,6 +100,7 @@ def open_stream(
     station_index: int = 0,
     scope: str = "",
     cache_salt: str = "",
+    sampling: SamplingOptions = GREEDY,
 ) -> MeshConnection:
     request = StreamRequest(
         prompt_token_ids=tuple(prompt),
@@ -103,6 +109,7 @@ def open_stream(
         return_trace=True,
         scope=scope,
         cache_salt=cache_salt,
+        sampling=sampling,
     )
     connection = MeshConnection(cluster, request, station_index)
     create_stream = cluster.get_node(connection.station).streams.create_stream

@@ -15,6 +15,7 @@ STATUS_BY_CODE = {
     "context_length_exceeded": 400,
     "invalid_position": 400,
     "numeric_overflow": 400,
+    "grammar_failed": 400,
     "invalid_api_key": 401,
     "unknown_url": 404,
     "stream_not_found": 404,

@@ -66,19 +66,23 @@ def has_current_arithmetic(history: History) -> bool:
 
 
 def check_reference_output(history: History, checkpoint: Checkpoint) -> Iterator[Violation]:
-    """Every token id and state digest equals that of single-machine decoding."""
+    """Every token id, state digest and log probability equals that of single-machine decoding."""
     requests = [request for request in history.requests if request.token_ids]
     replies = decode_requests(
-        checkpoint, [(request.prompt_token_ids, len(request.token_ids), True) for request in requests]
+        checkpoint, [(item.prompt_token_ids, len(item.token_ids), True, item.sampling) for item in requests]
     )
-    for request, (token_ids, digests) in zip(requests, replies, strict=True):
+    for request, reply in zip(requests, replies, strict=True):
         received = list(zip(request.token_ids, request.state_digests, strict=True))
-        expected_digests = digests if has_current_arithmetic(history) else request.state_digests
-        expected = list(zip(token_ids, expected_digests, strict=True))
+        expected_digests = reply.state_digests if has_current_arithmetic(history) else request.state_digests
+        expected = list(zip(reply.token_ids, expected_digests, strict=True))
         if indexes := [index for index, token in enumerate(received) if token != expected[index]]:
             first = indexes[0]
             message = f"token {first} is {received[first]}, and the reference has {expected[first]}"
             yield Violation(request.request_id, message, len(indexes))
+        elif has_current_arithmetic(history):
+            for name in ("logprobs", "prompt_logprobs"):
+                if getattr(request, name) != [entry.logprob for entry in getattr(reply, name) or ()]:
+                    yield Violation(request.request_id, f"{name} differ from those of the reference")
     for request in (*history.requests, *history.replays):
         if any(connection.code == "token_conflict" for connection in request.connections):
             yield Violation(request.request_id, "token_conflict: two computations of one token differed")
@@ -116,6 +120,13 @@ def check_saved_in_order(history: History) -> Iterator[Violation]:
             yield Violation(replay.request_id, message)
         elif not _are_consistent(request.text or "", request.outcome, replay.text or "", replay.outcome):
             yield Violation(replay.request_id, "the replayed text differs from the acknowledged text")
+        elif not all(
+            _are_consistent(getattr(request, name), request.outcome, getattr(replay, name), replay.outcome)
+            for name in ("logprobs", "prompt_logprobs")
+        ):
+            yield Violation(
+                replay.request_id, "the replayed log probabilities differ from the acknowledged ones"
+            )
 
 
 def check_single_epoch(history: History, checkpoint: Checkpoint) -> Iterator[Violation]:

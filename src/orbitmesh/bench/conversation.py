@@ -4,6 +4,7 @@ from random import Random
 
 from orbitmesh.bench.transport import ChatRequest
 from orbitmesh.bench.workload import Workload
+from orbitmesh.model.sampling_options import GREEDY
 from orbitmesh.model.tokenizer import Tokenizer
 from orbitmesh.model.vocabulary import TOPIC_COUNT, create_prompt
 
@@ -18,6 +19,8 @@ class Conversation:
         self._tokenizer = tokenizer
         self._context_limit = min(context_limit, workload.context_limit or context_limit)
         self._random = random
+        self._sampling_random = Random(repr(random.getstate()))
+        """Separate, so that the sampling options change no length and no pause."""
         self._messages: list[dict[str, str]] = []
         self._topic_rank = 0
 
@@ -33,7 +36,8 @@ class Conversation:
             del self._messages[:2]
             token_ids = self._tokenizer.encode_chat(self._messages)
         trace_share = self._workload.trace_share
-        is_sampled = random.random() < trace_share
+        is_traced = random.random() < trace_share
+        sampling = self._workload.draw_sampling(self._sampling_random)
         return ChatRequest(
             request_id=request_id,
             messages=list(self._messages),
@@ -41,7 +45,9 @@ class Conversation:
             prompt_token_ids=tuple(token_ids),
             ignore_eos=True,
             # The first request is always in the sample, so that a short run has one too.
-            return_trace=is_sampled or (request_id == 0 and trace_share > 0),
+            return_trace=is_traced or (request_id == 0 and trace_share > 0),
+            sampling=sampling.create_options(self._sampling_random.getrandbits(63)) if sampling else GREEDY,
+            json_schema=sampling.json_schema if sampling else None,
         )
 
     def finish_turn(self, reply: str) -> float:

@@ -11,11 +11,13 @@ import msgspec
 from orbitmesh.bench.transport import EndingKind
 from orbitmesh.bench.workload import Workload
 from orbitmesh.errors import UsageError
+from orbitmesh.model.sampling_options import GREEDY, SamplingOptions
 from orbitmesh.placement.plan import LanePlan
 from orbitmesh.scenario.settings import Scenario
 
-HISTORY_VERSION = 2
-"""Version 1 lacks the fields that have a default of None or empty, and arithmetic_version."""
+HISTORY_VERSION = 3
+"""Version 2 lacks sampling and log probabilities. Version 1 also lacks the other fields that have a default
+of None or empty, and arithmetic_version."""
 
 Outcome = Literal["completed", "refused", "failed", "unfinished"]
 
@@ -53,6 +55,7 @@ class RequestRecord(msgspec.Struct, tag="request", kw_only=True):
     """A second reading, after the run, of the request with the same request_id."""
     prompt_token_ids: tuple[int, ...]
     max_tokens: int | None
+    sampling: SamplingOptions = GREEDY
     sent_s: float
     ended_s: float = 0.0
     outcome: Outcome = "unfinished"
@@ -64,6 +67,9 @@ class RequestRecord(msgspec.Struct, tag="request", kw_only=True):
     state_digests: list[str] = []
     traces: list[msgspec.Raw] = []
     """Empty unless requested. Each stays encoded, as [[layer, block, satellite id, epoch]] or null."""
+    logprobs: list[float] = []
+    """Empty unless requested, as is prompt_logprobs."""
+    prompt_logprobs: list[float] = []
     text: str | None = None
 
 

@@ -10,6 +10,7 @@ import aiohttp
 import msgspec
 
 from orbitmesh.bench.transport import ChatRequest, ConnectionListener, Ending, is_retryable_status
+from orbitmesh.model.sampling_options import TokenLogprobs
 from orbitmesh.protocol.environment import Cancellable
 from orbitmesh.protocol.streams import Token, TraceEntry
 from orbitmesh.scenario.nodes import NodeDirectory
@@ -26,9 +27,23 @@ class Delta(msgspec.Struct):
     content: str | None = None
 
 
+class LogprobEntry(msgspec.Struct):
+    logprob: float
+
+
+class ChoiceLogprobs(msgspec.Struct):
+    content: list[LogprobEntry] | None = None
+
+
 class Choice(msgspec.Struct):
     delta: Delta
     token_ids: list[int] | None = None
+    logprobs: ChoiceLogprobs | None = None
+
+    def get_logprobs(self) -> TokenLogprobs | None:
+        """Omits the alternatives, for which the API gives no token ids."""
+        entries = self.logprobs.content if self.logprobs else None
+        return TokenLogprobs(entries[0].logprob) if entries else None
 
 
 class Chunk(msgspec.Struct):
@@ -59,6 +74,16 @@ def create_http_session(api_key: str | None) -> aiohttp.ClientSession:
         timeout=aiohttp.ClientTimeout(),
         headers={"Authorization": f"Bearer {api_key}"} if api_key else None,
     )
+
+
+def _create_sampling_fields(request: ChatRequest) -> dict[str, Any]:
+    fields: dict[str, Any] = msgspec.to_builtins(request.sampling)
+    if (count := fields.pop("top_logprob_count", None)) is not None:
+        fields |= {"logprobs": True, "top_logprobs": count}
+    if fields.pop("grammar", None):
+        schema = {"name": "reply", "schema": request.json_schema}
+        fields["response_format"] = {"type": "json_schema", "json_schema": schema}
+    return fields
 
 
 class HttpTransport:
@@ -96,6 +121,7 @@ class HttpTransport:
             "stream": True,
             "return_token_ids": True,
             "return_trace": request.return_trace,
+            **_create_sampling_fields(request),
         }
         headers = {"Idempotency-Key": f"{self._key_prefix}-{request.request_id}"}
         return self._open_connection(listener, "POST", self._urls[station], json=body, headers=headers)
@@ -148,7 +174,8 @@ class HttpTransport:
                 for choice in chunk.choices:
                     for token_id in choice.token_ids or ():
                         trace = self._convert_trace(chunk.trace)
-                        token = Token(chunk.sequence_number, token_id, chunk.epoch, chunk.state_digest, trace)
+                        fields = (chunk.sequence_number, token_id, chunk.epoch, chunk.state_digest, trace)
+                        token = Token(*fields, logprobs=choice.get_logprobs())
                         listener.handle_token(chunk.id, token, choice.delta.content or "")
         return Ending("truncated", message="the response ended with neither [DONE] nor an error")
 

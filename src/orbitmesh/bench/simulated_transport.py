@@ -120,6 +120,7 @@ class SimulatedTransport:
             max_tokens=request.max_tokens,
             ignore_eos=request.ignore_eos,
             return_trace=request.return_trace,
+            sampling=request.sampling,
             idempotency_key=f"{self.start_time}-{request.request_id}",
         )
         return self._open_connection(

@@ -46,6 +46,7 @@ class StreamClient:
             is_replay=replayed_stream_id is not None,
             prompt_token_ids=request.prompt_token_ids,
             max_tokens=request.max_tokens,
+            sampling=request.sampling,
             sent_s=transport.get_time(),
         )
         self._transport = transport
@@ -92,6 +93,9 @@ class StreamClient:
         record.state_digests.append(token.state_digest)
         if self.request.return_trace:
             record.traces.append(msgspec.Raw(msgspec.json.encode(token.trace)))
+        if token.logprobs is not None:
+            record.logprobs.append(token.logprobs.logprob)
+        record.prompt_logprobs += [entry.logprob for entry in token.prompt_logprobs or ()]
         self.text += text
         self._on_text(text)
 

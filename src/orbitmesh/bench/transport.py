@@ -4,6 +4,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from typing import Any, Literal, Protocol
 
+from orbitmesh.model.sampling_options import GREEDY, SamplingOptions
 from orbitmesh.protocol.environment import Cancellable
 from orbitmesh.protocol.streams import Token
 
@@ -41,6 +42,9 @@ class ChatRequest:
     """The encoded messages. An interactive client has no tokenizer and leaves this empty."""
     ignore_eos: bool = False
     return_trace: bool = False
+    sampling: SamplingOptions = GREEDY
+    json_schema: dict[str, Any] | None = None
+    """What sampling.grammar was made from. An HTTP request has this instead."""
 
 
 class ConnectionListener(Protocol):

@@ -5,9 +5,12 @@ from pathlib import Path
 from random import Random
 from typing import Any, Literal, Self
 
+import msgspec
 from pydantic import BaseModel, ConfigDict, Field, ValidationError, model_validator
 
 from orbitmesh.errors import UsageError
+from orbitmesh.model.grammar import create_json_grammar
+from orbitmesh.model.sampling_options import SamplingOptions
 from orbitmesh.validation import describe_validation_error, read_toml_file
 
 BUNDLED_DIRECTORY = Path(__file__).parent / "workloads"
@@ -34,6 +37,39 @@ class Turns(Section):
     mean_per_conversation: float = Field(default=2, ge=1)
     prompts: tuple[str, ...] = ()
     """If not empty, each turn sends one of these texts instead of a generated prompt."""
+
+
+class Sampling(Section):
+    """The options of a share of the requests. Each request gets its own seed."""
+
+    share: float = Field(default=1, gt=0, le=1)
+    temperature: float = 0
+    top_p: float = 1
+    top_k: int = 0
+    min_p: float = 0
+    presence_penalty: float = 0
+    frequency_penalty: float = 0
+    repetition_penalty: float | None = None
+    top_logprobs: int | None = None
+    echo: bool = False
+    """Also ask for the prompt's log probabilities. Only the simulator can, because chat has no echo."""
+    json_schema: dict[str, Any] | None = None
+
+    @model_validator(mode="after")
+    def check_options(self) -> Self:
+        if self.echo and self.top_logprobs is None:
+            raise ValueError("echo = true needs top_logprobs")
+        try:
+            self.create_options(0)
+        except (msgspec.ValidationError, UsageError) as error:
+            raise ValueError(str(error)) from error
+        return self
+
+    def create_options(self, seed: int) -> SamplingOptions:
+        values = self.model_dump(exclude={"share", "top_logprobs", "echo", "json_schema"})
+        values |= {"seed": seed, "top_logprob_count": self.top_logprobs, "returns_prompt_logprobs": self.echo}
+        grammar = "" if self.json_schema is None else create_json_grammar(self.json_schema)
+        return msgspec.convert(values | {"grammar": grammar}, SamplingOptions)
 
 
 class Surge(Section):
@@ -90,6 +126,8 @@ class Workload(Section):
     context_limit: int | None = Field(default=None, ge=2)
     """A turn's prompt and reply fit this, and also service.context_limit."""
     turns: Turns = Turns()
+    sampling: tuple[Sampling, ...] = ()
+    """The other requests are greedy."""
     surges: tuple[Surge, ...] = ()
     faults: tuple[ScheduledFault, ...] = ()
 
@@ -98,6 +136,16 @@ class Workload(Section):
         if self.warmup_s >= self.duration_s:
             raise ValueError(f"warmup_s = {self.warmup_s} must be less than duration_s = {self.duration_s}")
         return self
+
+    @model_validator(mode="after")
+    def check_sampling_shares(self) -> Self:
+        if (total := round(sum(section.share for section in self.sampling), 9)) > 1:
+            raise ValueError(f"the shares of the sampling sections add up to {total}; the limit is 1")
+        return self
+
+    def draw_sampling(self, random: Random) -> Sampling | None:
+        shares = [section.share for section in self.sampling]
+        return random.choices([*self.sampling, None], [*shares, max(1 - sum(shares), 0)])[0]
 
 
 def load_workload(name_or_path: str) -> Workload:
@@ -115,12 +163,17 @@ def override_workload(
     seed: int | None = None,
     topic_drift_s: float | None = None,
     return_trace: bool = False,
+    temperature: float | None = None,
+    top_p: float | None = None,
 ) -> Workload:
     """Replace the keys whose argument is given. duration_s also limits ramp_s and warmup_s to half of it."""
     values = workload.model_dump()
     overrides = {"sessions": sessions, "duration_s": duration_s, "seed": seed, "topic_drift_s": topic_drift_s}
     overrides["trace_share"] = 1 if return_trace else None
     values |= {key: value for key, value in overrides.items() if value is not None}
+    sampling = {"temperature": temperature, "top_p": top_p}
+    if section := {key: value for key, value in sampling.items() if value is not None}:
+        values["sampling"] = [section]
     if duration_s is not None:
         values |= {key: min(values[key], duration_s / 2) for key in ("ramp_s", "warmup_s")}
     return _validate_workload(values, workload.name)

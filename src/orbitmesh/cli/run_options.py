@@ -21,6 +21,8 @@ class RunOptions:
     seed: workload_options.SeedOption = None
     topic_drift_s: workload_options.TopicDriftOption = None
     return_trace: workload_options.ReturnTraceOption = False
+    temperature: workload_options.TemperatureOption = None
+    top_p: workload_options.TopPOption = None
     placements: workload_options.PlacementsOption = None
     overrides: options.SetOption = None
     model: options.ModelOption = None
@@ -39,7 +41,7 @@ class RunOptions:
         from orbitmesh.bench.workload import load_workload, override_workload
 
         overrides = (self.sessions, self.duration_s, self.seed, self.topic_drift_s, self.return_trace)
-        return override_workload(load_workload(self.workload_name), *overrides)
+        return override_workload(load_workload(self.workload_name), *overrides, self.temperature, self.top_p)
 
 
 def expand_run_options(command: Callable[..., None]) -> Callable[..., None]:

@@ -26,6 +26,11 @@ TopicDriftOption = Annotated[
 ReturnTraceOption = Annotated[
     bool, typer.Option("--return-trace", help="Record every token's trace and check it against the plans.")
 ]
+TemperatureOption = Annotated[
+    float | None,
+    typer.Option("--temperature", help="Sample every request, in place of the workload's options."),
+]
+TopPOption = Annotated[float | None, typer.Option("--top-p", help="The top_p for --temperature.")]
 PlacementsOption = Annotated[
     list[str] | None,
     typer.Option(

@@ -69,6 +69,9 @@ class Kernels:
             operations.run_expert, parameters, block, inputs, inputs, index, index, index, fixed
         )
         self._run_head = specialize_operation(operations.run_head, parameters, block, state, index, index)
+        self._compute_logits = specialize_operation(
+            operations.compute_logits, parameters, block, state, index, index
+        )
         data, buffer = numba.typeof(b""), numba.typeof(bytearray())  # type: ignore[no-untyped-call]
         self._add_share = specialize_operation(operations.add_share, fixed, state, data)
         self._read_groups = specialize_operation(operations.read_groups, rows, index, index, index, buffer)
@@ -162,6 +165,13 @@ class Kernels:
         if best[1] < 0:
             raise NumericRangeError("output head")
         return best
+
+    def compute_logits(self, block: Block, state: FixedArray, first_shard: int, end_shard: int) -> FloatArray:
+        """Return the last row's logits in the shards, before their division by logit_divisor."""
+        logits: FloatArray = self._compute_logits(self.parameters, block, state, first_shard, end_shard)
+        if not np.isfinite(logits).all():
+            raise NumericRangeError("output head")
+        return logits
 
     @staticmethod
     def get_state_digest(state: FixedArray) -> str:

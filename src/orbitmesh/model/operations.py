@@ -375,10 +375,10 @@ def run_expert(
 
 
 @compile_kernel
-def run_head(
+def compute_logits(
     parameters: Parameters, block: Block, state: FixedArray, first_shard: int, end_shard: int
-) -> tuple[float, int]:
-    """Return the highest logit and its token id, which is -1 if any logit is not finite."""
+) -> FloatArray:
+    """Return the last row's logits in the shards, before their division by logit_divisor."""
     model = parameters[0]
     if len(state) == 0 or state.shape[1] != model.hidden_size:
         raise ValueError("state is empty or its width does not match the model")
@@ -390,13 +390,23 @@ def run_head(
     logits = np.empty(pad_to_tiles(model.vocabulary_size), np.float32)
     scale = apply_gains(block, state[-1], model.norm_epsilon, inputs)
     multiply_columns(block, inputs, scale, first_id, end_id, logits)
-    best_id, best_logit = first_id, -np.inf
-    for token_id in range(first_id, end_id):
-        if not np.isfinite(logits[token_id]):
+    return logits[first_id:end_id]
+
+
+@compile_kernel
+def run_head(
+    parameters: Parameters, block: Block, state: FixedArray, first_shard: int, end_shard: int
+) -> tuple[float, int]:
+    """Return the highest logit and its token id, which is -1 if any logit is not finite."""
+    model, logits = parameters[0], compute_logits(parameters, block, state, first_shard, end_shard)
+    best_index, best_logit = 0, -np.inf
+    for index in range(len(logits)):
+        if not np.isfinite(logits[index]):
             return np.nan, -1
-        if logits[token_id] > best_logit:
-            best_id, best_logit = token_id, logits[token_id]
-    return best_logit / model.logit_divisor, best_id
+        if logits[index] > best_logit:
+            best_index, best_logit = index, logits[index]
+    first_id = model.vocabulary_size * first_shard // HEAD_SHARD_COUNT
+    return best_logit / model.logit_divisor, first_id + best_index
 
 
 @compile_kernel

@@ -1,4 +1,4 @@
-"""Greedy decoding on one machine: the output that every stream must equal."""
+"""Decoding on one machine: the output that every stream must equal."""
 
 import os
 from collections.abc import Sequence
@@ -20,18 +20,67 @@ from orbitmesh.model.operations import (
     run_head,
     run_router,
 )
+from orbitmesh.model.sampling import Sampler, needs_logits
+from orbitmesh.model.sampling_options import GREEDY, SamplingOptions, TokenLogprobs
 from orbitmesh.model.simd import view_as_readonly
 
 BATCHES_PER_CORE = 4
 
 
+ReferenceRequest = tuple[Sequence[int], int, bool] | tuple[Sequence[int], int, bool, SamplingOptions]
+"""The arguments of ReferenceDecoder.decode."""
+
+
 class ReferenceReply(NamedTuple):
     token_ids: list[int]
     state_digests: list[str]
+    logprobs: list[TokenLogprobs] | None = None
+    prompt_logprobs: list[TokenLogprobs] | None = None
+    """For each token of the prompt but the first."""
 
 
 @compile_kernel
-def _generate_tokens(
+def _run_layers(
+    parameters: Parameters,
+    frequencies: FloatArray,
+    weights: Block,
+    offsets: FixedArray,
+    rows: FloatArray,
+    token_ids: FixedArray,
+    position: int,
+) -> tuple[FixedArray, bool]:
+    """Return the final states of token_ids, which start at position, and False after an overflow.
+
+    rows [layer, position, row, group] must be valid before position.
+    """
+    model = parameters[0]
+    # With Kernels' argument types (read-only inputs, no integer literals), no operation is compiled again.
+    zero: Any = np.int64(0)
+    slice_count = zero + EXPERT_SLICE_COUNT
+    state, is_valid = embed_tokens(parameters, weights, token_ids)
+    normalized = np.empty((len(state), model.hidden_size + 1), np.float32)
+    gates = np.empty((len(state), model.expert_count), np.float32)
+    input_state = view_as_readonly(state)
+    expert_inputs, expert_gates = view_as_readonly(normalized), view_as_readonly(gates)
+    for layer in range(len(rows)):
+        index = 1 + layer * (2 + model.expert_count)
+        # A row's sum is added after its input has been read, so state can be its own partial sum.
+        block = weights[offsets[index] :]
+        is_valid &= run_attention(
+            parameters, frequencies, block, input_state, position, rows[layer], zero, model.group_count, state
+        )
+        is_valid &= run_router(parameters, weights[offsets[index + 1] :], input_state, normalized, gates)
+        for expert in range(model.expert_count):
+            if len(state) > 1 or gates[0, expert] > 0:
+                block = weights[offsets[index + 2 + expert] :]
+                is_valid &= run_expert(
+                    parameters, block, expert_inputs, expert_gates, expert, zero, slice_count, state
+                )
+    return state, is_valid
+
+
+@compile_kernel
+def _decode_greedily(
     parameters: Parameters,
     frequencies: FloatArray,
     weights: Block,
@@ -45,43 +94,17 @@ def _generate_tokens(
 ) -> int:
     """Fill token_ids after the prompt and final_states, and return the length, or -1 on an overflow.
 
-    rows [layer, position, row, group] must be valid before position.
+    It holds no GIL for a whole reply, so threads use all cores.
     """
-    model = parameters[0]
-    # With Kernels' argument types (read-only inputs, no integer literals), no operation is compiled again.
     zero: Any = np.int64(0)
-    slice_count, shard_count = zero + EXPERT_SLICE_COUNT, zero + HEAD_SHARD_COUNT
+    head, shard_count = weights[offsets[-2] :], zero + HEAD_SHARD_COUNT
     for length in range(prompt_length, len(token_ids)):
-        state, is_valid = embed_tokens(parameters, weights, token_ids[position:length])
-        normalized = np.empty((len(state), model.hidden_size + 1), np.float32)
-        gates = np.empty((len(state), model.expert_count), np.float32)
-        input_state = view_as_readonly(state)
-        expert_inputs, expert_gates = view_as_readonly(normalized), view_as_readonly(gates)
-        for layer in range(len(rows)):
-            index = 1 + layer * (2 + model.expert_count)
-            # A row's sum is added after its input has been read, so state can be its own partial sum.
-            block = weights[offsets[index] :]
-            is_valid &= run_attention(
-                parameters,
-                frequencies,
-                block,
-                input_state,
-                position,
-                rows[layer],
-                zero,
-                model.group_count,
-                state,
-            )
-            is_valid &= run_router(parameters, weights[offsets[index + 1] :], input_state, normalized, gates)
-            for expert in range(model.expert_count):
-                if len(state) > 1 or gates[0, expert] > 0:
-                    block = weights[offsets[index + 2 + expert] :]
-                    is_valid &= run_expert(
-                        parameters, block, expert_inputs, expert_gates, expert, zero, slice_count, state
-                    )
-        for column in range(model.hidden_size):
+        state, is_valid = _run_layers(
+            parameters, frequencies, weights, offsets, rows, token_ids[position:length], position
+        )
+        for column in range(state.shape[1]):
             final_states[length - prompt_length, column] = state[-1, column]
-        token_ids[length] = run_head(parameters, weights[offsets[-2] :], input_state, zero, shard_count)[1]
+        token_ids[length] = run_head(parameters, head, view_as_readonly(state), zero, shard_count)[1]
         if not is_valid or token_ids[length] < 0:
             return -1
         position = length
@@ -90,7 +113,14 @@ def _generate_tokens(
     return len(token_ids)
 
 
-def validate_request(config: ModelConfig, prompt_token_ids: Sequence[int], max_tokens: int) -> None:
+def validate_request(
+    config: ModelConfig, prompt_token_ids: Sequence[int], max_tokens: int, options: SamplingOptions = GREEDY
+) -> None:
+    if options.temperature and options.seed is None:
+        raise UsageError(f"temperature = {options.temperature} needs a seed; give that of the request")
+    for token_id, _ in options.logit_bias:
+        if not 0 <= token_id < config.shape.vocabulary_size:
+            raise UsageError(f"logit_bias has {token_id}; use 0 to {config.shape.vocabulary_size - 1}")
     if not prompt_token_ids:
         raise UsageError("prompt_token_ids is empty; give at least one token id")
     for token_id in (min(prompt_token_ids), max(prompt_token_ids)):
@@ -108,43 +138,83 @@ class ReferenceDecoder:
 
     def __init__(self, checkpoint: Checkpoint) -> None:
         self._checkpoint = checkpoint
-        self._kernels = Kernels(checkpoint.config)
+        self._kernels = kernels = Kernels(checkpoint.config)
+        catalog = checkpoint.catalog
+        self._model = (kernels.parameters, kernels.frequencies, catalog.weights, catalog.offsets)
         self._rows = self._allocate_rows(0)
         self._cached_ids: list[int] = []
 
-    def decode(self, prompt_token_ids: Sequence[int], max_tokens: int, ignore_eos: bool) -> ReferenceReply:
+    def decode(
+        self,
+        prompt_token_ids: Sequence[int],
+        max_tokens: int,
+        ignore_eos: bool,
+        options: SamplingOptions = GREEDY,
+    ) -> ReferenceReply:
         """Unless ignore_eos is set, an EOS token ends the reply and is its last token."""
-        config, catalog = self._checkpoint.config, self._checkpoint.catalog
-        validate_request(config, prompt_token_ids, max_tokens)
-        if max_tokens == 0:
-            return ReferenceReply([], [])
+        config, prompt_length = self._checkpoint.config, len(prompt_token_ids)
+        validate_request(config, prompt_token_ids, max_tokens, options)
         token_ids = np.array([*prompt_token_ids, *[0] * max_tokens], np.int64)
+        cached_ids = [] if options.returns_prompt_logprobs else self._cached_ids
         position = 0
-        for cached_id, token_id in zip(self._cached_ids, prompt_token_ids[:-1], strict=False):
+        for cached_id, token_id in zip(cached_ids, prompt_token_ids[:-1], strict=False):
             if cached_id != token_id:
                 break
             position += 1
         rows = self._allocate_rows(len(token_ids))
         rows[:, :position] = self._rows[:, :position]
-        final_states = np.empty((max_tokens, config.shape.hidden_size), np.int64)
-        length = _generate_tokens(
-            self._kernels.parameters,
-            self._kernels.frequencies,
-            catalog.weights,
-            catalog.offsets,
-            rows,
-            token_ids,
-            position,
-            len(prompt_token_ids),
-            np.array([] if ignore_eos else sorted(config.eos_token_ids), np.int64),
-            final_states,
-        )
-        if length < 0:
+        stop_ids = np.array([] if ignore_eos else sorted(config.eos_token_ids), np.int64)
+        if needs_logits(options):
+            sampler = Sampler(config, self._checkpoint.tokenizer, options, prompt_length)
+            reply = self._sample_reply(rows, token_ids, position, sampler, stop_ids)
+        else:
+            final_states = np.empty((max_tokens, config.shape.hidden_size), np.int64)
+            length = _decode_greedily(
+                *self._model, rows, token_ids, position, prompt_length, stop_ids, final_states
+            )
+            if length < 0:
+                raise NumericRangeError("forward pass")
+            reply_ids = token_ids[prompt_length:length].tolist()
+            digests = [Kernels.get_state_digest(state[None]) for state in final_states[: len(reply_ids)]]
+            reply = ReferenceReply(reply_ids, digests)
+        if reply.token_ids:
+            self._rows, self._cached_ids = rows, [*prompt_token_ids, *reply.token_ids[:-1]]
+        return reply
+
+    def _sample_reply(
+        self, rows: FloatArray, token_ids: FixedArray, position: int, sampler: Sampler, stop_ids: FixedArray
+    ) -> ReferenceReply:
+        """Fill token_ids after the prompt. rows must be valid before position."""
+        options, prompt_length = sampler.options, sampler.prompt_length
+        states = self._compute_states(rows, token_ids[position:prompt_length], position)
+        prompt_logprobs = None
+        if options.returns_prompt_logprobs:
+            prompt_logprobs = [
+                sampler.compute_logprobs(self._compute_logits(state[None]), token_id)
+                for state, token_id in zip(states[:-1], token_ids[1:prompt_length].tolist(), strict=True)
+            ]
+        reply = ReferenceReply([], [], None if options.top_logprob_count is None else [], prompt_logprobs)
+        for length in range(prompt_length, len(token_ids)):
+            if reply.token_ids:
+                states = self._compute_states(rows, token_ids[length - 1 : length], length - 1)
+            token_id, logprobs = sampler.choose_token(self._compute_logits(states), token_ids[:length])
+            token_ids[length] = token_id
+            reply.token_ids.append(token_id)
+            reply.state_digests.append(Kernels.get_state_digest(states))
+            if reply.logprobs is not None and logprobs is not None:
+                reply.logprobs.append(logprobs)
+            if token_id in stop_ids:
+                break
+        return reply
+
+    def _compute_states(self, rows: FloatArray, token_ids: FixedArray, position: int) -> FixedArray:
+        states, is_valid = _run_layers(*self._model, rows, token_ids, position)
+        if not is_valid:
             raise NumericRangeError("forward pass")
-        self._rows, self._cached_ids = rows, token_ids[: length - 1].tolist()
-        reply_ids = token_ids[len(prompt_token_ids) : length].tolist()
-        digests = [Kernels.get_state_digest(final_states[: index + 1]) for index in range(len(reply_ids))]
-        return ReferenceReply(reply_ids, digests)
+        return states
+
+    def _compute_logits(self, states: FixedArray) -> FloatArray:
+        return self._kernels.compute_logits(self._checkpoint.get_block("head"), states, 0, HEAD_SHARD_COUNT)
 
     def _allocate_rows(self, capacity: int) -> FloatArray:
         layer_count = self._checkpoint.config.shape.layer_count
@@ -152,10 +222,8 @@ class ReferenceDecoder:
         return rows.reshape(layer_count, capacity, *rows.shape[1:])
 
 
-def decode_requests(
-    checkpoint: Checkpoint, requests: Sequence[tuple[Sequence[int], int, bool]]
-) -> list[ReferenceReply]:
-    """Decode (prompt_token_ids, max_tokens, ignore_eos) tuples on all usable cores, keeping their order."""
+def decode_requests(checkpoint: Checkpoint, requests: Sequence[ReferenceRequest]) -> list[ReferenceReply]:
+    """Decode on all usable cores, and return the replies in the order of requests."""
     core_count = len(os.sched_getaffinity(0))
     # Sorting makes the turns of a conversation consecutive, so that they share KV rows.
     order = sorted(range(len(requests)), key=lambda index: list(requests[index][0]))

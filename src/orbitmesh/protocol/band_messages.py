@@ -6,7 +6,8 @@ lane, which decode, or on the workers of a prefill.
 
 import msgspec
 
-from orbitmesh.protocol.data_messages import RowSource, count_reserved_rows
+from orbitmesh.model.kernels import HEAD_SHARD_COUNT
+from orbitmesh.protocol.data_messages import RowSource, RunSampling, count_reserved_rows
 from orbitmesh.protocol.message import LazyMessage, Message
 from orbitmesh.protocol.streams import TraceEntry
 from orbitmesh.scenario.costs import CostModel
@@ -73,6 +74,7 @@ class HoldRows(LazyMessage):
     layers: tuple[int, ...]
     source: RowSource | None
     prefill: PrefillPlan | None
+    sampling: RunSampling | None = None
 
 
 class RowsHeld(LazyMessage):
@@ -123,6 +125,20 @@ class HeadCandidate(LazyMessage):
     logit: float
     token_id: int
     trace: list[TraceEntry]
+
+
+class HeadLogits(LazyMessage):
+    """In a run with RunSampling, one member's shards of the logits, for the first ring's members."""
+
+    run_id: int
+    position: int
+    epoch: int
+    first_shard: int
+    end_shard: int
+    logits: bytes
+
+    def get_extra_bytes(self, costs: CostModel) -> int:
+        return costs.logits_bytes * (self.end_shard - self.first_shard) // HEAD_SHARD_COUNT - len(self.logits)
 
 
 class ShareRequest(Message):
@@ -252,6 +268,7 @@ BandMessage = (
     | RouteUpdate
     | GroupHandoff
     | HeadCandidate
+    | HeadLogits
     | ShareRequest
     | RoutedShare
     | PassDeclined

@@ -7,6 +7,7 @@ from orbitmesh.model.blocks import BlockCatalog
 from orbitmesh.model.config import ModelConfig
 from orbitmesh.model.identity import ModelIdentity
 from orbitmesh.model.kernels import Kernels
+from orbitmesh.model.tokenizer import Tokenizer
 from orbitmesh.orbit.contact_plan import ContactPlan
 from orbitmesh.placement.bands.group_model import GroupModel
 from orbitmesh.scenario.costs import CostModel
@@ -25,6 +26,8 @@ class NodeContext:
     model_identity: ModelIdentity
     catalog: BlockCatalog
     kernels: Kernels
+    tokenizer: Tokenizer
+    """Satellites need it for the masks of grammars."""
     group_model: GroupModel | None = None
     """Set if the placement has bands, as is previews."""
     previews: FloatArray | None = None

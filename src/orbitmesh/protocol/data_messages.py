@@ -6,6 +6,7 @@ prefill chunk, through all stages of the lane.
 
 import msgspec
 
+from orbitmesh.model.sampling_options import SamplingOptions, TokenLogprobs
 from orbitmesh.protocol.message import LazyMessage, Message
 from orbitmesh.protocol.streams import StreamError, Token, TraceEntry
 from orbitmesh.scenario.costs import CostModel
@@ -30,6 +31,14 @@ class RowSource(msgspec.Struct, array_like=True):
     """The number of trailing rows that are not computed yet, and whose token ids are not known."""
     pending_s: float = 0.0
     """The time in which those rows are expected."""
+
+
+class RunSampling(msgspec.Struct, frozen=True, array_like=True):
+    """How a run chooses its tokens, if the highest logit is not enough."""
+
+    options: SamplingOptions
+    """returns_prompt_logprobs is set only while the station lacks some of them."""
+    prompt_length: int
 
 
 class Successor(msgspec.Struct, array_like=True, gc=False):
@@ -71,6 +80,7 @@ class OpenRun(LazyMessage):
     """If set, the first stage starts passes from this position, and no member replies."""
     is_urgent: bool = False
     """Whether those passes recompute a decoding stream's last rows, and so have decode priority."""
+    sampling: RunSampling | None = None
 
 
 class RunOpened(LazyMessage):
@@ -115,6 +125,14 @@ class PrefillProgress(LazyMessage):
     """The pass that starts at position has reached step."""
 
 
+class PromptLogprobs(LazyMessage):
+    """The log probabilities of the prompt's tokens that follow position."""
+
+    run_id: int
+    position: int
+    logprobs: list[TokenLogprobs]
+
+
 class TokenReport(LazyMessage):
     run_id: int
     token: Token
@@ -139,6 +157,8 @@ class PassHeader(msgspec.Struct, array_like=True, gc=False):
     is_urgent: bool = False
     stage_time_s: float = 0.0
     """In an `alternate` plan, the total time that the run's decode passes have spent in stages."""
+    earlier_token_ids: tuple[int, ...] = ()
+    """The ids just before position, if the sampler reads them. A new head stage has no other source."""
 
 
 class Handoff(LazyMessage):
@@ -158,6 +178,8 @@ class HeadResult(msgspec.Struct, array_like=True, gc=False):
     logit: float
     token_id: int
     next_turn: int
+    logits: bytes = b""
+    """In a run with RunSampling, the shards' logits, which replace the best token."""
 
 
 class Partial(Message):
@@ -175,7 +197,7 @@ class Partial(Message):
 
     def get_extra_bytes(self, costs: CostModel) -> int:
         if isinstance(self.value, HeadResult):
-            return 0
+            return costs.logits_bytes // 2 - len(self.value.logits) if self.value.logits else 0
         row_bytes = costs.kv_row_bytes * self.group_count // costs.shape.head_group_count
         return costs.state_bytes + row_bytes - len(self.value) - len(self.rows)
 
@@ -314,6 +336,7 @@ DataMessage = (
     | RunFailed
     | CloseRun
     | PrefillProgress
+    | PromptLogprobs
     | TokenReport
     | Handoff
     | Partial

@@ -68,6 +68,7 @@ ErrorCode = Literal[
     "context_lost",
     "context_length_exceeded",
     "numeric_overflow",
+    "grammar_failed",
     "store_unavailable",
     "token_conflict",
     "stream_not_found",

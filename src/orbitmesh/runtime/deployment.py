@@ -10,6 +10,7 @@ from orbitmesh.model.kernels import Kernels
 from orbitmesh.model.packing import pack_quarters
 from orbitmesh.model.preview import derive_previews
 from orbitmesh.model.profile import measure_activations
+from orbitmesh.model.sampling import prepare_sampling
 from orbitmesh.model.steps import get_preview_block_id
 from orbitmesh.orbit.contact_plan import ContactPlan
 from orbitmesh.placement.bands.planner import create_group_model
@@ -76,7 +77,9 @@ def create_deployment(
         model_identity=checkpoint.identity,
         catalog=checkpoint.catalog,
         kernels=Kernels(checkpoint.config),
+        tokenizer=checkpoint.tokenizer,
     )
+    prepare_sampling(checkpoint.config, checkpoint.tokenizer)
     compile_path_search(context.contact_plan)
     activations = measure_activations(checkpoint)
     initial_plan = create_plan(placement, node_scenario, context.contact_plan, context.costs, activations)

@@ -13,6 +13,7 @@ from numpy.typing import NDArray
 from orbitmesh.model import steps
 from orbitmesh.model.kernels import EXPERT_SLICE_COUNT, HEAD_SHARD_COUNT
 from orbitmesh.protocol.context import NodeContext
+from orbitmesh.protocol.data_messages import HeadResult
 from orbitmesh.satellite.inventory import Inventory
 from orbitmesh.satellite.state import Visit
 
@@ -93,12 +94,26 @@ class StepComputer:
             duration += self._costs.get_duration(work)
         return partial, duration
 
-    def run_head(self, visit: Visit, first_shard: int, end_shard: int) -> tuple[float, int, float]:
-        """Return the best logit and token id in the shards, and the cost."""
+    def run_head(self, visit: Visit, first_shard: int, end_shard: int) -> tuple[HeadResult, float]:
+        """Return the shards' result for the visit's last position, and the cost."""
         block = self._get_block(self._block_ids[-1])
-        logit, token_id = self._kernels.run_head(block, visit.state, first_shard, end_shard)
+        if visit.run.sampler is None:
+            logit, token_id = self._kernels.run_head(block, visit.state, first_shard, end_shard)
+            result = HeadResult(float(logit), int(token_id), visit.next_turn)
+        else:
+            logits = self._kernels.compute_logits(block, visit.state, first_shard, end_shard)
+            result = HeadResult(0.0, 0, visit.next_turn, logits.tobytes())
         work = self._costs.get_head_work((end_shard - first_shard) / HEAD_SHARD_COUNT)
-        return float(logit), int(token_id), self._costs.get_duration(work)
+        return result, self._costs.get_duration(work)
+
+    def score_prompt(self, visit: Visit) -> float:
+        """Set the visit's prompt_logprobs if its run needs any, and return the cost."""
+        sampler, position = visit.run.sampler, visit.header.position
+        if sampler is None or position >= sampler.scored_count:
+            return 0.0
+        logprobs = sampler.score_prompt(self._get_block(self._block_ids[-1]), visit.state, position)
+        visit.prompt_logprobs = logprobs
+        return self._costs.get_duration(self._costs.get_head_work(1.0, len(logprobs)))
 
     def compute_batch_duration(self, visits: list[Visit], chosen_experts: list[list[list[int]]]) -> float:
         """Return the cost of one stage for decode visits, with chosen_experts [visit, expert step]."""

@@ -122,11 +122,15 @@ class Executor:
         if run.is_finished[header.position] or header.position in run.visits:
             return
         run.activity_time = now
-        if not self.record_tokens(run, header.position, header.token_ids):
+        first_position = header.position - len(header.earlier_token_ids)
+        if not self.record_tokens(run, first_position, header.earlier_token_ids + header.token_ids):
             return
         plan = self._inventory.get_plan(run.request.lane, header.epoch, header.plan_digest)
         if plan is None or run.stage not in plan.stages or not self._inventory.is_ready(plan):
             self._reject_pass(run, header)
+            return
+        if header.produces_token and self._lacks_history(run, header.position):
+            self._withdraw(run)  # The partner then reports this member, and the station sends all ids.
             return
         priority = now
         if header.is_prefill and not header.is_urgent:
@@ -141,12 +145,16 @@ class Executor:
             Role.STANDBY,
             priority,
             stage.first_step,
-            stage.end_step if header.produces_token else min(stage.end_step, self.forwarder.head_step),
+            stage.end_step if run.needs_head(header) else min(stage.end_step, self.forwarder.head_step),
             np.frombuffer(handoff.state, np.int64).reshape(len(header.token_ids), -1),
             handoff.trace,
             self._turn,
         )
-        if plan.decode_mode == "alternate" and visit.end_step > self.forwarder.head_step:
+        if (
+            plan.decode_mode == "alternate"
+            and header.produces_token
+            and visit.end_step > self.forwarder.head_step
+        ):
             run.turn = visit.next_turn = self._turns.choose_turn(visit, now)
         run.visits[header.position] = visit
         self._arm_check(visit)
@@ -155,6 +163,10 @@ class Executor:
             self._withdraw(run)
         elif not (header.is_prefill or run.row_copy) and self._needs_repair(visit):
             self._report_absence(run)
+
+    def _lacks_history(self, run: Run, position: int) -> bool:
+        is_head_stage = run.stage.end_step > self.forwarder.head_step
+        return is_head_stage and run.sampler is not None and not run.sampler.has_history(position)
 
     def _needs_repair(self, visit: Visit) -> bool:
         if visit.role is Role.STANDBY:

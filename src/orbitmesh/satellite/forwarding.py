@@ -4,10 +4,18 @@ import math
 from typing import Final
 
 import msgspec
+import numpy as np
 
 from orbitmesh.model import steps
-from orbitmesh.protocol.data_messages import Handoff, PassHeader, PrefillProgress, TokenReport
-from orbitmesh.protocol.streams import Token
+from orbitmesh.protocol.data_messages import (
+    Handoff,
+    PassHeader,
+    PrefillProgress,
+    PromptLogprobs,
+    RunFailed,
+    TokenReport,
+)
+from orbitmesh.protocol.streams import StreamError, Token
 from orbitmesh.satellite.runner import Services
 from orbitmesh.satellite.state import Run, Visit
 
@@ -16,6 +24,8 @@ MAX_REPEAT_TIME_S: Final = 0.001
 """On a slower link, sending each hidden state twice costs more than the rare retransmission."""
 MAX_REPORTING_STAGE_COUNT: Final = 8
 """Only this many evenly spaced stages of a longer lane report the progress of a prefill."""
+EARLIER_TOKEN_COUNT: Final = 32
+"""More than a run's credit, so a pass has the ids that the station did not know when it opened the run."""
 
 
 class Forwarder:
@@ -30,9 +40,13 @@ class Forwarder:
 
     def forward_pass(self, visit: Visit, is_sharded: bool) -> None:
         run, header = visit.run, visit.header
+        if visit.prompt_logprobs:
+            self._network.send(
+                run.station, PromptLogprobs(run.run_id, header.position, visit.prompt_logprobs)
+            )
         if visit.head_result:
             self._emit_token(visit, is_sharded)
-        elif visit.step < self.head_step or header.produces_token:
+        elif visit.step < self.head_step + run.needs_head(header):
             index = visit.plan.stage_indexes[self._environment.node_id]
             next_stage = visit.plan.stages[index + 1]
             handoff = Handoff(header, visit.state.tobytes(), visit.trace)
@@ -75,26 +89,37 @@ class Forwarder:
         run, header, result = visit.run, visit.header, visit.head_result
         assert result is not None
         position = header.position + len(header.token_ids)
-        if run.request.ignore_eos or result.token_id not in self._context.model.eos_token_ids:
-            run.next_header = self._create_decode_header(header, position, visit)
+        token_id, logprobs = result.token_id, None
+        if run.sampler is not None:
+            choice = run.sampler.choose_token(np.frombuffer(result.logits, np.float32), position)
+            if isinstance(choice, StreamError):
+                self._network.send(run.station, RunFailed(run.run_id, position - 1, choice))
+                return
+            token_id, logprobs = choice
+        if run.request.ignore_eos or token_id not in self._context.model.eos_token_ids:
+            run.next_header = self._create_decode_header(visit, position, token_id)
             self.start_next_pass(run, is_sharded)
         if not (is_sharded and run.member_index):
             digest = self._context.kernels.get_state_digest(visit.state)
             trace = None if visit.trace is None else tuple(visit.trace)
-            token = Token(position, result.token_id, header.epoch, digest, trace)
+            token = Token(position, token_id, header.epoch, digest, trace, logprobs=logprobs)
             report = TokenReport(run.run_id, token, header.absent_members, self._environment.lateness_s)
             self._network.send(run.station, report, is_repeated=True)
 
     @staticmethod
-    def _create_decode_header(previous_header: PassHeader, position: int, visit: Visit) -> PassHeader:
+    def _create_decode_header(visit: Visit, position: int, token_id: int) -> PassHeader:
         assert visit.head_result is not None
+        sampler = visit.run.sampler
         return msgspec.structs.replace(
-            previous_header,
+            visit.header,
             position=position,
-            token_ids=(visit.head_result.token_id,),
+            token_ids=(token_id,),
             turn=visit.head_result.next_turn,
             is_prefill=False,
             absent_members=(),
+            earlier_token_ids=()
+            if sampler is None
+            else sampler.get_recent_ids(position, EARLIER_TOKEN_COUNT),
         )
 
     def report_slow_pass(self, visit: Visit) -> None:

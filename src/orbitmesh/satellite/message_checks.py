@@ -43,8 +43,12 @@ class MessageChecks:
     def is_valid_handoff(self, handoff: Handoff, stream: StreamRows, is_first_stage: bool) -> bool:
         header = handoff.header
         state_bytes = 0 if is_first_stage else len(header.token_ids) * self.state_bytes
-        return len(handoff.state) == state_bytes and self.are_valid_tokens(
-            header.position, header.token_ids, len(stream.token_ids)
+        first_position = header.position - len(header.earlier_token_ids)
+        token_ids = header.earlier_token_ids + header.token_ids
+        return (
+            len(header.token_ids) > 0
+            and len(handoff.state) == state_bytes
+            and self.are_valid_tokens(first_position, token_ids, len(stream.token_ids))
         )
 
     def is_valid_group_handoff(self, handoff: GroupHandoff, stream: StreamRows) -> bool:

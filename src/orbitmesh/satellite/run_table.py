@@ -8,6 +8,7 @@ from orbitmesh.satellite.kv_cache import KvCache
 from orbitmesh.satellite.message_checks import MessageChecks
 from orbitmesh.satellite.row_transfer import RowTransfers
 from orbitmesh.satellite.run_lease import COPY_REPORT_INTERVAL_S, RUN_LEASE_S, RunLeases
+from orbitmesh.satellite.run_sampler import RunSampler
 from orbitmesh.satellite.runner import Services
 from orbitmesh.satellite.state import Run
 
@@ -17,6 +18,7 @@ class RunTable:
         self._environment = environment = services.environment
         self._network = network = services.network
         self._inventory = services.inventory
+        self._context = services.context
         self._runs: dict[int, Run] = {}
         self._cache = KvCache(services.context)
         self._checks = MessageChecks(services.context)
@@ -85,6 +87,7 @@ class RunTable:
             activity_time=now,
             report_time=now,
             is_finished=bytearray(request.row_capacity),
+            sampler=None if request.sampling is None else RunSampler(self._context, request.sampling, stream),
         )
         return run
 

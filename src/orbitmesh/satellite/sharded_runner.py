@@ -11,7 +11,7 @@ from orbitmesh.protocol.environment import Cancellable
 from orbitmesh.protocol.streams import TraceEntry
 from orbitmesh.satellite.compute import Array, ExpertJob
 from orbitmesh.satellite.expert_step import ExpertStep
-from orbitmesh.satellite.message_checks import MessageChecks
+from orbitmesh.satellite.message_checks import FLOAT_BYTES, MessageChecks
 from orbitmesh.satellite.runner import Runner, Services
 from orbitmesh.satellite.sharding import UnitSplit, assign_experts, get_slice_jobs
 from orbitmesh.satellite.state import Visit
@@ -74,7 +74,7 @@ class ShardedRunner(Runner):
         self._exchanges: list[Exchange] = []
         """The steps that were submitted to the board and are not yet joined or cancelled."""
         self._extra_bytes: dict[int, int] = {}
-        """Partial.get_extra_bytes by group count, or at -1 for the head. That method is interpreted."""
+        """Partial.get_extra_bytes by group count. That method is interpreted."""
         self._common_callback = self._finish_computing
         self._group_count: int = shape.head_group_count
         self._attention_duration = costs.get_duration(costs.get_attention_work(0, 1))
@@ -119,7 +119,13 @@ class ShardedRunner(Runner):
     def _is_valid_share(self, exchange: Exchange, partial: Partial) -> bool:
         value, groups = partial.value, exchange.groups
         if isinstance(value, HeadResult):
-            return exchange.total is None and 0 <= value.token_id < self._vocabulary_size
+            own = exchange.share
+            logits_bytes = 0 if exchange.visit.run.sampler is None else FLOAT_BYTES * self._vocabulary_size
+            return (
+                isinstance(own, HeadResult)
+                and 0 <= value.token_id < self._vocabulary_size
+                and len(own.logits) + len(value.logits) == logits_bytes
+            )
         group_count = 0 if groups is None else groups.end_partner - groups.first_partner
         return (
             exchange.total is not None
@@ -145,7 +151,9 @@ class ShardedRunner(Runner):
         assert isinstance(partial.value, HeadResult)
         first, second = (partial.value, own_result) if visit.run.member_index else (own_result, partial.value)
         best = second if second.logit > first.logit else first
-        visit.head_result = HeadResult(best.logit, best.token_id, first.next_turn)
+        visit.head_result = HeadResult(
+            best.logit, best.token_id, first.next_turn, first.logits + second.logits
+        )
 
     def _start_step(self, visit: Visit) -> None:
         kind = self._computer.step_kinds[visit.step]
@@ -259,8 +267,7 @@ class ShardedRunner(Runner):
 
     def _start_head(self, visit: Visit) -> None:
         shards = UnitSplit(HEAD_SHARD_COUNT, visit.run.member_index, 1.0, 0.0)
-        logit, token_id, duration = self._computer.run_head(visit, shards.first_own, shards.end_own)
-        result = HeadResult(logit, token_id, visit.next_turn)
+        result, duration = self._computer.run_head(visit, shards.first_own, shards.end_own)
         trace = None if visit.trace is None else self._create_entries(visit, ["head"])
         self._submit_share(Exchange(self._exchanges, visit, result, None, trace), duration)
 
@@ -290,8 +297,10 @@ class ShardedRunner(Runner):
                 self._finish_computing(visit)
 
     def _get_extra_bytes(self, exchange: Exchange, partial: Partial) -> int:
+        if exchange.total is None:
+            return partial.get_extra_bytes(self._context.costs)
         groups = exchange.groups
-        key = -1 if exchange.total is None else 0 if groups is None else groups.end_own - groups.first_own
+        key = 0 if groups is None else groups.end_own - groups.first_own
         extra_bytes = self._extra_bytes.get(key)
         if extra_bytes is None:
             extra_bytes = self._extra_bytes[key] = partial.get_extra_bytes(self._context.costs)

@@ -5,7 +5,7 @@ from functools import partial as bind
 
 from orbitmesh.model import steps
 from orbitmesh.model.kernels import HEAD_SHARD_COUNT
-from orbitmesh.protocol.data_messages import HeadResult, Mirror
+from orbitmesh.protocol.data_messages import Mirror
 from orbitmesh.satellite.compute import Array
 from orbitmesh.satellite.decode_queue import DecodeQueue
 from orbitmesh.satellite.expert_step import ExpertStep
@@ -118,11 +118,13 @@ class SoloRunner(Runner):
         self._publish_rows(visit, layers)
 
     def _run_head(self, visit: Visit) -> float:
-        logit, token_id, duration = self._computer.run_head(visit, 0, HEAD_SHARD_COUNT)
-        visit.head_result = HeadResult(logit, token_id, visit.next_turn)
+        prompt_duration = self._computer.score_prompt(visit)
+        if not visit.header.produces_token:
+            return prompt_duration
+        visit.head_result, duration = self._computer.run_head(visit, 0, HEAD_SHARD_COUNT)
         if visit.trace is not None:
             visit.trace += self._create_entries(visit, ["head"])
-        return duration
+        return prompt_duration + duration
 
     def _publish_rows(self, visit: Visit, layers: list[int]) -> None:
         header = visit.header

@@ -6,12 +6,14 @@ from typing import Any, Final
 
 from numpy.typing import NDArray
 
+from orbitmesh.model.sampling_options import TokenLogprobs
 from orbitmesh.placement.plan import LanePlan, Stage
 from orbitmesh.protocol.data_messages import Credit, HeadResult, OpenRun, Partial, PassHeader
 from orbitmesh.protocol.environment import Cancellable
 from orbitmesh.protocol.streams import TraceEntry
 from orbitmesh.satellite.kv_cache import StreamRows
 from orbitmesh.satellite.row_transfer import RowCopy
+from orbitmesh.satellite.run_sampler import RunSampler
 
 MAX_SHORT_LANE_STAGE_COUNT: Final = 16
 
@@ -38,6 +40,7 @@ class Run:
     report_time: float
     is_finished: bytearray
     """Whether the pass that starts at each position has left this stage."""
+    sampler: RunSampler | None
     visits: dict[int, "Visit"] = field(default_factory=dict)
     partials: dict[int, dict[int, Partial]] = field(default_factory=dict)
     """The partner's shares that are not yet joined, by position and step."""
@@ -55,6 +58,11 @@ class Run:
     fair_queue_tag: float = 0.0
     is_partner_absent: bool = False
     is_missing_rows: bool = False
+
+    def needs_head(self, header: PassHeader) -> bool:
+        return header.produces_token or (
+            self.sampler is not None and header.position < self.sampler.scored_count
+        )
 
     def get_row_count(self) -> int:
         """Return the number of leading positions whose rows this member holds in all its layers."""
@@ -83,6 +91,7 @@ class Visit:
     has_skipped_exchange: bool = False
     """Whether a sharded visit has computed a whole attention step, and sent its partner no share of it."""
     head_result: HeadResult | None = None
+    prompt_logprobs: list[TokenLogprobs] | None = None
     overflow_message: str = ""
     """Set if the visit is rejected because a step's output is out of range."""
     activity: Cancellable | None = None

@@ -88,6 +88,8 @@ class CostModel:
 
         self.shape = shape
         self.state_bytes = hidden_size * settings.activation_bytes
+        self.logits_bytes: int = 4 * vocabulary_size
+        """One position's logits, which travel as float32."""
         self.kv_row_bytes: int = 2 * kv_size * settings.activation_bytes
         self.frame_payload_bytes = scenario.links.max_frame_bytes - FRAME_METADATA_BYTES
         self.frame_row_count = self.frame_payload_bytes // max(self.state_bytes, self.kv_row_bytes)

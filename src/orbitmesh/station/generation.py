@@ -78,8 +78,9 @@ class Generation(GenerationBase):
 
     def locate_rows(self, services: GenerationServices) -> Demand:
         """Look up the stream's own rows, or else the longest cached prefix."""
-        match = services.prefixes.find_rows(self.stream_id, self.request, self.token_ids)
-        self._location = RowLocation.from_match(match, services.directory.lanes)
+        if self.prompt_logprobs.is_complete:
+            match = services.prefixes.find_rows(self.stream_id, self.request, self.token_ids)
+            self._location = RowLocation.from_match(match, services.directory.lanes)
         return self._get_demand()
 
     def start(self, services: GenerationServices) -> None:
@@ -172,7 +173,8 @@ class Generation(GenerationBase):
         if not opening.has_all_replies:
             self._services.chooser.mark_degraded(run.plan.lane)
         if run is self._run:
-            self._start_run(run, min(opening.row_count, len(self.token_ids) - 1))
+            row_count = self.prompt_logprobs.limit_row_count(opening.row_count)
+            self._start_run(run, min(row_count, len(self.token_ids) - 1))
         elif self._migration and opening.has_all_rows:
             self._migration.is_copied = True
         else:
@@ -253,7 +255,7 @@ class Generation(GenerationBase):
         self._run.open(self._location)
 
     def _create_run(self, plan: LanePlan, prefill_count: int) -> LaneRun:
-        run = LaneRun(self._services.registry, self, plan, self._get_end_position())
+        run = LaneRun(self._services.registry, self, plan, self._get_end_position(), self.get_sampling())
         self._set_load(run, prefill_count)
         return run
 

@@ -3,10 +3,14 @@
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Collection, Sequence
 
-from orbitmesh.protocol.data_messages import count_reserved_rows
+from msgspec.structs import replace
+
+from orbitmesh.model.sampling import needs_logits
+from orbitmesh.protocol.data_messages import RunSampling, count_reserved_rows
 from orbitmesh.protocol.streams import GenerationListener, StreamError, StreamRequest, Token
 from orbitmesh.station.lane_run import get_row_capacity
 from orbitmesh.station.prefill_progress import PrefillProgressFilter
+from orbitmesh.station.prompt_logprobs import PromptLogprobTable
 from orbitmesh.station.stall_detector import PROGRESS_TIMEOUT_S, StallDetector
 from orbitmesh.station.token_sequence import TokenSequence
 
@@ -27,6 +31,8 @@ class GenerationBase(ABC):
         self._sequence = TokenSequence(request, generated_token_ids)
         self.token_ids = self._sequence.token_ids
         self.is_stopped = False
+        needs_logprobs = request.sampling.returns_prompt_logprobs and not generated_token_ids
+        self.prompt_logprobs = PromptLogprobTable(len(request.prompt_token_ids) - 1 if needs_logprobs else 0)
         self.progress = PrefillProgressFilter()
         self._listener = listener
         self._stalls = StallDetector()
@@ -60,6 +66,13 @@ class GenerationBase(ABC):
     @abstractmethod
     def _release_rows(self) -> None:
         """Close the runs, and remember where the rows stay cached."""
+
+    def get_sampling(self) -> RunSampling | None:
+        """Return what a run that starts now needs to know."""
+        if not needs_logits(self.request.sampling):
+            return None
+        options = replace(self.request.sampling, returns_prompt_logprobs=not self.prompt_logprobs.is_complete)
+        return RunSampling(options, len(self.request.prompt_token_ids))
 
     def stop(self) -> None:
         if not self.is_stopped:
@@ -116,5 +129,8 @@ class GenerationBase(ABC):
         while not self.is_stopped and (next_token := self._sequence.append_next_token()):
             if self._sequence.is_last_token(next_token, eos_token_ids):
                 self.stop()
+            if next_token.sequence_number == 0 and self.request.sampling.returns_prompt_logprobs:
+                assert self.prompt_logprobs.is_complete
+                next_token = replace(next_token, prompt_logprobs=tuple(self.prompt_logprobs.entries))
             self._listener.handle_generated(next_token)
         return not self.is_stopped

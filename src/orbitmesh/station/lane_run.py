@@ -12,10 +12,12 @@ from orbitmesh.protocol.data_messages import (
     Credit,
     OpenRun,
     PrefillProgress,
+    PromptLogprobs,
     RowSource,
     RunFailed,
     RunOpened,
     RunRejected,
+    RunSampling,
     Successor,
     TokenReport,
 )
@@ -24,9 +26,10 @@ from orbitmesh.protocol.streams import StreamError, StreamRequest
 from orbitmesh.routing.network import Network
 from orbitmesh.station.prefill_progress import PrefillProgressFilter, Role
 from orbitmesh.station.prefix_index import PrefixMatch
+from orbitmesh.station.prompt_logprobs import PromptLogprobTable
 from orbitmesh.station.run_opening import RESEND_INTERVAL_S, RunOpening
 
-RunReply = RunOpened | RunRejected | RunFailed | PrefillProgress | TokenReport
+RunReply = RunOpened | RunRejected | RunFailed | PrefillProgress | PromptLogprobs | TokenReport
 
 MAX_URGENT_ROW_COUNT = 8
 """A decoding stream recomputes up to this many lost rows at decode priority, without a copy."""
@@ -75,6 +78,7 @@ class RunListener(Protocol):
     request: StreamRequest
     token_ids: list[int]
     progress: PrefillProgressFilter
+    prompt_logprobs: PromptLogprobTable
 
     def get_timeout_extension(self) -> float:
         """Return the time by which the members' replies may be later than usual."""
@@ -107,11 +111,19 @@ class RunRegistry:
 
 class LaneRun:
     def __init__(
-        self, registry: RunRegistry, listener: RunListener, plan: LanePlan, end_position: int
+        self,
+        registry: RunRegistry,
+        listener: RunListener,
+        plan: LanePlan,
+        end_position: int,
+        sampling: RunSampling | None,
     ) -> None:
         self._registry = registry
         self._environment = registry.environment
         self._listener = listener
+        self._sampling = sampling
+        self._early_reports: list[TokenReport] = []
+        """They have overtaken some of the prompt's log probabilities, which the first token includes."""
         self.plan = plan
         self.epochs = {plan.epoch}
         """The epochs in which a pass of this run may still be computed."""
@@ -185,7 +197,11 @@ class LaneRun:
         )
 
     def handle_reply(self, satellite: int, reply: RunReply) -> None:
-        if isinstance(reply, TokenReport):
+        if isinstance(reply, PromptLogprobs):
+            self._handle_logprobs(satellite, reply)
+        elif isinstance(reply, TokenReport) and not self._listener.prompt_logprobs.is_complete:
+            self._early_reports.append(reply)
+        elif isinstance(reply, TokenReport):
             self.opening.rejections.clear()
             if reply.token.epoch == self.plan.epoch:
                 self.epochs = {self.plan.epoch}
@@ -220,6 +236,12 @@ class LaneRun:
                 self._listener.handle_progress(self, 0, is_new)
             self._check_quorum()
 
+    def _handle_logprobs(self, satellite: int, report: PromptLogprobs) -> None:
+        table = self._listener.prompt_logprobs
+        self._listener.handle_progress(self, 0, table.record_report(report))
+        while table.is_complete and self._early_reports and self.credit.run_id in self._registry.runs:
+            self.handle_reply(satellite, self._early_reports.pop(0))
+
     def _get_role(self, member: int) -> Role:
         stage = self.plan.stages[self.plan.stage_indexes[member]]
         return stage.first_step, stage.members.index(member)
@@ -251,6 +273,7 @@ class LaneRun:
                     request.return_trace,
                     location.get_source(layers, index) if location else None,
                     position,
+                    sampling=self._sampling,
                 )
         return requests
 

@@ -42,6 +42,8 @@ def run_benchmark(
     scenario_name = choose_scenario(options.scenario_name, None if url else model)
     scenario = load_scenario(scenario_name, overrides)
     workload = options.load_workload()
+    if any(section.echo for section in workload.sampling):
+        raise UsageError(f"workload {workload.name}: echo = true works only with `orbitmesh simulate`")
     if url is None:
         validate_fault_targets(workload, scenario)
     arguments = [scenario_name, *(f"--set={override}" for override in overrides)]

@@ -2,30 +2,58 @@
 
 import json
 import sys
-from typing import Annotated
+from typing import TYPE_CHECKING, Any
 
+import msgspec
 import typer
-from pydantic import BaseModel, ConfigDict, Field, ValidationError
+from pydantic import BaseModel, ConfigDict, ValidationError
 
 from orbitmesh.cli.options import ModelOption
 from orbitmesh.errors import UsageError
 from orbitmesh.validation import describe_validation_error
 
-Probability = Annotated[float, Field(ge=0, le=1)]
+if TYPE_CHECKING:
+    from orbitmesh.model.sampling_options import SamplingOptions
 
 
 class RequestLine(BaseModel):
+    """null is the same as an absent key. SamplingOptions checks the ranges."""
+
     model_config = ConfigDict(extra="forbid", strict=True)
 
     prompt_token_ids: list[int]
     max_tokens: int
     ignore_eos: bool | None = False
-    # Validated only: no valid value of these changes the result of greedy decoding.
-    temperature: Annotated[float, Field(ge=0, le=0)] | None = None
+    temperature: float | None = None
     seed: int | None = None
     top_k: int | None = None
-    top_p: Probability | None = None
-    min_p: Probability | None = None
+    top_p: float | None = None
+    min_p: float | None = None
+    presence_penalty: float | None = None
+    frequency_penalty: float | None = None
+    repetition_penalty: float | None = None
+    logit_bias: dict[int, float] | None = None
+    top_logprobs: int | None = None
+    echo: bool | None = False
+    json_schema: dict[str, Any] | None = None
+
+    def create_options(self) -> "SamplingOptions":
+        from orbitmesh.model.grammar import create_json_grammar
+        from orbitmesh.model.sampling_options import SamplingOptions
+
+        values = self.model_dump(include=set(SamplingOptions.__struct_fields__), exclude_none=True)
+        values |= {
+            "seed": None if self.seed is None else (self.seed + 2**63) % 2**64 - 2**63,
+            "top_k": min(max(self.top_k or 0, 0), 2**31 - 1),
+            "logit_bias": list((self.logit_bias or {}).items()),
+            "top_logprob_count": (self.top_logprobs or 0) if self.echo else self.top_logprobs,
+            "returns_prompt_logprobs": bool(self.echo),
+            "grammar": "" if self.json_schema is None else create_json_grammar(self.json_schema),
+        }
+        try:
+            return msgspec.convert(values, SamplingOptions)
+        except msgspec.ValidationError as error:
+            raise UsageError(str(error).replace("top_logprob_count", "top_logprobs")) from None
 
 
 def _parse_line(line: bytes) -> RequestLine | None:
@@ -40,12 +68,14 @@ def _parse_line(line: bytes) -> RequestLine | None:
 
 
 def decode_reference(model: ModelOption = None) -> None:
-    """Decode greedily on this machine.
+    """Decode on this machine.
 
     Reads lines of {"prompt_token_ids", "max_tokens", "ignore_eos"} from standard input until it ends,
-    and writes lines of {"token_ids", "state_digests"} in the same order.
+    and writes lines of {"token_ids", "state_digests"} in the same order. A line may also have the API's
+    sampling fields, "top_logprobs", "echo" and "json_schema".
     """
     from orbitmesh.model.checkpoint import load_checkpoint
+    from orbitmesh.model.grammar import check_grammar
     from orbitmesh.model.reference import decode_requests, validate_request
 
     checkpoint = load_checkpoint(model)
@@ -53,12 +83,18 @@ def decode_reference(model: ModelOption = None) -> None:
     for line_number, line in enumerate(sys.stdin.buffer.read().splitlines(), start=1):
         try:
             if request := _parse_line(line):
-                validate_request(checkpoint.config, request.prompt_token_ids, request.max_tokens)
-                requests.append((request.prompt_token_ids, request.max_tokens, bool(request.ignore_eos)))
+                prompt, options = request.prompt_token_ids, request.create_options()
+                validate_request(checkpoint.config, prompt, request.max_tokens, options)
+                if options.grammar:
+                    check_grammar(
+                        checkpoint.tokenizer, checkpoint.config.shape.vocabulary_size, options.grammar
+                    )
+                requests.append((prompt, request.max_tokens, bool(request.ignore_eos), options))
         except UsageError as error:
             raise UsageError(f"line {line_number} of standard input: {error}") from error
     for reply in decode_requests(checkpoint, requests):
-        typer.echo(json.dumps(reply._asdict()))
+        fields = {key: value for key, value in reply._asdict().items() if value is not None}
+        typer.echo(json.dumps(msgspec.to_builtins(fields)))
 
 
 def register_commands(app: typer.Typer) -> None:

@@ -12,6 +12,7 @@ from orbitmesh.placement.plan import LanePlan
 from orbitmesh.protocol.band_messages import (
     GroupHandoff,
     HeadCandidate,
+    HeadLogits,
     PassDeclined,
     RoutedShare,
     RouteUpdate,
@@ -70,6 +71,7 @@ class Decoder:
         network.subscribe(GroupHandoff, self._handle_handoff)
         network.subscribe(RouteUpdate, self._handle_update)
         network.subscribe(HeadCandidate, self._handle_candidate)
+        network.subscribe(HeadLogits, self._handle_logits)
         network.subscribe(ShareRequest, self._handle_request)
         network.subscribe(RoutedShare, self._handle_routed_share)
         network.subscribe(PassDeclined, self._handle_decline)
@@ -95,7 +97,7 @@ class Decoder:
 
     def _get_run(self, run_id: int) -> DecodeRun | None:
         if run_id not in self._runs and (held := self._held.runs.get(run_id)):
-            self._runs[run_id] = DecodeRun(held)
+            self._runs[run_id] = self._output.create_run(held)
         return self._runs.get(run_id)
 
     def _close_run(self, held: HeldRun) -> None:
@@ -119,6 +121,19 @@ class Decoder:
                 self._output.forward_candidate(run)
             if run.current and run.current.step > self._head_step:
                 self._advance_passes()
+
+    def _handle_logits(self, sender: int, logits: HeadLogits) -> None:
+        run = self._get_run(logits.run_id)
+        if run is None or run.sampled_head is None:
+            return
+        if not run.sampled_head.record_logits(sender, logits):
+            self._network.count_malformed_message()
+        elif (
+            run.current
+            and run.current.step > self._head_step
+            and run.sampled_head.has_all_logits(run.current)
+        ):
+            self._advance_passes()
 
     def _handle_handoff(self, _sender: int, handoff: GroupHandoff) -> None:
         self._accept_handoff(handoff)

@@ -88,8 +88,9 @@ class GroupRepair:
         """Continue the pass from the start of its layer on route's group, and tell the members that leave."""
         current = run.current
         assert current is not None
-        if current.step > self._head_step or (current.ring and current.step == self._head_step):
-            # The state has left this ring, and the first ring can compute the whole head.
+        is_head_fixed = current.ring > 0 or run.sampled_head is not None
+        if current.step > self._head_step or (is_head_fixed and current.step == self._head_step):
+            # The state has left this ring, or logits are on their way. The first ring has the whole head.
             if current.ring:
                 self._queue.drop_pass(run)
             return

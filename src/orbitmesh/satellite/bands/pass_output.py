@@ -6,25 +6,36 @@ from msgspec.structs import replace
 
 from orbitmesh.model import steps
 from orbitmesh.model.kernels import HEAD_SHARD_COUNT
+from orbitmesh.model.sampling_options import TokenLogprobs
 from orbitmesh.placement.bands.group_model import FIRST_RING_SHARD_COUNT
 from orbitmesh.placement.plan import LanePlan
-from orbitmesh.protocol.band_messages import ROUTE_LEAD_S, GroupHandoff, HeadCandidate, Route, RouteUpdate
+from orbitmesh.protocol.band_messages import (
+    ROUTE_LEAD_S,
+    GroupHandoff,
+    HeadCandidate,
+    HeadLogits,
+    Route,
+    RouteUpdate,
+)
 from orbitmesh.protocol.context import NodeContext
-from orbitmesh.protocol.data_messages import TokenReport
+from orbitmesh.protocol.data_messages import RunFailed, TokenReport
 from orbitmesh.protocol.environment import Environment
 from orbitmesh.protocol.message import Message
-from orbitmesh.protocol.streams import Token, TraceEntry
+from orbitmesh.protocol.streams import StreamError, Token, TraceEntry
 from orbitmesh.routing.network import Network
 from orbitmesh.satellite.bands.group_pass import GroupPass
 from orbitmesh.satellite.bands.held_runs import HeldRun, HeldRuns
 from orbitmesh.satellite.bands.routes import is_same_plan, list_served
+from orbitmesh.satellite.bands.sampled_head import SampledHead
+from orbitmesh.satellite.run_sampler import RunSampler
 
 
 class DecodeRun:
     """What a holder knows about a run's passes. It has at most one of them at a time."""
 
-    def __init__(self, held: HeldRun) -> None:
+    def __init__(self, held: HeldRun, sampled_head: SampledHead | None) -> None:
         self.held: Final = held
+        self.sampled_head: Final = sampled_head
         self.handoff: GroupHandoff | None = None
         """The one with the highest precedence so far, which may have ended or be for another group."""
         self.current: GroupPass | None = None
@@ -77,6 +88,12 @@ class PassOutput:
         self.head_step: int = steps.get_step_count(self._layer_count) - 1
         self.embedding_s: float = context.costs.get_duration(context.costs.get_embedding_work(1))
 
+    def create_run(self, held: HeldRun) -> DecodeRun:
+        if held.request.sampling is None:
+            return DecodeRun(held, None)
+        sampler = RunSampler(self._context, held.request.sampling, held.stream)
+        return DecodeRun(held, SampledHead(self._context, self._node_id, sampler))
+
     def embed_token(self, token_id: int) -> bytes:
         return self._context.kernels.embed_tokens(
             self._context.catalog.get_block("embedding"), [token_id]
@@ -110,7 +127,30 @@ class PassOutput:
         )
         self._send_to_next_ring(current, route, handoff)
 
+    def start_sampled_head(self, run: DecodeRun, current: GroupPass, free_time: float) -> float:
+        """Take the place of the head's step and its join, and return the end of the board's work."""
+        assert run.sampled_head is not None
+        messages, duration_s = run.sampled_head.compute_own_logits(current)
+        now, route = self._environment.now, current.handoff.route
+        if current.ring:
+            route = run.get_route(route, now)
+            self.send_state(run, current, route)
+        current.step += 1
+        end_time = max(free_time, now) + duration_s
+        self._environment.call_at(end_time, self._send_logits, run, route, messages)
+        return end_time
+
+    def _send_logits(self, run: DecodeRun, route: Route, messages: list[HeadLogits]) -> None:
+        """Another member may have sent the state on a later route."""
+        receivers = {*route.lane.groups[0], *run.get_route(route, self._environment.now).lane.groups[0]}
+        # The longer way is the critical path, so its copy leaves first.
+        for receiver in sorted(receivers - {self._node_id}, key=self._network.get_route_delay, reverse=True):
+            for message in messages:
+                self._network.send(receiver, message)
+
     def send_candidate(self, run: DecodeRun, current: GroupPass) -> None:
+        if run.sampled_head is not None:
+            return
         token_id, logit = current.memory.get_candidate()
         trace = [entry for entry in current.trace or () if entry.block == "head"]
         candidate = HeadCandidate(current.run_id, current.position, current.epoch, logit, token_id, trace)
@@ -125,7 +165,9 @@ class PassOutput:
                 self._network.send(run.candidate_receivers.pop(), candidate, is_repeated=True)
 
     def compute_candidate(self, run: DecodeRun, current: GroupPass) -> float:
-        """Compute the last ring's part of the head here, and return its board time."""
+        """Compute the overdue part of the head here, and return its board time."""
+        if run.sampled_head is not None:
+            return run.sampled_head.compute_missing_logits(current)
         context = self._context
         logit, token_id = context.kernels.run_head(
             context.catalog.get_block("head"),
@@ -141,16 +183,42 @@ class PassOutput:
 
     def emit_token(self, run: DecodeRun, current: GroupPass) -> bool:
         """Choose the token, report it and prepare the next pass. Return False if the candidate is missing."""
-        candidate, request = run.candidate, run.held.request
+        if run.sampled_head is not None:
+            return self._emit_sampled_token(run, current, run.sampled_head)
+        candidate = run.candidate
         if candidate is None or (candidate.position, candidate.epoch) != (current.position, current.epoch):
             return False
         token_id, logit = current.memory.get_candidate()
         if candidate.logit > logit:
             token_id = candidate.token_id
-        position = current.position + 1
+        self._report_token(run, current, token_id, None, candidate.trace)
+        return True
+
+    def _emit_sampled_token(self, run: DecodeRun, current: GroupPass, head: SampledHead) -> bool:
+        if not head.has_all_logits(current):
+            return False
+        choice = head.choose_token(current)
+        if isinstance(choice, StreamError):
+            self._network.send(run.held.station, RunFailed(current.run_id, current.position, choice))
+        elif choice is not None:
+            entries = head.list_trace_entries(current)
+            self._report_token(run, current, choice.token_id, choice.logprobs, entries)
+            if all(entry.satellite != current.group[0] for entry in entries):
+                self.send_report(run)  # The first member has missed the head.
+        return True
+
+    def _report_token(
+        self,
+        run: DecodeRun,
+        current: GroupPass,
+        token_id: int,
+        logprobs: TokenLogprobs | None,
+        head_entries: list[TraceEntry],
+    ) -> None:
+        position, request = current.position + 1, run.held.request
         digest = self._context.kernels.get_state_digest(current.memory.get_state_array())
-        trace = None if current.trace is None else (*current.trace, *candidate.trace)
-        token = Token(position, token_id, current.epoch, digest, trace)
+        trace = None if current.trace is None else (*current.trace, *head_entries)
+        token = Token(position, token_id, current.epoch, digest, trace, logprobs=logprobs)
         run.unsent_report = TokenReport(current.run_id, token, (), self._environment.lateness_s)
         if self._node_id == current.group[0]:
             self.send_report(run)
@@ -167,7 +235,6 @@ class PassOutput:
                 run.priority,
                 trace_entries,
             )
-        return True
 
     def send_report(self, run: DecodeRun) -> None:
         if run.unsent_report is not None:

@@ -127,6 +127,12 @@ class PassRunner:
             return self._finish_pass(run, current)
         if current.step % 2 and not self._begin_layer(run, current):
             return run.current is not current
+        if current.step == self._head_step and run.sampled_head is not None:
+            self._free_time = self._output.start_sampled_head(run, current, self._free_time)
+            self._charge_board(self._free_time)
+            if current.ring:
+                self._queue.end_stage(run)
+            return True
         current.start_step(self._free_time)
         self._free_time = current.step_end_time
         self._charge_board(self._free_time)

@@ -12,6 +12,7 @@ from orbitmesh.protocol.data_messages import (
     RowSource,
     RunFailed,
     RunRejected,
+    RunSampling,
     TokenReport,
 )
 from orbitmesh.protocol.environment import Environment
@@ -28,6 +29,8 @@ LEASE_RENEWAL_S = 10.0
 class RunOwner(Protocol):
     stream_id: str
     request: StreamRequest
+
+    def get_sampling(self) -> RunSampling | None: ...
 
     def handle_reply(self, run: "HolderSet", satellite: int, reply: RunReply) -> None: ...
 
@@ -103,8 +106,9 @@ class HolderSet:
             stream.ignore_eos,
             stream.return_trace,
         )
+        sampling = None if prefill else self._owner.get_sampling()
         for satellite, (layers, source) in sources.items():
-            request = HoldRows(self.run_id, self.request_number, *fields, layers, source, prefill)
+            request = HoldRows(self.run_id, self.request_number, *fields, layers, source, prefill, sampling)
             row_count = self.holders[satellite].row_count if satellite in self.holders else 0
             self.holders[satellite] = Holder(request, now, now, row_count)
         self._send_messages({satellite: self.holders[satellite].request for satellite in sources})

@@ -5,6 +5,8 @@ from collections.abc import Callable
 from functools import partial
 from typing import Any
 
+from msgspec.structs import replace
+
 from orbitmesh.model.tokenizer import Tokenizer
 from orbitmesh.protocol.checksums import DamagedValueError
 from orbitmesh.protocol.context import NodeContext
@@ -50,6 +52,9 @@ class StreamManager:
     def create_stream(self, request: StreamRequest, listener: StreamListener) -> Cancellable:
         """Start a stream, or replay the one that has the same Idempotency-Key. Cancel to disconnect."""
         connection = StreamConnection(listener, starting_after=-1)
+        if request.sampling.temperature and request.sampling.seed is None:
+            seed = self._services.environment.random.getrandbits(63)
+            request = replace(request, sampling=replace(request.sampling, seed=seed))
         StreamCreation(self._services, self, request, connection).start()
         return connection
 

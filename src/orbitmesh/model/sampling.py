@@ -1,0 +1,102 @@
+"""Chooses a token from its logits. The reference and both executors use this, and so agree in every bit.
+
+NumPy only selects values here and applies IEEE 754 arithmetic to each, which no CPU does differently.
+"""
+
+from contextlib import suppress
+from functools import cached_property
+from typing import Any, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from orbitmesh.model.arithmetic import FloatArray
+from orbitmesh.model.config import ModelConfig
+from orbitmesh.model.grammar import GrammarError, GrammarMatcher, load_vocabulary
+from orbitmesh.model.sampling_kernels import Scores, compute_log_sum, draw_token, find_top_ids
+from orbitmesh.model.sampling_options import SamplingOptions, TokenLogprobs
+from orbitmesh.model.tokenizer import Tokenizer
+
+
+class TokenChoice(NamedTuple):
+    token_id: int
+    logprobs: TokenLogprobs | None
+
+
+def needs_history(options: SamplingOptions) -> bool:
+    """Return whether the choice of a token reads the earlier token ids."""
+    is_penalized = options.presence_penalty or options.frequency_penalty
+    return bool(is_penalized or options.grammar or options.repetition_penalty not in (None, 1))
+
+
+def needs_logits(options: SamplingOptions) -> bool:
+    """Return False if the highest logit's token id is all that the request needs from the head."""
+    has_logprobs = options.top_logprob_count is not None
+    return bool(options.temperature or options.logit_bias or has_logprobs or needs_history(options))
+
+
+def prepare_sampling(config: ModelConfig, tokenizer: Tokenizer) -> None:
+    """Compile the kernels and index the vocabulary, so that forked processes share both."""
+    options = SamplingOptions(temperature=1.0, seed=0, top_logprob_count=0)
+    Sampler(config, tokenizer, options, 1).choose_token(np.zeros(1, np.float32), np.zeros(1, np.int64))
+    with suppress(GrammarError):  # A station refuses every grammar for such a model.
+        load_vocabulary(tokenizer, config.shape.vocabulary_size)
+
+
+class Sampler:
+    """Its results depend only on its arguments, so a new one can continue a stream at any position."""
+
+    def __init__(
+        self, config: ModelConfig, tokenizer: Tokenizer, options: SamplingOptions, prompt_length: int
+    ) -> None:
+        self.options = options
+        self.prompt_length = prompt_length
+        self.needs_history = needs_history(options)
+        self._config = config
+        self._tokenizer = tokenizer
+        self._biases = dict(options.logit_bias)
+
+    def choose_token(self, logits: FloatArray, token_ids: NDArray[Any]) -> TokenChoice:
+        """Choose the token that follows token_ids, which start with the prompt. Raises GrammarError.
+
+        logits are those of Kernels.compute_logits. Without needs_history, only len(token_ids) is read.
+        """
+        options, scores = self.options, self._scale_logits(logits)
+        if self._biases:
+            scores[list(self._biases)] += list(self._biases.values())
+        if self.needs_history:
+            self._apply_history(scores, token_ids)
+        token_id = int(scores.argmax())
+        if options.temperature:
+            assert options.seed is not None
+            if 0 < options.top_k < len(scores):
+                scores[scores < np.partition(scores, -options.top_k)[-options.top_k]] = -np.inf
+            temperature, top_p, min_p = map(float, (options.temperature, options.top_p, options.min_p))
+            maximum, position = float(scores[token_id]), len(token_ids)
+            token_id = draw_token(scores, maximum, temperature, top_p, min_p, options.seed, position)
+        has_logprobs = options.top_logprob_count is not None
+        return TokenChoice(token_id, self.compute_logprobs(logits, token_id) if has_logprobs else None)
+
+    def compute_logprobs(self, logits: FloatArray, token_id: int) -> TokenLogprobs:
+        scores, count = self._scale_logits(logits), min(self.options.top_logprob_count or 0, len(logits))
+        maximum = float(scores.max())
+        log_sum = compute_log_sum(scores, maximum)
+        top_ids = find_top_ids(scores, count).tolist()
+        logprob, *top_logprobs = (scores[[token_id, *top_ids]] - maximum - log_sum).tolist()
+        return TokenLogprobs(logprob, tuple(zip(top_ids, top_logprobs, strict=True)))
+
+    @cached_property
+    def _matcher(self) -> GrammarMatcher:
+        return GrammarMatcher(self._tokenizer, self._config.shape.vocabulary_size, self.options.grammar)
+
+    def _scale_logits(self, logits: FloatArray) -> Scores:
+        return np.divide(logits, self._config.logit_divisor, dtype=np.float64)
+
+    def _apply_history(self, scores: Scores, token_ids: NDArray[Any]) -> None:
+        options, reply_ids = self.options, token_ids[self.prompt_length :]
+        penalty, seen_scores = options.repetition_penalty or 1.0, scores[token_ids]
+        scores[token_ids] = np.where(seen_scores < 0, seen_scores * penalty, seen_scores / penalty)
+        unique_ids, counts = np.unique(reply_ids, return_counts=True)
+        scores[unique_ids] -= counts * options.frequency_penalty + options.presence_penalty
+        if options.grammar:
+            scores[~self._matcher.compute_mask(reply_ids.tolist())] = -np.inf
