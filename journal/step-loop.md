@@ -52,7 +52,8 @@ of 300 ms never causes. With the satellites at niceness 12, station and clients 
 The launcher now lowers them after one second with a p99 lateness over 12 ms, and restores them after 15 quiet seconds. I first tried 48 ms,
 to spare small hosts. It never fired in a run whose busiest station waited for a core 30% of the time (628 ms at the stations, 703 at the clients).
 
-## What it costs
+## One function for all three callers
 
-- The order of a pass's steps is written twice, in `GroupPass` and in `lent_steps.py`. A test compares them.
-- The simulator takes no loans, so the fault seeds do not cover the compiled loop. Only tests on real processes do.
+At first the order of a pass's steps was written twice, in `GroupPass` and in the loan's function, and the simulator took no loans. So the fault seeds did not
+cover the code that ran most steps on real processes. Now the pass's record is its loan, and the decoder, the wait loop and the simulator call `pass_function.py`.
+A test shows that tokens have the same times with and without loans.

@@ -21,13 +21,13 @@ COMPILED_MODULES = {
     "model": "kernels steps",
     "orbit": "contact_plan satellite_links",
     "routing": "bulk_queue channel counters forwarder frames link link_functions network routes",
-    "runtime": "datagrams ground_driver host_clock host_transport inbox piece_bounds piece_check "
+    "runtime": "datagrams ground_driver host_clock host_transport inbox event_loop piece_check "
     "process_driver satellite_driver",
     "satellite": "activations board compute decode_queue executor expert_server expert_step forwarding "
     "inventory kv_cache message_checks partners remote_experts row_transfer runner sharded_runner sharding "
     "solo_runner state turns",
-    "satellite/bands": "decoder group_pass group_repair held_runs node pass_lender pass_loan pass_memory "
-    "pass_output pass_queue pass_runner prefill_worker routes",
+    "satellite/bands": "decoder group_pass group_repair held_runs node pass_memory "
+    "pass_output pass_queue pass_runner prefill_worker routes share_exchange",
     "scenario": "costs",
 }
 

@@ -1,5 +1,6 @@
 """The simulator's check passes the executor, and catches faults that are planted in it."""
 
+import ctypes
 from dataclasses import dataclass
 from typing import Any
 
@@ -7,40 +8,48 @@ import numpy as np
 import pytest
 
 from orbitmesh.placement.bands.group_model import ATTENTION, EXPERTS
-from orbitmesh.placement.bands.step_timing import KEPT
+from orbitmesh.placement.bands.step_timing import KEPT, STEP_DTYPE
 from orbitmesh.runtime.deployment import Deployment, create_deployment
 from orbitmesh.runtime.piece_check import PhysicsViolationError
 from orbitmesh.runtime.simulator import Simulation
 from orbitmesh.satellite.bands.node import BandSatellite
-from orbitmesh.satellite.bands.pass_memory import HEADER_BYTES
-from orbitmesh.satellite.bands.step import SLOT_COUNT, STATE_SLOT
+from orbitmesh.satellite.bands.pass_function import KIND_COUNT, PASS_DTYPE, SCHEDULE_DTYPE
+from orbitmesh.satellite.bands.pass_memory import TIMES_BYTES, StepKernels
 from orbitmesh.scenario.loading import load_scenario
-from tests.support.group_steps import BAND_SETTINGS
+from tests.support.group_steps import BAND_SETTINGS, view_bytes, view_preview
 from tests.support.mesh_client import create_token_ids, open_stream
-from tests.support.mesh_cluster import RELIABLE_LINKS, MeshCluster
+from tests.support.mesh_cluster import PAIR_PRICE, RELIABLE_LINKS, MeshCluster
 
 ERROR_S = 2e-5
-STEPS_INDEX, MEMORY_INDEX, KIND_INDEX = 5, 6, 9
-"""Indexes into the arguments of run_step."""
+PassFunction = ctypes.CFUNCTYPE(ctypes.c_int64, ctypes.c_int64, ctypes.c_int64, ctypes.c_double)
+
+
+def view_records(address, dtype, count=1):
+    return np.frombuffer(view_bytes(address, count * dtype.itemsize), dtype)
 
 
 @dataclass(frozen=True)
 class FaultyDeployment(Deployment):
-    """Passes the arguments of some calls to a satellite's environment or step kernels through functions."""
+    """Each fault changes the arguments of a method of the environment, or wraps the pass function."""
 
     faults: Any
 
     def create_node(self, environment):
-        self._plant_faults(environment)
-        node = super().create_node(environment)
-        if isinstance(node, BandSatellite):
-            self._plant_faults(node.step_kernels)
-        return node
-
-    def _plant_faults(self, target):
         for name, fault in self.faults.items():
-            if call := getattr(target, name, None):
-                setattr(target, name, lambda *arguments, call=call, fault=fault: call(*fault(*arguments)))
+            if call := getattr(environment, name, None):
+                setattr(
+                    environment, name, lambda *arguments, call=call, fault=fault: call(*fault(*arguments))
+                )
+        node = super().create_node(environment)
+        if isinstance(node, BandSatellite) and (fault := self.faults.get("function")):
+            function = PassFunction(node.step_kernels.get_field("function"))
+            environment.disk.faulty_function = wrapper = PassFunction(
+                lambda address, burst, now: fault(
+                    view_records(address, PASS_DTYPE), burst, lambda: function(address, burst, now)
+                )
+            )
+            node.step_kernels.set_fields(function=ctypes.cast(wrapper, ctypes.c_void_p).value)
+        return node
 
 
 @pytest.fixture(scope="module")
@@ -59,7 +68,10 @@ class FaultyCluster(MeshCluster):
 def run_streams(deployment, stream_count=1, **faults):
     cluster = FaultyCluster(deployment, faults)
     cluster.run_for(3)
-    connections = [open_stream(cluster, create_token_ids(20, seed), 25) for seed in range(stream_count)]
+    connections = [
+        open_stream(cluster, create_token_ids(20, seed), 25, return_trace=seed % 2 == 1)
+        for seed in range(stream_count)
+    ]
     for connection in connections:
         connection.check_reply()
     return cluster
@@ -73,39 +85,83 @@ def send_fewer_bytes(neighbor, payload, metadata_bytes, times, sizes, copy_count
     return neighbor, payload, metadata_bytes, times, (*sizes[:-1], sizes[-1] / 2), copy_count
 
 
-def advance_arrival(*arguments):
-    """The last word of the shares, which are the last argument, is an arrival time."""
-    words = np.frombuffer(arguments[-1], np.float64).copy()
-    words[-1] -= 1e-3
-    return *arguments[:-1], words.tobytes()
+def change_arrivals(change):
+    """change gets how long before the last frame each frame of a burst has arrived."""
+
+    def call_function(record, burst, call):
+        if burst:
+            change(
+                view_records(burst + record["burst_bytes"].item() - TIMES_BYTES, np.dtype(float), 5), record
+            )
+        return call()
+
+    return call_function
+
+
+def advance_frames(offsets, _record):
+    offsets += 1e-3
+
+
+def advance_frames_at_hub(offsets, record):
+    if view_records(record["schedule"].item(), SCHEDULE_DTYPE)["transfers"][..., 2].any():
+        offsets += 1e-3
+
+
+def start_on_busy_board(record, _burst, call):
+    """The step starts 1 ms early, and the function takes that for the wake-up by its last share."""
+    if not record["is_step_started"]:
+        record["free_time"] -= 1e-3
+        record["last_share_time"] = np.inf
+    return call()
+
+
+def post_early(record, _burst, call):
+    """Change the outbox, from which a loan's shares leave without the interpreter."""
+    status, word_count = call(), (record["burst_bytes"].item() + TIMES_BYTES) // 8
+    if record["written_count"] > record["sent_count"] > 0:
+        outbox = view_records(record["outbox"].item(), np.dtype((float, word_count)), 4)
+        outbox[record["sent_count"].item() % 4, -7] -= ERROR_S
+    return status
+
+
+def change_steps(change):
+    def call_function(record, _burst, call):
+        schedule = view_records(record["schedule"].item(), SCHEDULE_DTYPE)
+        address = schedule["steps"].item()
+        steps = view_records(address, STEP_DTYPE, KIND_COUNT).copy()
+        change(steps)
+        schedule["steps"] = steps.ctypes.data
+        status = call()
+        schedule["steps"] = address
+        return status
+
+    return call_function
 
 
 def scale_field(name, index, factor):
-    def change_steps(*arguments):
-        steps = arguments[STEPS_INDEX].copy()
+    def change(steps):
         steps[name][index] *= factor
-        return *arguments[:STEPS_INDEX], steps, *arguments[STEPS_INDEX + 1 :]
 
-    return change_steps
+    return change_steps(change)
 
 
 FAULTS = {
     "a piece is sent early": ("reserve_burst", send_early, "a frame is sent .* too early"),
+    "a piece is posted early": ("function", post_early, "a frame is sent .* too early"),
     "a piece is sent with too few bytes": ("reserve_burst", send_fewer_bytes, "a burst is charged"),
-    "an input is used before it arrived": ("join_step", advance_arrival, "too early"),
-    "a piece is relayed before it arrived": ("relay_share", advance_arrival, "a relayed frame"),
-    "the board is charged too little": ("charge_board", lambda time: (time - ERROR_S,), "the board's charge"),
-    "a step starts on a busy board": (
-        "run_step",
-        lambda *items: (*items[:-1], items[-1] - 1e-3),
-        "too early",
+    "a piece is relayed before it arrived": (
+        "function",
+        change_arrivals(advance_frames_at_hub),
+        "a relayed frame",
     ),
-    "redundant units are free": ("run_step", scale_field("shares", np.s_[:, KEPT], 0), "a step ends"),
-    "the attention core is free": ("run_step", scale_field("row_s", ATTENTION, 0), "too early"),
-    "the router is free": ("run_step", scale_field("router_s", EXPERTS, 0), "too early"),
-    "the preview is free": ("run_step", scale_field("router_s", ATTENTION, 0), "too early"),
-    "KV rows are too small": ("run_step", scale_field("row_bytes", ATTENTION, 0.99), "KV rows"),
-    "a sum is too small": ("run_step", scale_field("state_bytes", EXPERTS, 0.99), "a partial sum"),
+    "the board is charged too little": ("charge_board", lambda time: (time - ERROR_S,), "the board's charge"),
+    "a step starts on a busy board": ("function", start_on_busy_board, "too early"),
+    "redundant units are free": ("function", scale_field("shares", np.s_[:, KEPT], 0), "a step ends"),
+    "the attention core is free": ("function", scale_field("row_s", ATTENTION, 0), "too early"),
+    "the router is free": ("function", scale_field("router_s", EXPERTS, 0), "too early"),
+    "the preview is free": ("function", scale_field("router_s", ATTENTION, 0), "too early"),
+    "KV rows are too small": ("function", scale_field("row_bytes", ATTENTION, 0.99), "KV rows"),
+    "a sum is too small": ("function", scale_field("state_bytes", EXPERTS, 0.99), "a partial sum"),
 }
 
 
@@ -121,28 +177,35 @@ def test_streams_that_share_boards_pass_the_check(deployment):
     assert step_count >= 16 * 25 * 2 * 2 * deployment.context.model.shape.layer_count
 
 
+def test_input_that_is_used_before_it_arrived_is_caught(tiny_model):
+    """In a pair, so that no relay is caught first."""
+    scenario = load_scenario("small", [*BAND_SETTINGS, *RELIABLE_LINKS, f"service.spare_price={PAIR_PRICE}"])
+    with pytest.raises(PhysicsViolationError, match=r"a frame is ready .* too early"):
+        run_streams(create_deployment(scenario, tiny_model, "mesh"), function=change_arrivals(advance_frames))
+
+
 def test_overlap_after_a_wrong_preview_is_caught(deployment):
-    def negate_previews(*arguments):
-        return *arguments[:4], -arguments[4], *arguments[5:]
+    kernels, negated_previews = StepKernels(deployment.context), -deployment.context.previews
 
-    def correct_preview(*arguments):
-        if arguments[KIND_INDEX] == EXPERTS:
-            shape, memory = deployment.context.model.shape, arguments[MEMORY_INDEX]
-            offset = STATE_SLOT * len(memory) // SLOT_COUNT + HEADER_BYTES + 8 * shape.hidden_size
-            np.frombuffer(memory, np.float32, shape.expert_count, offset)[:] *= -1
-        return negate_previews(*arguments)
+    def negate_previews(record, _burst, call):
+        record["previews"] = negated_previews.ctypes.data
+        return call()
 
-    run_streams(deployment, run_step=negate_previews)
+    def negate_used_preview(record, _burst, call):
+        step, status = record["step"].item(), call()
+        if record["is_step_started"] and record["step"] > step and step % 2:
+            view_preview(kernels, record.ctypes.data)[:] *= -1
+        return status
+
+    run_streams(deployment, function=negate_previews)
     with pytest.raises(PhysicsViolationError, match="too early"):
-        run_streams(deployment, run_step=correct_preview)
+        run_streams(deployment, function=negate_used_preview)
 
 
 def test_work_on_a_missing_quarter_is_caught(stand_in):
-    def reverse_slices(*arguments):
-        steps = arguments[STEPS_INDEX].copy()
+    def reverse_slices(steps):
         steps["portions"][EXPERTS, :16] = steps["portions"][EXPERTS, 15::-1].copy()
-        return *arguments[:STEPS_INDEX], steps, *arguments[STEPS_INDEX + 1 :]
 
     deployment = create_deployment(load_scenario("small", BAND_SETTINGS), stand_in, "mesh")
     with pytest.raises(PhysicsViolationError, match=r"quarter-\d, which the satellite does not hold"):
-        run_streams(deployment, run_step=reverse_slices)
+        run_streams(deployment, function=change_steps(reverse_slices))

@@ -105,7 +105,8 @@ def test_a_member_that_reads_its_missing_quarter_fails(tiny_model, context, memb
     kernels = [member_kernels[3], member_kernels[0]]
     group = StepGroup(kernels, list_schedules(context, [0, 3]), last.position, last.state)
     group.run_step(1, ATTENTION, last.rows[0])
-    assert np.isnan(group.memories[0].run_step(group.schedules[0].steps, last.rows[0], 2, EXPERTS, 0.0))
+    group.start_step(2, EXPERTS, last.rows[0])
+    assert group.memories[0].has_overflowed
 
 
 def test_preview_chooses_the_experts_of_the_router(stand_in):
@@ -120,7 +121,7 @@ def test_preview_chooses_the_experts_of_the_router(stand_in):
             group.run_step(2 * layer + 1, ATTENTION, rows)
             previews = [group.get_preview(member) for member in range(len(quarters))]
             group.run_step(2 * layer + 2, EXPERTS, rows)
-            expected = group.memories[0].list_chosen_experts()
+            expected = group.memories[0].list_chosen_experts(layer)
             results += [sorted(np.argsort(preview)[-top_k:]) == expected for preview in previews]
     assert np.mean(results) > 0.995
 
@@ -129,7 +130,7 @@ def test_wrong_preview_costs_the_overlap_and_changes_no_bit(tiny_model, context)
     last, results = LastPosition(tiny_model, 1), []
     for sign in (1, -1):
         kernels = StepKernels(context)
-        kernels.model = (*kernels.model[:4], sign * context.previews)
+        kernels.set_fields(previews=sign * context.previews)
         group = StepGroup([kernels] * 2, list_schedules(context, [0, 3]), last.position, last.state)
         group.run_step(1, ATTENTION, last.rows[0], share_offset_s=0.5)
         results.append((group.run_step(2, EXPERTS, last.rows[0])[0], group.get_state()))

@@ -10,7 +10,7 @@ from orbitmesh.model.sampling_options import GREEDY, SamplingOptions
 from orbitmesh.protocol.band_messages import HeadLogits
 from orbitmesh.protocol.codec import encode_message
 from orbitmesh.protocol.data_messages import HeadResult, Partial
-from orbitmesh.satellite.bands.pass_runner import SHARE_TIMEOUT_HOP_COUNT
+from orbitmesh.satellite.bands.pass_memory import SHARE_TIMEOUT_HOP_COUNT
 from orbitmesh.station import generation
 from orbitmesh.station.lane_chooser import LaneChooser
 from tests.support.fault_simulation import SCHEMA

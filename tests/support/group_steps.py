@@ -1,5 +1,6 @@
 """Groups that run satellite/bands/step.py without links, timers or a cluster."""
 
+import ctypes
 from copy import copy
 
 import numpy as np
@@ -10,6 +11,7 @@ from orbitmesh.model.packing import pack_tensors, unpack_matrix
 from orbitmesh.model.reference import ReferenceDecoder
 from orbitmesh.placement.bands.group_model import ATTENTION, MemberSchedule
 from orbitmesh.protocol.context import NodeContext
+from orbitmesh.protocol.step_loan import CONTINUE, STOP
 from orbitmesh.runtime.deployment import create_deployment
 from orbitmesh.satellite.bands import step
 from orbitmesh.satellite.bands.pass_memory import (
@@ -17,9 +19,8 @@ from orbitmesh.satellite.bands.pass_memory import (
     TIMES_BYTES,
     PassMemory,
     StepKernels,
-    add_arrival_time,
-    get_share_key,
 )
+from orbitmesh.satellite.kv_cache import LayerRows, StreamRows
 from orbitmesh.scenario.loading import load_scenario
 from tests.support.models import ForwardPass, create_chat_prompt
 
@@ -47,7 +48,7 @@ def create_member_kernels(context: NodeContext, missing_quarter: int) -> StepKer
             block[:] = pack_tensors(gate, up, down)
     weights.flags.writeable = False
     kernels = StepKernels(context)
-    kernels.model = (*kernels.model[:2], weights, *kernels.model[3:])
+    kernels.set_fields(weights=weights)
     return kernels
 
 
@@ -75,9 +76,23 @@ class StepGroup:
         self, kernels: list[StepKernels], schedules: list[MemberSchedule], position: int, state: bytes
     ) -> None:
         self.schedules = schedules
-        self.memories = [PassMemory(item, 1, position, 1, index, state) for index, item in enumerate(kernels)]
+        self.memories = [
+            PassMemory(item, (1, position, 1), index, state) for index, item in enumerate(kernels)
+        ]
         self.rows: list[np.ndarray] = []
         self._kernels = kernels
+
+    def start_step(self, step_number: int, kind: int, rows: np.ndarray) -> list[float]:
+        """Return the members' end times, on boards that are free from the time -1 on."""
+        if kind == ATTENTION or not self.rows:
+            self.rows = [rows.copy() for _ in self.memories]
+        for memory, schedule, own_rows in zip(self.memories, self.schedules, self.rows, strict=True):
+            stream = StreamRows(b"", len(rows))
+            stream.layers[steps.get_step_layer(step_number)] = LayerRows(own_rows)
+            memory.assign_work(step_number, kind, tuple(range(len(self.memories))), schedule, stream)
+            memory.free_time = -1.0
+            memory.call_function(b"", -1.0, step_number + 1)
+        return [memory.free_time for memory in self.memories]
 
     def run_step(
         self, step_number: int, kind: int, rows: np.ndarray, share_offset_s: float = 0.0
@@ -86,26 +101,14 @@ class StepGroup:
 
         All shares are complete at time 0, and their other frames arrive share_offset_s earlier.
         """
-        if kind == ATTENTION or not self.rows:
-            self.rows = [rows.copy() for _ in self.memories]
-        members = list(zip(self.memories, self.schedules, self.rows, strict=True))
-        end_times = [
-            memory.run_step(item.steps, own, step_number, kind, -1.0) for memory, item, own in members
-        ]
-        assert np.isfinite(end_times).all()
+        end_times = self.start_step(step_number, kind, rows)
+        assert not any(memory.has_overflowed for memory in self.memories)
         offsets = np.array([share_offset_s] * (TIMES_BYTES // 8 - 1) + [0.0]).tobytes()
-        inboxes: list[dict[int, bytes]] = [{} for _ in members]
-        transfers = [
-            (sender, *item) for sender, own in enumerate(self.schedules) for item in own.transfers[kind]
-        ]
-        for sender, slot, receiver, relayed_mask in sorted(transfers, key=lambda transfer: transfer[3]):
-            if relayed_mask:
-                self.memories[sender].relay_share(inboxes[sender][relayed_mask])
-            share = self.memories[sender].get_share(step.RELAY_SLOT if relayed_mask else slot)[0]
-            inboxes[receiver][get_share_key(share)[4]] = add_arrival_time(share + offsets, 0.0)
-        for (memory, schedule, own), inbox in zip(members, inboxes, strict=True):
-            assert sorted(inbox) == sorted(schedule.expected_masks[kind])
-            memory.join_step(own, kind, list(inbox.values()))
+        while shares := [share for memory in self.memories for share in memory.take_unsent_shares()]:
+            for receiver, share, _, _ in shares:
+                assert self.memories[receiver].call_function(share + offsets, 0.0, 0) == CONTINUE
+        for memory in self.memories:
+            assert memory.call_function(b"", max(memory.free_time, 0.0), step_number + 1) == STOP
         return end_times
 
     def get_state(self) -> bytes:
@@ -113,5 +116,13 @@ class StepGroup:
         return state
 
     def get_preview(self, member: int) -> np.ndarray:
-        kernels, share = self._kernels[member], self.memories[member].get_share(step.STATE_SLOT)[0]
-        return np.frombuffer(share, np.float32, kernels.expert_count, HEADER_BYTES + kernels.state_bytes)
+        return view_preview(self._kernels[member], self.memories[member].address).copy()
+
+
+def view_bytes(address: int, byte_count: int):
+    return (ctypes.c_char * byte_count).from_address(address)
+
+
+def view_preview(kernels: StepKernels, pass_address: int) -> np.ndarray:
+    offset = kernels.slots_offset + step.STATE_SLOT * kernels.slot_bytes + HEADER_BYTES + kernels.state_bytes
+    return np.frombuffer(view_bytes(pass_address + offset, 4 * kernels.expert_count), np.float32)

@@ -89,7 +89,7 @@ class MeshConnection:
         assert [token.logprobs for token in self.tokens if token.logprobs] == (expected.logprobs or [])
         assert list(self.tokens[0].prompt_logprobs or ()) == (expected.prompt_logprobs or [])
         validator = TraceValidator(self._cluster.get_lane_plans(), checkpoint.config.shape)
-        for token in self.tokens:
+        for token in self.tokens if request.return_trace else ():
             assert validator.find_error(token.epoch, msgspec.Raw(msgspec.json.encode(token.trace))) is None
 
 
@@ -101,12 +101,13 @@ def open_stream(
     scope: str = "",
     cache_salt: str = "",
     sampling: SamplingOptions = GREEDY,
+    return_trace: bool = True,
 ) -> MeshConnection:
     request = StreamRequest(
         prompt_token_ids=tuple(prompt),
         max_tokens=max_tokens,
         ignore_eos=True,
-        return_trace=True,
+        return_trace=return_trace,
         scope=scope,
         cache_salt=cache_salt,
         sampling=sampling,

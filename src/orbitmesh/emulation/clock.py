@@ -113,7 +113,11 @@ class NodeClock:
 
     def call_at(self, time: float, callback: Callable[..., None], *arguments: Any) -> Timer:
         """Call back when the node's own clock reads time."""
-        return self.add_timer(time - self._timer_offset_s, callback, arguments)
+        return self.add_timer(self.get_true_time(time), callback, arguments)
+
+    def get_true_time(self, time: float) -> float:
+        """Return when the node's own clock reads time."""
+        return time - self._timer_offset_s
 
     def add_timer(self, time: float, callback: Callable[..., Any], arguments: tuple[Any, ...] = ()) -> Timer:
         """Call back at a true time, or as soon as possible if it has passed."""

@@ -5,9 +5,14 @@ and the time. It sends the shares that appear in the outbox. Nothing else of the
 calls return_pass, so the satellite behaves as if it had handled each of those events itself.
 """
 
-from typing import Final, Protocol
+from collections.abc import Callable
+from typing import Any, Final, Protocol
 
+import numba
 import numpy as np
+
+from orbitmesh.jit import compile_cached
+from orbitmesh.pointers import call_function, get_data_address, view_memory
 
 OUTBOX_SIZE: Final = 4
 """A member sends at most two shares per step, and keeps those of two steps."""
@@ -31,6 +36,22 @@ STOP: Final = 1
 """The pass must be returned now."""
 REJECT: Final = 2
 """The function has done nothing. The burst must be delivered as a frame."""
+
+BYTES_TYPE: Final[Any] = numba.typeof(b"")  # type: ignore[no-untyped-call]
+CALL_SIGNATURE: Final = (numba.int64, BYTES_TYPE, numba.float64)
+
+
+def compile_loan_function(function: Callable[[int, int, float], int]) -> Any:
+    """Return an object whose attribute address is the C function's. The caller keeps it alive."""
+    signature = numba.int64(numba.int64, numba.int64, numba.float64)
+    return numba.cfunc(signature, cache=True, error_model="numpy")(function)
+
+
+@compile_cached
+def call_loan_function(address: int, burst: bytes, now: float) -> int:
+    """Call the function of the loan at address with a burst of burst_bytes, or with none if it is empty."""
+    function = view_memory(address, 1, LOAN_HEADER_DTYPE)[0].function
+    return call_function(function, address, get_data_address(burst) if len(burst) else 0, now)
 
 
 class PassLender(Protocol):

@@ -1,28 +1,32 @@
-"""Lower bounds on the times of a step's results, for any schedule on one board (docs/physics.md)."""
+"""Lower bounds on the times of a step's results, for any schedule on one board (docs/physics.md).
+
+An input is a list of arrivals, with the columns TIME, FRACTION and OVERHEAD_COUNT. Before an arrival's time,
+that fraction of the input is unusable, and that many piece overheads cannot be spent. Frames have a value for
+the frame of KV rows and preview, then one for each piece. A negative size is no frame.
+"""
 
 from functools import lru_cache
-from math import inf
-from typing import Final
+from typing import Any, Final
+
+import numpy as np
+from numpy.typing import NDArray
 
 from orbitmesh.model import steps
+from orbitmesh.model.arithmetic import compile_inline
 from orbitmesh.model.kernels import EXPERT_SLICE_COUNT, HEAD_SHARD_COUNT
+from orbitmesh.orbit.geometry import FloatArray
 from orbitmesh.scenario.costs import PIECE_OVERHEAD_S, CostModel
 
 TOLERANCE: Final = 1e-7
 """For rounding, in seconds, bytes or fractions. It is 1% of the smallest charge, PIECE_OVERHEAD_S."""
+TIME, FRACTION, OVERHEAD_COUNT = range(3)
 _QUARTER_SIZE: Final = EXPERT_SLICE_COUNT // steps.QUARTER_COUNT
-
-Frames = tuple[float, ...]
-"""A value for the frame of KV rows and preview, then one for each piece. A negative size is no frame."""
-
-
-class Arrival:
-    """Before time, fraction of the input is unusable, and overhead_count piece overheads cannot be spent."""
-
-    def __init__(self, time: float, fraction: float, overhead_count: int) -> None:
-        self.time = time
-        self.fraction = fraction
-        self.overhead_count = overhead_count
+_COST_NAMES: Final = (
+    *("router_s", "input_s", "preview_s", "row_s", "output_s", "unit_count", "is_experts"),
+    *("row_bytes", "preview_bytes", "sum_bytes", "state_bytes"),
+)
+COST_DTYPE: Final = np.dtype([(name, np.float64) for name in _COST_NAMES])
+"""The numbers of a StepCost."""
 
 
 class StepCost:
@@ -36,7 +40,8 @@ class StepCost:
         self.router_s: float = get_duration(costs.get_router_work(1))
         """Each member spends it in full. In attention, it is the preview's term for the layer's input."""
         self.preview_s = self.row_s = self.output_s = self.row_bytes = self.preview_bytes = 0.0
-        self.sum_bytes = float(costs.state_bytes)
+        self.sum_bytes = self.state_bytes = float(costs.state_bytes)
+        self.is_experts = kind == "experts"
         if kind == "attention":
             self.unit_count: int = shape.head_group_count
             self.input_s: float = get_duration(costs.get_projection_work("query", "key", "value"))
@@ -54,9 +59,6 @@ class StepCost:
             self.unit_count, self.input_s = HEAD_SHARD_COUNT, get_duration(costs.get_head_work())
             self.router_s = self.sum_bytes = 0.0
 
-    def get_share(self, unit_mask: int) -> float:
-        return unit_mask.bit_count() / self.unit_count
-
     def list_block_ids(self, unit_mask: int) -> list[str]:
         block_ids = self.block_ids.copy()
         for block_id in self.quarter_block_ids:
@@ -72,66 +74,60 @@ def list_step_costs(costs: CostModel) -> list[StepCost]:
     return [StepCost(costs, step) for step in range(steps.get_step_count(costs.shape.layer_count))]
 
 
-class StepBounds:
-    """Accumulates a step's work in the order of its results, each of which needs all the work before it."""
-
-    def __init__(self, cost: StepCost, position: int, start_time: float, arrivals: list[Arrival]) -> None:
-        overhead_count = 0
-        for arrival in arrivals:
-            overhead_count = max(overhead_count, arrival.overhead_count)
-        self._arrivals = [Arrival(start_time, 1.0, overhead_count), *arrivals]
-        self._cost = cost
-        self._core_s = cost.preview_s + cost.row_s * (position + 1)
-        self._share = 0.0
-        self._input_s = 0.0
-        self._later_s = cost.router_s
-        """The work that needs the whole input."""
-        self._overhead_s = 0.0
-
-    def add_units(self, unit_mask: int) -> None:
-        """Add their work, except for the output projection."""
-        self._share = self._cost.get_share(unit_mask)
-        self._input_s += self._share * self._cost.input_s
-        self._later_s += self._share * self._core_s
-
-    def add_output(self, fraction: float) -> None:
-        """Add that fraction of the output columns, for the units that were added last."""
-        self._later_s += self._share * self._cost.output_s * fraction
-
-    def add_piece(self, fraction: float) -> None:
-        """Like add_output, for a piece that is sent."""
-        self.add_output(fraction)
-        self._later_s += self._overhead_s
-        self._overhead_s = PIECE_OVERHEAD_S
-
-    def get_time(self) -> float:
-        """Return the earliest end of the work so far. Whatever needs a piece follows that piece's arrival."""
-        time = self._arrivals[0].time
-        for arrival in self._arrivals:
-            remaining_s = arrival.fraction * self._input_s + arrival.overhead_count * PIECE_OVERHEAD_S
-            time = max(time, arrival.time + remaining_s)
-        return time + self._later_s
+@lru_cache(maxsize=1)
+def create_cost_table(costs: CostModel) -> NDArray[Any]:
+    return np.array(
+        [tuple(getattr(cost, name) for name in _COST_NAMES) for cost in list_step_costs(costs)], COST_DTYPE
+    )
 
 
-def list_arrivals(time: float, offsets: Frames, sizes: Frames, costs: CostModel) -> list[Arrival]:
-    """Convert a burst that was complete at time. The preview, in frame 0, is an input of all pieces."""
+@compile_inline
+def get_unit_share(cost: Any, unit_mask: int) -> float:
+    unit_count = 0
+    while unit_mask:
+        unit_count, unit_mask = unit_count + 1, unit_mask & unit_mask - 1
+    return float(unit_count / cost.unit_count)
+
+
+@compile_inline
+def write_arrival(arrival: FloatArray, time: float, fraction: float, overhead_count: float) -> None:
+    arrival[TIME], arrival[FRACTION], arrival[OVERHEAD_COUNT] = time, fraction, overhead_count
+
+
+@compile_inline
+def write_burst_arrivals(
+    time: float, offsets: FloatArray, sizes: FloatArray, state_bytes: float, arrivals: FloatArray
+) -> int:
+    """Convert a burst that was complete at time, and return the count. Frame 0 is an input of all pieces."""
     piece_count = 0
     for frame in range(1, len(sizes)):
         piece_count += sizes[frame] >= 0
-    arrivals: list[Arrival] = []
-    fraction, later_count = 1.0, piece_count
+    count, fraction, later_count = 0, 1.0, piece_count
     for frame in range(len(sizes)):
         if sizes[frame] >= 0:
-            arrivals.append(Arrival(time - offsets[frame], fraction, min(later_count, piece_count - 1)))
+            write_arrival(arrivals[count], time - offsets[frame], fraction, min(later_count, piece_count - 1))
+            count += 1
             if frame:
-                fraction, later_count = fraction - sizes[frame] / costs.state_bytes, later_count - 1
-    return arrivals
+                fraction, later_count = fraction - sizes[frame] / state_bytes, later_count - 1
+    return count
 
 
-def get_relay_time(arrivals: list[Arrival], fraction: float) -> float:
-    """Return when a share's first frame and the first fraction of its sum had arrived."""
-    time = arrivals[0].time if arrivals[0].fraction else -inf
-    for arrival in arrivals:
-        if arrival.fraction > 1.0 - fraction + TOLERANCE:
-            time = max(time, arrival.time)
+@compile_inline
+def get_input_end_time(arrivals: FloatArray, start_time: float, input_s: float) -> float:
+    """Return the earliest end of input_s of projections. Whatever needs a piece follows its arrival."""
+    time = start_time + input_s
+    for index in range(len(arrivals)):
+        overhead_s = arrivals[index, OVERHEAD_COUNT] * PIECE_OVERHEAD_S
+        piece_time = arrivals[index, TIME] + arrivals[index, FRACTION] * input_s
+        time = max(time, max(start_time + input_s, piece_time) + overhead_s)
     return time
+
+
+@compile_inline
+def get_relay_time(arrivals: FloatArray, fraction: float) -> float:
+    """Return when a share's first frame and the first fraction of its sum had arrived."""
+    time = arrivals[0, TIME] if arrivals[0, FRACTION] else -np.inf
+    for index in range(len(arrivals)):
+        if arrivals[index, FRACTION] > 1.0 - fraction + TOLERANCE:
+            time = max(time, arrivals[index, TIME])
+    return float(time)

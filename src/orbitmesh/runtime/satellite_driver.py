@@ -30,7 +30,7 @@ from orbitmesh.runtime.process_driver import (
 )
 from orbitmesh.runtime.shared_memory import SharedMemory
 from orbitmesh.satellite.bands.node import BandSatellite
-from orbitmesh.satellite.bands.pass_loan import compile_loan_function
+from orbitmesh.satellite.bands.pass_memory import compile_pass_function
 from orbitmesh.satellite.node import Satellite
 
 _DEADLINE_DUE: Final = wait_loop.DEADLINE_DUE
@@ -43,7 +43,7 @@ def compile_wait_loop(deployment: Deployment) -> Any:
     compile_link_functions()
     compile_transmitter_functions()
     if deployment.context.group_model is not None:
-        compile_loan_function(deployment.context.model.block_dtype)
+        compile_pass_function(deployment.context.model.block_dtype)
         time_burst(
             (0.0, 0.0, 0.0), 0.0, 0.0, 0, (0.0,) * FRAME_COUNT, (0.0,) * FRAME_COUNT, 1, np.empty(FRAME_COUNT)
         )

@@ -6,7 +6,7 @@ from collections.abc import Callable
 from random import Random
 from typing import Any
 
-from orbitmesh.emulation.clock import NodeClock, Timer, TimerQueue
+from orbitmesh.emulation.clock import NodeClock, Timer
 from orbitmesh.emulation.environment import EmulatedEnvironment
 from orbitmesh.emulation.faults import ActiveFaults, Fault, FaultRecord, create_fault_record
 from orbitmesh.emulation.node_report import NodeReport
@@ -17,6 +17,7 @@ from orbitmesh.protocol.environment import Node
 from orbitmesh.protocol.transactions import StoreCallback, Transaction
 from orbitmesh.runtime.deployment import Deployment, create_deployment
 from orbitmesh.runtime.disks import MemoryDisk
+from orbitmesh.runtime.event_loop import EventLoop, PassBorrower
 from orbitmesh.runtime.impairments import Impairments
 from orbitmesh.runtime.piece_check import PieceCheck
 from orbitmesh.runtime.plan_history import PlanHistory
@@ -26,8 +27,6 @@ from orbitmesh.scenario.settings import Scenario
 from orbitmesh.store.sqlite import SqliteStore
 
 MAX_TIMELINE_LENGTH = 10_000
-MAX_PAUSED_EVENT_COUNT = 8192
-"""A paused node loses further payloads, as a full socket buffer does."""
 
 
 class Simulation:
@@ -42,18 +41,23 @@ class Simulation:
         impairments: Impairments | None = None,
         deployment: Deployment | None = None,
         check_pieces: bool = True,
+        take_loans: bool = True,
     ) -> None:
         """deployment replaces the one that the other arguments give, for tests with their own nodes.
 
-        check_pieces changes no result. Without it, bands take a third less CPU (journal/piece-check.md).
+        Neither check_pieces nor take_loans changes a result, and tests compare both values.
         """
         self._deployment = deployment or create_deployment(scenario, checkpoint, placement, seed)
         self.context = self._deployment.context
         self.initial_plan = self._deployment.initial_plan
-        self.now = scenario.emulation.start_time_s
+        self._random = Random(seed)
+        self._store_id = self.context.nodes.stores[0]
+        self._loop = EventLoop(self._store_id, scenario.emulation.start_time_s, self._random)
         self.impairments = impairments
-        """May be replaced at any time; clock skew is drawn only at construction."""
-        self.timers = TimerQueue()
+        self.timers = self._loop.timers
+        self.borrowers = self._loop.borrowers
+        self.deliver_frame = self._loop.deliver_frame
+        self.deliver_terrestrial = self._loop.deliver_terrestrial
         self.timeline: deque[tuple[float, str]] = deque(maxlen=MAX_TIMELINE_LENGTH)
         """(time, description) of each fault, recovery and committed plan."""
         self.piece_checks: dict[int, PieceCheck] = {}
@@ -61,17 +65,14 @@ class Simulation:
         self.store = SqliteStore(":memory:")
         self.store.execute(self._deployment.create_bootstrap_transactions())
 
-        self._has_piece_checks = check_pieces and self.context.group_model is not None
-        self._random = Random(seed)
+        self._check_pieces, self._take_loans = check_pieces, take_loans
         self._faults = ActiveFaults(self.context.nodes.dead_satellites)
         self._fault_count = 0
         self._plans = PlanHistory(self._deployment)
         self._status_builder = StatusBuilder(self._deployment, self._faults, self._plans)
         self._exit_callbacks: list[Callable[[int], None]] = []
         self._clock = NodeClock(self.timers, self.now)
-        self._store_id = self.context.nodes.stores[0]
         self._store_clock = NodeClock(self.timers, self.now)
-        self._paused_events: dict[NodeClock, list[Timer]] = {}
 
         node_ids = range(self._store_id)
         max_skew_s = impairments.max_clock_skew_s if impairments else 0.0
@@ -79,7 +80,7 @@ class Simulation:
         self._incarnations = [0 for _ in node_ids]
         self._shared_files: dict[str, bytes] = {}
         self.disks = [MemoryDisk(self._shared_files) for _ in node_ids]
-        self._environments: list[EmulatedEnvironment | None] = [None for _ in node_ids]
+        self._environments = self._loop.environments
         self._read_plans()
         for satellite in self.context.nodes.satellites:
             self._deployment.preload_satellite(satellite, self.disks[satellite])
@@ -87,20 +88,25 @@ class Simulation:
             if self._faults.get_node_state(node) == "running":
                 self._start_node(node)
 
+    @property
+    def now(self) -> float:
+        return self._loop.now
+
+    @property
+    def impairments(self) -> Impairments | None:
+        """May be replaced at any time. Clock skew is drawn only at construction."""
+        return self._loop.impairments
+
+    @impairments.setter
+    def impairments(self, impairments: Impairments | None) -> None:
+        self._loop.impairments = impairments
+
     def call_at(self, time: float, callback: Callable[..., None], *arguments: Any) -> Timer:
         """Call back outside any node. Use call_node to enter one."""
         return self._clock.add_timer(max(time, self.now), callback, arguments)
 
     def run_until(self, time: float) -> None:
-        while timer := self.timers.pop_due_timer(time):
-            clock = timer.clock
-            if clock.is_running:
-                self.now = timer.time
-                clock.advance_time(timer.time)
-                timer.callback(*timer.arguments)
-            elif clock in self._paused_events:
-                self._paused_events[clock].append(timer)
-        self.now = max(self.now, time)
+        self._loop.run_until(time)
 
     def get_node(self, node: int) -> Node | None:
         environment = self._environments[node]
@@ -110,7 +116,7 @@ class Simulation:
         """Run function inside node: at once, when its pause ends, or never if it is killed."""
         if environment := self._environments[node]:
             if environment.is_running:
-                environment.advance_time(self.now)
+                self._loop.enter_node(environment)
                 function(*arguments)
             else:
                 environment.add_timer(self.now, function, arguments)
@@ -141,36 +147,15 @@ class Simulation:
     def get_plans(self) -> list[dict[str, Any]]:
         return self._plans.describe_plans()
 
-    def deliver_frame(self, source: int, destination: int, time: float, payload: bytes) -> None:
-        if receiver := self._environments[destination]:
-            self._schedule_arrival(receiver, receiver.receive_frame, source, time, payload)
-
-    def deliver_terrestrial(self, source: int, destination: int, time: float, payload: bytes) -> None:
-        if receiver := self._environments[destination]:
-            self._schedule_arrival(receiver, receiver.receive_terrestrial, source, time, payload)
-
     def execute_transactions(
         self, source: int, transactions: list[Transaction], callback: StoreCallback
     ) -> None:
         arguments = (source, self._incarnations[source], transactions, callback)
-        if len(self._paused_events.get(self._store_clock, ())) < MAX_PAUSED_EVENT_COUNT:
+        if not self._loop.is_backlog_full(self._store_clock):
             self._store_clock.add_timer(self.now, self._serve_transactions, arguments)
 
     def get_wall_time(self, clock: NodeClock) -> float:
         return clock.now
-
-    def _schedule_arrival(
-        self, receiver: NodeClock, handler: Callable[..., None], source: int, time: float, payload: bytes
-    ) -> None:
-        if len(self._paused_events.get(receiver, ())) >= MAX_PAUSED_EVENT_COUNT:
-            return
-        copies = (
-            self.impairments.impair_payload(time, payload, self._random)
-            if self.impairments
-            else [(time, payload)]
-        )
-        for arrival_time, data in copies:
-            receiver.add_timer(arrival_time, handler, (source, data))
 
     def _serve_transactions(
         self, source: int, incarnation: int, transactions: list[Transaction], callback: StoreCallback
@@ -195,7 +180,7 @@ class Simulation:
             return NodeStatus(state)
         report = NodeReport()
         if environment := self._environments[node]:
-            environment.advance_time(self.now)
+            self._loop.enter_node(environment)
             report = environment.get_report()
         return NodeStatus(state, None, self._incarnations[node], report)
 
@@ -213,16 +198,16 @@ class Simulation:
                 self._kill_node(node)
             else:
                 environment = self._environments[node] or self._start_node(node)
-                environment.advance_time(self.now)
+                self._loop.enter_node(environment)
                 self._set_clock_state(environment, state)
                 environment.set_link_faults(self._faults.get_link_faults(node))
 
     def _set_clock_state(self, clock: NodeClock, state: str) -> None:
         clock.is_running = state == "running"
         if state == "paused":
-            self._paused_events.setdefault(clock, [])
+            self._loop.paused_events.setdefault(clock, [])
             return
-        overdue_timers = self._paused_events.pop(clock, [])
+        overdue_timers = self._loop.paused_events.pop(clock, [])
         if clock.is_running:
             for timer in overdue_timers:
                 timer.time = self.now
@@ -245,20 +230,23 @@ class Simulation:
         return environment
 
     def _create_node(self, environment: EmulatedEnvironment) -> Node:
-        if not self._has_piece_checks or environment.node_id not in self.context.nodes.satellites:
+        node_id = environment.node_id
+        if self.context.group_model is None or node_id not in self.context.nodes.satellites:
             return self._deployment.create_node(environment)
-        check = PieceCheck(environment, self.context, self.piece_checks)
+        check = PieceCheck(environment, self.context, self.piece_checks) if self._check_pieces else None
         node = self._deployment.create_node(environment)
         assert isinstance(node, BandSatellite)
-        check.attach_node(node)
-        self.piece_checks[environment.node_id] = check
+        if check is not None:
+            check.attach_node(node)
+            self.piece_checks[node_id] = check
+        self.borrowers[node_id] = PassBorrower(self._loop, environment, node, check, self._take_loans)
         return node
 
     def _kill_node(self, node: int) -> None:
         if environment := self._environments[node]:
             self._status_builder.record_counters(node, self._get_node_status(node))
             self._set_clock_state(environment, "killed")
-            self._environments[node] = None
+            self._environments[node] = self.borrowers[node] = None
             self._incarnations[node] += 1
             for callback in self._exit_callbacks:
                 callback(node)

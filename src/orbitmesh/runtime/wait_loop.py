@@ -9,16 +9,15 @@ from typing import Any, Final
 
 import numpy as np
 
-from orbitmesh.emulation.burst_timing import time_burst
-from orbitmesh.emulation.transmitter import is_link_known, view_counts, view_transmitter
+from orbitmesh.emulation.transmitter import view_counts
 from orbitmesh.jit import compile_cached
 from orbitmesh.model.arithmetic import compile_inline
-from orbitmesh.placement.bands.step_timing import FRAME_COUNT
 from orbitmesh.pointers import call_function, copy_memory, view_memory
 from orbitmesh.protocol.step_loan import CONTINUE, LOAN_HEADER_DTYPE, OUTBOX_SIZE, REJECT
 from orbitmesh.routing.relay import find_next_deadline
 from orbitmesh.runtime.datagram_format import FRAME_KIND, HEADER_DTYPE, MAX_DATAGRAM_BYTES
 from orbitmesh.runtime.lateness import record_lateness
+from orbitmesh.runtime.loan_bursts import reserve_next_burst
 from orbitmesh.runtime.loop_relay import handle_frame, send_acknowledgements
 from orbitmesh.runtime.loop_state import (
     DATAGRAM_HEADER_BYTES,
@@ -35,7 +34,6 @@ from orbitmesh.runtime.system_calls import (
     read_monotonic_clock,
     set_wake_time,
 )
-from orbitmesh.scenario.costs import FRAME_HEADER_BYTES
 
 TIMER_DUE: Final = 0
 """Or the lent pass must be returned. A positive result is the size of a datagram in the buffer."""
@@ -66,39 +64,17 @@ def _read_inbox(loop: Any) -> int:
 def _send_outbox(address: int) -> bool:
     """Send the loan's new shares. Return False at one that would lose a frame or outlast its link's state."""
     loop = view_loop(address)
-    loan, counts = view_memory(loop.loan, 1, LOAN_HEADER_DTYPE)[0], view_counts(loop.link_counts)
-    share_bytes = loan.burst_bytes - 8 * FRAME_COUNT
-    offsets = view_memory(loop.buffer + DATAGRAM_HEADER_BYTES + share_bytes, FRAME_COUNT, np.float64)
+    loan, target = view_memory(loop.loan, 1, LOAN_HEADER_DTYPE)[0], loop.buffer + DATAGRAM_HEADER_BYTES
     while loan.sent_count < loan.written_count:
         index = loan.sent_count % OUTBOX_SIZE
         port_index = find_port(loop, loop.loan_neighbors[loan.outbox_sides[index]])
         if port_index < 0:
             return False
         port = list_ports(loop)[port_index]
-        link = view_transmitter(port.transmitter)
-        share = loan.outbox + index * (loan.burst_bytes + 8 * FRAME_COUNT)
-        frames = view_memory(share + share_bytes, (2, FRAME_COUNT), np.float64)
-        times, _ = time_burst(
-            (link.idle_time, link.reserved_start_time, link.reserved_end_time),
-            loop.time,
-            link.seconds_per_byte,
-            FRAME_HEADER_BYTES + loan.metadata_bytes,
-            frames[0],
-            frames[1],
-            loan.copy_count,
-            offsets,
-        )
-        end_time, frame_count = offsets[-1], 0
-        for frame in range(FRAME_COUNT):
-            offsets[frame], frame_count = end_time - offsets[frame], frame_count + (frames[1, frame] >= 0)
-        if frame_count > counts.lossless_count or not is_link_known(link, end_time, end_time):
+        arrival_time = reserve_next_burst(loan, loop.link_counts, port.transmitter, loop.time, 0.0, target)
+        if arrival_time == np.inf:
             return False
-        link.idle_time, link.reserved_start_time, link.reserved_end_time = times
-        counts.lossless_count -= frame_count
-        counts.frame_count += frame_count * loan.copy_count
-        copy_memory(loop.buffer + DATAGRAM_HEADER_BYTES, share, share_bytes)
-        send_buffer(loop, port, loan.burst_bytes, max(end_time + link.delay_s, loop.time))
-        loan.sent_count += 1
+        send_buffer(loop, port, loan.burst_bytes, arrival_time)
     return True
 
 

@@ -74,6 +74,8 @@ class StreamRows:
         """The rows per layer that count against the KV memory. The others are never written."""
         self.run_count = 0
         self.expiry_time = 0.0
+        self._addresses = (-1, b"")
+        """The number of layers, which only grows, and get_layer_addresses for them."""
 
     def record_tokens(self, position: int, token_ids: Sequence[int]) -> bool:
         """Return False, and record nothing, if an id differs from the one that its position has."""
@@ -86,10 +88,12 @@ class StreamRows:
 
     def get_layer_addresses(self, layer_count: int) -> bytes:
         """Return an int64 for each layer: the address of its rows, or 0."""
-        addresses = [
-            self.layers[layer].address if layer in self.layers else 0 for layer in range(layer_count)
-        ]
-        return array("q", addresses).tobytes()
+        if self._addresses[0] != len(self.layers):
+            addresses = [
+                self.layers[layer].address if layer in self.layers else 0 for layer in range(layer_count)
+            ]
+            self._addresses = (len(self.layers), array("q", addresses).tobytes())
+        return self._addresses[1]
 
     def count_known_tokens(self, limit: int) -> int:
         """Return the number of leading positions, up to limit, whose token ids are known."""

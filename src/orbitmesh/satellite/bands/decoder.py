@@ -21,16 +21,15 @@ from orbitmesh.protocol.band_messages import (
 from orbitmesh.protocol.context import NodeContext
 from orbitmesh.protocol.environment import Environment
 from orbitmesh.routing.network import Network
-from orbitmesh.satellite.bands.group_pass import GroupPass, ShareExchange
+from orbitmesh.satellite.bands.group_pass import GroupPass
 from orbitmesh.satellite.bands.group_repair import GroupRepair
 from orbitmesh.satellite.bands.held_runs import HeldRun, HeldRuns
-from orbitmesh.satellite.bands.pass_lender import PassLender
-from orbitmesh.satellite.bands.pass_loan import PassLoan
-from orbitmesh.satellite.bands.pass_memory import PassMemory, StepKernels
+from orbitmesh.satellite.bands.pass_memory import PassMemory, StepKernels, get_share_key
 from orbitmesh.satellite.bands.pass_output import DecodeRun, PassOutput
 from orbitmesh.satellite.bands.pass_queue import PassQueue
 from orbitmesh.satellite.bands.pass_runner import PassRunner
 from orbitmesh.satellite.bands.routes import get_precedence
+from orbitmesh.satellite.bands.share_exchange import ShareExchange
 from orbitmesh.satellite.inventory import Inventory
 
 MAX_MISSING_ROW_COUNT: Final = 4
@@ -55,18 +54,23 @@ class Decoder:
         self._inventory = inventory
         self._held = held
         self._kernels = kernels
-        self._exchange = ShareExchange(environment, network, self._kernels)
+        self._exchange = ShareExchange(environment, network)
         self._output = PassOutput(environment, context, network, held)
         self._head_step: int = self._output.head_step
         self._runs: dict[int, DecodeRun] = {}
-        token_time_s, hop_time_s = self._model.get_typical_token_time(), self._model.get_hop_time()
+        token_time_s = self._model.get_typical_token_time()
         self._queue = PassQueue(environment, network, self._output, token_time_s, self._advance_passes)
         self._repair = GroupRepair(self._node_id, network, self._queue, self._output, self._accept_handoff)
-        self._runner = PassRunner(
-            environment, inventory, self._queue, self._output, self._repair, hop_time_s, self._start_next_pass
+        self.runner = PassRunner(
+            environment,
+            network,
+            inventory,
+            self._queue,
+            self._output,
+            self._repair,
+            kernels.timeout_s,
+            self._start_next_pass,
         )
-        loan = PassLoan(self._node_id, context, kernels, self._exchange, self._runner.share_timeout_s)
-        self.lender = PassLender(network, inventory, self._queue, self._runner, loan, self._head_step)
         held.close_handlers.append(self._close_run)
         network.subscribe(GroupHandoff, self._handle_handoff)
         network.subscribe(RouteUpdate, self._handle_update)
@@ -82,15 +86,17 @@ class Decoder:
         return len(self._queue.ready) + len(self._queue.entering)
 
     def get_status(self) -> dict[str, int]:
-        return {"sharded_pass_total": self._runner.pass_total, "repair_total": self._repair.repair_total}
+        return {"sharded_pass_total": self.runner.pass_total, "repair_total": self._repair.repair_total}
 
     def handle_burst(self, burst: bytes) -> None:
-        run_id = self._exchange.receive_burst(burst)
-        run = None if run_id is None else self._runs.get(run_id)
-        if run is not None and run.current is not None:
-            run.current.relay_shares()
-            if self._queue.ready and run is self._queue.ready[0] and run.current.has_all_shares():
-                self._runner.advance_passes(is_last_share=True)
+        if len(burst) != self._kernels.burst_bytes:
+            self._network.count_malformed_message()
+            return
+        run, now = self._runs.get(get_share_key(burst)[0]), self._environment.now
+        if run is None or run.current is None:
+            self._exchange.keep_early_share((burst, now))
+        elif run.current.receive_share(burst, now):
+            self._advance_passes()
 
     def _handle_routed_share(self, _sender: int, message: RoutedShare) -> None:
         self.handle_burst(message.payload)
@@ -166,7 +172,7 @@ class Decoder:
     def _handle_link_change(self, neighbor: int, is_usable: bool) -> None:
         for run in [] if is_usable else self._queue.ready + self._queue.entering:
             if run.current and neighbor in run.current.list_adjacent_members():
-                if not self._repair.repair_group(run, may_defer=True) and run.current.is_step_started:
+                if not self._repair.repair_group(run, may_defer=True) and run.current.memory.is_step_started:
                     self._repair.request_shares(run)
                 self._advance_passes()
 
@@ -229,7 +235,7 @@ class Decoder:
             quarters, group.index(self._node_id), handoff.route.lane.delay_index, position
         )
         memory = PassMemory(
-            self._kernels, handoff.run_id, position, handoff.route.epoch, self._node_id, state
+            self._kernels, (handoff.run_id, position, handoff.route.epoch), self._node_id, state
         )
         memory.set_input_time(now if handoff.state else now + self._output.embedding_s)
         run.current = GroupPass(
@@ -255,4 +261,4 @@ class Decoder:
             self._accept_handoff(handoff)
 
     def _advance_passes(self) -> None:
-        self._runner.advance_passes()
+        self.runner.advance_passes()

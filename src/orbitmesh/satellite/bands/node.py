@@ -39,10 +39,10 @@ class BandSatellite:
         self.network.handle_link_change(neighbor, is_up)
 
     def lend_pass(self) -> tuple[int, int, int] | None:
-        return self._decoder.lender.lend_pass()
+        return self._decoder.runner.lend_pass()
 
     def return_pass(self) -> None:
-        self._decoder.lender.return_pass()
+        self._decoder.runner.return_pass()
 
     def get_status(self) -> dict[str, Any]:
         return {

@@ -66,6 +66,7 @@ class PassQueue:
     def drop_pass(self, run: DecodeRun) -> None:
         if run.current is not None:
             self._output.publish_rows(run)
+            run.current.release_shares()
         run.current = None
         for runs in (self.ready, self.entering):
             if run in runs:

@@ -1,6 +1,6 @@
 """One member's step of a decode pass, as compiled functions without I/O.
 
-A pass's memory is a bytearray of equal slots. A slot is a share, which is also what a burst carries,
+A pass's memory has equal slots. A slot is a share, which is also what a burst carries,
 followed by the time at which each of its frames is ready and the frames' full sizes:
 
     int64     the header, with the fields below
@@ -52,8 +52,8 @@ SHARE_MARKER: Final = 0xC1
 """MessagePack never uses this byte, so it tells a share from the link layer's frames."""
 NO_FRAME: Final = -1.0
 
-# The first slots are the portions. The state's slot has the header of the pass, the gates in place of the
-# preview once the router has run, and the arrival times of its pieces.
+# The first slots are the portions. The state's slot has the header of the pass, the whole preview and the
+# arrival times of its pieces.
 STATE_SLOT: Final = PORTION_COUNT
 LAYER_INPUT_SLOT: Final = PORTION_COUNT + 1
 RELAY_SLOT: Final = PORTION_COUNT + 2
@@ -62,11 +62,6 @@ SLOT_COUNT: Final = PORTION_COUNT + 3
 
 def count_share_words(hidden_size: int, expert_count: int, kv_size: int) -> int:
     return HEADER_WORD_COUNT + hidden_size + (expert_count + 1) // 2 + kv_size
-
-
-@compile_inline
-def _get_slots(memory: bytearray) -> FixedArray:
-    return np.frombuffer(memory, np.int64).reshape(SLOT_COUNT, -1)
 
 
 @compile_inline
@@ -137,14 +132,15 @@ def _find_range_end(step: Any, unit: int, is_one_portion: bool) -> int:
 
 
 @compile_kernel
-def join_step(parameters: Parameters, memory: bytearray, rows: FloatArray, kind: int, inbound: bytes) -> None:
-    """Add the member's portions and the shares in inbound, which must cover every unit once, to the state."""
-    model, slots = parameters[0], _get_slots(memory)
+def join_step(
+    parameters: Parameters, slots: FixedArray, rows: FloatArray, kind: int, shares: FixedArray
+) -> None:
+    """Add the member's portions and the shares, which must cover every unit once, to the state."""
+    model = parameters[0]
     state, input_times = slots[STATE_SLOT], _get_times(slots[STATE_SLOT])
     for portion in range(PORTION_COUNT):
-        _add_share(parameters, view_as_readonly(slots[portion]), state)
+        _add_share(parameters, slots[portion], state)
     input_times[:] = -np.inf
-    shares = np.frombuffer(inbound, np.int64).reshape(-1, len(state) - FRAME_COUNT + 1)
     for index in range(len(shares)):
         share = shares[index]
         _add_share(parameters, share, state)
@@ -155,9 +151,9 @@ def join_step(parameters: Parameters, memory: bytearray, rows: FloatArray, kind:
 
 
 @compile_kernel
-def relay_share(parameters: Parameters, memory: bytearray, inbound: bytes) -> None:
+def relay_share(parameters: Parameters, slots: FixedArray, share: FixedArray) -> None:
     """Write the sum of the hub's shared portion and one end's to RELAY_SLOT."""
-    model, slots, share = parameters[0], _get_slots(memory), np.frombuffer(inbound, np.int64)
+    model = parameters[0]
     slot, times = slots[RELAY_SLOT], _get_times(slots[RELAY_SLOT])
     for index in range(len(slot)):
         slot[index] = slots[SHARED, index]
@@ -213,15 +209,17 @@ def _compute_attention(
 
 @compile_inline
 def _compute_experts(
-    parameters: Parameters, weights: Block, offsets: FixedArray, step: Any, slots: FixedArray
+    parameters: Parameters,
+    weights: Block,
+    offsets: FixedArray,
+    step: Any,
+    slots: FixedArray,
+    gates: FloatArray,
 ) -> bool:
     """offsets starts with the router's. After a wrong preview, the step starts with its whole input."""
     model = parameters[0]
     state = view_as_readonly(_get_sum(model, slots[STATE_SLOT]).reshape(1, -1))
-    inputs, gates = (
-        np.empty((1, model.hidden_size + 1), np.float32),
-        np.empty((1, model.expert_count), np.float32),
-    )
+    inputs = np.empty((1, model.hidden_size + 1), np.float32)
     is_valid = run_router(parameters, weights[offsets[0] :], state, inputs, gates)
     preview, lowest_chosen, highest_other = _get_preview(model, slots[STATE_SLOT]), np.inf, -np.inf
     for expert in range(model.expert_count if is_valid else 0):
@@ -243,7 +241,6 @@ def _compute_experts(
                     )
         else:
             highest_other = max(highest_other, preview[expert])
-        preview[expert] = gates[0, expert]
     if not lowest_chosen > highest_other:
         input_times = _get_times(slots[STATE_SLOT])
         input_times[:] = input_times.max()
@@ -269,17 +266,18 @@ def run_step(
     offsets: FixedArray,
     previews: FloatArray,
     steps: Steps,
-    memory: bytearray,
+    slots: FixedArray,
     rows: FloatArray,
+    gates: FloatArray,
     step_number: int,
     kind: int,
     free_time: float,
 ) -> float:
     """Fill the portions' slots, and return when the board is free again, or NaN if a value is out of range.
 
-    rows are those of the step's layer. free_time is the end of the board's previous work.
+    rows and gates are those of the step's layer. free_time is the end of the board's previous work.
     """
-    model, slots, step = parameters[0], _get_slots(memory), steps[kind]
+    model, step = parameters[0], steps[kind]
     state, layer = slots[STATE_SLOT], (step_number - 1) // 2
     state[STEP], state[PIECE_LAYOUT] = step_number, int(step.fractions[PIECE_COUNT - 1] * FIXED_POINT_SCALE)
     for portion in range(PORTION_COUNT):
@@ -296,7 +294,7 @@ def run_step(
     if kind == ATTENTION:
         is_valid = _compute_attention(parameters, frequencies, block, previews[layer], step, slots, rows)
     elif kind == EXPERTS:
-        is_valid = _compute_experts(parameters, weights, offsets[block_index + 1 :], step, slots)
+        is_valid = _compute_experts(parameters, weights, offsets[block_index + 1 :], step, slots, gates)
     else:
         is_valid = _compute_head(parameters, block, step, slots)
     input_fractions = steps[ATTENTION if kind == EXPERTS else EXPERTS].fractions[:]
