@@ -4,11 +4,9 @@ import json
 import shutil
 from concurrent.futures import ThreadPoolExecutor
 
-import huggingface_hub
 import numpy as np
 import pytest
 import transformers
-from huggingface_hub.errors import LocalEntryNotFoundError
 from safetensors.numpy import load_file, save_file
 
 from orbitmesh.errors import UsageError
@@ -189,13 +187,8 @@ def test_digest_depends_on_the_configuration_but_not_the_directory(directory, ti
     assert load_checkpoint(directory).digest != tiny_model.digest
 
 
-def test_missing_directory_and_failed_download(monkeypatch, tmp_path):
-    def fail_download(hub_id, allow_patterns):
-        raise LocalEntryNotFoundError("no connection")
-
-    monkeypatch.setattr(huggingface_hub, "snapshot_download", fail_download)
+def test_missing_directory(tmp_path):
     assert_rejected(tmp_path / "absent", "is not a directory")
-    assert_rejected("owner/name", "download failed")
 
 
 def test_concurrent_loads_share_one_cached_stand_in(monkeypatch, tmp_path, stand_in):

@@ -4,6 +4,8 @@ import importlib
 import os
 import pkgutil
 import sys
+from importlib import metadata
+from typing import Annotated
 
 import typer
 
@@ -21,9 +23,25 @@ SINGLE_THREAD_VARIABLES = {
 """Native libraries read these on import. Parallelism comes from processes, and threads do not fork."""
 
 
+def print_version(is_requested: bool) -> None:
+    if is_requested:
+        typer.echo(f"orbitmesh {metadata.version('orbitmesh')}")
+        raise typer.Exit
+
+
+def accept_global_options(
+    _: Annotated[
+        bool,
+        typer.Option("--version", callback=print_version, is_eager=True, help="Show the version and exit."),
+    ] = False,
+) -> None:
+    """Declare the options that precede a subcommand."""
+
+
 def create_app() -> typer.Typer:
     app = typer.Typer(
         help="Serve a mixture-of-experts language model across an emulated low-orbit constellation.",
+        callback=accept_global_options,
         add_completion=False,
         pretty_exceptions_enable=False,
     )

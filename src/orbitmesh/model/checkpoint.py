@@ -2,22 +2,20 @@
 
 import hashlib
 import json
-import re
 from dataclasses import dataclass
 from pathlib import Path
 
-import huggingface_hub
 import platformdirs
 import psutil
 from filelock import FileLock
-from huggingface_hub.errors import HFValidationError
 
 from orbitmesh.errors import UsageError
 from orbitmesh.model.arithmetic import Block
 from orbitmesh.model.blocks import BlockCatalog
 from orbitmesh.model.config import ModelConfig, read_model_config
-from orbitmesh.model.config_file import CONFIG_FILE_NAMES, ConfigFile, read_config_file, validate_config
+from orbitmesh.model.config_file import ConfigFile, read_config_file, validate_config
 from orbitmesh.model.files import read_json_object
+from orbitmesh.model.hub import fetch_checkpoint_files, fetch_config_files
 from orbitmesh.model.identity import ModelIdentity, compute_identity, get_settings
 from orbitmesh.model.packing import pack_blocks
 from orbitmesh.model.stand_in import STAND_IN_VERSION, create_stand_in
@@ -26,8 +24,6 @@ from orbitmesh.model.tokenizer import Tokenizer
 
 # Part of every model digest. Increment it when a change to the kernels or the block layout changes any bit.
 ARITHMETIC_VERSION = 2
-HUB_ID_PATTERN = re.compile(r"\w[\w.-]*/\w[\w.-]*")
-HUB_FILE_PATTERNS = ["*.json", "*.jinja", "model*.safetensors"]
 LARGE_MODEL_BYTES = 500_000_000
 """From this size, one host cannot run a thousand satellites or store a copy of each one's blocks."""
 LOADING_MEMORY_FACTOR = 2.2
@@ -60,9 +56,8 @@ def load_checkpoint(directory_or_hub_id: str | Path | None) -> Checkpoint:
         directory, name = _cache_stand_in(), "stand-in"
     else:
         # An unsupported or oversized model is rejected before its weights are downloaded.
-        config_file = read_config_file(_fetch_files(directory_or_hub_id, CONFIG_FILE_NAMES))
-        _check_memory(directory_or_hub_id, config_file)
-        directory = _fetch_files(directory_or_hub_id, HUB_FILE_PATTERNS)
+        _check_memory(directory_or_hub_id, read_config_file(fetch_config_files(directory_or_hub_id)))
+        directory = fetch_checkpoint_files(directory_or_hub_id)
         name = directory.name if Path(directory_or_hub_id).is_dir() else str(directory_or_hub_id)
     reader = TensorReader(directory)
     config = read_model_config(directory, name, reader.block_dtype)
@@ -81,7 +76,7 @@ def fetch_config_file(directory_or_hub_id: str | Path) -> ConfigFile:
     """Return the validated config.json without downloading any weights. That file's path is accepted too."""
     if (path := Path(directory_or_hub_id)).is_file():
         return validate_config(path, read_json_object(path))
-    return read_config_file(_fetch_files(directory_or_hub_id, CONFIG_FILE_NAMES))
+    return read_config_file(fetch_config_files(directory_or_hub_id))
 
 
 def _check_memory(directory_or_hub_id: str | Path, config_file: ConfigFile) -> None:
@@ -109,19 +104,3 @@ def _cache_stand_in() -> Path:
             create_stand_in(directory.with_suffix(".partial"))
             directory.with_suffix(".partial").rename(directory)
     return directory
-
-
-def _fetch_files(directory_or_hub_id: str | Path, patterns: list[str]) -> Path:
-    """Return the checkpoint's directory. For a Hugging Face id, download the files that match patterns."""
-    if Path(directory_or_hub_id).is_dir():
-        return Path(directory_or_hub_id).resolve()
-    hub_id = str(directory_or_hub_id)
-    advice = "give a checkpoint directory or a Hugging Face id such as owner/name"
-    if not HUB_ID_PATTERN.fullmatch(hub_id):
-        raise UsageError(f"--model {hub_id} is not a directory; {advice}")
-    try:
-        return Path(huggingface_hub.snapshot_download(hub_id, allow_patterns=patterns))
-    except (OSError, HFValidationError) as error:
-        raise UsageError(
-            f"--model {hub_id} is not a directory, and its download failed ({type(error).__name__}); {advice}"
-        ) from error

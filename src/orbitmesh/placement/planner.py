@@ -31,6 +31,12 @@ def create_plan(
     """Plan all lanes in epoch 1. activations is co-activation counts [layer, expert, expert]."""
     if placement not in PLACEMENTS:
         raise UsageError(f"--placement {placement!r} is unknown; use one of {', '.join(PLACEMENTS)}")
+    if not len(contact_plan.links):
+        shell = scenario.constellation
+        raise UsageError(
+            f"constellation.plane_count = {shell.plane_count} and satellites_per_plane = "
+            f"{shell.satellites_per_plane} give no link between satellites; add satellites"
+        )
     check_blocks_fit(scenario, costs)
     check_messages_fit(scenario, costs)
     if placement == "mesh" and (bands := choose_layout(scenario, contact_plan, costs).bands):

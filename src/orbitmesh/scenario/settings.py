@@ -1,6 +1,6 @@
 """The scenario schema: one frozen model per TOML section."""
 
-from typing import Annotated, Literal
+from typing import Annotated, Literal, Self
 
 from pydantic import (
     BaseModel,
@@ -10,7 +10,10 @@ from pydantic import (
     PositiveFloat,
     PositiveInt,
     field_validator,
+    model_validator,
 )
+
+MAX_SATELLITE_COUNT = 10_000
 
 Probability = Annotated[float, Field(ge=0, le=1)]
 
@@ -41,6 +44,15 @@ class ConstellationSettings(Section):
             f'{value!r:.80} is invalid; give a share from 0 to below 1, or names such as ["sat-00-03"]'
         )
 
+    @model_validator(mode="after")
+    def check_satellite_count(self) -> Self:
+        if self.satellite_count > MAX_SATELLITE_COUNT:
+            raise ValueError(
+                f"plane_count = {self.plane_count} and satellites_per_plane = {self.satellites_per_plane} "
+                f"give {self.satellite_count} satellites; use at most {MAX_SATELLITE_COUNT}"
+            )
+        return self
+
     @property
     def satellite_count(self) -> int:
         return self.plane_count * self.satellites_per_plane
@@ -54,7 +66,8 @@ class ConstellationSettings(Section):
 class LinkSettings(Section):
     rate_mbit_s: PositiveFloat
     max_cross_plane_latitude_deg: float = Field(ge=0, le=90)
-    snapshot_s: PositiveFloat
+    snapshot_s: float = Field(ge=0.01)
+    """Each snapshot can be an event at every satellite."""
     failure_probability: Probability
     detection_delay_ms: NonNegativeFloat
     frame_loss_probability: Probability
