@@ -23,6 +23,7 @@ class Choice(msgspec.Struct):
     delta: dict[str, str] = {}
     token_ids: list[int] = []
     finish_reason: str | None = None
+    stop_reason: str | None = None
 
 
 class Chunk(msgspec.Struct):
@@ -131,7 +132,7 @@ async def _read_events(
             return "error"
         stream.prompt_token_ids = stream.prompt_token_ids or chunk.prompt_token_ids
         for choice in chunk.choices:
-            connection.finish_reason = choice.finish_reason or connection.finish_reason
+            connection.finish_reason = choice.stop_reason or choice.finish_reason or connection.finish_reason
             text = choice.delta.get("content", choice.text)
             for token_id in choice.token_ids:
                 fields = (chunk.sequence_number, token_id, chunk.state_digest, chunk.epoch, text)

@@ -88,7 +88,8 @@ def test_delete_ends_an_open_stream_with_a_finish_reason(station, client, path):
     with client.stream("POST", path, json=create_body(path, stream=True)) as response:
         assert client.delete(f"{path}/{response.headers['x-stream-id']}").json()["deleted"] is True
         chunk, done = parse_events(response.read().decode())
-    assert (chunk["choices"][0]["finish_reason"], done) == ("cancelled", "[DONE]")
+    (choice,) = chunk["choices"]
+    assert (choice["finish_reason"], choice["stop_reason"], done) == ("length", "cancelled", "[DONE]")
 
 
 @pytest.mark.parametrize("method", ["GET", "DELETE"])

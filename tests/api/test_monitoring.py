@@ -29,7 +29,7 @@ def test_health_follows_the_station(station, client):
 def test_metrics_count_new_tokens_and_not_replays(client):
     completion = client.post(CHAT_PATH, json=create_body(max_tokens=5)).json()
     assert client.get(f"{CHAT_PATH}/{completion['id']}").status_code == 200
-    client.post(CHAT_PATH, json=create_body(n=2))
+    client.post(CHAT_PATH, json=create_body(best_of=2))
     values = get_totals(client)
     expected = {
         "vllm:generation_tokens_total": 5,
@@ -53,7 +53,7 @@ def test_every_series_exists_before_its_first_event(station, client):
 
     initial_series = get_series()
     client.post(CHAT_PATH, json=create_body())
-    client.post(CHAT_PATH, json=create_body(n=2))
+    client.post(CHAT_PATH, json=create_body(best_of=2))
     client.get("/unknown")
     assert get_totals(client)["orbitmesh:errors_total"] == 2
     assert get_series() == initial_series

@@ -37,14 +37,12 @@ UNSUPPORTED_PROMPT_FIELDS = {
     "documents": [{"title": "red", "text": "blue"}],
     "prompt_embeds": "AAAA",
     "reasoning_effort": "high",
-    "tools": [{"type": "function", "function": {"name": "get_time"}}],
     "truncate_prompt_tokens": 2,
 }
 UNSUPPORTED_GENERATION_FIELDS = {
     "kv_transfer_params": {"do_remote_decode": True},
     "logits_processors": ["module.Processor"],
     "logprob_token_ids": [5],
-    "logprobs": 0,
     "moderation": {"model": "any"},
     "repetition_detection": {"max_pattern_size": 3, "min_count": 2},
     "return_prompt_text": True,

@@ -56,10 +56,16 @@ def test_default_max_tokens_follows_openai(station, client):
 def test_bad_fields_are_named(station, client):
     image = [{"role": "user", "content": [{"type": "image_url", "image_url": {}}]}]
     for name, value, code in [
-        ("temperature", 0.7, "unsupported_value"),
-        ("n", 2, "unsupported_value"),
-        ("logprobs", True, "unsupported_value"),
-        ("response_format", {"type": "json_object"}, "unsupported_value"),
+        ("temperature", 2.5, "invalid_value"),
+        ("presence_penalty", -3, "invalid_value"),
+        ("repetition_penalty", 0, "invalid_value"),
+        ("logit_bias", {"32000": 1}, "invalid_value"),
+        ("logit_bias", {"red": 1}, "invalid_value"),
+        ("logit_bias", {"5": 101}, "invalid_value"),
+        ("n", 65, "invalid_value"),
+        ("echo", True, "unsupported_value"),
+        ("top_logprobs", 2, "invalid_value"),
+        ("response_format", {"type": "json_schema"}, "invalid_value"),
         ("max_tokens", 0, "invalid_value"),
         ("max_tokens", "3", "invalid_value"),
         ("stop", ["x"] * 17, "invalid_value"),

@@ -1,12 +1,25 @@
 """Request bodies and response parsing for tests of the HTTP API."""
 
 import json
+import re
 import socket
 
 import httpx
 
 CHAT_PATH = "/v1/chat/completions"
 MESSAGES = [{"role": "user", "content": "Hello"}]
+WEATHER_FUNCTION = {
+    "name": "get_weather",
+    "description": "Return the weather in a city.",
+    "parameters": {
+        "type": "object",
+        "properties": {"city": {"enum": ["Oslo", "Tromsø"]}},
+        "required": ["city"],
+        "additionalProperties": False,
+    },
+}
+TOOLS = [{"type": "function", "function": WEATHER_FUNCTION}]
+CALLS = [f'{{"name": "get_weather", "arguments": {{"city": "{city}"}}}}' for city in ("Oslo", "Tromsø")]
 BODY_BY_PATH = {CHAT_PATH: {"messages": MESSAGES}, "/v1/completions": {"prompt": "Hello"}}
 
 
@@ -25,6 +38,14 @@ def parse_events(text):
     assert all(event.startswith(("data: ", ":")) and "\n" not in event for event in events)
     payloads = [event.removeprefix("data: ") for event in events if event.startswith("data: ")]
     return [payload if payload == "[DONE]" else json.loads(payload) for payload in payloads]
+
+
+def parse_typed_events(text):
+    """Return the events of /v1/responses, and assert that each has an event line with its type."""
+    types = re.findall(r"^event: (.*)\n", text, re.MULTILINE)
+    events = parse_events(re.sub(r"^event: .*\n", "", text, flags=re.MULTILINE))
+    assert types == [event["type"] for event in events if event != "[DONE]"]
+    return events
 
 
 def assert_error(response, status, code, parameter=None):

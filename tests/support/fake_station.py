@@ -8,9 +8,11 @@ from dataclasses import dataclass, field
 from types import SimpleNamespace
 
 from orbitmesh.api.server import serve_api
+from orbitmesh.model.sampling_options import TokenLogprobs
 from orbitmesh.protocol.streams import StreamError, StreamRequest, Token, TraceEntry
 from orbitmesh.scenario.loading import load_scenario
 from orbitmesh.scenario.nodes import NodeDirectory
+from orbitmesh.station.streams.reply_text import ReplyDecoder
 
 REPLAY_PAGE_SIZE = 100
 NOT_FOUND = StreamError("stream_not_found", "No such stream.")
@@ -18,6 +20,14 @@ NOT_FOUND = StreamError("stream_not_found", "No such stream.")
 
 def get_token_text(sequence_number):
     return f"<b>é{sequence_number} "
+
+
+def create_logprobs(request, token_id):
+    """Token 100 + rank is the alternative of that rank."""
+    count = request.sampling.top_logprob_count
+    if count is None:
+        return None
+    return TokenLogprobs(-token_id / 8, tuple((100 + rank, -(100 + rank) / 8) for rank in range(count)))
 
 
 @contextlib.contextmanager
@@ -49,6 +59,8 @@ def serve_in_thread(serve):
 @dataclass
 class FakeStream:
     request: StreamRequest
+    reply: list[tuple[int, str, str | None]]
+    """Each token's id, text and finish reason."""
     saved_count: int = 0
     is_deleted: bool = False
     held_text: str = ""
@@ -64,6 +76,8 @@ class FakeStation:
     failure: StreamError | None = None
     """Ends the connection when token_limit is reached."""
     token_limit: int | None = None
+    reply_text: str | None = None
+    """New streams generate its tokens and EOS, instead of max_tokens tokens of get_token_text."""
     is_admitting: bool = True
     is_healthy: bool = True
     trace_length: int = 4
@@ -76,7 +90,10 @@ class FakeStation:
     def __post_init__(self):
         scenario = load_scenario("small")
         self.context = SimpleNamespace(
-            scenario=scenario, nodes=NodeDirectory(scenario), model=self.checkpoint.config
+            scenario=scenario,
+            nodes=NodeDirectory(scenario),
+            model=self.checkpoint.config,
+            model_identity=self.checkpoint.identity,
         )
         self.tokenizer = self.checkpoint.tokenizer
         self.streams = self
@@ -102,7 +119,7 @@ class FakeStation:
 
     def create_stream(self, request, listener):
         stream_id = f"s{len(self.saved_streams)}"
-        self.saved_streams[stream_id] = FakeStream(request)
+        self.saved_streams[stream_id] = FakeStream(request, self._create_reply(request))
         return self.resume_stream(stream_id, request.scope, -1, listener)
 
     def resume_stream(self, stream_id, scope, starting_after, listener):
@@ -116,6 +133,17 @@ class FakeStation:
             stream.is_deleted = True
         asyncio.get_running_loop().call_soon(callback, None if stream else NOT_FOUND)
 
+    def _create_reply(self, request):
+        if self.reply_text is None:
+            indices = range(request.max_tokens)
+            return [(100 + i, get_token_text(i), "length" if i == indices[-1] else None) for i in indices]
+        eos_token_ids = self.checkpoint.config.eos_token_ids
+        decoder, reply = ReplyDecoder(request, self.tokenizer, eos_token_ids), []
+        for token_id in [*self.tokenizer.encode_text(self.reply_text, False), min(eos_token_ids)]:
+            if not reply or reply[-1][2] is None:
+                reply.append((token_id, *decoder.add_token(token_id)))
+        return reply
+
     def _find_stream(self, stream_id, scope):
         stream = self.saved_streams.get(stream_id)
         return stream if stream and stream.request.scope == scope else None
@@ -128,7 +156,8 @@ class FakeStation:
         while not self.is_admitting:
             await asyncio.sleep(0.01)
         listener.handle_start(stream_id, stream.request)
-        token_count = stream.request.max_tokens
+        await asyncio.sleep(0)  # Ends here if the listener has disconnected.
+        request, token_count = stream.request, len(stream.reply)
         trace = tuple(
             TraceEntry(index // 2, "expert-3" if index % 2 else "attention", index % 16, 7)
             for index in range(self.trace_length)
@@ -148,16 +177,19 @@ class FakeStation:
                     return
                 await asyncio.sleep(0)
                 stream.saved_count = max(stream.saved_count, index + 1)
-            token = Token(index, 100 + index, 7, f"{index:04x}", trace)
-            listener.handle_token(
-                token, get_token_text(index), "length" if index == token_count - 1 else None
-            )
+            token_id, text, finish_reason = stream.reply[index]
+            prompt_logprobs = None
+            if index == 0 and request.sampling.returns_prompt_logprobs:
+                prompt_logprobs = tuple(create_logprobs(request, id) for id in request.prompt_token_ids[1:])
+            logprobs = create_logprobs(request, token_id)
+            token = Token(index, token_id, 7, f"{index:04x}", trace, 0, logprobs, prompt_logprobs)
+            listener.handle_token(token, text, finish_reason)
             if index < replay_end and (index + 1) % REPLAY_PAGE_SIZE == 0:
                 self.replayed_count = index + 1
                 drained = asyncio.Event()
                 listener.call_when_drained(drained.set)
                 await drained.wait()
-        listener.handle_finish("length", token_count, "", 0)
+        listener.handle_finish(stream.reply[-1][2], token_count, "", 0)
 
 
 @contextlib.contextmanager

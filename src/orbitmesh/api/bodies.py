@@ -61,6 +61,10 @@ def measure_containers(body: bytes) -> tuple[int, int]:
 
 def decode_fields(body: bytes) -> dict[str, Any]:
     """Return the fields of a JSON object. A null field counts as absent."""
+    return {name: value for name, value in decode_object(body).items() if value is not None}
+
+
+def decode_object(body: bytes) -> dict[str, Any]:
     depth, container_count = measure_containers(body)
     if depth > limits.MAX_NESTING_DEPTH or container_count > limits.MAX_CONTAINER_COUNT:
         message = (
@@ -69,10 +73,9 @@ def decode_fields(body: bytes) -> dict[str, Any]:
         )
         raise ApiError("invalid_json", message)
     try:
-        fields = msgspec.json.decode(body, type=dict[str, Any])
+        return msgspec.json.decode(body, type=dict[str, Any])
     except (msgspec.DecodeError, UnicodeDecodeError) as error:
         raise ApiError("invalid_json", f"The body is not a valid JSON object: {error}") from None
-    return {name: value for name, value in fields.items() if value is not None}
 
 
 def convert_fields(fields: dict[str, Any], schema: type[Schema]) -> Schema:

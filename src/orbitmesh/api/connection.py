@@ -9,7 +9,7 @@ from msgspec import Raw
 from msgspec.structs import replace
 
 from orbitmesh.api.errors import ApiError
-from orbitmesh.api.formatting import Delivery
+from orbitmesh.api.formatting import Delivery, Finish, needs_all_tokens
 from orbitmesh.api.metrics import StationMetrics, StreamMeter
 from orbitmesh.protocol.environment import Cancellable
 from orbitmesh.protocol.streams import FinishReason, StreamError, StreamListener, StreamRequest, Token
@@ -21,6 +21,7 @@ StreamOpener = Callable[[StreamListener], Cancellable]
 
 _TOKEN_BYTES = 300
 _TRACE_ENTRY_BYTES = 130
+_LOGPROB_BYTES = 120
 _ENCODED_TRACE_OVERHEAD_BYTES = 90
 
 
@@ -28,14 +29,22 @@ class Connection:
     """A StreamListener that buffers unformatted tokens, at most the request's max_tokens of them."""
 
     def __init__(
-        self, open_stream: StreamOpener, enter_node: EnterNode, metrics: StationMetrics, time_scale: float
+        self,
+        open_stream: StreamOpener,
+        enter_node: EnterNode,
+        metrics: StationMetrics,
+        time_scale: float,
+        open_from_start: StreamOpener | None = None,
     ) -> None:
+        """open_from_start replaces open_stream if the stream turns out to need all its tokens."""
         self.stream: tuple[str, StreamRequest] | None = None
         self.deliveries: deque[Delivery] = deque()
-        self.finish: tuple[FinishReason, int, str, int] | None = None
+        self.finish: Finish | None = None
         self.error: ApiError | None = None
         self.is_closed = False
         """Whether the station has stopped calling this listener."""
+        self.is_live = False
+        """Whether all further tokens are newly generated."""
         self.replayed_bytes = 0
         """An estimate of the peak memory of all replayed tokens, which no other connection shares."""
         self.encoded_traces: list[Raw] = []
@@ -43,6 +52,7 @@ class Connection:
         self.changed = asyncio.Event()
         self._read_next_page: Callable[[], None] | None = None
         self._held_bytes = 0
+        self._open_from_start = open_from_start
         self._enter_node = enter_node
         self._metrics = metrics
         self._time_scale = time_scale
@@ -67,6 +77,11 @@ class Connection:
         self.encoded_traces += encoded_traces
 
     def handle_start(self, stream_id: str, request: StreamRequest) -> None:
+        open_from_start, self._open_from_start = self._open_from_start, None
+        if open_from_start and needs_all_tokens(request):
+            self._subscription.cancel()
+            self._subscription = open_from_start(self)
+            return
         self.stream = stream_id, request
         self._metrics.queue_time.observe(self._get_time() - self._request_time)
         self.changed.set()
@@ -78,6 +93,9 @@ class Connection:
             self._meter.record_token(token.sequence_number, self._get_time())
         else:
             self._count_bytes(_TOKEN_BYTES + _TRACE_ENTRY_BYTES * len(token.trace or ()))
+            if token.logprobs:
+                entry_count = (1 + len(token.prompt_logprobs or ())) * (1 + len(token.logprobs.top_logprobs))
+                self._count_bytes(_LOGPROB_BYTES * entry_count)
 
     def call_when_drained(self, callback: Callable[[], None]) -> None:
         self._read_next_page = callback
@@ -87,6 +105,8 @@ class Connection:
         assert self.stream is not None
         stream_id, prompt_length = self.stream[0], len(self.stream[1].prompt_token_ids)
         self._meter = self._metrics.get_stream_meter(stream_id, prompt_length, self._request_time)
+        self.is_live = True
+        self.changed.set()
 
     def handle_finish(
         self, finish_reason: FinishReason, token_count: int, held_text: str, cached_count: int

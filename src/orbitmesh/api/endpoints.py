@@ -14,18 +14,26 @@ from prometheus_client import CONTENT_TYPE_PLAIN_0_0_4
 
 from orbitmesh.api import limits
 from orbitmesh.api.authentication import ANONYMOUS_CLIENT, authenticate_request
-from orbitmesh.api.bodies import get_max_body_size, read_body
-from orbitmesh.api.connection import EnterNode
+from orbitmesh.api.batches import BatchResponse
+from orbitmesh.api.bodies import decode_fields, get_max_body_size, read_body
+from orbitmesh.api.connection import EnterNode, StreamOpener
 from orbitmesh.api.errors import ApiError
 from orbitmesh.api.fair_sharing import FairPool, FairWorker, LoopScheduler
-from orbitmesh.api.formatting import get_id_prefix
+from orbitmesh.api.formatting import ID_PREFIXES, Endpoint, ServedModel, decode_options
+from orbitmesh.api.http_responses import BufferedResponse, CompletionResponse, ResponseContext, StreamReader
 from orbitmesh.api.metrics import StationMetrics
-from orbitmesh.api.parsing import RequestParser
-from orbitmesh.api.responses import BufferedResponse, CompletionResponse, ResponseContext
+from orbitmesh.api.parsing import Generation, Origin, RequestParser
+from orbitmesh.api.responses_request import InputItem, ResponsesRequest, append_items
 from orbitmesh.api.station_interface import StationInterface
 from orbitmesh.protocol.streams import StreamError
 
 Result = TypeVar("Result")
+
+_DELETED_OBJECT_TYPES: dict[Endpoint, str] = {
+    "chat": "chat.completion.deleted",
+    "completions": "text_completion.deleted",
+    "responses": "response.deleted",
+}
 
 
 class Endpoints:
@@ -40,11 +48,13 @@ class Endpoints:
         self._parser = RequestParser(station.tokenizer, context_limit, context.model.shape.vocabulary_size)
         self._next_metrics: asyncio.Task[bytes] | None = None
         self._next_metrics_time = 0.0
+        # A resume requires the same two digests, so the fingerprint never changes within a stream.
+        identity = context.model_identity
+        fingerprint = f"fp_{identity.weights_digest[:12]}{identity.tokenizer_digest[:4]}"
         self._context = ResponseContext(
             enter_node,
             self.metrics,
-            context.model.name,
-            context.nodes,
+            ServedModel(context.model.name, fingerprint, station.tokenizer, context.nodes),
             time_scale,
             scheduler,
             FairWorker(),
@@ -59,16 +69,19 @@ class Endpoints:
         }
 
     async def create_completion(self, request: Request) -> Response:
-        scope = authenticate_request(request)
-        stream_request, is_streaming = await self._parse_body(
-            request,
-            self._parser.parse_generation,
-            _is_chat(request),
-            scope,
-            request.headers.get("idempotency-key"),
-        )
-        open_stream = partial(self._station.streams.create_stream, stream_request)
-        return CompletionResponse(self._context, scope, open_stream, is_streaming)
+        origin, is_chat = _get_origin(request), _get_endpoint(request) == "chat"
+        generation = await self._parse_body(request, self._parser.parse_completion, is_chat, origin)
+        return self._start_generation(generation, origin.scope)
+
+    async def create_response(self, request: Request) -> Response:
+        origin, context = _get_origin(request), self._context
+        with context.buffers.reserve_amount(origin.scope, get_max_body_size(request)):
+            run_function = partial(context.worker.run_function, origin.scope)
+            parsed = await run_function(_parse_responses_body, await read_body(request))
+            previous_id = parsed.body.previous_response_id
+            messages = await self._read_conversation(previous_id, origin.scope) if previous_id else []
+            generation = await run_function(self._parser.parse_response, parsed, messages, origin)
+        return self._start_generation(generation, origin.scope)
 
     async def resume_completion(
         self, request: Request, stream: bool = False, starting_after: int = -1
@@ -79,10 +92,12 @@ class Endpoints:
                 f"starting_after={starting_after} is invalid; send a sequence_number, or -1 for all tokens."
             )
             raise ApiError("invalid_position", message, "starting_after")
-        open_stream = partial(
-            self._station.streams.resume_stream, _get_stream_id(request), scope, starting_after
-        )
-        return CompletionResponse(self._context, scope, open_stream, stream)
+        resume_stream = partial(self._station.streams.resume_stream, _get_stream_id(request), scope)
+        open_from_start = partial(resume_stream, -1)
+        if starting_after == -1 or _get_endpoint(request) == "responses":
+            return CompletionResponse(self._context, scope, open_from_start, stream, starting_after)
+        open_stream = partial(resume_stream, starting_after)
+        return CompletionResponse(self._context, scope, open_stream, stream, starting_after, open_from_start)
 
     async def delete_completion(self, request: Request) -> Response:
         scope = authenticate_request(request)
@@ -92,10 +107,20 @@ class Endpoints:
         )
         if error := await asyncio.shield(result):
             raise ApiError(error.code, error.message)
-        object_type = "chat.completion.deleted" if _is_chat(request) else "text_completion.deleted"
+        object_type = _DELETED_OBJECT_TYPES[_get_endpoint(request)]
         return JSONResponse(
             {"id": request.path_params["completion_id"], "object": object_type, "deleted": True}
         )
+
+    async def cancel_response(self, request: Request) -> Response:
+        await self.delete_completion(request)
+        return await self.resume_completion(request)
+
+    async def get_model(self, request: Request, model_id: str) -> Response:
+        authenticate_request(request)
+        if model_id != self._model["id"]:
+            raise ApiError("model_not_found", f"This station serves only {self._model['id']!r}.", "model")
+        return JSONResponse(self._model)
 
     async def list_models(self, request: Request) -> Response:
         authenticate_request(request)
@@ -122,6 +147,33 @@ class Endpoints:
         await self._context.scheduler.wait_for_turn(ANONYMOUS_CLIENT)
         return Response(text, media_type=CONTENT_TYPE_PLAIN_0_0_4)
 
+    def _start_generation(self, generation: Generation, scope: str) -> Response:
+        openers: list[StreamOpener] = [
+            partial(self._station.streams.create_stream, request) for request in generation.requests
+        ]
+        if len(openers) > 1:
+            return BatchResponse(self._context, scope, openers, generation.choices_per_prompt)
+        return CompletionResponse(self._context, scope, openers[0], generation.is_streaming)
+
+    async def _read_conversation(self, response_id: str, scope: str) -> list[Any]:
+        """Return the input and output of a finished response as chat messages."""
+        stream_id = _parse_stream_id(response_id, "responses")
+        open_stream = partial(self._station.streams.resume_stream, stream_id, scope, -1)
+        with StreamReader(self._context, scope, open_stream) as reader:
+            await reader.wait_for_status(is_streaming=False, waits_for_new_tokens=False)
+            connection = reader.connection
+            if connection.error:
+                raise ApiError(connection.error.code, str(connection.error), "previous_response_id")
+            assert connection.stream is not None
+            options = decode_options(connection.stream[1])
+            if not connection.finish or options.response_fields is None:
+                message = "previous_response_id names no finished response; resume or cancel it first."
+                raise ApiError("invalid_value", message, "previous_response_id")
+            output = (await reader.create_result())["output"]
+        return append_items(
+            msgspec.json.decode(options.conversation), msgspec.convert(output, list[InputItem])
+        )
+
     async def _render_next_metrics(self) -> bytes:
         await asyncio.sleep(self._next_metrics_time - time.monotonic())
         self._next_metrics = None
@@ -147,13 +199,25 @@ class Endpoints:
             )
 
 
-def _is_chat(request: Request) -> bool:
-    return request.url.path.startswith("/v1/chat/")
+def _parse_responses_body(data: bytes) -> ResponsesRequest:
+    return ResponsesRequest(decode_fields(data))
+
+
+def _get_origin(request: Request) -> Origin:
+    return Origin(authenticate_request(request), request.headers.get("idempotency-key"))
+
+
+def _get_endpoint(request: Request) -> Endpoint:
+    return next(endpoint for endpoint in ID_PREFIXES if request.url.path.startswith(f"/v1/{endpoint}"))
 
 
 def _get_stream_id(request: Request) -> str:
-    prefix = get_id_prefix(_is_chat(request))
-    match = re.fullmatch(prefix + r"([\w-]{1,128})", request.path_params["completion_id"], re.ASCII)
+    return _parse_stream_id(request.path_params["completion_id"], _get_endpoint(request))
+
+
+def _parse_stream_id(completion_id: str, endpoint: Endpoint) -> str:
+    prefix = ID_PREFIXES[endpoint]
+    match = re.fullmatch(prefix + r"([\w-]{1,128})", completion_id, re.ASCII)
     if not match:
         raise ApiError("stream_not_found", f"No stream has this id; ids at this URL start with {prefix!r}.")
     return match[1]

@@ -1,5 +1,6 @@
 """Error codes, their HTTP statuses and their OpenAI-shaped bodies."""
 
+import re
 from typing import Any
 
 from fastapi.responses import JSONResponse
@@ -18,6 +19,7 @@ STATUS_BY_CODE = {
     "grammar_failed": 400,
     "invalid_api_key": 401,
     "unknown_url": 404,
+    "model_not_found": 404,
     "stream_not_found": 404,
     "method_not_allowed": 405,
     "model_changed": 410,
@@ -50,6 +52,11 @@ class ApiError(Exception):
         self.code = code
         self.parameter = parameter
         self.status = STATUS_BY_CODE[code]
+
+    def rename_parameters(self, new_names: dict[str, str]) -> "ApiError":
+        """Return the error of a translated request in terms of the fields that the client sent."""
+        message = re.sub(r"\w+", lambda word: new_names.get(word[0], word[0]), str(self))
+        return ApiError(self.code, message, self.parameter and new_names.get(self.parameter, self.parameter))
 
     def create_body(self) -> dict[str, Any]:
         if self.status >= 500:

@@ -1,147 +1,108 @@
-"""The JSON of completions and the server-sent events of their chunks."""
+"""What the formatters of all endpoints share. A formatter's output depends only on the saved stream."""
 
 from collections.abc import Sequence
-from typing import Any
+from dataclasses import dataclass
+from typing import Any, Literal, Protocol
 
 import msgspec
 
+from orbitmesh.api.errors import ApiError
+from orbitmesh.model.tokenizer import Tokenizer
 from orbitmesh.protocol.streams import FinishReason, StreamRequest, Token
 from orbitmesh.scenario.nodes import NodeDirectory
 
 Delivery = tuple[Token, str, FinishReason | None]
 """A saved token, the text that it releases, and the finish reason if it is the last."""
 
+Finish = tuple[FinishReason, int, str, int]
+"""The arguments of StreamListener.handle_finish."""
+
+Endpoint = Literal["chat", "completions", "responses"]
+
+ID_PREFIXES: dict[Endpoint, str] = {"chat": "chatcmpl-", "completions": "cmpl-", "responses": "resp_"}
 KEEP_ALIVE_COMMENT = b": keep-alive\n\n"
+DONE_EVENT = b"data: [DONE]\n\n"
 
 
 class ResponseOptions(msgspec.Struct, frozen=True, kw_only=True):
     """Saved with the request, so that a resume at any station gives the same chunks."""
 
-    version: int = 1
+    version: int = 2
     is_chat: bool = True
     created: int = 0
     include_usage: bool = False
     include_continuous_usage: bool = False
     return_token_ids: bool = False
+    # Version 1 lacks the following fields.
+    call_format: str = ""
+    """A key of CALL_FORMATS, if the reply is parsed for function calls."""
+    echo_text: str | None = None
+    omits_reply: bool = False
+    """max_tokens was 0. The stream has one token, which carries the prompt's log probabilities."""
+    response_fields: dict[str, msgspec.Raw] | None = None
+    """The request's fields that a response object repeats. Set only by /v1/responses."""
+    conversation: msgspec.Raw = msgspec.Raw(b"[]")
+    """The input of /v1/responses as chat messages, for a later previous_response_id."""
 
 
-def get_id_prefix(is_chat: bool) -> str:
-    return "chatcmpl-" if is_chat else "cmpl-"
+def decode_options(request: StreamRequest) -> ResponseOptions:
+    return msgspec.json.decode(request.options, type=ResponseOptions)
+
+
+def needs_all_tokens(request: StreamRequest) -> bool:
+    """Return whether a token's events depend on earlier tokens, which a resume must then read too."""
+    options = decode_options(request)
+    has_offsets = not options.is_chat and request.sampling.top_logprob_count is not None
+    return has_offsets or bool(options.call_format) or options.response_fields is not None
 
 
 def encode_event(payload: dict[str, Any]) -> bytes:
     return b"data: %b\n\n" % msgspec.json.encode(payload)
 
 
-class CompletionFormatter:
-    """Formats the tokens of one stream."""
+@dataclass(frozen=True)
+class ServedModel:
+    name: str
+    fingerprint: str
+    tokenizer: Tokenizer
+    nodes: NodeDirectory
 
-    def __init__(self, stream_id: str, request: StreamRequest, model_name: str, nodes: NodeDirectory) -> None:
-        self._request = request
-        self._nodes = nodes
-        self._options = options = msgspec.json.decode(request.options, type=ResponseOptions)
-        self.completion_id = get_id_prefix(options.is_chat) + stream_id
-        self._header = {
-            "id": self.completion_id,
-            "object": "chat.completion.chunk" if options.is_chat else "text_completion",
-            "created": options.created,
-            "model": model_name,
+
+class Formatter(Protocol):
+    """Formats one connection. The encode methods omit the events up to the connection's starting_after."""
+
+    completion_id: str
+
+    @property
+    def has_reached_start(self) -> bool:
+        """Whether the event numbered starting_after is known to exist."""
+
+    def encode_first_events(self) -> bytes: ...
+
+    def encode_token_event(self, token: Token, text: str, finish_reason: FinishReason | None) -> bytes: ...
+
+    def encode_final_events(self, finish: Finish) -> bytes: ...
+
+    def encode_error_event(self, error: ApiError) -> bytes: ...
+
+    def create_result(
+        self, deliveries: Sequence[Delivery], first_traces: list[msgspec.Raw], finish: Finish
+    ) -> dict[str, Any]:
+        """Return the body of a response without streaming."""
+
+
+def format_trace(token: Token, nodes: NodeDirectory) -> list[dict[str, Any]]:
+    get_name = nodes.get_name
+    return [
+        {
+            "layer": entry.layer,
+            "block": entry.block,
+            "satellite": get_name(entry.satellite),
+            "epoch": entry.epoch,
         }
+        for entry in token.trace or ()
+    ]
 
-    def encode_token_event(self, token: Token, text: str, finish_reason: FinishReason | None) -> bytes:
-        choice = self._create_choice("delta", text, finish_reason)
-        chunk: dict[str, Any] = {
-            **self._header,
-            "choices": [choice],
-            "sequence_number": token.sequence_number,
-            "epoch": token.epoch,
-            "state_digest": token.state_digest,
-        }
-        if token.sequence_number == 0:
-            self._add_first_fields(chunk, choice, "delta")
-        if self._options.return_token_ids:
-            choice["token_ids"] = [token.token_id]
-        if self._request.return_trace:
-            chunk["trace"] = self._format_trace(token)
-        if self._options.include_usage and self._options.include_continuous_usage:
-            chunk["usage"] = self._create_usage(token.sequence_number + 1, token.cached_count)
-        return encode_event(chunk)
 
-    def encode_final_events(
-        self, finish_reason: FinishReason, token_count: int, held_text: str, cached_count: int
-    ) -> bytes:
-        events = b""
-        if finish_reason == "cancelled":  # The only reason that no token carries.
-            events += encode_event(
-                {**self._header, "choices": [self._create_choice("delta", held_text, finish_reason)]}
-            )
-        if self._options.include_usage:
-            events += encode_event(
-                {**self._header, "choices": [], "usage": self._create_usage(token_count, cached_count)}
-            )
-        return events + b"data: [DONE]\n\n"
-
-    def encode_traces(self, deliveries: Sequence[Delivery]) -> list[msgspec.Raw]:
-        return [msgspec.Raw(msgspec.json.encode(self._format_trace(token))) for token, _, _ in deliveries]
-
-    def encode_completion(
-        self,
-        deliveries: Sequence[Delivery],
-        first_traces: list[msgspec.Raw],
-        finish_reason: FinishReason,
-        token_count: int,
-        held_text: str,
-        cached_count: int,
-    ) -> bytes:
-        tokens = [token for token, _, _ in deliveries]
-        text = "".join(text for _, text, _ in deliveries) + held_text
-        choice = self._create_choice("message", text, finish_reason)
-        completion: dict[str, Any] = {
-            **self._header,
-            "object": "chat.completion" if self._options.is_chat else "text_completion",
-            "choices": [choice],
-            "usage": self._create_usage(token_count, cached_count),
-            "epochs": [token.epoch for token in tokens],
-            "state_digests": [token.state_digest for token in tokens],
-        }
-        self._add_first_fields(completion, choice, "message")
-        if self._options.return_token_ids:
-            choice["token_ids"] = [token.token_id for token in tokens]
-        if self._request.return_trace:
-            completion["traces"] = first_traces + self.encode_traces(deliveries[len(first_traces) :])
-        return msgspec.json.encode(completion)
-
-    def _create_choice(self, chat_key: str, text: str, finish_reason: FinishReason | None) -> dict[str, Any]:
-        if self._options.is_chat:
-            return {"index": 0, chat_key: {"content": text}, "logprobs": None, "finish_reason": finish_reason}
-        return {"index": 0, "text": text, "logprobs": None, "finish_reason": finish_reason}
-
-    def _add_first_fields(self, payload: dict[str, Any], choice: dict[str, Any], chat_key: str) -> None:
-        """Add the role and the prompt's token ids, at the locations that vLLM uses."""
-        if self._options.is_chat:
-            choice[chat_key]["role"] = "assistant"
-        if self._options.return_token_ids:
-            (payload if self._options.is_chat else choice)["prompt_token_ids"] = (
-                self._request.prompt_token_ids
-            )
-
-    def _create_usage(self, token_count: int, cached_count: int) -> dict[str, Any]:
-        prompt_length = len(self._request.prompt_token_ids)
-        return {
-            "prompt_tokens": prompt_length,
-            "completion_tokens": token_count,
-            "total_tokens": prompt_length + token_count,
-            "prompt_tokens_details": {"cached_tokens": cached_count},
-        }
-
-    def _format_trace(self, token: Token) -> list[dict[str, Any]]:
-        get_name = self._nodes.get_name
-        return [
-            {
-                "layer": entry.layer,
-                "block": entry.block,
-                "satellite": get_name(entry.satellite),
-                "epoch": entry.epoch,
-            }
-            for entry in token.trace or ()
-        ]
+def encode_traces(deliveries: Sequence[Delivery], nodes: NodeDirectory) -> list[msgspec.Raw]:
+    return [msgspec.Raw(msgspec.json.encode(format_trace(token, nodes))) for token, _, _ in deliveries]

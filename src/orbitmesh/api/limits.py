@@ -6,6 +6,13 @@ MAX_NESTING_DEPTH = 32
 MAX_CONTAINER_COUNT = 8192
 """JSON arrays and objects in one body. Creating many more triggers garbage collections that stall streams."""
 MAX_MESSAGE_COUNT = 1024
+MAX_SAVED_INPUT_BYTES = 256 * 1024
+"""The JSON that /v1/responses saves with a stream."""
+MAX_TOOL_COUNT = 128
+MAX_CHOICE_COUNT = 64
+"""Prompts times n."""
+MAX_RUNNING_CHOICE_COUNT = 8
+"""The choices of one request that are generated at once."""
 MAX_STOP_COUNT = 16
 MAX_STOP_LENGTH = 256
 MAX_IDEMPOTENCY_KEY_LENGTH = 255

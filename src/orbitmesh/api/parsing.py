@@ -2,19 +2,36 @@
 
 import hashlib
 import time
-from typing import Any
+from typing import Any, NamedTuple
 
 import msgspec
+from msgspec.structs import replace
 
 from orbitmesh.api import limits, schemas
 from orbitmesh.api.bodies import convert_fields, decode_fields
+from orbitmesh.api.constraints import choose_constraints
 from orbitmesh.api.errors import ApiError
 from orbitmesh.api.formatting import ResponseOptions
+from orbitmesh.api.responses_request import PARAMETER_BY_CHAT_PARAMETER, ResponsesRequest
+from orbitmesh.api.sampling_fields import create_sampling_options, offset_seed
 from orbitmesh.errors import UsageError
+from orbitmesh.model.sampling_options import MAX_PROMPT_LOGPROB_COUNT, SamplingOptions
 from orbitmesh.model.tokenizer import Tokenizer
 from orbitmesh.protocol.streams import StreamRequest
 
 DEFAULT_COMPLETION_TOKENS = 16
+
+
+class Origin(NamedTuple):
+    scope: str
+    idempotency_key: str | None
+
+
+class Generation(NamedTuple):
+    requests: list[StreamRequest]
+    """One per choice, ordered by prompt."""
+    choices_per_prompt: int
+    is_streaming: bool
 
 
 class RequestParser:
@@ -26,54 +43,111 @@ class RequestParser:
         self._context_limit = context_limit
         self._vocabulary_size = vocabulary_size
 
-    def parse_generation(
-        self, data: bytes, is_chat: bool, scope: str, idempotency_key: str | None
-    ) -> tuple[StreamRequest, bool]:
-        """Return the request, and whether the client asked for a streaming response."""
-        if idempotency_key is not None and not 0 < len(idempotency_key) <= limits.MAX_IDEMPOTENCY_KEY_LENGTH:
+    def parse_completion(self, data: bytes, is_chat: bool, origin: Origin) -> Generation:
+        fields = decode_fields(data)
+        options = ResponseOptions(is_chat=is_chat)
+        return self._parse_fields(fields, options, origin, _compute_digest([is_chat, fields]))
+
+    def parse_response(
+        self, request: ResponsesRequest, earlier_messages: list[Any], origin: Origin
+    ) -> Generation:
+        conversation = request.create_conversation(earlier_messages)
+        options = ResponseOptions(
+            response_fields=request.encode_repeated_fields(),
+            conversation=msgspec.Raw(msgspec.json.encode(conversation)),
+        )
+        if (byte_count := len(msgspec.json.encode(options))) > limits.MAX_SAVED_INPUT_BYTES:
+            message = (
+                f"input, instructions, tools and text have {byte_count} bytes, "
+                f"and the limit is {limits.MAX_SAVED_INPUT_BYTES}; shorten them."
+            )
+            raise ApiError("context_length_exceeded", message, "input")
+        digest = _compute_digest(["responses", request.fields])
+        try:
+            return self._parse_fields(request.create_chat_fields(conversation), options, origin, digest)
+        except ApiError as error:
+            raise error.rename_parameters(PARAMETER_BY_CHAT_PARAMETER) from None
+
+    def _parse_fields(
+        self, fields: dict[str, Any], options: ResponseOptions, origin: Origin, body_digest: str
+    ) -> Generation:
+        key = origin.idempotency_key
+        if key is not None and not 0 < len(key) <= limits.MAX_IDEMPOTENCY_KEY_LENGTH:
             message = f"Idempotency-Key must have 1 to {limits.MAX_IDEMPOTENCY_KEY_LENGTH} characters."
             raise ApiError("invalid_value", message, "Idempotency-Key")
-        fields = decode_fields(data)
-        schemas.reject_unsupported_values(fields, schemas.GENERATION_NEUTRAL_VALUES)
-        body: schemas.GenerationBody
-        if is_chat:
+        body: schemas.ChatBody | schemas.CompletionBody
+        if options.is_chat:
+            schemas.reject_unsupported_values(fields, schemas.CHAT_NEUTRAL_VALUES)
             body = convert_fields(fields, schemas.ChatBody)
-            token_ids = self._encode_messages(body.messages, body)
+            prompts: list[Any] = [self._encode_messages(body, fields)]
         else:
+            schemas.reject_unsupported_values(fields, schemas.COMPLETION_NEUTRAL_VALUES)
             body = convert_fields(fields, schemas.CompletionBody)
-            token_ids = self._encode_prompt(body)
-        self._check_token_ids(token_ids, "messages" if is_chat else "prompt")
-        options = ResponseOptions(
-            is_chat=is_chat,
+            is_batch = isinstance(body.prompt, list) and body.prompt and not isinstance(body.prompt[0], int)
+            prompts = list(body.prompt) if is_batch else [body.prompt]
+        _check_choice_count(body, len(prompts))
+        sampling = create_sampling_options(body, self._vocabulary_size)
+        grammar, call_format = choose_constraints(body, self._tokenizer, self._vocabulary_size)
+        returns_prompt_logprobs = body.echo and sampling.top_logprob_count is not None
+        sampling = replace(sampling, grammar=grammar, returns_prompt_logprobs=returns_prompt_logprobs)
+        options = replace(
+            options,
             created=int(time.time()),
             include_usage=bool(body.stream_options.include_usage),
             include_continuous_usage=bool(body.stream_options.continuous_usage_stats),
             return_token_ids=body.return_token_ids,
+            call_format=call_format,
+            omits_reply=body.max_tokens == 0 and not body.max_completion_tokens,
         )
-        request = StreamRequest(
+        requests: list[StreamRequest] = []
+        for prompt in prompts:
+            request = self._create_request(prompt, body, sampling, options)
+            for choice_index in range(body.n):
+                requests.append(
+                    replace(
+                        request,
+                        scope=origin.scope,
+                        # A header cannot hold a newline, so no client's key equals a derived one.
+                        idempotency_key=f"{key}\n{len(requests)}" if key and requests else key,
+                        body_digest=body_digest,
+                        sampling=replace(sampling, seed=offset_seed(sampling.seed, choice_index)),
+                    )
+                )
+        return Generation(requests, body.n, body.stream)
+
+    def _create_request(
+        self, prompt: Any, body: schemas.GenerationBody, sampling: SamplingOptions, options: ResponseOptions
+    ) -> StreamRequest:
+        is_chat = options.is_chat
+        token_ids = self._encode_text(prompt, body) if isinstance(prompt, str) else prompt
+        self._check_token_ids(token_ids, "messages" if is_chat else "prompt")
+        max_tokens = self._resolve_max_tokens(body, len(token_ids), options)
+        if body.echo:
+            _check_prompt_logprob_count(sampling, len(token_ids))
+            text = prompt if isinstance(prompt, str) else self._tokenizer.decode_tokens(token_ids)
+            options = replace(options, echo_text=text)
+        skips_special_tokens = (
+            not body.ignore_eos if body.skip_special_tokens is None else body.skip_special_tokens
+        )
+        return StreamRequest(
             prompt_token_ids=tuple(token_ids),
-            max_tokens=self._resolve_max_tokens(body, len(token_ids), is_chat),
+            max_tokens=max_tokens,
             ignore_eos=body.ignore_eos,
             stop=tuple(filter(None, [body.stop] if isinstance(body.stop, str) else body.stop)),
             return_trace=body.return_trace,
-            scope=scope,
             options=msgspec.json.encode(options),
-            idempotency_key=idempotency_key,
-            body_digest=hashlib.sha256(msgspec.json.encode([is_chat, fields], order="sorted")).hexdigest(),
-            skip_special_tokens=(
-                not body.ignore_eos if body.skip_special_tokens is None else body.skip_special_tokens
-            ),
+            # A call's marker can be a special token, and the parser reads the text.
+            skip_special_tokens=skips_special_tokens and not options.call_format,
             continues_prompt=not is_chat or body.continue_final_message,
             cache_salt=body.cache_salt and hashlib.sha256(body.cache_salt.encode()).hexdigest(),
         )
-        return request, body.stream
 
     def tokenize_body(self, data: bytes) -> dict[str, Any]:
         fields = decode_fields(data)
         schemas.reject_unsupported_values(fields, schemas.PROMPT_NEUTRAL_VALUES)
         body = convert_fields(fields, schemas.TokenizeBody)
         if body.messages is not None and body.prompt is None:
-            token_ids = self._encode_messages(body.messages, body)
+            token_ids = self._encode_messages(body, fields)
         elif body.prompt is not None and body.messages is None:
             token_ids = self._encode_text(body.prompt, body)
         else:
@@ -89,13 +163,16 @@ class RequestParser:
         return {"prompt": self._tokenizer.decode_tokens(body.tokens, body.skip_special_tokens)}
 
     def _encode_messages(
-        self, messages: list[schemas.ChatMessage], options: schemas.PromptOptions
+        self, options: schemas.ChatBody | schemas.TokenizeBody, fields: dict[str, Any]
     ) -> list[int]:
         if options.continue_final_message and options.add_generation_prompt:
             message = "continue_final_message and add_generation_prompt are both true; set at most one."
             raise ApiError("invalid_value", message, "continue_final_message")
-        turns = [message.create_template_input() for message in messages]
-        texts = [value for turn in turns for key, value in turn.items() if key != "role"]
+        turns = [message.create_template_input() for message in options.messages or ()]
+        # The template gets the tools as the client wrote them.
+        tools = fields.get("tools", []) if options.tool_choice != "none" else []
+        values = [value for turn in turns for key, value in turn.items() if key != "role"] + tools
+        texts = [value if isinstance(value, str) else msgspec.json.encode(value).decode() for value in values]
         self._check_length(sum(map(len, texts)), "messages")
         # Each one is encoded by a separate call, and gives at least one token.
         if sum(map(self._tokenizer.count_control_tokens, texts)) > self._context_limit:
@@ -104,6 +181,7 @@ class RequestParser:
         try:
             return self._tokenizer.encode_chat(
                 turns,
+                tools=tools,
                 add_generation_prompt=(
                     options.add_generation_prompt is not False and not options.continue_final_message
                 ),
@@ -120,12 +198,6 @@ class RequestParser:
         except UsageError as error:
             raise ApiError("invalid_value", str(error), "prompt") from None
 
-    def _encode_prompt(self, body: schemas.CompletionBody) -> list[Any]:
-        prompt: str | list[Any] = body.prompt
-        if isinstance(prompt, list) and len(prompt) == 1 and not isinstance(prompt[0], int):
-            prompt = prompt[0]
-        return self._encode_text(prompt, body) if isinstance(prompt, str) else prompt
-
     def _check_length(self, length: int, parameter: str) -> None:
         max_length = self._context_limit * limits.MAX_CHARACTERS_PER_TOKEN
         if length > max_length:
@@ -135,23 +207,30 @@ class RequestParser:
             )
             raise ApiError("context_length_exceeded", message, parameter)
 
-    def _check_token_ids(self, token_ids: list[Any], parameter: str) -> None:
+    def _check_token_ids(self, token_ids: Any, parameter: str) -> None:
+        if not (isinstance(token_ids, list) and all(isinstance(token_id, int) for token_id in token_ids)):
+            message = f"{parameter} mixes token ids with prompts; send one prompt, or a list of prompts."
+            raise ApiError("invalid_value", message, parameter)
         self._check_length(len(token_ids), parameter)
         vocabulary_size = self._vocabulary_size
         for token_id in token_ids:
-            if not isinstance(token_id, int):
-                message = f"A batch in {parameter} is not supported; send one request per prompt."
-                raise ApiError("unsupported_value", message, parameter)
             if not 0 <= token_id < vocabulary_size:
                 message = f"{parameter} contains the token id {token_id}; use 0 to {vocabulary_size - 1}."
                 raise ApiError("invalid_value", message, parameter)
 
-    def _resolve_max_tokens(self, body: schemas.GenerationBody, prompt_length: int, is_chat: bool) -> int:
+    def _resolve_max_tokens(
+        self, body: schemas.GenerationBody, prompt_length: int, options: ResponseOptions
+    ) -> int:
+        is_chat = options.is_chat
         parameter = "messages" if is_chat else "prompt"
         if prompt_length == 0:
             raise ApiError("invalid_value", f"{parameter} has no tokens; send at least one.", parameter)
+        if options.omits_reply and not body.echo:
+            raise ApiError(
+                "invalid_value", "max_tokens is 0, which requires echo; send 1 or more.", "max_tokens"
+            )
         remaining_count = self._context_limit - prompt_length
-        requested_count = body.max_completion_tokens or body.max_tokens
+        requested_count = body.max_completion_tokens or body.max_tokens or int(options.omits_reply)
         if (requested_count or 1) > remaining_count:
             message = (
                 f"The context limit is {self._context_limit} tokens, but the prompt has {prompt_length} and "
@@ -161,3 +240,28 @@ class RequestParser:
         return requested_count or (
             remaining_count if is_chat else min(remaining_count, DEFAULT_COMPLETION_TOKENS)
         )
+
+
+def _compute_digest(value: Any) -> str:
+    return hashlib.sha256(msgspec.json.encode(value, order="sorted")).hexdigest()
+
+
+def _check_choice_count(body: schemas.GenerationBody, prompt_count: int) -> None:
+    choice_count, parameter = prompt_count * body.n, "n" if body.n > 1 else "prompt"
+    if choice_count > limits.MAX_CHOICE_COUNT:
+        message = f"{parameter} asks for {choice_count} choices; send at most {limits.MAX_CHOICE_COUNT}."
+        raise ApiError("invalid_value", message, parameter)
+    if choice_count > 1 and body.stream:
+        message = f"{parameter} asks for {choice_count} choices, but a stream has one; omit stream."
+        raise ApiError("unsupported_value", message, parameter)
+
+
+def _check_prompt_logprob_count(sampling: SamplingOptions, prompt_length: int) -> None:
+    if sampling.top_logprob_count is None:
+        return
+    if (count := prompt_length * (sampling.top_logprob_count + 1)) > MAX_PROMPT_LOGPROB_COUNT:
+        message = (
+            f"echo and logprobs ask for {count} log probabilities of the prompt, "
+            f"and the limit is {MAX_PROMPT_LOGPROB_COUNT}; lower logprobs."
+        )
+        raise ApiError("invalid_value", message, "logprobs")

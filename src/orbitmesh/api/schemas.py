@@ -7,10 +7,14 @@ import msgspec
 from msgspec import Meta
 
 from orbitmesh.api import limits
+from orbitmesh.api.bodies import decode_object
 from orbitmesh.api.errors import ApiError
+from orbitmesh.model.sampling_options import MAX_LOGIT_BIAS_COUNT, MAX_TOP_LOGPROB_COUNT
 
 PositiveInteger = Annotated[int, Meta(ge=1)]
 Probability = Annotated[float, Meta(ge=0, le=1)]
+TopLogprobCount = Annotated[int, Meta(ge=0, le=MAX_TOP_LOGPROB_COUNT)]
+FunctionName = Annotated[str, Meta(pattern=r"^[A-Za-z0-9_.:/-]{1,128}\Z")]
 StopString = Annotated[str, Meta(max_length=limits.MAX_STOP_LENGTH)]
 
 NeutralValues = dict[str, tuple[Any, ...]]
@@ -23,8 +27,6 @@ PROMPT_NEUTRAL_VALUES: NeutralValues = {
     "functions": ([],),
     "prompt_embeds": (),
     "reasoning_effort": ("none",),
-    "response_format": ({"type": "text"},),
-    "tools": ([],),
     "truncate_prompt_tokens": (),
 }
 GENERATION_NEUTRAL_VALUES: NeutralValues = PROMPT_NEUTRAL_VALUES | {
@@ -33,8 +35,6 @@ GENERATION_NEUTRAL_VALUES: NeutralValues = PROMPT_NEUTRAL_VALUES | {
     "bad_words": ([],),
     "best_of": (1,),
     "ec_transfer_params": ({},),
-    "echo": (False,),
-    "frequency_penalty": (0,),
     "function_call": ("none", "auto"),
     "guided_choice": (),
     "guided_grammar": (),
@@ -42,18 +42,13 @@ GENERATION_NEUTRAL_VALUES: NeutralValues = PROMPT_NEUTRAL_VALUES | {
     "guided_regex": (),
     "include_stop_str_in_output": (False,),
     "kv_transfer_params": ({},),
-    "logit_bias": ({},),
     "logits_processors": ([],),
     "logprob_token_ids": ([],),
-    "logprobs": (False,),
     "min_tokens": (0,),
     "modalities": (["text"],),
     "moderation": (),
-    "n": (1,),
-    "presence_penalty": (0,),
     "prompt_logprobs": (),
     "repetition_detection": (),
-    "repetition_penalty": (1,),
     "return_prompt_text": (False,),
     "return_weight_versions": (False,),
     "stop_token_ids": ([],),
@@ -61,15 +56,18 @@ GENERATION_NEUTRAL_VALUES: NeutralValues = PROMPT_NEUTRAL_VALUES | {
     "structural_tag": (),
     "structured_outputs": (),
     "suffix": ("",),
-    "temperature": (0,),
     "thinking_token_budget": (),
-    "tool_choice": ("none", "auto"),
-    "top_logprobs": (0,),
     "use_beam_search": (False,),
     "verbosity": ("medium",),
     "vllm_xargs": ({},),
     "watermarking": (False,),
     "web_search_options": (),
+}
+CHAT_NEUTRAL_VALUES: NeutralValues = GENERATION_NEUTRAL_VALUES | {"echo": (False,)}
+COMPLETION_NEUTRAL_VALUES: NeutralValues = GENERATION_NEUTRAL_VALUES | {
+    "tool_choice": ("none", "auto"),
+    "tools": ([],),
+    "top_logprobs": (0,),
 }
 
 
@@ -84,7 +82,7 @@ def reject_unsupported_values(fields: dict[str, Any], neutral_values_by_name: Ne
 
 
 def _is_same_value(first: Any, second: Any) -> bool:
-    """Unlike ==, distinguish 0 from false: logprobs=0 asks for the chosen token's log probability."""
+    """Unlike ==, distinguish 0 from false."""
     return bool(first == second) and isinstance(first, bool) == isinstance(second, bool)
 
 
@@ -98,6 +96,57 @@ class ContentPart(msgspec.Struct):
     text: str
 
 
+class Function(msgspec.Struct):
+    name: FunctionName
+    description: str | None = None
+    parameters: dict[str, Any] | None = None
+    strict: bool | None = None
+
+
+class Tool(msgspec.Struct):
+    type: Literal["function"]
+    function: Function
+
+
+class FunctionChoice(msgspec.Struct):
+    name: FunctionName
+
+
+class NamedToolChoice(msgspec.Struct):
+    type: Literal["function"]
+    function: FunctionChoice
+
+
+class FunctionCall(msgspec.Struct):
+    name: str
+    arguments: str
+
+
+class ToolCall(msgspec.Struct):
+    function: FunctionCall
+    id: str = ""
+    type: Literal["function"] = "function"
+
+    def create_template_input(self) -> dict[str, Any]:
+        """Templates expect an object. Other arguments, such as those of a truncated call, stay a string."""
+        text = self.function.arguments or "{}"
+        try:
+            arguments: dict[str, Any] | str = decode_object(text.encode())
+        except ApiError:
+            arguments = text
+        function = {"name": self.function.name, "arguments": arguments}
+        return {"id": self.id, "type": self.type, "function": function}
+
+
+class JsonSchemaFormat(msgspec.Struct):
+    schema: dict[str, Any] | None = None
+
+
+class ResponseFormat(msgspec.Struct):
+    type: Literal["text", "json_object", "json_schema"]
+    json_schema: JsonSchemaFormat | None = None
+
+
 class ChatMessage(msgspec.Struct):
     role: Literal["system", "developer", "user", "assistant", "tool"]
     content: str | list[ContentPart] | None = None
@@ -105,13 +154,13 @@ class ChatMessage(msgspec.Struct):
     tool_call_id: str | None = None
     reasoning: str | None = None
     reasoning_content: str | None = None
+    tool_calls: list[ToolCall] | None = None
     # Not implemented, so only their empty values are valid.
-    tool_calls: Annotated[list[Any], Meta(max_length=0)] | None = None
     refusal: Literal[""] | None = None
     function_call: None = None
     audio: None = None
 
-    def create_template_input(self) -> dict[str, str]:
+    def create_template_input(self) -> dict[str, Any]:
         content = self.content or ""
         fields = {
             "role": "system" if self.role == "developer" else self.role,
@@ -119,11 +168,14 @@ class ChatMessage(msgspec.Struct):
             "name": self.name,
             "tool_call_id": self.tool_call_id,
             "reasoning_content": self.reasoning_content or self.reasoning,
+            "tool_calls": [call.create_template_input() for call in self.tool_calls or ()] or None,
         }
         return {key: value for key, value in fields.items() if value is not None}
 
 
 Messages = Annotated[list[ChatMessage], Meta(min_length=1, max_length=limits.MAX_MESSAGE_COUNT)]
+Tools = Annotated[list[Tool], Meta(max_length=limits.MAX_TOOL_COUNT)]
+ToolChoice = Literal["none", "auto", "required"] | NamedToolChoice
 
 
 class PromptOptions(msgspec.Struct, kw_only=True):
@@ -137,7 +189,9 @@ class PromptOptions(msgspec.Struct, kw_only=True):
 class GenerationBody(PromptOptions, kw_only=True):
     stream: bool = False
     stream_options: StreamOptions = msgspec.field(default_factory=StreamOptions)
-    max_tokens: PositiveInteger | None = None
+    n: PositiveInteger = 1
+    max_tokens: Annotated[int, Meta(ge=0)] | None = None
+    """0 requires echo."""
     max_completion_tokens: PositiveInteger | None = None
     stop: StopString | Annotated[list[StopString], Meta(max_length=limits.MAX_STOP_COUNT)] = ""
     ignore_eos: bool = False
@@ -146,25 +200,53 @@ class GenerationBody(PromptOptions, kw_only=True):
     return_token_ids: bool = False
     return_trace: bool = False
     cache_salt: str = ""
-    # Validated only: no value of these changes the result of greedy decoding.
     model: str = ""
-    seed: int = 0
+    response_format: ResponseFormat | None = None
+    temperature: float = 0.0
+    seed: int | None = None
     top_k: int = 0
     top_p: Probability = 1.0
     min_p: Probability = 0.0
+    presence_penalty: float = 0.0
+    frequency_penalty: float = 0.0
+    repetition_penalty: float | None = None
+    logit_bias: Annotated[dict[str, float], Meta(max_length=MAX_LOGIT_BIAS_COUNT)] = {}
+    echo: bool = False
+
+    def get_top_logprob_count(self) -> int | None:
+        raise NotImplementedError
 
 
 class ChatBody(GenerationBody, kw_only=True):
     messages: Messages
+    tools: Tools = []
+    tool_choice: ToolChoice = "auto"
+    parallel_tool_calls: bool = True
+    logprobs: bool = False
+    top_logprobs: TopLogprobCount = 0
+
+    def get_top_logprob_count(self) -> int | None:
+        if self.top_logprobs and not self.logprobs:
+            raise ApiError("invalid_value", "top_logprobs requires logprobs: true.", "top_logprobs")
+        return self.top_logprobs if self.logprobs else None
 
 
 class CompletionBody(GenerationBody, kw_only=True):
     prompt: str | list[int | str | list[int]]
+    logprobs: TopLogprobCount | bool = False
+
+    def get_top_logprob_count(self) -> int | None:
+        """true counts as 0, which gives only the chosen tokens' log probabilities."""
+        if isinstance(self.logprobs, bool):
+            return 0 if self.logprobs else None
+        return self.logprobs
 
 
 class TokenizeBody(PromptOptions, kw_only=True):
     prompt: str | None = None
     messages: Messages | None = None
+    tools: Tools = []
+    tool_choice: ToolChoice = "auto"
     return_token_strs: bool = False
 
 

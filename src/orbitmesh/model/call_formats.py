@@ -29,6 +29,8 @@ CALL_FORMATS = {
 
 
 def find_call_format_name(chat_template: str) -> str | None:
+    if "<function=" in chat_template:  # Qwen3-Coder has the Hermes markers, but XML between them.
+        return None
     return next(
         (name for name, value in CALL_FORMATS.items() if value.start_markers[0] in chat_template), None
     )

@@ -12,6 +12,7 @@ from tokenizers import AddedToken
 from orbitmesh.errors import UsageError
 from orbitmesh.model.files import report_file_errors
 from orbitmesh.model.token_text import IncrementalDecoder, TokenBytes
+from orbitmesh.model.tool_prompt import ToolPrompt
 
 OPTIONAL_FILE_NAMES = [
     "tokenizer_config.json",
@@ -42,6 +43,10 @@ class Tokenizer:
             for token_id, token in control_tokens.items()
             if token.normalized and self._backend.normalizer and token_id != self._tokenizer.unk_token_id
         }
+        template = self._tokenizer.chat_template or ""
+        if isinstance(template, dict):
+            template = template.get("tool_use") or template.get("default", "")
+        self.tool_prompt = ToolPrompt(template)
         self.base_vocabulary_size: int = self._tokenizer.vocab_size
         """Excludes the added tokens, of which an unused one may have no embedding."""
 
@@ -53,10 +58,11 @@ class Tokenizer:
 
     def encode_chat(
         self,
-        messages: Sequence[Mapping[str, str]],
+        messages: Sequence[Mapping[str, Any]],
         add_generation_prompt: bool = True,
         continue_final_message: bool = False,
         add_special_tokens: bool = False,
+        tools: Sequence[Any] = (),
     ) -> list[int]:
         """Only the template and an assistant's content can write control tokens. Other text stays text."""
         from transformers.utils.chat_template_utils import encode_marked_chat
@@ -64,14 +70,17 @@ class Tokenizer:
         if not self._tokenizer.chat_template:
             raise UsageError("the model has no chat template; use /v1/completions")
         marked_messages = [self._mark_control_tokens(message) for message in messages]
+        marked_tools = self._mark_value(list(tools))
+        template_messages, template_tools = self.tool_prompt.adapt_input(marked_messages, marked_tools)
         try:
             text = self._tokenizer.apply_chat_template(
-                marked_messages,
+                template_messages,
+                tools=template_tools,
                 tokenize=False,
                 add_generation_prompt=add_generation_prompt,
                 continue_final_message=continue_final_message,
             )
-            if marked_messages == list(messages):
+            if marked_messages == list(messages) and marked_tools == list(tools):
                 return self.encode_text(text, add_special_tokens)
             _check_unicode(text)
             token_ids = encode_marked_chat(self._tokenizer, text)
@@ -110,12 +119,20 @@ class Tokenizer:
         token_id: int | None = self._backend.token_to_id(spelling)
         return token_id if token_id in self.special_ids else None
 
-    def _mark_control_tokens(self, message: Mapping[str, str]) -> dict[str, str]:
+    def _mark_control_tokens(self, message: Mapping[str, Any]) -> dict[str, Any]:
         """sanitize_control_tokens would also mark an assistant's content, which must re-encode unchanged."""
         return {
-            key: value if (message["role"], key) == ("assistant", "content") else self._mark_text(value)
+            key: value if (message["role"], key) == ("assistant", "content") else self._mark_value(value)
             for key, value in message.items()
         }
+
+    def _mark_value(self, value: Any) -> Any:
+        """Unlike mark_control_tokens, this also marks keys, which users choose in schemas and arguments."""
+        if isinstance(value, dict):
+            return {self._mark_text(key): self._mark_value(item) for key, item in value.items()}
+        if isinstance(value, list):
+            return [self._mark_value(item) for item in value]
+        return self._mark_text(value) if isinstance(value, str) else value
 
     def _mark_text(self, text: str) -> str:
         from transformers.utils.chat_template_utils import mark_control_tokens

@@ -1,0 +1,75 @@
+"""Chooses the grammar and the call format for a request's tools and response_format."""
+
+from collections.abc import Callable
+from typing import Any
+
+from orbitmesh.api import schemas
+from orbitmesh.api.errors import ApiError
+from orbitmesh.model.call_formats import CALL_FORMATS
+from orbitmesh.model.grammar import GrammarError, check_grammar, create_call_grammar, create_json_grammar
+from orbitmesh.model.tokenizer import Tokenizer
+
+_NO_PARAMETERS = {"type": "object", "additionalProperties": False}
+
+
+def choose_constraints(
+    body: schemas.GenerationBody, tokenizer: Tokenizer, vocabulary_size: int
+) -> tuple[str, str]:
+    """Return the grammar and the name of the call format. Either can be empty."""
+
+    def compile_grammar(parameter: str, create_grammar: Callable[[], str]) -> str:
+        try:
+            check_grammar(tokenizer, vocabulary_size, grammar := create_grammar())
+        except GrammarError as error:
+            raise ApiError("invalid_value", f"In {parameter}, {error}.", parameter) from None
+        return grammar
+
+    reply_schema, grammar = _get_reply_schema(body.response_format), ""
+    if reply_schema is not None:
+        grammar = compile_grammar("response_format", lambda: create_json_grammar(reply_schema))
+    if not isinstance(body, schemas.ChatBody) or not (functions := _select_functions(body)):
+        return grammar, ""
+    format_name = tokenizer.tool_prompt.format_name
+    allows_text = body.tool_choice == "auto"
+    allows_many_calls = body.parallel_tool_calls and isinstance(body.tool_choice, str)
+    has_strict_function = any(is_strict for _, is_strict in functions.values())
+    if grammar or has_strict_function or not (allows_text and allows_many_calls):
+        grammar = compile_grammar(
+            "tools",
+            lambda: create_call_grammar(
+                tokenizer, CALL_FORMATS[format_name], functions, allows_many_calls, allows_text, reply_schema
+            ),
+        )
+    return grammar, format_name
+
+
+def _get_reply_schema(response_format: schemas.ResponseFormat | None) -> dict[str, Any] | None:
+    if response_format is None or response_format.type == "text":
+        return None
+    if response_format.type == "json_object":
+        return {"type": "object"}
+    if response_format.json_schema is None or response_format.json_schema.schema is None:
+        message = "response_format has the type json_schema but no schema; add one, or use json_object."
+        raise ApiError("invalid_value", message, "response_format")
+    return response_format.json_schema.schema
+
+
+def _select_functions(body: schemas.ChatBody) -> dict[str, tuple[dict[str, Any], bool]]:
+    """Return the functions that the reply may call, as create_call_grammar takes them."""
+    functions: dict[str, tuple[dict[str, Any], bool]] = {}
+    for function in (tool.function for tool in body.tools):
+        schema = {"type": "object"} | (function.parameters or _NO_PARAMETERS)
+        if function.name in functions:
+            raise ApiError("invalid_value", f"tools has two functions named {function.name!r}.", "tools")
+        if schema["type"] != "object":
+            message = f"The parameters of {function.name!r} in tools must have the type object."
+            raise ApiError("invalid_value", message, "tools")
+        functions[function.name] = schema, bool(function.strict)
+    if isinstance(body.tool_choice, schemas.NamedToolChoice):
+        name = body.tool_choice.function.name
+        if name not in functions:
+            raise ApiError("invalid_value", f"tool_choice names {name!r}; add it to tools.", "tool_choice")
+        return {name: functions[name]}
+    if body.tool_choice == "required" and not functions:
+        raise ApiError("invalid_value", "tool_choice is required, but tools is empty.", "tool_choice")
+    return {} if body.tool_choice == "none" else functions
