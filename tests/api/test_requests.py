@@ -80,7 +80,8 @@ def test_bad_fields_are_named(station, client):
         ([], "invalid_value"),
         ([-1], "invalid_value"),
         ([station.checkpoint.config.shape.vocabulary_size], "invalid_value"),
-        (["a", "b"], "unsupported_value"),
+        (["a", 5], "invalid_value"),
+        ([5, "a"], "invalid_value"),
     ]:
         assert_error(client.post("/v1/completions", json={"prompt": prompt}), 400, code, "prompt")
     assert not station.saved_streams
