@@ -98,6 +98,7 @@ def create_nested_schema(depth):
         ({"type": "array", "uniqueItems": True}, "uniqueItems"),
         ({"$ref": "other.json"}, "cannot be enforced"),
         ({"type": "integer", "minimum": 2, "maximum": 1}, "cannot be enforced"),
+        ({"patternProperties": {f"^a{index}_.*$": {} for index in range(1500)}}, "s to compile"),
         ({"type": "text"}, "cannot be enforced"),
     ],
 )

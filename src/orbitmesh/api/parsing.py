@@ -168,7 +168,12 @@ class RequestParser:
         if options.continue_final_message and options.add_generation_prompt:
             message = "continue_final_message and add_generation_prompt are both true; set at most one."
             raise ApiError("invalid_value", message, "continue_final_message")
-        turns = [message.create_template_input() for message in options.messages or ()]
+        messages = options.messages or []
+        calls = [call for message in messages for call in message.tool_calls or ()]
+        self._check_length(
+            sum(len(call.function.arguments) for call in calls), "messages"
+        )  # Before decoding.
+        turns = [message.create_template_input() for message in messages]
         # The template gets the tools as the client wrote them.
         tools = fields.get("tools", []) if options.tool_choice != "none" else []
         values = [value for turn in turns for key, value in turn.items() if key != "role"] + tools

@@ -5,15 +5,19 @@ any node can continue a constrained stream.
 """
 
 import json
+import re
+import subprocess
+import sys
 from collections.abc import Mapping, Sequence
 from functools import lru_cache
 from typing import Any
 
 import numpy as np
-from llguidance import LLMatcher, LLParserLimits, LLTokenizer, TokenizerWrapper
+from llguidance import LLMatcher, LLTokenizer, TokenizerWrapper
 from numpy.typing import NDArray
 
 from orbitmesh.errors import UsageError
+from orbitmesh.model import grammar_probe
 from orbitmesh.model.call_formats import CallFormat
 from orbitmesh.model.tokenizer import Tokenizer
 
@@ -21,8 +25,6 @@ MAX_GRAMMAR_BYTES = 32 * 1024
 MAX_SCHEMA_DEPTH = 24
 """Nested JSON objects and arrays in the text of one schema."""
 
-# The fuel limits count operations, so every node refuses the same grammars.
-_PARSER_LIMITS = LLParserLimits(max_grammar_size=50_000, max_lexer_states=50_000, verbose_errors=False)
 # Forcing would allow only the tokenizer's own split of a literal, which its normalizer can alter.
 _HEADER = '%llguidance {"no_forcing": true}\n'
 # Unbounded whitespace lets a model fill max_tokens with it.
@@ -76,8 +78,16 @@ def create_call_grammar(
     return _join_rules(rules)
 
 
+@lru_cache(maxsize=256)
 def check_grammar(tokenizer: Tokenizer, vocabulary_size: int, grammar: str) -> None:
-    """Raise GrammarError unless grammar compiles and allows a first token. Compiling releases the GIL."""
+    """Raise GrammarError unless grammar compiles quickly and allows a first token. Releases the GIL."""
+    probe = subprocess.run([sys.executable, "-P", grammar_probe.__file__], input=grammar.encode())
+    if probe.returncode < 0:
+        raise GrammarError(
+            f"the schemas take more than {grammar_probe.MAX_COMPILE_CPU_S} s to compile; "
+            "use fewer properties, patterns or formats"
+        )
+    probe.check_returncode()
     GrammarMatcher(tokenizer, vocabulary_size, grammar).compute_mask(())
 
 
@@ -88,7 +98,9 @@ class GrammarMatcher:
         """vocabulary_size is the model's. Ids that only pad it are never allowed."""
         self._vocabulary = load_vocabulary(tokenizer, vocabulary_size)
         self._eos_token_ids = tokenizer.eos_token_ids
-        self._initial_matcher = LLMatcher(self._vocabulary, grammar, log_level=0, limits=_PARSER_LIMITS)
+        self._initial_matcher = LLMatcher(
+            self._vocabulary, grammar, log_level=0, limits=grammar_probe.PARSER_LIMITS
+        )
         self._matcher = self._initial_matcher.deep_copy()
         self._token_ids: list[int] = []
         self._raise_error()
@@ -121,7 +133,11 @@ class GrammarMatcher:
 
     def _raise_error(self) -> None:
         if self._matcher.is_error():
-            reason = self._matcher.get_error().strip().partition("\n")[0]
+            # The lines with a bar quote the grammar, and the first one starts with a position in it.
+            lines = [
+                line for line in self._matcher.get_error().splitlines() if not re.match(r"\s*\d*\s*\|", line)
+            ]
+            reason = re.sub(r"^at \d+\(\d+\): ", "", " ".join(lines).replace("<non-verbose/>", "").strip())
             raise GrammarError(f"the schema cannot be enforced: {reason[:300]}")
 
 
