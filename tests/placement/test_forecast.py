@@ -34,7 +34,7 @@ def test_pipeline_forecast_is_board_time_plus_hops() -> None:
 
 
 def test_sharded_forecast_counts_exchanges_and_polar_stages() -> None:
-    inputs = create_inputs("strip")
+    inputs = create_inputs("strip", "service.layout=lanes")
     contact_plan, lane = inputs.contact_plan, inputs.create_plan()[0]
     forecaster = LaneForecaster(contact_plan, inputs.costs, has_overlap=False)
     token_times: dict[int, list[float]] = {}

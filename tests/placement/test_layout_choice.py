@@ -12,6 +12,7 @@ from orbitmesh.placement.plan import NO_QUARTER
 from orbitmesh.scenario.loading import list_bundled_scenarios
 from tests.support.planning import GRANITE_SHAPE, MIXTRAL_SHAPE, TINY_SHAPE, create_inputs
 
+ACROSS_PLANES = "service.ring_direction=across_planes"
 EXPECTED_CHOICES = {
     "granite": (0, "a sliding pair needs 2"),
     "lumara": (16, "a pair takes"),
@@ -19,7 +20,7 @@ EXPECTED_CHOICES = {
     "lumara-fast": (0, "memory bandwidth"),
     "lumara-small-memory": (0, "does not fit"),
     "small": (0, "a sliding pair needs 2"),
-    "strip": (0, "a sliding pair needs 2"),
+    "strip": (0, "lanes pair over shorter links"),
 }
 """By scenario, the number of bands and a part of the reason."""
 
@@ -31,7 +32,7 @@ def choose_bands(name, *overrides, shape=MIXTRAL_SHAPE):
 
 @pytest.mark.parametrize("name", list_bundled_scenarios())
 def test_choice_for_each_bundled_scenario(name):
-    bands, reason = choose_bands(name, shape=GRANITE_SHAPE if name == "granite" else MIXTRAL_SHAPE)
+    bands, reason, _ = choose_bands(name, shape=GRANITE_SHAPE if name == "granite" else MIXTRAL_SHAPE)
     band_count, expected_reason = EXPECTED_CHOICES[name]
     assert len(bands or ()) == band_count
     assert expected_reason in reason
@@ -49,7 +50,7 @@ def test_choice_for_each_bundled_scenario(name):
     ],
 )
 def test_lumara_gets_lanes_with_slow_links_or_a_key_of_lanes(override, expected_reason):
-    bands, reason = choose_bands("lumara", override)
+    bands, reason, _ = choose_bands("lumara", override)
     assert bands is None and expected_reason in reason
 
 
@@ -71,6 +72,29 @@ def test_bands_have_the_fewest_rings_that_fit(overrides, band_count, ring_count,
     inputs.check_plan(plan)
     assert (len(plan), len(plan[0].stages)) == (band_count, ring_count)
     assert (plan[0].stages[0].missing_quarters[0] == NO_QUARTER) == has_whole_experts
+
+
+@pytest.mark.parametrize(
+    ("overrides", "expected_direction"),
+    [
+        (["constellation.plane_count=12", "constellation.raan_spread_deg=60.0"], "across_planes"),
+        (["constellation.plane_count=12", "constellation.raan_spread_deg=360.0"], "along_planes"),
+    ],
+)
+def test_rings_follow_the_shorter_links(overrides, expected_direction):
+    shapes = choose_bands(
+        "lumara", "constellation.inclination_deg=53.0", *overrides, "constellation.phasing=1"
+    ).shapes
+    assert {shape.direction for shape in shapes} == {"across_planes", "along_planes"}
+    assert (shapes[0].direction, shapes[0].ring_count) == (expected_direction, 2)
+    assert shapes[0].p99_token_time_s == min(shape.p99_token_time_s for shape in shapes if shape.is_suitable)
+
+
+def test_one_band_along_the_planes_is_rejected_because_it_has_no_replica():
+    bands, reason, _ = choose_bands(
+        "strip", "constellation.plane_count=2", "constellation.raan_spread_deg=11.0"
+    )
+    assert bands is None and "loss of one plane" in reason
 
 
 @pytest.mark.parametrize(
@@ -97,7 +121,9 @@ def test_impossible_bands_name_the_cause(overrides, shape, message):
 def test_forecast_slides_past_a_failed_link_only_with_mirrors():
     token_times = {}
     for mirror_count in (0, 1):
-        inputs = create_inputs("strip", "service.layout=bands", f"service.mirror_count={mirror_count}")
+        inputs = create_inputs(
+            "strip", ACROSS_PLANES, "service.ring_count=2", f"service.mirror_count={mirror_count}"
+        )
         plan, contact_plan = inputs.create_plan(), inputs.contact_plan
         forecaster = BandForecaster(plan, inputs.scenario, contact_plan, inputs.costs)
         is_down = np.zeros((2, 1, len(contact_plan.links)), bool)

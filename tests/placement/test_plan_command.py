@@ -22,7 +22,7 @@ def run_command(model_directory: Path, *arguments: str) -> str:
 
 
 def test_text_lists_the_requested_lane(tiny_model_directory: Path) -> None:
-    output = run_command(tiny_model_directory, "--lane=1")
+    output = run_command(tiny_model_directory, "--lane=1", "--set=service.layout=lanes")
     for expected in ("Roofline:", "Lane 1:", "Experts of lane 1", "sat-01-", "Next polar drains"):
         assert expected in output
 
@@ -67,6 +67,8 @@ def test_bands_are_explained_with_their_rings_and_times(tiny_model_directory: Pa
         "bands, because the scenario sets service.ring_count = 3",
         "sat-00-03 to sat-03-03",
         "embedding, head",
+        "10 of 3 rings across planes",
+        "along_planes",
         f"p99 {failures['p99_token_time_s'] * 1e3:.0f} ms",
     ):
         assert expected in output

@@ -56,7 +56,7 @@ def test_repairs_are_valid_stable_and_undone_by_recovery(placement: str) -> None
 
 
 def test_second_failure_keeps_the_first_substitute() -> None:
-    inputs = create_inputs("strip")
+    inputs = create_inputs("strip", "service.layout=lanes")
     plan = inputs.create_plan()
     first, second = plan[0].stages[5].members[0], plan[0].stages[4].members[0]
     plan = replace_lane(plan, inputs.revise_lane(plan, 0, first))

@@ -18,6 +18,7 @@ from orbitmesh.bench.transport import ChatRequest
 from orbitmesh.bench.workload import LogNormal, Sampling, Turns, Workload
 from orbitmesh.emulation.faults import Fault
 from orbitmesh.model.checkpoint import Checkpoint
+from orbitmesh.orbit.topology import Topology
 from orbitmesh.runtime.impairments import Impairments
 from tests.support.mesh_cluster import MeshCluster
 
@@ -290,8 +291,9 @@ class BandFaultInjector(FaultInjector):
         return fault | {"links": [tuple(map(self._nodes.get_name, link)) for link in links]}
 
     def _list_ring(self, satellite: int) -> list[int]:
-        plane_size = self._cluster.context.scenario.constellation.satellites_per_plane
-        return list(self._nodes.satellites[satellite % plane_size :: plane_size])
+        topology = Topology(self._cluster.context.scenario, self._cluster.context.contact_plan)
+        chains = topology.get_chains(self._cluster.context.scenario.service.ring_direction).tolist()
+        return next(chain for chain in chains if satellite in chain)
 
 
 class BandFaultRun(FaultRun):
@@ -319,4 +321,5 @@ class BandFaultRun(FaultRun):
             "emulation.start_time_s": [random.randrange(6000)],
             "service.context_limit": [768],
         }
-        return "mesh", [f"{key}={random.choice(values)}" for key, values in choices.items()]
+        overrides = [f"{key}={random.choice(values)}" for key, values in choices.items()]
+        return "mesh", [*overrides, "service.ring_direction=across_planes"]

@@ -25,7 +25,11 @@ from orbitmesh.scenario.loading import load_scenario
 from tests.support.models import ForwardPass, create_chat_prompt
 
 BFLOAT16_NAN = 0x7FC0
-BAND_SETTINGS = ("service.layout=bands", "board.gflops=7.28", "board.memory_bandwidth_gb_s=12.8")
+BAND_SETTINGS = (
+    "service.ring_direction=across_planes",
+    "board.gflops=7.28",
+    "board.memory_bandwidth_gb_s=12.8",
+)
 
 
 def create_band_context(checkpoint: Checkpoint, *overrides: str) -> NodeContext:

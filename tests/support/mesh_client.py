@@ -64,7 +64,7 @@ class MeshConnection:
 
     def wait_for_tokens(self, count: int, timeout_s: float = 120) -> None:
         self._cluster.wait_until(lambda: len(self.tokens) >= count or self.error, timeout_s)
-        assert self.error is None
+        assert self.error is None, self.error
 
     def wait_for_end(self, timeout_s: float = 120) -> None:
         self._cluster.wait_until(lambda: self.end_time is not None, timeout_s)

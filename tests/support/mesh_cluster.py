@@ -20,13 +20,22 @@ from tests.support.stepped_simulation import SteppedSimulation
 RELIABLE_LINKS = ("links.failure_probability=0", "links.frame_loss_probability=0")
 MEMORY_BOUND_BOARD = ("board.gflops=500", "board.memory_bandwidth_gb_s=25")
 BANDS = (
-    "service.layout=bands",
+    "service.ring_direction=across_planes",
     "board.gflops=7.28",
     "constellation.plane_count=9",
     "constellation.raan_spread_deg=45",
 )
 SLICED_BANDS = (*BANDS, "board.weight_memory_mb=620")
 """With a model of 4 layers, each satellite then lacks a quarter of every expert."""
+STRIP_SHELL = (
+    "board.gflops=7.28",
+    "constellation.plane_count=4",
+    "constellation.satellites_per_plane=32",
+    "constellation.altitude_km=550.0",
+    "constellation.raan_spread_deg=21.818181818",
+    "constellation.phasing=1.575757576",
+)
+"""The orbits and boards of `strip`."""
 PAIR_PRICE = 1e12
 """A service.spare_price at which the backlog of one short prompt keeps all groups at two members."""
 IDLE_KEYS = (

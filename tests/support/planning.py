@@ -59,7 +59,8 @@ class PlannerInputs:
             assert all_steps == list(range(get_step_count(shape.layer_count)))
             assert len(lane.stage_indexes) == sum(len(stage.members) for stage in lane.stages)
             for stage in lane.stages:
-                assert len(set(map(self.get_plane, stage.members))) == len(stage.members) > 0
+                plane_count = len(set(map(self.get_plane, stage.members)))
+                assert plane_count == len(stage.members) > 0 or (lane.decode_mode, plane_count) == ("band", 1)
             assert [len(layer) for layer in lane.expert_hosts] == [shape.expert_count] * shape.layer_count
             for layer, expert in np.ndindex(shape.layer_count, shape.expert_count):
                 hosts = lane.expert_hosts[layer][expert]

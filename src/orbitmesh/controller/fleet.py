@@ -3,6 +3,7 @@
 import math
 from collections.abc import Iterable
 
+from orbitmesh.orbit.topology import Topology
 from orbitmesh.placement.plan import LanePlan
 from orbitmesh.protocol.context import NodeContext
 from orbitmesh.protocol.control_messages import (
@@ -18,8 +19,8 @@ SATELLITE_PROBE_DELAY_S = REPORT_INTERVAL_S + 5.0
 """A satellite that is silent for this long is polled, because its nearest station may be down."""
 SATELLITE_TIMEOUT_S = 3 * REPORT_INTERVAL_S
 OUTAGE_TIMEOUT_S = 300.0
-"""Replaces SATELLITE_TIMEOUT_S while more than a plane's worth of satellites is silent. They probably share
-one cause and return together, and a repair would only move their roles onto boards that other lanes use."""
+"""Replaces SATELLITE_TIMEOUT_S while more satellites are silent than a failure domain has. They probably
+share one cause and return together, and a repair would only move their roles onto other lanes' boards."""
 STATION_TIMEOUT_S = 15.0
 PROBE_INTERVAL_S = 4.0
 POLL_INTERVAL_S = 2.0
@@ -44,7 +45,7 @@ class Fleet:
         self._relay_stations: list[int] = []
         self._requested_polls: set[int] = set()
         self._poll_count = 0
-        self._plane_size = context.scenario.constellation.satellites_per_plane
+        self._domain_size = Topology(context.scenario, context.contact_plan).failure_domain_size
         self._outage_time = -math.inf
 
     def record_satellite_report(self, report: SatelliteReport) -> None:
@@ -62,7 +63,7 @@ class Fleet:
         self._new_reports.clear()
         if self._relay_stations:
             self.time += duration_s
-        if len(self._get_silent_satellites(SATELLITE_PROBE_DELAY_S)) > self._plane_size:
+        if len(self._get_silent_satellites(SATELLITE_PROBE_DELAY_S)) > self._domain_size:
             self._outage_time = self.time
         failed = frozenset(self._get_silent_satellites(SATELLITE_TIMEOUT_S))
         # After an outage, the last satellites need up to one report interval to be heard.

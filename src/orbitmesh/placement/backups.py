@@ -5,7 +5,7 @@ from collections.abc import Iterable
 import numpy as np
 
 from orbitmesh.orbit.link_graph import IntArray
-from orbitmesh.placement.grid import ShellGrid
+from orbitmesh.orbit.topology import Topology
 from orbitmesh.placement.plan import ExpertHosts, LanePlan, Plan
 
 _BACKUP_COUNT = 2
@@ -13,15 +13,15 @@ _SEARCHED_LANE_COUNT = 8
 
 
 class BackupFinder:
-    def __init__(self, plan: Plan, grid: ShellGrid) -> None:
+    def __init__(self, plan: Plan, topology: Topology) -> None:
         self._plan = plan
-        self._grid = grid
+        self._topology = topology
         self._first_members = np.array([lane.stages[0].members[0] for lane in plan])
         self._host_arrays: dict[int, IntArray] = {}
 
     def find_backups(self, lane: LanePlan, failed_satellites: Iterable[int] = ()) -> ExpertHosts:
-        """Return each expert's nearest copies in other lanes, if possible outside its first host's plane."""
-        lane_order = np.argsort(self._grid.get_distances(lane.stages[0].members[0], self._first_members))
+        """Return each expert's nearest copies in other lanes, if possible outside its first host's domain."""
+        lane_order = np.argsort(self._topology.get_distances(lane.stages[0].members[0], self._first_members))
         others = [other for other in lane_order[: _SEARCHED_LANE_COUNT + 1].tolist() if other != lane.lane]
         if not others:
             return lane.backup_hosts
@@ -30,9 +30,10 @@ class BackupFinder:
         candidates = np.sort(np.concatenate([self._host_arrays[other] for other in others], axis=2))
         own_hosts = _get_host_array(lane.expert_hosts)
         sources = np.array([lane.stages[index].members[0] for index in lane.layer_stage_indexes])
-        distances = self._grid.get_distances(sources[:, None, None], candidates)
-        is_same_plane = candidates // self._grid.slot_count == own_hosts[:, :, :1] // self._grid.slot_count
-        distances += is_same_plane * (distances.max() + 1)
+        distances = self._topology.get_distances(sources[:, None, None], candidates)
+        domains = self._topology.failure_domains
+        is_same_domain = domains[candidates] == domains[own_hosts[:, :, :1]]
+        distances += is_same_domain * (distances.max() + 1)
         is_excluded = (
             (np.diff(candidates, prepend=-1) == 0)
             | (candidates[..., None] == own_hosts[:, :, None]).any(axis=3)

@@ -5,10 +5,10 @@ import msgspec
 from orbitmesh.errors import UsageError
 from orbitmesh.orbit.contact_plan import ContactPlan
 from orbitmesh.orbit.link_graph import IntArray
+from orbitmesh.orbit.topology import Topology
 from orbitmesh.placement.backups import BackupFinder, has_stale_backups
 from orbitmesh.placement.forecast import LaneForecaster
 from orbitmesh.placement.frames import check_messages_fit
-from orbitmesh.placement.grid import ShellGrid
 from orbitmesh.placement.layout_choice import choose_layout
 from orbitmesh.placement.memory import check_blocks_fit, fits_during_move
 from orbitmesh.placement.mesh import LanePlanner
@@ -44,17 +44,17 @@ def create_plan(
     plan = _create_lanes(placement, scenario, contact_plan, costs, activations)
     dead_satellites = NodeDirectory(scenario).dead_satellites
     if dead_satellites:
-        return _replace_satellites(plan, dead_satellites, ShellGrid(scenario, contact_plan), costs)
+        return _replace_satellites(plan, dead_satellites, Topology(scenario, contact_plan), costs)
     return plan
 
 
-def _replace_satellites(plan: Plan, satellites: frozenset[int], grid: ShellGrid, costs: CostModel) -> Plan:
+def _replace_satellites(plan: Plan, satellites: frozenset[int], topology: Topology, costs: CostModel) -> Plan:
     """Return plan as a controller would repair it after the satellites have failed."""
     for lane in range(len(plan)):
         if needs_repair(plan[lane], satellites):
-            repaired = LaneRepair(plan, lane, grid, costs, satellites).create_lane() or plan[lane]
+            repaired = LaneRepair(plan, lane, topology, costs, satellites).create_lane() or plan[lane]
             plan = (*plan[:lane], repaired, *plan[lane + 1 :])
-    finder = BackupFinder(plan, grid)
+    finder = BackupFinder(plan, topology)
     return tuple(
         msgspec.structs.replace(lane, backup_hosts=finder.find_backups(lane, satellites)) for lane in plan
     )
@@ -99,15 +99,15 @@ def revise_lane(
     is_stale = has_stale_backups(plan, lane, failed_satellites)
     if not (is_repair or can_rebalance or is_stale):
         return None
-    grid = ShellGrid(scenario, contact_plan)
+    topology = Topology(scenario, contact_plan)
     if is_repair:
-        revised = LaneRepair(plan, lane, grid, costs, failed_satellites).create_lane() or current
+        revised = LaneRepair(plan, lane, topology, costs, failed_satellites).create_lane() or current
     elif can_rebalance:
         forecaster = LaneForecaster(contact_plan, costs, activations, scenario.service.overlap)
         token_time_s = forecaster.estimate_lane(current, time).token_time_s
-        mover = ExpertMover(plan, lane, grid, costs, activations)
+        mover = ExpertMover(plan, lane, topology, costs, activations)
         revised = mover.create_lane(failed_satellites, token_time_s)
     if revised != current or is_stale:
-        backup_hosts = BackupFinder(plan, grid).find_backups(revised, failed_satellites)
+        backup_hosts = BackupFinder(plan, topology).find_backups(revised, failed_satellites)
         revised = msgspec.structs.replace(revised, backup_hosts=backup_hosts)
     return None if revised == current else revised

@@ -13,9 +13,9 @@ import numpy as np
 from orbitmesh.model import steps
 from orbitmesh.orbit.geometry import FloatArray
 from orbitmesh.orbit.link_graph import IntArray
+from orbitmesh.orbit.topology import Topology
 from orbitmesh.placement.activations import get_probabilities
 from orbitmesh.placement.experts import LayerHosts, rearrange_experts
-from orbitmesh.placement.grid import ShellGrid
 from orbitmesh.placement.memory import MemoryLedger, fits_during_move
 from orbitmesh.placement.plan import ExpertHosts, HomeLayout, LanePlan, Plan
 from orbitmesh.placement.repair import get_home_plan
@@ -61,11 +61,11 @@ def can_move_experts(plan: Plan, lane: int, failed_satellites: frozenset[int]) -
 
 class ExpertMover:
     def __init__(
-        self, plan: Plan, lane: int, grid: ShellGrid, costs: CostModel, activations: IntArray
+        self, plan: Plan, lane: int, topology: Topology, costs: CostModel, activations: IntArray
     ) -> None:
         self._plan = plan
         self._lane = plan[lane]
-        self._grid = grid
+        self._topology = topology
         self._costs = costs
         self._activations = activations
         self._probabilities = get_probabilities(costs.shape, activations)
@@ -91,7 +91,9 @@ class ExpertMover:
     def _get_round_trips(self, layer: int, hosts: LayerHosts) -> FloatArray:
         """Return [expert], the round trip from the layer's stage to the expert's nearest host."""
         members = self._get_members(layer)
-        return np.array([2 * self._grid.get_distances(np.c_[list(item)], members).min() for item in hosts])
+        return np.array(
+            [2 * self._topology.get_distances(np.c_[list(item)], members).min() for item in hosts]
+        )
 
     def _find_move(self, layer: int) -> _LayerMove:
         """Exchange the hosts that run the experts. The other replicas of a member's expert stay."""
@@ -114,7 +116,7 @@ class ExpertMover:
         self, moves: list[_LayerMove], failed_satellites: frozenset[int], token_time_s: float
     ) -> LanePlan:
         """Begin the first of moves that repay the time on interim hosts, within _MAX_INTERIM_SLOWDOWN."""
-        ledger = MemoryLedger(self._costs, self._grid.satellite_count, self._plan)
+        ledger = MemoryLedger(self._costs, self._topology.satellite_count, self._plan)
         # A lane that is away from its home layout needs its free memory to return.
         excluded = failed_satellites.union(
             *(get_home_plan(other).satellite_blocks for other in self._plan if other.home)
@@ -147,8 +149,10 @@ class ExpertMover:
         self, move: _LayerMove, ledger: MemoryLedger, excluded: frozenset[int]
     ) -> LayerHosts:
         """Give each expert the hosts that it keeps, or else the nearest satellite that can hold it."""
-        satellites = np.arange(self._grid.satellite_count)
-        distances = self._grid.get_distances(satellites[:, None], self._get_members(move.layer)).min(axis=1)
+        satellites = np.arange(self._topology.satellite_count)
+        distances = self._topology.get_distances(satellites[:, None], self._get_members(move.layer)).min(
+            axis=1
+        )
         candidates: list[int] = np.argsort(distances, kind="stable").tolist()
         layer_hosts = []
         for expert, old_hosts in enumerate(self._lane.expert_hosts[move.layer]):

@@ -5,7 +5,7 @@ import numpy as np
 
 from orbitmesh.model import steps
 from orbitmesh.orbit.geometry import FloatArray
-from orbitmesh.placement.grid import ShellGrid
+from orbitmesh.orbit.topology import Topology
 from orbitmesh.placement.memory import MemoryLedger, get_stage_block_ids
 from orbitmesh.placement.plan import HomeLayout, LanePlan, Plan, Stage
 from orbitmesh.placement.step_times import StepTimes
@@ -35,14 +35,14 @@ class LaneRepair:
     """Derives a lane's plan from its home layout, keeping the present substitutes where they still work."""
 
     def __init__(
-        self, plan: Plan, lane: int, grid: ShellGrid, costs: CostModel, failed_satellites: frozenset[int]
+        self, plan: Plan, lane: int, topology: Topology, costs: CostModel, failed_satellites: frozenset[int]
     ) -> None:
         self._current = plan[lane]
         self._home = get_home_plan(self._current)
-        self._grid = grid
+        self._topology = topology
         self._layer_count = costs.shape.layer_count
-        self._satellites = np.arange(grid.satellite_count)
-        self._ledger = MemoryLedger(costs, grid.satellite_count, plan[:lane] + plan[lane + 1 :])
+        self._satellites = np.arange(topology.satellite_count)
+        self._ledger = MemoryLedger(costs, topology.satellite_count, plan[:lane] + plan[lane + 1 :])
         self._unavailable = set(failed_satellites)
         for satellite, block_ids in self._home.satellite_blocks.items():
             if satellite not in self._unavailable and self._ledger.can_hold(satellite, block_ids):
@@ -110,13 +110,11 @@ class LaneRepair:
         return tuple(hosts)
 
     def _rank_satellites(self, neighbors: list[int], peers: list[int]) -> FloatArray:
-        """Return [satellite], the cost of a role near neighbors; inf in the planes of peers."""
-        grid = self._grid
-        ranks: FloatArray = grid.get_distances(self._satellites[:, None], neighbors).sum(axis=1)
+        """Return [satellite], the cost of a role near neighbors; inf in the failure domains of peers."""
+        topology = self._topology
+        ranks: FloatArray = topology.get_distances(self._satellites[:, None], neighbors).sum(axis=1)
         ranks += (self._ledger.used_bytes > 0) * self._sharing_penalty_s
-        ranks[np.isin(self._satellites // grid.slot_count, [peer // grid.slot_count for peer in peers])] = (
-            np.inf
-        )
+        ranks[np.isin(topology.failure_domains, topology.failure_domains[peers])] = np.inf
         ranks[list(self._unavailable)] = np.inf
         return ranks
 

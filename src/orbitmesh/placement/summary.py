@@ -2,7 +2,6 @@
 
 from dataclasses import dataclass
 from itertools import groupby
-from math import ceil
 
 import numpy as np
 
@@ -11,11 +10,12 @@ from orbitmesh.orbit.link_graph import IntArray
 from orbitmesh.placement.activations import get_probabilities
 from orbitmesh.placement.bands.forecast import BandForecaster
 from orbitmesh.placement.bands.group_model import GROUP_SIZES, GroupModel
+from orbitmesh.placement.bands.shapes import BandShape
+from orbitmesh.placement.failure_forecast import FailureForecast, forecast_failures
 from orbitmesh.placement.forecast import LaneEstimate, LaneForecaster
 from orbitmesh.placement.lane_shape import STREAMS_PER_SATELLITE
-from orbitmesh.placement.layout_choice import choose_layout
+from orbitmesh.placement.layout_choice import LayoutChoice, choose_layout
 from orbitmesh.placement.memory import MemoryLedger, get_total_bytes
-from orbitmesh.placement.paths import BoolArray, find_dead_links
 from orbitmesh.placement.plan import LanePlan, Plan
 from orbitmesh.placement.step_times import TYPICAL_CONTEXT_LENGTH, StepTimes
 from orbitmesh.scenario.costs import BYTES_PER_MB, CostModel
@@ -23,7 +23,6 @@ from orbitmesh.scenario.nodes import NodeDirectory
 from orbitmesh.scenario.settings import Scenario
 
 DRAIN_HORIZON_S = 900
-_FAILURE_SAMPLE_COUNT = 2048
 _DRAIN_INTERVAL_S = 15
 _DRAIN_SLOWDOWN = 1.05
 """A lane is listed as draining while its forecast exceeds the median lane's by this factor."""
@@ -46,17 +45,6 @@ class LaneSummary:
 
 
 @dataclass(frozen=True)
-class FailureForecast:
-    """One stream's token time on the lanes that are not draining, over seeded draws of link failures."""
-
-    failure_probability: float
-    cut_share: float
-    """The share of draws that cut a satellite of the lane off. The percentiles cover the other draws."""
-    p50_token_time_s: float | None
-    p99_token_time_s: float | None
-
-
-@dataclass(frozen=True)
 class GroupForecast:
     """A band's token time on its median link, with no link down."""
 
@@ -70,6 +58,8 @@ class PlanSummary:
     version: int
     layout: str
     layout_reason: str
+    band_shapes: list[BandShape]
+    """The chosen shape, then the others that fit. Empty for fixed lanes."""
     time_s: float
     satellite_count: int
     dead_satellites: list[str]
@@ -79,6 +69,7 @@ class PlanSummary:
     median_token_time_s: float
     """Without link failures."""
     with_failures: FailureForecast
+    """On the lanes that are not draining."""
     board_time_s: float
     design_stream_count: int
     roofline_token_time_s: float
@@ -130,12 +121,14 @@ def summarize_plan(
     drains = _find_drains(plan, forecaster, start_s)
     draining_lanes = {drain.lane for drain in drains if drain.start_s == start_s}
     open_lanes = tuple(lane for lane in plan if lane.lane not in draining_lanes) or plan
+    choice = LayoutChoice(None, f"the {placement} placement has no other layout")
+    if placement == "mesh":
+        choice = choose_layout(scenario, contact_plan, costs)
     return PlanSummary(
         version=1,
         layout=layout,
-        layout_reason=choose_layout(scenario, contact_plan, costs).reason
-        if placement == "mesh"
-        else f"the {placement} placement has no other layout",
+        layout_reason=choice.reason,
+        band_shapes=list(choice.shapes),
         time_s=start_s,
         satellite_count=satellite_count,
         dead_satellites=[nodes.get_name(node) for node in sorted(nodes.dead_satellites)],
@@ -143,9 +136,7 @@ def summarize_plan(
         weight_capacity_mb=scenario.board.weight_memory_mb,
         max_weight_mb=float(used_bytes.max()) / BYTES_PER_MB,
         median_token_time_s=float(np.median([lane.estimate.token_time_s for lane in lanes])),
-        with_failures=_forecast_failures(
-            open_lanes, scenario, forecaster, find_dead_links(scenario, contact_plan)
-        ),
+        with_failures=forecast_failures(open_lanes, scenario, contact_plan, forecaster),
         board_time_s=board_time_s,
         design_stream_count=round(STREAMS_PER_SATELLITE * satellite_count),
         roofline_token_time_s=STREAMS_PER_SATELLITE * board_time_s,
@@ -164,25 +155,6 @@ def _forecast_groups(model: GroupModel, scenario: Scenario) -> list[GroupForecas
         for length in sorted({min(TYPICAL_CONTEXT_LENGTH, limit), limit // 2, limit})
         for size in GROUP_SIZES
     ]
-
-
-def _forecast_failures(
-    lanes: Plan, scenario: Scenario, forecaster: BandForecaster | LaneForecaster, is_link_dead: BoolArray
-) -> FailureForecast:
-    random, probability = np.random.default_rng(0), scenario.links.failure_probability
-    start_s, shape = (
-        scenario.emulation.start_time_s,
-        (ceil(_FAILURE_SAMPLE_COUNT / len(lanes)), len(is_link_dead)),
-    )
-    times = np.concatenate(
-        [
-            forecaster.sample_token_times(lane, start_s, is_link_dead | (random.random(shape) < probability))
-            for lane in lanes
-        ]
-    )
-    finite_times = times[np.isfinite(times)]
-    p50_s, p99_s = np.quantile(finite_times, (0.5, 0.99)).tolist() if finite_times.size else (None, None)
-    return FailureForecast(probability, 1 - finite_times.size / times.size, p50_s, p99_s)
 
 
 def _find_drains(plan: Plan, forecaster: BandForecaster | LaneForecaster, start_s: float) -> list[PolarDrain]:

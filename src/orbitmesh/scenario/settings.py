@@ -16,6 +16,7 @@ from pydantic import (
 MAX_SATELLITE_COUNT = 10_000
 
 Probability = Annotated[float, Field(ge=0, le=1)]
+RingDirection = Literal["across_planes", "along_planes"]
 
 
 class Section(BaseModel):
@@ -130,7 +131,8 @@ class ServiceSettings(Section):
     layout: Literal["bands", "lanes"] | None = None
     """The shape of the `mesh` placement. By default the planner chooses."""
     ring_count: int | None = Field(default=None, ge=2, le=4)
-    """Rings per band. By default, the fewest that hold the model. It selects bands."""
+    """Rings per band. This key and the next override the planner's choice, and select bands."""
+    ring_direction: RingDirection | None = None
     piece_count: int = Field(default=4, ge=1, le=4)
     """In bands, the pieces in which attention's sums are exchanged. The experts' sums take one fewer."""
     mirror_count: int = Field(default=1, ge=0, le=3)

@@ -11,7 +11,8 @@ from orbitmesh.cli.scenario_choice import choose_scenario
 from orbitmesh.errors import UsageError
 
 if TYPE_CHECKING:
-    from orbitmesh.placement.summary import FailureForecast, PlanSummary
+    from orbitmesh.placement.failure_forecast import FailureForecast
+    from orbitmesh.placement.summary import PlanSummary
     from orbitmesh.scenario.costs import CostModel
     from orbitmesh.scenario.nodes import NodeDirectory
 
@@ -84,7 +85,8 @@ def _print_model(costs: "CostModel", weight_bytes: int, routing: str) -> None:
 def _print_overview(summary: "PlanSummary") -> None:
     plan = summary.lanes[0].plan
     if summary.layout == "bands":
-        shape = f"Bands:      {len(summary.lanes)} of {len(plan.stages)} rings"
+        direction = summary.band_shapes[0].direction.replace("_", " ")
+        shape = f"Bands:      {len(summary.lanes)} of {len(plan.stages)} rings {direction}"
         execution = "2 or 3 adjacent satellites per ring decode together, and idle satellites prefill"
     else:
         shape = f"Lanes:      {len(summary.lanes)} of {len(plan.stages)} stages"
@@ -117,6 +119,20 @@ def _describe_failures(forecast: "FailureForecast") -> str:
 def _print_band(summary: "PlanSummary", band: int, nodes: "NodeDirectory") -> None:
     from orbitmesh.placement.plan import NO_QUARTER
 
+    shape_rows: list[list[object]] = [
+        [
+            shape.direction,
+            shape.ring_count,
+            shape.band_count,
+            "whole" if shape.has_whole_experts else "3 of 4 quarters",
+            f"{max(shape.spare_count, 0):.1f}",
+            f"{shape.p99_token_time_s * 1e3:.0f}" if shape.p99_token_time_s else "-",
+            "" if shape.is_suitable else shape.assessment,
+        ]
+        for shape in summary.band_shapes
+    ]
+    columns = ["Direction", "Rings", "Bands", "Experts", "Spares", "p99 (ms)", "Objection"]
+    _print_table("Shapes that fit, the chosen one first", columns, shape_rows)
     details = summary.lanes[band]
     ring_rows: list[list[object]] = []
     for ring, stage in enumerate(details.plan.stages):

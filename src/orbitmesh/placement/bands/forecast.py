@@ -5,6 +5,7 @@ import numpy as np
 from orbitmesh.orbit.contact_plan import ContactPlan
 from orbitmesh.orbit.geometry import FloatArray
 from orbitmesh.orbit.link_graph import IntArray
+from orbitmesh.placement.bands.group_model import GroupModel
 from orbitmesh.placement.bands.planner import create_group_model, get_ring_links
 from orbitmesh.placement.forecast import LaneEstimate
 from orbitmesh.placement.paths import BoolArray, PathFinder, find_dead_links
@@ -17,8 +18,15 @@ from orbitmesh.scenario.settings import Scenario
 class BandForecaster:
     """A lane's home is the index of its pair's link, which is the same in every ring."""
 
-    def __init__(self, plan: Plan, scenario: Scenario, contact_plan: ContactPlan, costs: CostModel) -> None:
-        self.model = create_group_model(plan, scenario, contact_plan, costs)
+    def __init__(
+        self,
+        plan: Plan,
+        scenario: Scenario,
+        contact_plan: ContactPlan,
+        costs: CostModel,
+        model: GroupModel | None = None,
+    ) -> None:
+        self.model = model or create_group_model(plan, scenario, contact_plan, costs)
         self._contact_plan = contact_plan
         self._paths = PathFinder(contact_plan)
         self._links = get_ring_links(plan, contact_plan)
@@ -42,41 +50,50 @@ class BandForecaster:
             return np.full(len(is_link_down), np.inf)
         return np.array(
             [
-                self._get_token_time(band, int(home), link_delays, np.where(is_down, np.inf, link_delays))
+                self.predict_token_time(band, int(home), np.where(is_down, np.inf, link_delays))
                 for home, is_down in zip(np.resize(homes, len(is_link_down)), is_link_down, strict=True)
             ]
         )
 
-    def _get_token_time(
-        self, band: LanePlan, home: int, scheduled_delays: FloatArray, live_delays: FloatArray
+    def predict_token_time(
+        self,
+        band: LanePlan,
+        home: int,
+        live_delays: FloatArray,
+        group_size: int = 2,
+        context_length: int = TYPICAL_CONTEXT_LENGTH,
     ) -> float:
         """Each pair slides to the nearest working link among its mirrors, or exchanges over a detour."""
         delays = self._get_ring_delays(band, live_delays)
         distances = np.abs(np.arange(delays.shape[1]) - home)
         is_usable = np.isfinite(delays) & (distances <= self._mirror_count)
         columns = np.where(is_usable.any(axis=1), np.where(is_usable, distances, np.inf).argmin(axis=1), home)
-        stages_s = sum(self._get_stage_times(band, delays[np.arange(len(delays)), columns]))
-        detours_s = self._get_hops_time(band, columns, live_delays) - self._get_hops_time(
-            band, np.full_like(columns, home), scheduled_delays
+        stages_s = sum(
+            self._get_stage_times(band, delays[np.arange(len(delays)), columns], group_size, context_length)
         )
+        detours_s = self._get_hops_time(band, columns, live_delays) - 2 * self.model.ring_delay_s
         return stages_s + self.model.get_fixed_time() + detours_s
 
-    def _get_stage_times(self, band: LanePlan, delays: FloatArray) -> list[float]:
+    def _get_stage_times(
+        self,
+        band: LanePlan,
+        delays: FloatArray,
+        group_size: int = 2,
+        context_length: int = TYPICAL_CONTEXT_LENGTH,
+    ) -> list[float]:
         return [
             len(band.get_attention_layers(stage))
-            * self.model.get_layer_time(2, delay_s, TYPICAL_CONTEXT_LENGTH)
+            * self.model.get_layer_time(group_size, delay_s, context_length)
             for stage, delay_s in zip(band.stages, delays.tolist(), strict=True)
         ]
 
     def _get_hops_time(self, band: LanePlan, columns: IntArray, link_delays: FloatArray) -> float:
         """Return the delay around the rings. Each member gets the state from the nearest sender."""
-        groups = [
-            stage.members[column : column + 2] for stage, column in zip(band.stages, columns, strict=True)
-        ]
+        stages, firsts = band.stages, columns.tolist()
         pairs = [
-            (min(groups[ring - 1], key=lambda sender: abs(sender - receiver)), receiver)
-            for ring, group in enumerate(groups)
-            for receiver in group
+            (stages[ring - 1].members[firsts[ring - 1] + (column > firsts[ring - 1])], stage.members[column])
+            for ring, stage in enumerate(stages)
+            for column in (firsts[ring], firsts[ring] + 1)
         ]
         delays = self._paths.get_path_delays(link_delays[None], np.array(pairs))
         return float(delays.reshape(-1, 2).max(axis=1).sum())

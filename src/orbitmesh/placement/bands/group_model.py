@@ -66,21 +66,29 @@ class GroupModel:
     """Every member derives its schedule from the route and the position, so a group needs no agreement."""
 
     def __init__(
-        self, costs: CostModel, service: ServiceSettings, link_delays: FloatArray, ring_delay_s: float
+        self,
+        costs: CostModel,
+        service: ServiceSettings,
+        link_delays: FloatArray,
+        ring_delay_s: float,
+        has_schedules: bool = True,
     ) -> None:
-        """link_delays samples the delays within the rings, and ring_delay_s spans all the rings."""
-        self._ring_delay_s = ring_delay_s
+        """link_delays samples the delays within the rings, and ring_delay_s spans all the rings.
+
+        Without has_schedules the model only predicts the times of pairs, and is ready 20 times sooner.
+        """
+        self.ring_delay_s = ring_delay_s
         self._typical_delay_s = float(np.median(link_delays))
         self._costs = costs
         self._service = service
         self.delays = np.linspace(link_delays.min(), link_delays.max() + 1e-6, DELAY_COUNT)
         self.context_step = -(-min(service.context_limit, LONG_CONTEXT_LENGTH) // 4)
         self._context_count = min(-(-service.context_limit // self.context_step) + 1, MAX_CONTEXT_COUNT)
-        self.layer_times = np.empty((len(GROUP_SIZES), DELAY_COUNT, self._context_count))
+        self.layer_times = np.full((len(GROUP_SIZES), DELAY_COUNT, self._context_count), np.nan)
         """[size - 2, delay index, context length / context_step]"""
         self._schedules: dict[tuple[int, int, int, bool], list[MemberSchedule]] = {}
-        for size in GROUP_SIZES:
-            self._optimize_size(size)
+        for size in GROUP_SIZES if has_schedules else GROUP_SIZES[:1]:
+            self._optimize_size(size, has_schedules)
 
     def get_delay_index(self, delay_s: float) -> int:
         return int(np.abs(self.delays - min(delay_s, self.delays[-1])).argmin())
@@ -101,7 +109,7 @@ class GroupModel:
     def get_fixed_time(self) -> float:
         """Return the time that a token spends outside its layers: in the head, and between the rings."""
         head_s = self._costs.get_duration(self._costs.get_head_work(1 / 4))
-        return head_s + self._typical_delay_s + 2 * self._ring_delay_s
+        return head_s + self._typical_delay_s + 2 * self.ring_delay_s
 
     def get_typical_token_time(self, size: int = 2, context_length: int = TYPICAL_CONTEXT_LENGTH) -> float:
         """Return the token time of groups of size on a median link."""
@@ -114,7 +122,7 @@ class GroupModel:
         layer_s = np.interp(context_length / self.context_step, np.arange(self._context_count), layer_times)
         return float(layer_s) * (1.0 if delay_s < np.inf else DETOUR_FACTOR)
 
-    def _optimize_size(self, size: int) -> None:
+    def _optimize_size(self, size: int, has_schedules: bool) -> None:
         has_overlap = self._service.overlap
         candidates = (
             list_unit_counts(size, self._costs.shape.head_group_count, False, has_overlap),
@@ -141,7 +149,7 @@ class GroupModel:
             )
             self.layer_times[size - 2, delay_index, context_index] = time_s
             steps[:, :FIRST_HEAD] = layer_steps
-            for is_reversed in (False, True):
+            for is_reversed in (False, True) if has_schedules else ():
                 attention, experts = (
                     options[index] for options, index in zip(candidates, choices, strict=True)
                 )

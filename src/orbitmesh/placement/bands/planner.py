@@ -1,6 +1,6 @@
-"""The plans of bands: adjacent rings across the planes, which together hold the model."""
+"""The plans of bands: adjacent chains of the topology, which together hold the model."""
 
-from itertools import pairwise
+from itertools import groupby, pairwise
 
 import numpy as np
 
@@ -9,51 +9,50 @@ from orbitmesh.orbit.contact_plan import ContactPlan
 from orbitmesh.orbit.geometry import FloatArray
 from orbitmesh.orbit.link_graph import IntArray
 from orbitmesh.placement.bands.group_model import GroupModel
-from orbitmesh.placement.bands.step_timing import MAX_UNIT_COUNT
 from orbitmesh.placement.lane_shape import STREAMS_PER_SATELLITE
 from orbitmesh.placement.memory import get_kv_layer_limit, get_total_bytes
 from orbitmesh.placement.plan import FIRST_EPOCH, NO_QUARTER, LanePlan, Plan, Stage
 from orbitmesh.scenario.costs import CostModel
 from orbitmesh.scenario.settings import Scenario
 
-MAX_RING_COUNT = 4
-"""The scheduler searches all combinations of a lane's groups, and a token returns over this many links."""
-MIN_SPARE_COUNT = 2.0
-"""The idle satellites that a ring needs at the design load, for a pair to slide past a failed link."""
 _TIME_COUNT = 16
 
 
-def find_band_obstacle(scenario: Scenario, costs: CostModel) -> str | None:
-    """Return the reason why no bands can serve the scenario, if there is one."""
-    if scenario.constellation.plane_count < 2:
-        return "a ring needs constellation.plane_count of at least 2"
-    if not 2 <= (head_count := costs.shape.head_group_count) <= MAX_UNIT_COUNT:
-        return f"a group needs 2 to {MAX_UNIT_COUNT} KV heads, and the model has {head_count}"
-    ring_limit = min(scenario.constellation.satellites_per_plane, costs.shape.layer_count)
-    if (ring_count := scenario.service.ring_count or 2) > ring_limit:
-        return f"{ring_count} rings need as many layers and constellation.satellites_per_plane"
-    if _choose_layout(scenario, costs) is None:
-        counts = scenario.service.ring_count or f"2 to {MAX_RING_COUNT}"
-        return f"the model does not fit board.weight_memory_mb and kv_memory_mb of {counts} rings"
+def tile_chains(chains: IntArray, ring_count: int, dead_satellites: frozenset[int]) -> list[IntArray]:
+    """Return the members [ring, column] of each band. None includes or spans a chain without a live pair."""
+    is_alive = ~np.isin(chains, list(dead_satellites))
+    has_pair = is_alive[:, :-1] & is_alive[:, 1:]
+    runs = [
+        list(run)
+        for is_usable, run in groupby(range(len(chains)), lambda index: any(has_pair[index]))
+        if is_usable
+    ]
+    return [
+        chains[run[first : first + ring_count]]
+        for run in runs
+        for first in range(0, len(run) - ring_count + 1, ring_count)
+    ]
+
+
+def create_bands(
+    tiles: list[IntArray], scenario: Scenario, contact_plan: ContactPlan, costs: CostModel
+) -> Plan | None:
+    """Return bands with whole experts, or else with three quarters of each, or None if neither fits."""
+    for is_sliced in (False, True):
+        if _fits_memory(_create_band(costs, 0, tiles[0], is_sliced, 0.0), scenario, costs):
+            delay_s = float(np.median(_sample_chain_delays(np.array(tiles), contact_plan)))
+            return tuple(_create_band(costs, *item, is_sliced, delay_s) for item in enumerate(tiles))
     return None
 
 
-def create_bands(scenario: Scenario, contact_plan: ContactPlan, costs: CostModel) -> Plan:
-    """Tile the slots with bands. find_band_obstacle must have returned None."""
-    layout = _choose_layout(scenario, costs)
-    assert layout is not None
-    band_count = scenario.constellation.satellites_per_plane // layout[0]
-    bands = [_create_band(scenario, costs, band, *layout, 0.0) for band in range(band_count)]
-    delay_s = float(np.median(sample_ring_delays(tuple(bands), contact_plan)))
-    return tuple(_create_band(scenario, costs, band, *layout, delay_s) for band in range(band_count))
-
-
 def create_group_model(
-    plan: Plan, scenario: Scenario, contact_plan: ContactPlan, costs: CostModel
+    plan: Plan, scenario: Scenario, contact_plan: ContactPlan, costs: CostModel, has_schedules: bool = True
 ) -> GroupModel:
-    first, second = (stage.members[0] for stage in plan[0].stages[:2])
-    ring_delay_s = (len(plan[0].stages) - 1) * contact_plan.get_delay(first, second, 0.0)
-    return GroupModel(costs, scenario.service, sample_ring_delays(plan, contact_plan), ring_delay_s)
+    members = _get_members(plan)
+    hop_delay_s = float(np.median(_sample_chain_delays(members.swapaxes(1, 2), contact_plan)))
+    ring_delay_s = (len(plan[0].stages) - 1) * hop_delay_s
+    link_delays = _sample_chain_delays(members, contact_plan)
+    return GroupModel(costs, scenario.service, link_delays, ring_delay_s, has_schedules)
 
 
 def count_spares(plan: Plan, contact_plan: ContactPlan) -> float:
@@ -66,23 +65,23 @@ def count_spares(plan: Plan, contact_plan: ContactPlan) -> float:
 
 def get_ring_links(plan: Plan, contact_plan: ContactPlan) -> IntArray:
     """Return the index of the link from each member to the next, [band, ring, member], or -1 for none."""
-    return np.array(
-        [
-            [
-                [
-                    contact_plan.get_link_index(a, b) if b in contact_plan.get_neighbors(a) else -1
-                    for a, b in pairwise(stage.members)
-                ]
-                for stage in band.stages
-            ]
-            for band in plan
-        ]
-    )
+    return _get_chain_links(_get_members(plan), contact_plan)
 
 
-def sample_ring_delays(plan: Plan, contact_plan: ContactPlan) -> FloatArray:
-    """Return delays of the rings' scheduled links over an orbit, or one second if there is none."""
-    delays = _sample_link_delays(contact_plan)[:, get_ring_links(plan, contact_plan)]
+def _get_members(plan: Plan) -> IntArray:
+    return np.array([[stage.members for stage in band.stages] for band in plan])
+
+
+def _get_chain_links(chains: IntArray, contact_plan: ContactPlan) -> IntArray:
+    """Return the index of the link between consecutive satellites on the last axis, or -1 for none."""
+    ends = zip(chains[..., :-1].ravel().tolist(), chains[..., 1:].ravel().tolist(), strict=True)
+    links = [contact_plan.get_link_index(a, b) if b in contact_plan.get_neighbors(a) else -1 for a, b in ends]
+    return np.array(links).reshape(*chains.shape[:-1], -1)
+
+
+def _sample_chain_delays(chains: IntArray, contact_plan: ContactPlan) -> FloatArray:
+    """Return delays of the chains' scheduled links over an orbit, or one second if there is none."""
+    delays = _sample_link_delays(contact_plan)[:, _get_chain_links(chains, contact_plan)]
     return delays[np.isfinite(delays)] if np.isfinite(delays).any() else np.ones(1)
 
 
@@ -92,28 +91,15 @@ def _sample_link_delays(contact_plan: ContactPlan) -> FloatArray:
     return np.array([np.append(contact_plan.get_link_delays(float(time)), np.inf) for time in times])
 
 
-def _choose_layout(scenario: Scenario, costs: CostModel) -> tuple[int, bool] | None:
-    """Return the lowest ring count that fits, which has the fewest hops, and whether it needs quarters."""
-    requested_count = scenario.service.ring_count
-    limit = min(MAX_RING_COUNT, scenario.constellation.satellites_per_plane, costs.shape.layer_count)
-    for ring_count in range(2, limit + 1):
-        for is_sliced in (False, True) if requested_count in (None, ring_count) else ():
-            band = _create_band(scenario, costs, 0, ring_count, is_sliced, 0.0)
-            weight_bytes = max(get_total_bytes(blocks, costs) for blocks in band.satellite_blocks.values())
-            layer_count = max(len(band.get_attention_layers(stage)) for stage in band.stages)
-            if weight_bytes <= costs.weight_capacity_bytes and layer_count <= get_kv_layer_limit(
-                scenario, costs
-            ):
-                return ring_count, is_sliced
-    return None
+def _fits_memory(band: LanePlan, scenario: Scenario, costs: CostModel) -> bool:
+    weight_bytes = max(get_total_bytes(blocks, costs) for blocks in band.satellite_blocks.values())
+    layer_count = max(len(band.get_attention_layers(stage)) for stage in band.stages)
+    return weight_bytes <= costs.weight_capacity_bytes and layer_count <= get_kv_layer_limit(scenario, costs)
 
 
-def _create_band(
-    scenario: Scenario, costs: CostModel, band: int, ring_count: int, is_sliced: bool, delay_s: float
-) -> LanePlan:
-    shell, shape = scenario.constellation, costs.shape
-    planes = range(shell.plane_count)
-    # Adjacent members lack different quarters, and so do the members of one plane in adjacent bands.
+def _create_band(costs: CostModel, band: int, members: IntArray, is_sliced: bool, delay_s: float) -> LanePlan:
+    shape, (ring_count, column_count) = costs.shape, members.shape
+    # Adjacent members lack different quarters, and so do the members of one column in adjacent bands.
     quarters = (0, steps.QUARTER_COUNT - 1) if is_sliced else (NO_QUARTER, NO_QUARTER)
     inner_steps = [
         steps.get_attention_step(ring * shape.layer_count // ring_count) for ring in range(1, ring_count)
@@ -122,8 +108,8 @@ def _create_band(
         Stage(
             first_step,
             end_step,
-            tuple(plane * shell.satellites_per_plane + band * ring_count + ring for plane in planes),
-            tuple(quarters[(plane + band) % 2] for plane in planes),
+            tuple(members[ring].tolist()),
+            tuple(quarters[(column + band) % 2] for column in range(column_count)),
         )
         for ring, (first_step, end_step) in enumerate(
             pairwise([0, *inner_steps, steps.get_step_count(shape.layer_count)])

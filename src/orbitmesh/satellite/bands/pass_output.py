@@ -125,7 +125,7 @@ class PassOutput:
             self._environment.now,
             current.trace,
         )
-        self._send_to_next_ring(current, route, handoff)
+        self._send_to_next_ring(run, current, route, handoff)
 
     def start_sampled_head(self, run: DecodeRun, current: GroupPass, free_time: float) -> float:
         """Take the place of the head's step and its join, and return the end of the board's work."""
@@ -155,7 +155,7 @@ class PassOutput:
         trace = [entry for entry in current.trace or () if entry.block == "head"]
         candidate = HeadCandidate(current.run_id, current.position, current.epoch, logit, token_id, trace)
         self._send_to_next_ring(
-            current, run.get_route(current.handoff.route, self._environment.now), candidate
+            run, current, run.get_route(current.handoff.route, self._environment.now), candidate
         )
 
     def forward_candidate(self, run: DecodeRun) -> None:
@@ -259,10 +259,16 @@ class PassOutput:
                 self._network.send(member, handoff, is_repeated=True)
         return handoff
 
-    def _send_to_next_ring(self, current: GroupPass, route: Route, message: Message) -> None:
+    def _send_to_next_ring(self, run: DecodeRun, current: GroupPass, route: Route, message: Message) -> None:
         """The members divide the receivers, unless the lane is new: the others may not have switched yet."""
-        groups = route.lane.groups
-        receivers = groups[(current.ring + 1) % len(groups)]
+        assert run.plan is not None
+        stages, ring = run.plan.stages, (current.ring + 1) % len(route.lane.groups)
+        receivers, id_offset = (
+            route.lane.groups[ring],
+            stages[ring].members[0] - stages[current.ring].members[0],
+        )
         is_new = route is not current.handoff.route and route.lane != current.handoff.route.lane
-        for receiver in receivers if is_new else list_served(self._node_id, current.group, receivers):
+        for receiver in (
+            receivers if is_new else list_served(self._node_id, current.group, receivers, id_offset)
+        ):
             self._network.send(receiver, message, is_repeated=True)

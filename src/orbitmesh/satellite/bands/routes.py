@@ -21,9 +21,16 @@ def is_same_plan(route: Route, other: Route) -> bool:
     return (route.plan_digest, route.lane.lane_id) == (other.plan_digest, other.lane.lane_id)
 
 
-def list_served(member: int, group: Group, receivers: Sequence[int]) -> list[int]:
-    """Return the receivers to which member is the nearest of group. Ids ascend along a ring."""
-    return [other for other in receivers if min(group, key=lambda sender: abs(sender - other)) == member]
+def list_served(member: int, group: Group, receivers: Sequence[int], id_offset: int = 0) -> list[int]:
+    """Return the receivers to which member is the nearest of group.
+
+    Ids ascend along a ring, and those of the receivers' ring are higher by id_offset in each column.
+    """
+    return [
+        other
+        for other in receivers
+        if min(group, key=lambda sender: abs(sender + id_offset - other)) == member
+    ]
 
 
 def replace_group(route: Route, ring: int, group: Group, absent_members: Group) -> Route:
