@@ -163,3 +163,6 @@ def test_cluster_survives_the_replacement_of_a_host(tmp_path, tiny_model_directo
         second.inject_fault("kill", nodes=["store-0"])
         first.wait_for_state("store-0", "killed")
         assert wait_until(lambda: request_completion(2)) == expected_digests
+        httpx.delete(f"{second.admin_url}/faults").raise_for_status()
+        wait_until(lambda: get_state_counts(first) == {"running": 56})
+        assert first.get_status()["faults"] == third.get_status()["faults"] == []

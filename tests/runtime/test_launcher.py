@@ -101,6 +101,40 @@ def test_killed_station_refuses_connections_and_restarts(cluster):
     wait_until(lambda: httpx.get(url).status_code == 200)
 
 
+def test_clear_ends_only_the_selected_faults(cluster):
+    def clear_faults(**selection):
+        return httpx.request("DELETE", f"{cluster.admin_url}/faults", json=selection)
+
+    cluster.inject_fault("kill", nodes=["sat-05-01", "sat-05-02"])
+    cluster.inject_fault("cut", 600, links=[["sat-05-03", "sat-05-04"], ["sat-05-05", "sat-05-06"]])
+    assert clear_faults(nodes=[]).json() == {"cleared": []}
+    assert clear_faults(nodes=["sat-99-99"]).status_code == clear_faults(node=[]).status_code == 400
+    assert httpx.delete(f"{cluster.admin_url}/faults?nodes=sat-05-01").status_code == 400
+    result = run_command(
+        "fault", "clear", "sat-05-01", "sat-05-04:sat-05-03", "--admin-url", cluster.admin_url
+    )
+    assert result.stdout == "cleared kill sat-05-01\ncleared cut sat-05-03:sat-05-04\n", result.stderr
+    cluster.wait_for_state("sat-05-01", "running")
+    assert cluster.get_node("sat-05-02")["state"] == "killed"
+    assert clear_faults(nodes=["sat-05-06"]).json()["cleared"][0]["links"] == [["sat-05-05", "sat-05-06"]]
+    assert httpx.delete(f"{cluster.admin_url}/faults").json()["cleared"][-1]["nodes"] == ["sat-05-02"]
+    cluster.wait_for_state("sat-05-02", "running")
+    assert cluster.get_status()["faults"] == []
+
+
+def test_station_without_coverage_is_named_and_the_others_serve(tmp_path, tiny_model_directory):
+    stations = (
+        '[{name = "Remote", latitude_deg = 0, longitude_deg = 105}, '
+        '{name = "Svalbard", latitude_deg = 78.2, longitude_deg = 15.4}]'
+    )
+    with start_cluster(tmp_path, tiny_model_directory, f"--set=ground.stations={stations}") as cluster:
+        messages = [json.loads(line)["message"] for line in cluster.log_path.read_text().splitlines()]
+        assert any("station-00 (Remote) has no satellite in view" in message for message in messages)
+        assert httpx.get(f"{cluster.station_urls[0]}/health").status_code == 503
+        response = httpx.post(f"{cluster.station_urls[1]}/v1/completions", json=COMPLETION, timeout=60)
+        assert response.json()["usage"]["completion_tokens"] == 3
+
+
 def test_wipe_erases_the_disk(cluster):
     directory = cluster.state_directory / "sat-04-03"
     assert any(directory.iterdir())

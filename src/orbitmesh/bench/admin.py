@@ -22,10 +22,10 @@ class AdminClient:
         self._url = url.rstrip("/")
 
     async def request_json(
-        self, path: str, body: dict[str, Any] | None = None, result_type: Any = Any
+        self, path: str, body: dict[str, Any] | None = None, result_type: Any = Any, method: str | None = None
     ) -> Any:
-        """GET path, or POST body to it. Raises UsageError if the admin API is unreachable or declines."""
-        method, url = "GET" if body is None else "POST", self._url + path
+        """method defaults to GET, or POST with a body. Raises UsageError if the request fails."""
+        method, url = method or ("GET" if body is None else "POST"), self._url + path
         try:
             async with self._session.request(method, url, json=body, timeout=ADMIN_TIMEOUT) as response:
                 if not response.ok:

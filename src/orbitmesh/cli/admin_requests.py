@@ -3,8 +3,10 @@
 from typing import Any
 
 
-def request_admin_api(admin_url: str, path: str, body: dict[str, Any] | None = None) -> Any:
-    """GET path, or POST body to it. Raises UsageError if the admin API is unreachable or declines."""
+def request_admin_api(
+    admin_url: str, path: str, body: dict[str, Any] | None = None, method: str | None = None
+) -> Any:
+    """method defaults to GET, or POST with a body. Raises UsageError if the request fails."""
     import asyncio
 
     import aiohttp
@@ -13,6 +15,6 @@ def request_admin_api(admin_url: str, path: str, body: dict[str, Any] | None = N
 
     async def send_request() -> Any:
         async with aiohttp.ClientSession() as session:
-            return await AdminClient(session, admin_url).request_json(path, body)
+            return await AdminClient(session, admin_url).request_json(path, body, method=method)
 
     return asyncio.run(send_request())

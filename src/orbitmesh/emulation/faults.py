@@ -1,6 +1,7 @@
 """Injected faults, and the state of each node that follows from them."""
 
 import math
+from collections.abc import Iterable
 from typing import Literal, Self
 
 import msgspec
@@ -8,6 +9,7 @@ from pydantic import BaseModel, ConfigDict, Field, model_validator
 
 from orbitmesh.errors import UsageError
 from orbitmesh.protocol.context import NodeContext
+from orbitmesh.scenario.nodes import NodeDirectory
 
 FaultAction = Literal["kill", "pause", "wipe", "isolate", "cut", "drop"]
 NodeState = Literal["running", "paused", "killed"]
@@ -37,6 +39,15 @@ class Fault(BaseModel):
         if not getattr(self, expected) or getattr(self, unexpected):
             raise ValueError(f"action={self.action} requires a non-empty '{expected}' and no '{unexpected}'")
         return self
+
+
+class FaultSelection(BaseModel):
+    """The body of DELETE /faults. Without nodes and links, it selects every fault."""
+
+    model_config = ConfigDict(frozen=True, extra="forbid")
+
+    nodes: tuple[str, ...] | None = None
+    links: tuple[tuple[str, str], ...] | None = None
 
 
 class FaultRecord(msgspec.Struct, frozen=True):
@@ -82,6 +93,31 @@ def create_fault_record(
     return FaultRecord(fault_id, fault.action, frozenset(nodes), links, time, end_time)
 
 
+def split_fault_records(
+    records: Iterable[FaultRecord], selection: FaultSelection, directory: NodeDirectory
+) -> list[tuple[FaultRecord, FaultRecord]]:
+    """Return the selected and the remaining part, which may have no nodes, of each record that matches."""
+    selects_all = selection.nodes is None and selection.links is None
+    nodes = set(map(directory.get_id, selection.nodes or ()))
+    links = {(directory.get_id(a), directory.get_id(b)) for a, b in selection.links or ()}
+    links |= {(b, a) for a, b in links}
+
+    def filter_targets(record: FaultRecord, is_selected: bool) -> FaultRecord:
+        kept_links = frozenset(
+            link
+            for link in record.links
+            if (selects_all or link in links or not nodes.isdisjoint(link)) == is_selected
+        )
+        if record.links:
+            kept_nodes = frozenset(node for link in kept_links for node in link)
+        else:
+            kept_nodes = frozenset(n for n in record.nodes if (selects_all or n in nodes) == is_selected)
+        return msgspec.structs.replace(record, nodes=kept_nodes, links=kept_links)
+
+    parts = [(filter_targets(record, True), filter_targets(record, False)) for record in records]
+    return [(selected, remaining) for selected, remaining in parts if selected.nodes]
+
+
 def can_link(context: NodeContext, a: int, b: int) -> bool:
     """Return whether the contact plan can ever schedule a link between a and b."""
     satellite, other = sorted((a, b))
@@ -99,7 +135,7 @@ class ActiveFaults:
 
     def add_record(self, record: FaultRecord) -> None:
         if len(self.records) >= MAX_ACTIVE_FAULT_COUNT:
-            raise UsageError(f"faults: {MAX_ACTIVE_FAULT_COUNT} are already active; wait until some end")
+            raise UsageError(f"faults: {MAX_ACTIVE_FAULT_COUNT} are already active; clear some first")
         self.records[record.fault_id] = record
 
     def remove_record(self, record: FaultRecord) -> None:

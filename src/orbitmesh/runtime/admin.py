@@ -2,23 +2,25 @@
 
 import asyncio
 import socket
-from typing import Any
+from typing import Any, TypeVar
 
 import msgspec
 from fastapi import Depends, FastAPI, HTTPException, Request, Response
-from pydantic import ValidationError
+from fastapi.responses import JSONResponse
+from pydantic import BaseModel, ValidationError
 
 from orbitmesh.api.bodies import read_body
 from orbitmesh.api.embedded_server import serve_app
 from orbitmesh.api.errors import ApiError
 from orbitmesh.dashboard.routes import create_dashboard_router
-from orbitmesh.emulation.faults import Fault
+from orbitmesh.emulation.faults import Fault, FaultSelection
 from orbitmesh.errors import UsageError
 from orbitmesh.runtime.cluster import Cluster
 from orbitmesh.validation import describe_validation_error
 
 LOOPBACK_HOST_NAMES = ("127.0.0.1", "localhost", "[::1]")
 MAX_CONNECTION_COUNT = 256
+Model = TypeVar("Model", bound=BaseModel)
 
 
 async def check_request_origin(request: Request) -> None:
@@ -35,13 +37,13 @@ async def check_request_origin(request: Request) -> None:
         raise HTTPException(403, f"cross-origin requests are refused; send them from http://{host}")
 
 
-async def read_fault(request: Request) -> Fault:
+async def read_model(request: Request, model: type[Model]) -> Model:
     try:
-        return Fault.model_validate_json(await read_body(request))
+        return model.model_validate_json(await read_body(request) or b"{}")
     except ApiError as error:
         raise HTTPException(error.status, str(error)) from error
     except ValidationError as error:
-        raise HTTPException(400, describe_validation_error(error, Fault)) from error
+        raise HTTPException(400, describe_validation_error(error, model)) from error
 
 
 def create_json_response(body: Any) -> Response:
@@ -69,10 +71,19 @@ def create_admin_app(cluster: Cluster, api_key: str | None) -> FastAPI:
 
     @app.post("/faults")
     async def post_fault(request: Request) -> Response:
-        try:
-            return create_json_response(cluster.inject_fault(await read_fault(request)))
-        except UsageError as error:
-            raise HTTPException(400, str(error)) from error
+        return create_json_response(cluster.inject_fault(await read_model(request, Fault)))
+
+    @app.delete("/faults")
+    async def delete_faults(request: Request) -> Response:
+        if request.query_params:
+            raise UsageError(f"the query {request.url.query!r:.80} selects nothing; send a JSON body")
+        return create_json_response(
+            {"cleared": cluster.clear_faults(await read_model(request, FaultSelection))}
+        )
+
+    @app.exception_handler(UsageError)
+    async def handle_usage_error(_request: Request, error: UsageError) -> Response:
+        return JSONResponse({"detail": str(error)}, 400)
 
     contact_plan = cluster.deployment.context.contact_plan
     app.include_router(

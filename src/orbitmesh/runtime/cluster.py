@@ -7,8 +7,9 @@ import secrets
 from typing import Any
 
 import numpy as np
+from msgspec.structs import replace
 
-from orbitmesh.emulation.faults import Fault, create_fault_record
+from orbitmesh.emulation.faults import Fault, FaultSelection, create_fault_record, split_fault_records
 from orbitmesh.errors import UsageError
 from orbitmesh.runtime.cluster_file import Host
 from orbitmesh.runtime.cpu_meter import CpuUsage, summarize_usages
@@ -105,6 +106,17 @@ class Cluster:
         self.local_host.add_fault(record)
         return self._status_builder.describe_fault(record)
 
+    def clear_faults(self, selection: FaultSelection) -> list[dict[str, Any]]:
+        """End the selected faults and return them. A fault's other targets continue under a new id."""
+        records = self.local_host.faults.records.values()
+        parts = split_fault_records(records, selection, self.deployment.context.nodes)
+        for selected, remaining in parts:
+            if remaining.nodes:
+                self.local_host.add_fault(replace(remaining, fault_id=secrets.token_hex(6)))
+            self.local_host.clear_fault(selected.fault_id)
+        describe_fault = self._status_builder.describe_fault
+        return [describe_fault(replace(selected, end_time=self.get_time())) for selected, _ in parts]
+
     def _get_host_reports(self) -> dict[str, HostReport]:
         reports = {
             host.name: self._peer_reports[host.name]
@@ -120,12 +132,14 @@ class Cluster:
         }
 
     def _get_peer_state(self, is_report_requested: bool) -> PeerState:
+        cleared_ids = self.local_host.cleared_fault_ids
         return PeerState(
             self._launch_id,
             self._configuration_digest,
             self._api_key_digest,
             self.is_prepared,
-            list(self.local_host.recent_faults.values()),
+            [record for key, record in self.local_host.recent_faults.items() if key not in cleared_ids],
+            list(cleared_ids),
             self.local_host.get_report() if is_report_requested else None,
             self._programs.store.witness.table.get_evidence(),
             self.clock.get_time(),
@@ -159,3 +173,5 @@ class Cluster:
             for record in state.faults:
                 with contextlib.suppress(UsageError):  # At the limit of active faults; retried at each poll.
                     self.local_host.add_fault(record)
+        for fault_id in state.cleared_fault_ids:
+            self.local_host.clear_fault(fault_id)

@@ -28,6 +28,7 @@ from orbitmesh.runtime.priorities import SatellitePriority
 from orbitmesh.runtime.satellite_driver import compile_wait_loop
 from orbitmesh.runtime.shared_memory import SharedMemory
 from orbitmesh.runtime.state_directory import StateDirectory
+from orbitmesh.runtime.status import NodeStatus
 from orbitmesh.scenario.settings import Scenario
 from orbitmesh.store.interface import StaleStoreError, StoreClient, StoreFullError, StoreUnavailableError
 
@@ -140,25 +141,47 @@ class Launcher:
         )
         start_delay_s = 2 * START_POLL_INTERVAL_S / clock.time_scale
         clock.advance_time(cluster.deployment.scenario.emulation.start_time_s - start_delay_s)
-        await wait_until(self._are_nodes_ready, "every station to be able to serve", self._get_unready_reason)
+        await wait_until(self._are_nodes_ready, "the stations to be able to serve", self._get_unready_reason)
         cluster.ready_time = cluster.get_time()
         cluster.sample_counters()
         address, port = self._programs.ports.admin_address
+        stations, uncovered = cluster.deployment.context.nodes.stations, self._find_uncovered_stations()
+        for station in sorted(uncovered):
+            logger.warning(
+                "%s (%s) has no satellite in view, and refuses requests until it has one",
+                self._programs.get_name(station),
+                cluster.deployment.scenario.ground.stations[stations.index(station)].name,
+            )
+        urls = dict(zip(stations, cluster.get_station_urls(), strict=False))
+        url = urls[min(urls, key=uncovered.__contains__)]
         print(
-            f"ready: {len(self._layout.node_hosts)} nodes, API at {cluster.get_station_urls()[0]}/v1, "
+            f"ready: {len(self._layout.node_hosts)} nodes, API at {url}/v1, "
             f"dashboard at http://{address}:{port}/",
             flush=True,
         )
 
     def _are_nodes_ready(self) -> bool:
-        """Nodes under a fault or on a lost host are not awaited."""
-        statuses = self._cluster.get_node_statuses().values()
-        return self._cluster.plans.get_latest_epoch() > 0 and all(
-            status.is_ready or status.state not in ("starting", "running") for status in statuses
-        )
+        return self._cluster.plans.get_latest_epoch() > 0 and not self._find_awaited_nodes()
+
+    def _find_uncovered_stations(self) -> set[int]:
+        context = self._cluster.deployment.context
+        links = context.contact_plan.get_ground_links(self._cluster.get_time())
+        return set(context.nodes.stations).difference(station for station, _, _ in links)
+
+    def _find_awaited_nodes(self) -> dict[int, NodeStatus]:
+        """Omit nodes under a fault or on a lost host, and stations without coverage unless all lack it."""
+        uncovered = self._find_uncovered_stations()
+        if uncovered.issuperset(self._cluster.deployment.context.nodes.stations):
+            uncovered.clear()
+        return {
+            node: status
+            for node, status in self._cluster.get_node_statuses().items()
+            if status.state == "starting"
+            or (status.state == "running" and not status.is_ready and node not in uncovered)
+        }
 
     def _get_unready_reason(self) -> str:
-        for node, status in self._cluster.get_node_statuses().items():
+        for node, status in self._find_awaited_nodes().items():
             if reason := status.report.details.get("unavailable_reason"):
                 return f": at {self._cluster.deployment.context.nodes.get_name(node)}, {reason}"
         return ""

@@ -4,10 +4,11 @@ import asyncio
 import logging
 import os
 import socket
+from collections import OrderedDict
 
 import msgspec
 
-from orbitmesh.emulation.faults import ActiveFaults, FaultRecord, NodeState
+from orbitmesh.emulation.faults import MAX_ACTIVE_FAULT_COUNT, ActiveFaults, FaultRecord, NodeState
 from orbitmesh.runtime.cpu_meter import CpuMeter, CpuUsage
 from orbitmesh.runtime.datagrams import send_fault_notice
 from orbitmesh.runtime.forking import fork_process
@@ -34,7 +35,10 @@ class LocalHost:
         """Fork the supervisor. The calling process must not have started a thread or an event loop."""
         self.faults = ActiveFaults(programs.deployment.context.nodes.dead_satellites)
         self.recent_faults: dict[str, FaultRecord] = {}
+        self.cleared_fault_ids: OrderedDict[str, None] = OrderedDict()
+        """The latest ones, so that a host that was unreachable does not bring a cleared fault back."""
         self.has_started_nodes = False
+        self._end_timers: dict[str, asyncio.TimerHandle] = {}
         self._programs = programs
         self._shared = programs.shared
         self._book = programs.ports.address_book
@@ -76,13 +80,23 @@ class LocalHost:
         """Apply a fault of this or another host to the local nodes, unless it is already known."""
         clock = self._shared.clock
         remaining_s = (record.end_time - clock.get_time()) * clock.time_scale
-        if record.fault_id in self.recent_faults or remaining_s < -FAULT_RETENTION_S:
+        is_known = record.fault_id in self.recent_faults or record.fault_id in self.cleared_fault_ids
+        if is_known or remaining_s < -FAULT_RETENTION_S:
             return
         self.faults.add_record(record)
         self.recent_faults[record.fault_id] = record
         logger.info("fault %s began: %s on %d nodes", record.fault_id, record.action, len(record.nodes))
         self._apply_faults(record, should_wipe=record.action == "wipe")
-        asyncio.get_running_loop().call_later(remaining_s, self._end_fault, record)
+        timer = asyncio.get_running_loop().call_later(remaining_s, self._end_fault, record)
+        self._end_timers[record.fault_id] = timer
+
+    def clear_fault(self, fault_id: str) -> None:
+        """End a fault early, also one that this host has not received yet."""
+        self.cleared_fault_ids[fault_id] = None
+        if len(self.cleared_fault_ids) > MAX_ACTIVE_FAULT_COUNT:
+            self.cleared_fault_ids.popitem(last=False)
+        if record := self.faults.records.get(fault_id):
+            self._end_fault(record)
 
     def get_node_status(self, node: int) -> NodeStatus:
         state = self.faults.get_node_state(node)
@@ -134,6 +148,7 @@ class LocalHost:
 
     def _end_fault(self, record: FaultRecord) -> None:
         self.faults.remove_record(record)
+        self._end_timers.pop(record.fault_id).cancel()
         logger.info("fault %s ended", record.fault_id)
         self._apply_faults(record, should_wipe=False)
         asyncio.get_running_loop().call_later(2 * FAULT_RETENTION_S, self.recent_faults.pop, record.fault_id)

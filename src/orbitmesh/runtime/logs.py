@@ -26,3 +26,4 @@ def configure_logging(process_name: str, level: int | str) -> None:
     handler = logging.StreamHandler()
     handler.setFormatter(JsonFormatter(process_name))
     logging.basicConfig(handlers=[handler], level=level, force=True)
+    logging.captureWarnings(True)

@@ -33,6 +33,7 @@ class PeerState(msgspec.Struct, frozen=True):
     is_prepared: bool
     """Whether the host's nodes only await the start of emulated time."""
     faults: list[FaultRecord]
+    cleared_fault_ids: list[str]
     report: HostReport | None
     store_evidence: Evidence
     time: float

@@ -62,10 +62,14 @@ def create_summary(status: dict[str, Any]) -> list[tuple[str, str]]:
         for migration in status["migrations"]
     ]
     for fault in status["faults"]:
-        targets = fault["nodes"] + [":".join(link) for link in fault["links"]]
         end = "with no end" if fault["end_time"] is None else f"until {fault['end_time']:.1f} s"
-        rows.append(("fault", f"{fault['action']} {join_names(targets)} {end}"))
+        rows.append(("fault", f"{describe_fault(fault)} {end}"))
     return rows
+
+
+def describe_fault(fault: dict[str, Any]) -> str:
+    targets = fault["nodes"] + [":".join(link) for link in fault["links"]]
+    return f"{fault['action']} {join_names(targets)}"
 
 
 def describe_layout(status: dict[str, Any]) -> str:
