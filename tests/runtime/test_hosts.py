@@ -144,6 +144,13 @@ def test_cluster_survives_the_replacement_of_a_host(tmp_path, tiny_model_directo
         other_digests = request_completion(2)
         assert expected_digests and other_digests, "a completion ended with an error"
         assert other_digests == expected_digests
+        stream_id = httpx.post(f"{first.station_urls[2]}/v1/completions", json=COMPLETION, timeout=60).json()[
+            "id"
+        ]
+        explanation = wait_until(
+            lambda: httpx.get(f"{first.admin_url}/streams/{stream_id}").json().get("generations")
+        )
+        assert explanation[0]["station"] == "station-02"
 
         pids = {child.pid for child in psutil.Process(third.process.pid).children(recursive=True)}
         names = [node["name"] for node in first.get_status()["nodes"] if node["pid"] in pids]

@@ -7,6 +7,7 @@ from typing import Any, TypeVar
 import msgspec
 from fastapi import Depends, FastAPI, HTTPException, Request, Response
 from fastapi.responses import JSONResponse
+from prometheus_client import CONTENT_TYPE_PLAIN_0_0_4, generate_latest
 from pydantic import BaseModel, ValidationError
 
 from orbitmesh.api.bodies import read_body
@@ -16,10 +17,14 @@ from orbitmesh.dashboard.routes import create_dashboard_router
 from orbitmesh.emulation.faults import Fault, FaultSelection
 from orbitmesh.errors import UsageError
 from orbitmesh.runtime.cluster import Cluster
+from orbitmesh.runtime.cluster_metrics import ClusterCollector
+from orbitmesh.runtime.explanation import explain_stream, parse_id_prefix
+from orbitmesh.runtime.shared_timelines import TIMELINES_PER_STATION
 from orbitmesh.validation import describe_validation_error
 
 LOOPBACK_HOST_NAMES = ("127.0.0.1", "localhost", "[::1]")
 MAX_CONNECTION_COUNT = 256
+METRICS_LATENESS_WINDOW_S = 60.0
 Model = TypeVar("Model", bound=BaseModel)
 
 
@@ -60,6 +65,23 @@ def create_admin_app(cluster: Cluster, api_key: str | None) -> FastAPI:
         if memory:
             status["memory_pss_bytes"] = await asyncio.to_thread(cluster.local_host.measure_memory)
         return create_json_response(status)
+
+    @app.get("/streams/{stream_id:path}")
+    async def get_stream(stream_id: str) -> Response:
+        entries, unreachable_hosts = await cluster.exchange.collect_timelines(parse_id_prefix(stream_id))
+        if not entries:
+            raise HTTPException(
+                404,
+                f"stream {stream_id} is not among the last {TIMELINES_PER_STATION} of any reachable station",
+            )
+        nodes = cluster.deployment.context.nodes
+        explanation = explain_stream(entries, nodes, cluster.get_node_statuses(), cluster.get_time())
+        return create_json_response(explanation | {"unreachable_hosts": unreachable_hosts})
+
+    @app.get("/metrics")
+    async def get_metrics() -> Response:
+        status = cluster.get_status(cluster.get_time() - METRICS_LATENESS_WINDOW_S)
+        return Response(generate_latest(ClusterCollector(status)), media_type=CONTENT_TYPE_PLAIN_0_0_4)
 
     @app.get("/scenario")
     async def get_scenario() -> Response:

@@ -28,7 +28,9 @@ class Cluster:
         self.local_host = local_host
         self.clock = programs.shared.clock
         self.plans = PlanHistory(self.deployment)
-        self.exchange = PeerExchange(layout, self._get_peer_state, self._handle_peer_state, self._refuse_host)
+        self.exchange = PeerExchange(
+            layout, self._get_peer_state, self._handle_peer_state, self._refuse_host, programs.timelines
+        )
         self.peer_states: dict[str, PeerState] = {}
         self.is_prepared = False
         self.store_error: str | None = None

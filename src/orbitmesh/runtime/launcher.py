@@ -27,6 +27,7 @@ from orbitmesh.runtime.ports import HostPorts
 from orbitmesh.runtime.priorities import SatellitePriority
 from orbitmesh.runtime.satellite_driver import compile_wait_loop
 from orbitmesh.runtime.shared_memory import SharedMemory
+from orbitmesh.runtime.shared_timelines import SharedTimelines
 from orbitmesh.runtime.state_directory import StateDirectory
 from orbitmesh.runtime.status import NodeStatus
 from orbitmesh.scenario.settings import Scenario
@@ -55,7 +56,8 @@ def run_launcher(scenario: Scenario, options: LaunchOptions) -> None:
         check_disk(deployment, options.state_directory)
     shared = SharedMemory(scenario, nodes.stores.stop)
     disk_errors = DiskErrors(options.state_directory)
-    programs = NodePrograms(deployment, options, ports, state, shared, host_store, disk_errors)
+    timelines = SharedTimelines(nodes.stations)
+    programs = NodePrograms(deployment, options, ports, state, shared, host_store, disk_errors, timelines)
     if not IS_COMPILED:
         logger.warning("running from source, which uses more CPU; install with a C compiler to avoid that")
     compile_wait_loop(deployment)

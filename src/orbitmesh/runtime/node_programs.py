@@ -24,6 +24,7 @@ from orbitmesh.runtime.options import LaunchOptions
 from orbitmesh.runtime.ports import HostPorts
 from orbitmesh.runtime.satellite_driver import SatelliteDriver
 from orbitmesh.runtime.shared_memory import SharedMemory
+from orbitmesh.runtime.shared_timelines import SharedTimelines
 from orbitmesh.runtime.state_directory import StateDirectory
 from orbitmesh.runtime.status import NodeStatus
 from orbitmesh.station.node import Station
@@ -42,6 +43,7 @@ class NodePrograms:
     shared: SharedMemory
     store: HostStore
     disk_errors: DiskErrors
+    timelines: SharedTimelines
 
     def get_name(self, node: int) -> str:
         return self.deployment.context.nodes.get_name(node)
@@ -103,7 +105,9 @@ class NodePrograms:
                 driver.enter_node,
                 self.shared.clock.time_scale,
             )
-            await asyncio.gather(driver.failure, server)
+            await asyncio.gather(
+                driver.failure, server, self.timelines.publish_changes(station.changed_recorders)
+            )
         await driver.failure
 
     def _run_store(self, node: int) -> None:

@@ -14,6 +14,7 @@ from orbitmesh.emulation.faults import FaultRecord
 from orbitmesh.runtime.cluster_file import Host
 from orbitmesh.runtime.layout import Layout
 from orbitmesh.runtime.local_host import HostReport
+from orbitmesh.runtime.shared_timelines import PublishedTimeline, SharedTimelines
 from orbitmesh.runtime.signed_requests import create_signed_route, send_signed_request
 from orbitmesh.store.witness import Evidence
 
@@ -24,6 +25,7 @@ REPORT_INTERVAL_S = 1.0
 PEER_TIMEOUT_S = 3.0
 MAX_REQUEST_BYTES = 1024
 STATE_PATH = "/v1/state"
+TIMELINES_PATH = "/v1/timelines"
 
 
 class PeerState(msgspec.Struct, frozen=True):
@@ -47,6 +49,7 @@ class PeerExchange:
         get_state: Callable[[bool], PeerState],
         handle_state: Callable[[Host, PeerState], None],
         refuse_host: Callable[[Host, str], None],
+        timelines: SharedTimelines,
     ) -> None:
         """refuse_host receives a host that has another cluster key, and the reason."""
         self.peers = [host for host in layout.hosts if host != layout.local_host]
@@ -54,6 +57,7 @@ class PeerExchange:
         self._get_state = get_state
         self._handle_state = handle_state
         self._refuse_host = refuse_host
+        self._timelines = timelines
         self._reply_times: dict[str, float] = {}
 
     def is_reachable(self, host: Host) -> bool:
@@ -66,7 +70,8 @@ class PeerExchange:
             return
         app = web.Application(client_max_size=MAX_REQUEST_BYTES)
         state_route = create_signed_route(cluster_key, STATE_PATH, self._serve_state)
-        app.add_routes([state_route, create_other_route(cluster_key)])
+        timeline_route = create_signed_route(cluster_key, TIMELINES_PATH, self._serve_timelines)
+        app.add_routes([state_route, timeline_route, create_other_route(cluster_key)])
         runner = web.AppRunner(app, access_log=None, shutdown_timeout=0.1)
         await runner.setup()
         try:
@@ -79,6 +84,27 @@ class PeerExchange:
                 await asyncio.gather(*(self._poll_peer(session, host) for host in self.peers))
         finally:
             await runner.cleanup()
+
+    async def collect_timelines(self, id_prefix: str) -> tuple[list[PublishedTimeline], list[str]]:
+        """Return the matching timelines of all hosts, and the names of the hosts that did not answer."""
+        entries = self._timelines.find_timelines(id_prefix)
+        unreachable_hosts: list[str] = []
+
+        async def request_timelines(host: Host) -> None:
+            key = self._layout.cluster_key
+            assert key is not None
+            try:
+                reply = await send_signed_request(session, key, host, TIMELINES_PATH, id_prefix.encode())
+                entries.extend(msgspec.msgpack.decode(reply, type=list[PublishedTimeline]))
+            except (PermissionError, aiohttp.ClientError, TimeoutError):
+                unreachable_hosts.append(host.name)
+
+        async with aiohttp.ClientSession(timeout=aiohttp.ClientTimeout(total=PEER_TIMEOUT_S)) as session:
+            await asyncio.gather(*map(request_timelines, self.peers))
+        return entries, sorted(unreachable_hosts)
+
+    async def _serve_timelines(self, id_prefix: bytes) -> bytes:
+        return msgspec.msgpack.encode(self._timelines.find_timelines(id_prefix.decode()))
 
     async def _serve_state(self, body: bytes) -> bytes:
         return msgspec.msgpack.encode(self._get_state(msgspec.msgpack.decode(body, type=bool)))

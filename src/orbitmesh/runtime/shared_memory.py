@@ -22,28 +22,34 @@ Value = TypeVar("Value")
 
 
 class SharedSlots(Generic[Value]):
-    """One value per node, with one writer each. No lock is used, since a writer may stop at any point."""
+    """One value per slot, with one writer each. No lock is used, since a writer may stop at any point."""
 
-    def __init__(self, node_count: int, value_type: type[Value]) -> None:
-        self._memory = mmap.mmap(-1, node_count * SLOT_BYTES)
+    def __init__(self, slot_count: int, value_type: type[Value], slot_bytes: int = SLOT_BYTES) -> None:
+        self._slot_bytes = slot_bytes
+        self._memory = mmap.mmap(-1, slot_count * slot_bytes)
         self._decoder = msgspec.msgpack.Decoder(value_type)
         self._last_values: dict[int, Value] = {}
 
-    def write_value(self, node: int, value: Value) -> None:
+    def write_value(self, slot: int, value: Value) -> None:
         data = msgspec.msgpack.encode(value)
         record = SLOT_HEADER.pack(len(data), zlib.crc32(data)) + data
-        if len(record) > SLOT_BYTES:
-            raise ValueError(f"value of {len(record)} bytes exceeds SLOT_BYTES={SLOT_BYTES}")
-        self._memory[node * SLOT_BYTES : node * SLOT_BYTES + len(record)] = record
+        if len(record) > self._slot_bytes:
+            raise ValueError(f"value of {len(record)} bytes exceeds slot_bytes={self._slot_bytes}")
+        start = slot * self._slot_bytes
+        self._memory[start : start + len(record)] = record
 
-    def read_value(self, node: int) -> Value | None:
-        """Return the node's value, or the one last read if a write is incomplete."""
-        length, checksum = SLOT_HEADER.unpack_from(self._memory, node * SLOT_BYTES)
-        start = node * SLOT_BYTES + SLOT_HEADER.size
-        data = self._memory[start : start + min(length, SLOT_BYTES)]
-        if data and zlib.crc32(data) == checksum:
-            self._last_values[node] = self._decoder.decode(data)
-        return self._last_values.get(node)
+    def decode_value(self, slot: int) -> Value | None:
+        """Return None if the slot is empty or a write is incomplete."""
+        length, checksum = SLOT_HEADER.unpack_from(self._memory, slot * self._slot_bytes)
+        start = slot * self._slot_bytes + SLOT_HEADER.size
+        data = self._memory[start : start + min(length, self._slot_bytes)]
+        return self._decoder.decode(data) if data and zlib.crc32(data) == checksum else None
+
+    def read_value(self, slot: int) -> Value | None:
+        """Return the slot's value, or the one last read if a write is incomplete."""
+        if (value := self.decode_value(slot)) is not None:
+            self._last_values[slot] = value
+        return self._last_values.get(slot)
 
 
 class SharedMemory:

@@ -1,5 +1,6 @@
 """The ids, names and roles of a scenario's nodes."""
 
+from collections.abc import Iterable
 from random import Random
 from typing import Literal
 
@@ -31,6 +32,9 @@ class NodeDirectory:
 
     def get_name(self, node: int) -> str:
         return self._names[node]
+
+    def join_names(self, nodes: Iterable[int]) -> str:
+        return " ".join(map(self.get_name, nodes))
 
     def get_id(self, name: str) -> int:
         if name not in self._ids:

@@ -27,6 +27,7 @@ from orbitmesh.station.lane_run import (
 from orbitmesh.station.migration import Migration
 from orbitmesh.station.plan_directory import PlanDirectory
 from orbitmesh.station.prefix_index import PrefixIndex
+from orbitmesh.station.timeline import TimelineRecorder
 
 LEASE_RENEWAL_S = 10.0
 DEGRADED_TOKEN_COUNT = 3
@@ -59,8 +60,9 @@ class Generation(GenerationBase):
         request: StreamRequest,
         generated_token_ids: Sequence[int],
         listener: GenerationListener,
+        recorder: TimelineRecorder,
     ) -> None:
-        super().__init__(stream_id, request, generated_token_ids, listener)
+        super().__init__(stream_id, request, generated_token_ids, listener, recorder)
         self._run: LaneRun | None = None
         self._migration: Migration | None = None
         self._lost_row_count = 0
@@ -133,6 +135,7 @@ class Generation(GenerationBase):
                 self._open_run()
         elif may_restart and self.needs_recovery(self.get_timeout_extension()):
             self._services.count_event("restart_total", 1)
+            self._record_event("restart", f"timeout on lane {run.plan.lane}")
             self._log_run(run, "restarts after a timeout")
             self._stalls.record_restart()
             self._close_runs()
@@ -148,6 +151,7 @@ class Generation(GenerationBase):
             plan = self._services.directory.lanes[run.plan.lane]
             if plan.epoch != run.plan.epoch and plan.stages == run.plan.stages:
                 run.switch_epoch(plan)
+                self._record_event("epoch", f"epoch {plan.epoch}")
 
     def consider_migration(self, moving_share: float) -> bool:
         """Begin a move to a better lane, or to the lane's new members. Return whether a move began."""
@@ -210,6 +214,7 @@ class Generation(GenerationBase):
         if self._services.directory.lanes[run.plan.lane].epoch == run.plan.epoch:
             self._services.chooser.mark_failed(run.plan.lane)
         if run is self._run:
+            self._record_event("failover", f"lane {run.plan.lane} lost a stage")
             self._close_runs()
         else:
             self._close_run(run)
@@ -252,6 +257,8 @@ class Generation(GenerationBase):
                 return
             lane, self._is_prefill_only = choice.lane, choice.is_prefill_only
         self._run = self._create_run(self._services.directory.lanes[lane], demand.prefill_count)
+        self._record_event("lane", f"lane {lane}{', for the prefill' if self._is_prefill_only else ''}")
+        self._record_event("copy")
         self._run.open(self._location)
 
     def _create_run(self, plan: LanePlan, prefill_count: int) -> LaneRun:
@@ -282,6 +289,7 @@ class Generation(GenerationBase):
         if position >= run.credit.end_position and self._is_prefill_only:
             self.handle_progress(run, position, is_new=False)
             return
+        self._record_event("prefill" if prefill_count > 1 else "first_pass")
         self._set_load(run, prefill_count)
         self._stalls.expect_progress(now)
         if is_urgent or prefill_count == 1:
@@ -302,6 +310,7 @@ class Generation(GenerationBase):
             return
         if reporting_run is migration.next_run:
             self._services.count_event("stream_migration_total", 1)
+            self._record_event("move", f"lane {reporting_run.plan.lane}")
             self._services.prefixes.announce_location(self._describe_location(reporting_run.plan))
             self._close_run(run, is_handover=True)
             self._run, self._migration = reporting_run, None
@@ -312,7 +321,14 @@ class Generation(GenerationBase):
             migration.advance_handover(run, self._get_own_location(run.plan))
 
     def _track_degradation(self, run: LaneRun, absent_members: tuple[int, ...]) -> None:
-        self._degraded_count = self._degraded_count + 1 if absent_members else 0
+        if not absent_members:
+            self._degraded_count = 0
+            return
+        self._degraded_count += 1
+        if self._degraded_count == 1:
+            self._record_event(
+                "failover", f"without {self._services.context.nodes.join_names(absent_members)}"
+            )
         now = self._environment.now
         if self._degraded_count >= DEGRADED_TOKEN_COUNT and now - self._repair_time > REPAIR_INTERVAL_S:
             self._repair_time = now

@@ -12,6 +12,7 @@ from orbitmesh.station.lane_run import get_row_capacity
 from orbitmesh.station.prefill_progress import PrefillProgressFilter
 from orbitmesh.station.prompt_logprobs import PromptLogprobTable
 from orbitmesh.station.stall_detector import PROGRESS_TIMEOUT_S, StallDetector
+from orbitmesh.station.timeline import EventKind, TimelineRecorder
 from orbitmesh.station.token_sequence import TokenSequence
 
 RUN_AHEAD_TOKEN_COUNT = 24
@@ -25,6 +26,7 @@ class GenerationBase(ABC):
         request: StreamRequest,
         generated_token_ids: Sequence[int],
         listener: GenerationListener,
+        recorder: TimelineRecorder,
     ) -> None:
         self.stream_id = stream_id
         self.request = request
@@ -35,6 +37,8 @@ class GenerationBase(ABC):
         self.prompt_logprobs = PromptLogprobTable(len(request.prompt_token_ids) - 1 if needs_logprobs else 0)
         self.progress = PrefillProgressFilter()
         self._listener = listener
+        self._recorder = recorder
+        self._record_event("queue")
         self._stalls = StallDetector()
 
     @property
@@ -77,9 +81,11 @@ class GenerationBase(ABC):
     def stop(self) -> None:
         if not self.is_stopped:
             self.is_stopped = True
+            self._record_event("end", "a stop string, a cancellation or a disconnect")
             self._release_rows()
 
     def fail(self, error: StreamError) -> None:
+        self._record_event("end", f"{error.code}: {error.message}")
         self.stop()
         self._listener.handle_failed(error)
 
@@ -96,8 +102,11 @@ class GenerationBase(ABC):
             )
         return row_count > max_row_count
 
+    def _record_event(self, kind: EventKind, detail: str = "") -> None:
+        self._recorder.record_event(kind, len(self.token_ids) - len(self.request.prompt_token_ids), detail)
+
     def _record_prefix_hit(self, row_count: int, count_event: Callable[[str, int], None]) -> None:
-        self._sequence.cached_count = row_count
+        self._sequence.cached_count = self._recorder.timeline.cached_token_count = row_count
         count_event("prefix_query_tokens", len(self.token_ids))
         count_event("prefix_hit_tokens", row_count)
 
@@ -127,7 +136,10 @@ class GenerationBase(ABC):
             return False
         self._stalls.record_token(now)
         while not self.is_stopped and (next_token := self._sequence.append_next_token()):
+            if self._recorder.timeline.phase != "decode":
+                self._record_event("decode")
             if self._sequence.is_last_token(next_token, eos_token_ids):
+                self._record_event("end", "the last token")
                 self.stop()
             if next_token.sequence_number == 0 and self.request.sampling.returns_prompt_logprobs:
                 assert self.prompt_logprobs.is_complete

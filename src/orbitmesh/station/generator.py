@@ -1,6 +1,6 @@
 """Starts admitted generations, and runs the periodic work that they share."""
 
-from collections import Counter
+from collections import Counter, deque
 from collections.abc import Sequence
 from typing import Any
 
@@ -19,8 +19,10 @@ from orbitmesh.station.lane_health import LaneHealth
 from orbitmesh.station.lane_plane import LanePlane
 from orbitmesh.station.plan_directory import PlanDirectory
 from orbitmesh.station.prefix_index import PrefixIndex
+from orbitmesh.station.timeline import TimelineRecorder
 
 TICK_INTERVAL_S = 0.1
+MAX_CHANGED_RECORDER_COUNT = 4096
 HOST_OVERLOAD_MESSAGE = "The satellites' hosts are short of CPU. Retry later."
 
 
@@ -37,8 +39,11 @@ class Generator:
         self.health = LaneHealth(environment, context, network, self._directory)
         self._plane: BandPlane | LanePlane | None = None
         self._admission = AdmissionQueue(environment, network, self._try_start, self._refuse_generation)
+        self.changed_recorders: deque[TimelineRecorder] = deque(maxlen=MAX_CHANGED_RECORDER_COUNT)
         self._running: list[GenerationBase] = []
-        self._counters = Counter(prefix_query_tokens=0, prefix_hit_tokens=0)
+        self._counters = Counter(
+            prefix_query_tokens=0, prefix_hit_tokens=0, restart_total=0, stream_migration_total=0
+        )
         environment.call_at(environment.now + environment.random.random() * TICK_INTERVAL_S, self._run_tick)
 
     @property
@@ -53,7 +58,9 @@ class Generator:
         listener: GenerationListener,
     ) -> GenerationBase:
         generation_type = BandGeneration if self._context.group_model else Generation
-        generation = generation_type(stream_id, request, generated_token_ids, listener)
+        prompt_length = len(request.prompt_token_ids)
+        recorder = TimelineRecorder(self._environment, stream_id, prompt_length, self.changed_recorders)
+        generation = generation_type(stream_id, request, generated_token_ids, listener, recorder)
         self._environment.call_at(self._environment.now, self._admission.submit_generation, generation)
         return generation
 

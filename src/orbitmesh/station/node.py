@@ -20,6 +20,7 @@ class Station:
         self.handle_link_change = network.handle_link_change
         self._environment = environment
         self._generator = Generator(environment, context, network, checkpoint)
+        self.changed_recorders = self._generator.changed_recorders
         self.streams = StreamManager(environment, context, self.tokenizer, self._generator)
 
     def can_serve(self) -> bool:

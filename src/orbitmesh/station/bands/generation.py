@@ -5,11 +5,13 @@ import math
 from collections.abc import Callable, Collection, Sequence
 from dataclasses import dataclass
 from enum import Enum
+from itertools import chain
 
 from orbitmesh.protocol.band_messages import (
     HolderAbsent,
     Lane,
     Placement,
+    Route,
     RowsHeld,
     StreamRequirements,
     Workers,
@@ -37,6 +39,7 @@ from orbitmesh.station.lane_run import RowLocation, get_row_capacity
 from orbitmesh.station.plan_directory import PlanDirectory
 from orbitmesh.station.prefix_index import PrefixIndex
 from orbitmesh.station.streams.errors import fail_on_exception
+from orbitmesh.station.timeline import PhaseName, TimelineRecorder
 
 VACANCY_TIMEOUT_S = 3.0
 """After this time, a stream shares its lane's boards with the lane that has not vacated them."""
@@ -52,6 +55,11 @@ class Phase(Enum):
     DECODING = "has a pass in its lane"
 
 
+PHASE_NAMES: dict[Phase, PhaseName] = {
+    Phase.PREFILLING: "prefill",
+    Phase.COPYING: "copy",
+    Phase.DECODING: "first_pass",
+}
 TRANSITIONS = {
     Phase.WAITING: {Phase.PREFILLING, Phase.COPYING},
     Phase.PREFILLING: {Phase.PREFILLING, Phase.COPYING},
@@ -83,8 +91,9 @@ class BandGeneration(GenerationBase):
         request: StreamRequest,
         generated_token_ids: Sequence[int],
         listener: GenerationListener,
+        recorder: TimelineRecorder,
     ) -> None:
-        super().__init__(stream_id, request, generated_token_ids, listener)
+        super().__init__(stream_id, request, generated_token_ids, listener, recorder)
         self.key = 0
         self.phase = Phase.WAITING
         self._placement: Placement | None = None
@@ -231,6 +240,9 @@ class BandGeneration(GenerationBase):
     def _handle_failed_workers(self, workers: Sequence[int]) -> None:
         self._services.report_change(workers)
         if self.phase is Phase.PREFILLING:
+            self._record_event(
+                "failover", f"without workers {self._services.context.nodes.join_names(workers)}"
+            )
             self._restart_prefill(workers)
 
     def _is_out_of_credit(self) -> bool:
@@ -264,6 +276,7 @@ class BandGeneration(GenerationBase):
     def _enter_phase(self, phase: Phase) -> None:
         assert phase in TRANSITIONS[self.phase], f"{self.phase} cannot become {phase}"
         self.phase, self._vacancy_deadline = phase, math.inf
+        self._record_event(PHASE_NAMES[phase])
         self._holders.forget_failures()
         self._stalls.expect_progress(self._environment.now)
         self._services.report_change(())
@@ -335,6 +348,7 @@ class BandGeneration(GenerationBase):
 
     def _restart_run(self) -> None:
         self._services.count_event("restart_total", 1)
+        self._record_event("restart", f"timeout while {self.phase.name.lower()}")
         _logger.warning(
             "stream %.8s restarts after a timeout while %s at position %d on %s",
             *(self.stream_id, self.phase.name.lower(), len(self.token_ids) - 1, self.routes.groups),
@@ -372,9 +386,26 @@ class BandGeneration(GenerationBase):
         if previous is None or previous.holders != mirrors:
             self._services.prefixes.announce_location(StreamLocation(self.stream_id, lane.band, mirrors))
         if previous is None:
+            self._record_event("lane", self._describe_lane(lane))
             self._start_decoding()
-        elif lane.lane_id != previous.lane.lane_id:
+        elif self.routes.route and self.routes.route is not previous:
+            self._record_route_change(previous, self.routes.route, placement.lost_holders)
+
+    def _record_route_change(self, previous: Route, route: Route, lost_holders: Collection[int]) -> None:
+        replaced = set(chain(*previous.lane.groups)).difference(*route.lane.groups)
+        if lost := sorted(replaced.intersection(lost_holders)):
+            self._record_event("failover", f"without {self._services.context.nodes.join_names(lost)}")
+        if route.lane.lane_id != previous.lane.lane_id:
             self._services.count_event("stream_migration_total", 1)
+            self._record_event("move", self._describe_lane(route.lane))
+        elif route.lane.groups != previous.lane.groups:
+            self._record_event("regroup", self._describe_lane(route.lane))
+        if route.epoch != previous.epoch:
+            self._record_event("epoch", f"epoch {route.epoch}")
+
+    def _describe_lane(self, lane: Lane) -> str:
+        groups = " | ".join(map(self._services.context.nodes.join_names, lane.groups))
+        return f"band {lane.band}: {groups}"
 
     def _start_decoding(self) -> None:
         position, now = len(self.token_ids) - 1, self._environment.now
