@@ -12,6 +12,7 @@ import numba
 import numpy as np
 from llvmlite import ir  # type: ignore[import-untyped]
 from numba import types
+from numba.core import cgutils
 
 _numba: Any = numba
 
@@ -36,6 +37,16 @@ def _define_call(typing_context: Any, function: Any, first: Any, second: Any, ti
     return types.int64(types.int64, types.int64, types.int64, types.float64), emit
 
 
+def _define_stack_words(typing_context: Any) -> Any:
+    def emit(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
+        words = cgutils.alloca_once(builder, ir.IntType(64), size=4)  # type: ignore[no-untyped-call]
+        return builder.ptrtoint(words, ir.IntType(64))
+
+    return types.int64(), emit
+
+
+allocate_stack_words: Callable[[], int] = _numba.extending.intrinsic(_define_stack_words)
+"""In compiled code, returns the address of four int64 that last until the calling function returns."""
 _convert_to_pointer: Callable[[int], Any] = _numba.extending.intrinsic(_define_pointer_cast)
 call_function: Callable[[int, int, int, float], int] = _numba.extending.intrinsic(_define_call)
 """In compiled code, calls the C function int64(int64, int64, float64) at an address."""

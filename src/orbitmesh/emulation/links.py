@@ -13,13 +13,16 @@ from orbitmesh.emulation.burst_timing import LinkTimes, time_burst
 from orbitmesh.emulation.clock import ROUNDING_MARGIN_S, NodeClock, Timer
 from orbitmesh.emulation.failure_draw import FailureDraw
 from orbitmesh.emulation.faults import LinkFaults, can_link
-from orbitmesh.emulation.transmitter import LinkCounts, Transmitter, compile_transmitter_functions
+from orbitmesh.emulation.transmitter import (
+    DELAY_WINDOW_COUNT,
+    DELAY_WINDOW_S,
+    LinkCounts,
+    Transmitter,
+    compile_transmitter_functions,
+)
 from orbitmesh.protocol.context import NodeContext
 from orbitmesh.protocol.environment import Node
 from orbitmesh.scenario.costs import FRAME_HEADER_BYTES
-
-DELAY_CACHE_S: Final = 1.0
-"""A link's delay is the larger of its values at the two ends of a window of this length."""
 
 MAX_BURST_FRAME_COUNT: Final = 8
 
@@ -40,7 +43,7 @@ class Links:
         self.faults = LinkFaults()
         self.counts: Any = LinkCounts(lossless_count=-1)
         self._counts_address: int = ctypes.addressof(self.counts)
-        self._queue_frame, self._send_routine_frame = compile_transmitter_functions()
+        self._get_cached_delay, self._queue_frame, self._send_routine_frame = compile_transmitter_functions()
         self._end_times = np.empty(MAX_BURST_FRAME_COUNT)
         self._node_id = node_id
         self._clock = clock
@@ -192,9 +195,11 @@ class Links:
         self, neighbor: int, transmitter: Transmitter, start_time: float, end_time: float
     ) -> float:
         """Return inf unless the link is live from start_time until the last bit arrives."""
-        if not transmitter.delay_start_time <= end_time <= transmitter.delay_end_time:
-            self._update_delay(neighbor, transmitter, end_time)
-        arrival_time: float = end_time + transmitter.delay_s
+        delay_s: float = self._get_cached_delay(transmitter.address, end_time)
+        if delay_s == math.inf:
+            self._update_delays(neighbor, transmitter, end_time)
+            delay_s = self._get_cached_delay(transmitter.address, end_time)
+        arrival_time = end_time + delay_s
         if arrival_time < self._next_change_time:
             is_live = neighbor in self._live_neighbors
         else:
@@ -210,12 +215,14 @@ class Links:
         self._update_live_end(neighbor, transmitter)
         return transmitter
 
-    def _update_delay(self, neighbor: int, transmitter: Transmitter, time: float) -> None:
-        transmitter.delay_start_time, transmitter.delay_end_time = time, time + DELAY_CACHE_S
-        transmitter.delay_s = max(
-            self._contact_plan.get_delay(self._node_id, neighbor, time),
-            self._contact_plan.get_delay(self._node_id, neighbor, time + DELAY_CACHE_S),
-        )
+    def _update_delays(self, neighbor: int, transmitter: Transmitter, end_time: float) -> None:
+        """The first window starts earlier, for the frames that go before a reserved one."""
+        start_time = transmitter.delay_start_time = end_time - DELAY_WINDOW_S
+        delays_s = [
+            self._contact_plan.get_delay(self._node_id, neighbor, start_time + index * DELAY_WINDOW_S)
+            for index in range(DELAY_WINDOW_COUNT + 1)
+        ]
+        transmitter.delays_s[:] = [max(delays_s[index : index + 2]) for index in range(DELAY_WINDOW_COUNT)]
 
     def _update_live_end(self, neighbor: int, transmitter: Transmitter) -> None:
         is_live = neighbor in self._live_neighbors and not self._has_faults

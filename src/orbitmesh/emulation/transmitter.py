@@ -18,6 +18,10 @@ from orbitmesh.model.arithmetic import compile_inline
 from orbitmesh.model.kernels import specialize_operation
 from orbitmesh.pointers import view_memory
 
+DELAY_WINDOW_S: Final = 1.0
+"""A link's delay is the larger of its values at the two ends of a window of this length."""
+DELAY_WINDOW_COUNT: Final = 16
+
 
 class Transmitter(ctypes.Structure):
     _fields_ = (
@@ -26,15 +30,14 @@ class Transmitter(ctypes.Structure):
         ("reserved_start_time", c_double),
         ("reserved_end_time", c_double),
         ("live_end_time", c_double),  # A frame that arrives before this time has a live link.
-        ("delay_start_time", c_double),  # delay_s applies to the frames that end between these two times.
-        ("delay_end_time", c_double),
-        ("delay_s", c_double),
         ("address", c_int64),
+        ("delay_start_time", c_double),
+        ("delays_s", c_double * DELAY_WINDOW_COUNT),  # For the frames that end in consecutive windows.
     )
 
     def __init__(self, seconds_per_byte: float) -> None:
         past = -math.inf
-        super().__init__(seconds_per_byte, past, math.inf, past, past, past, past, 0, ctypes.addressof(self))
+        super().__init__(seconds_per_byte, past, math.inf, past, past, ctypes.addressof(self), past)
 
 
 class LinkCounts(ctypes.Structure):
@@ -63,10 +66,22 @@ def view_counts(address: int) -> Any:
 
 
 @compile_inline
+def get_link_delay(link: Any, end_time: float) -> float:
+    """Return the delay of a frame that ends at end_time, or inf if it is not cached."""
+    window = (end_time - link.delay_start_time) / DELAY_WINDOW_S
+    return float(link.delays_s[int(window)]) if 0 <= window < DELAY_WINDOW_COUNT else math.inf
+
+
+@compile_inline
 def is_link_known(link: Any, first_end_time: float, last_end_time: float) -> bool:
-    """Return whether frames that end between the two times arrive after delay_s, unless a draw loses them."""
-    has_delay = link.delay_start_time <= first_end_time and last_end_time <= link.delay_end_time
-    return bool(has_delay and last_end_time + link.delay_s < link.live_end_time)
+    """Return whether the link is live, with a cached delay, for the frames that end between the two times."""
+    delay_s = max(get_link_delay(link, first_end_time), get_link_delay(link, last_end_time))
+    return bool(last_end_time + delay_s < link.live_end_time)
+
+
+@compile_cached
+def get_cached_delay(transmitter: int, end_time: float) -> float:
+    return get_link_delay(view_transmitter(transmitter), end_time)
 
 
 @compile_cached
@@ -100,17 +115,18 @@ def send_routine_frame(counts: int, transmitter: int, now: float, byte_count: in
     node.lossless_count -= copy_count
     node.frame_count += copy_count
     queue_frame(transmitter, now, byte_count)
-    arrival_time: float = link.idle_time + link.delay_s
+    arrival_time: float = link.idle_time + get_link_delay(link, link.idle_time)
     for _ in range(copy_count - 1):
         queue_frame(transmitter, now, byte_count)
     return arrival_time
 
 
 @cache
-def compile_transmitter_functions() -> tuple[Any, Any]:
-    """Return the interpreter's entry points of queue_frame and send_routine_frame."""
+def compile_transmitter_functions() -> tuple[Any, Any, Any]:
+    """Return the interpreter's entry points of get_cached_delay, queue_frame and send_routine_frame."""
     integer, time = numba.int64, numba.float64
     return (
+        specialize_operation(get_cached_delay, integer, time),
         specialize_operation(queue_frame, integer, time, integer),
         specialize_operation(send_routine_frame, integer, integer, time, integer, integer),
     )

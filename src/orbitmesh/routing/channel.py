@@ -22,8 +22,8 @@ RETRANSMISSION_MARGIN_S: Final = 0.010
 link, the margin is the time of the largest frame."""
 GROUND_FRAME_BYTES: Final = 250_000
 """About the largest frame on a ground link: a chunk of a block, or a bundle of long prompts."""
-DELAY_CACHE_S: Final = 10.0
-"""A link's delay changes by at most 0.25 ms in this time."""
+DELAY_CACHE_S: Final = 30.0
+"""A link's delay changes by at most 0.75 ms in this time."""
 SILENCE_TIMEOUT_S: Final = 0.2
 MIN_ATTEMPTS_BEFORE_SILENCE: Final = 3
 """Keeps a pause of this process from being taken for silence of the neighbor."""

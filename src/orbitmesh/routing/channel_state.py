@@ -58,10 +58,10 @@ class ChannelState(ctypes.Structure):
         ("acknowledgement_deadline", c_double),
         ("retry_deadline", c_double),  # Of the next retransmission or, while is_silent, of the next probe.
         ("neighbor", c_int64),
+        ("idle_time", c_double),  # When the last queued frame has left, not counting a reserved one.
         ("is_silent", c_int64),
         ("is_usable", c_int64),
         # Sending.
-        ("idle_time", c_double),  # When the last queued frame has left, not counting a reserved one.
         ("sequence", c_int64),
         ("first_transmission", c_int64),
         ("last_transmission", c_int64),

@@ -16,6 +16,9 @@ from orbitmesh.routing.channel_state import WINDOW_SIZE, view_channel
 from orbitmesh.routing.frame_format import BULK_FLAG, view_packet
 
 MAX_FAILED_LINKS: Final = 48
+MAX_BULK_BACKLOG_S: Final = 0.0005
+"""A relayed bulk packet skips the bulk queue if the link is idle within this time. Consecutive bulk frames
+arrive back to back, so without it one small frame between them would queue all that follow."""
 
 
 class ChannelTable(ctypes.Structure):
@@ -34,7 +37,7 @@ _TABLE_DTYPE: Final = np.dtype(ChannelTable)
 
 
 @compile_inline
-def _list_channels(table: int) -> Any:
+def list_channels(table: int) -> Any:
     node = view_memory(table, 1, _TABLE_DTYPE)[0]
     return view_memory(node.channels, node.channel_count, np.int64)
 
@@ -42,7 +45,7 @@ def _list_channels(table: int) -> Any:
 @compile_inline
 def find_channel(table: int, neighbor: int) -> int:
     """Return the address of the channel to neighbor, or 0."""
-    for channel in _list_channels(table):
+    for channel in list_channels(table):
         if view_channel(channel).neighbor == neighbor:
             return int(channel)
     return 0
@@ -52,7 +55,7 @@ def find_channel(table: int, neighbor: int) -> int:
 def find_next_deadline(table: int) -> tuple[float, int]:
     """Return the earliest deadline of an acknowledgement or retry, and its channel's address."""
     next_deadline, next_channel = np.inf, 0
-    for channel in _list_channels(table):
+    for channel in list_channels(table):
         deadline = min(view_channel(channel).acknowledgement_deadline, view_channel(channel).retry_deadline)
         if deadline < next_deadline:
             next_deadline, next_channel = deadline, channel
@@ -80,8 +83,10 @@ def choose_next_channel(table: int, frame: Any, packet_offset: int, now: float) 
     state = view_channel(channel)
     is_free = state.is_usable and state.transmission_count < WINDOW_SIZE and now < state.timeout_expiry_time
     if packet.flags & BULK_FLAG:
-        end_time = now + (packet.payload_bytes + packet.extra_bytes) * state.seconds_per_byte
-        is_idle = state.idle_time <= now and not state.queued_bulk_bytes
+        end_time = (
+            max(now, state.idle_time) + (packet.payload_bytes + packet.extra_bytes) * state.seconds_per_byte
+        )
+        is_idle = state.idle_time <= now + MAX_BULK_BACKLOG_S and not state.queued_bulk_bytes
         is_free = is_free and is_idle and end_time <= state.closing_time
     return channel if is_free else 0
 

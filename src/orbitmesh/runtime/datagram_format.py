@@ -8,6 +8,9 @@ import numpy as np
 FRAME_KIND: Final = 0
 TERRESTRIAL_KIND: Final = 1
 FAULT_NOTICE_KIND: Final = 2
+PASSIVE_FRAME_KIND: Final = 3
+"""A frame with only acknowledgements, which wakes no satellite. It has no effect before the receiver's next
+event, which is its retransmission timeout at the latest, and it is handled before that event."""
 COALESCING_DELAY_S: Final = 0.0007
 """Real time by which a wake-up is postponed, so that nearby events share it. It counts as lateness."""
 MAX_FRAGMENT_BYTES: Final = 60_000

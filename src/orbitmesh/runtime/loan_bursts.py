@@ -5,7 +5,7 @@ from typing import Any
 import numpy as np
 
 from orbitmesh.emulation.burst_timing import time_burst
-from orbitmesh.emulation.transmitter import is_link_known, view_counts, view_transmitter
+from orbitmesh.emulation.transmitter import get_link_delay, is_link_known, view_counts, view_transmitter
 from orbitmesh.jit import compile_cached
 from orbitmesh.placement.bands.step_timing import FRAME_COUNT
 from orbitmesh.pointers import call_function, copy_memory, get_data_address, view_memory
@@ -48,7 +48,7 @@ def reserve_next_burst(
     counts.frame_count += frame_count * loan.copy_count
     copy_memory(target, share, share_bytes)
     loan.sent_count += 1
-    return float(max(end_time + link.delay_s, time))
+    return float(max(end_time + get_link_delay(link, end_time), time))
 
 
 @compile_cached

@@ -4,7 +4,7 @@ These functions only connect the compiled link layer to the compiled physics, as
 interpreter. Each either handles its event completely, or changes nothing and returns False.
 """
 
-from typing import Any
+from typing import Any, Final
 
 import numpy as np
 
@@ -32,10 +32,14 @@ from orbitmesh.routing.frame_format import (
     locate_packet,
     view_packet,
 )
-from orbitmesh.routing.relay import choose_next_channel, find_channel, write_relayed_packet
-from orbitmesh.runtime.datagram_format import MAX_FRAGMENT_BYTES
+from orbitmesh.routing.relay import choose_next_channel, find_channel, list_channels, write_relayed_packet
+from orbitmesh.runtime.datagram_format import FRAME_KIND, MAX_FRAGMENT_BYTES, PASSIVE_FRAME_KIND
 from orbitmesh.runtime.loop_state import DATAGRAM_HEADER_BYTES, find_port, list_ports, send_buffer, view_loop
 from orbitmesh.scenario.costs import FRAME_HEADER_BYTES
+
+EARLY_ACKNOWLEDGEMENT_IDLE_S: Final = 0.05
+"""On a link that has sent nothing for this long, a satellite that is awake acknowledges at once.
+The deadline would cost a wake-up, and the neighbor has more time to read the frame in one of its own."""
 
 
 @compile_inline
@@ -51,17 +55,24 @@ def _find_routine_port(loop: Any, channel: int, now: float, packet_bytes: int, c
 
 @compile_inline
 def _transmit_buffer(
-    loop: Any, channel: int, port: Any, now: float, frame_bytes: int, extra_bytes: int, copy_count: int
+    loop: Any,
+    channel: int,
+    port: Any,
+    now: float,
+    kind: int,
+    frame_bytes: int,
+    extra_bytes: int,
+    copy_count: int,
 ) -> None:
     byte_count = FRAME_HEADER_BYTES + frame_bytes + extra_bytes
     arrival_time = send_routine_frame(loop.link_counts, port.transmitter, now, byte_count, copy_count)
     view_channel(channel).idle_time = view_transmitter(port.transmitter).idle_time
-    send_buffer(loop, port, frame_bytes, arrival_time)
+    send_buffer(loop, port, kind, frame_bytes, arrival_time)
 
 
 @compile_cached
 def handle_frame(address: int, neighbor: int, frame_address: int, size: int, now: float) -> bool:
-    """Handle a frame that has no packet, or one to relay."""
+    """Handle a frame that has only acknowledgements, or a packet to relay."""
     loop, frame = view_loop(address), view_memory(frame_address, size, np.uint8)
     inbound, offset = find_channel(loop.channel_table, neighbor), locate_packet(frame)
     if offset == MALFORMED or not inbound or view_channel(inbound).is_silent:
@@ -69,6 +80,8 @@ def handle_frame(address: int, neighbor: int, frame_address: int, size: int, now
     if view_counts(loop.link_counts).has_faults or size + MAX_HEADER_BYTES > MAX_FRAGMENT_BYTES:
         return False
     if not offset:
+        if frame[0] != ACKNOWLEDGEMENT_KIND:
+            return False  # The reply to a probe must wake its receiver.
         accept_frame(inbound, frame, offset, now)
         return True
     outbound = choose_next_channel(loop.channel_table, frame, offset, now)
@@ -82,7 +95,7 @@ def handle_frame(address: int, neighbor: int, frame_address: int, size: int, now
         header_bytes = write_header(outbound, target, DATA_KIND, -1)
         packet_bytes = write_relayed_packet(outbound, frame, offset, target + header_bytes)
         port, frame_bytes = list_ports(loop)[index], header_bytes + packet_bytes
-        _transmit_buffer(loop, outbound, port, now, frame_bytes, packet.extra_bytes, copy_count)
+        _transmit_buffer(loop, outbound, port, now, FRAME_KIND, frame_bytes, packet.extra_bytes, copy_count)
         data = view_memory(target + header_bytes, packet_bytes, np.uint8)
         add_transmission(outbound, data, -np.inf, view_channel(outbound).idle_time, now)
     return index >= 0
@@ -96,5 +109,16 @@ def send_acknowledgements(address: int, channel: int, now: float) -> bool:
     if index < 0 or view_channel(channel).retry_deadline <= now:
         return False
     frame_bytes = write_header(channel, loop.buffer + DATAGRAM_HEADER_BYTES, ACKNOWLEDGEMENT_KIND, -1)
-    _transmit_buffer(loop, channel, list_ports(loop)[index], now, frame_bytes, 0, 1)
+    _transmit_buffer(loop, channel, list_ports(loop)[index], now, PASSIVE_FRAME_KIND, frame_bytes, 0, 1)
     return True
+
+
+@compile_inline
+def send_early_acknowledgements(address: int, now: float) -> bool:
+    """Return whether any were sent."""
+    has_sent = False
+    for channel in list_channels(view_loop(address).channel_table):
+        state = view_channel(channel)
+        if state.acknowledgement_deadline < np.inf and now >= state.idle_time + EARLY_ACKNOWLEDGEMENT_IDLE_S:
+            has_sent |= send_acknowledgements(address, channel, now)
+    return has_sent

@@ -8,7 +8,12 @@ import numpy as np
 
 from orbitmesh.model.arithmetic import compile_inline
 from orbitmesh.pointers import view_memory
-from orbitmesh.runtime.datagram_format import COALESCING_DELAY_S, FRAME_KIND, HEADER_DTYPE, MAX_DATAGRAM_BYTES
+from orbitmesh.runtime.datagram_format import (
+    COALESCING_DELAY_S,
+    HEADER_DTYPE,
+    MAX_DATAGRAM_BYTES,
+    PASSIVE_FRAME_KIND,
+)
 from orbitmesh.runtime.system_calls import add_datagram
 
 DATAGRAM_HEADER_BYTES: Final = HEADER_DTYPE.itemsize
@@ -24,6 +29,7 @@ class LoopState(ctypes.Structure):
         ("lateness_s", c_double),
         ("limit_time", c_double),  # Of the loop's next event, which the interpreter must not run past.
         ("deadline", c_double),  # The next one of the link layer.
+        ("deadline_channel", c_int64),
         # The node.
         ("node_id", c_int64),
         ("loan", c_int64),  # 0 unless a pass is lent.
@@ -45,6 +51,7 @@ class LoopState(ctypes.Structure):
         ("armed_time", c_double),
         # Frames stay in slots until their arrival times, so that the interpreter need not see them.
         ("slots", c_int64),
+        ("passive_flags", c_int64),  # Bit i is set if slot i has a passive frame.
         ("slot_times", c_double * SLOT_COUNT),  # inf for a free slot.
         ("slot_sizes", ctypes.c_int32 * SLOT_COUNT),
     )
@@ -84,10 +91,11 @@ def get_wake_time(loop: Any, time: float) -> float:
 
 
 @compile_inline
-def send_buffer(loop: Any, port: Any, frame_bytes: int, arrival_time: float) -> None:
+def send_buffer(loop: Any, port: Any, kind: int, frame_bytes: int, arrival_time: float) -> None:
     """Send the frame that follows the room for a header in the loop's buffer."""
     header = view_memory(loop.buffer, 1, HEADER_DTYPE)[0]
-    header.kind, header.source, header.fragment_count = FRAME_KIND, loop.node_id, 1
+    header.kind, header.source, header.fragment_count = kind, loop.node_id, 1
     header.time = arrival_time
     datagram = view_memory(loop.buffer, DATAGRAM_HEADER_BYTES + frame_bytes, np.uint8)
-    add_datagram((port.socket, port.timer, port.wake_address), datagram, get_wake_time(loop, arrival_time))
+    wake_time = np.inf if kind == PASSIVE_FRAME_KIND else get_wake_time(loop, arrival_time)
+    add_datagram((port.socket, port.timer, port.wake_address), datagram, wake_time)

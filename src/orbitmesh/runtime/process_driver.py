@@ -129,7 +129,9 @@ class ProcessDriver:
         if kind == FAULT_NOTICE_KIND:
             environment.add_timer(arrival_time, self._read_link_faults)
         else:
-            handler = environment.receive_frame if kind == FRAME_KIND else environment.receive_terrestrial
+            handler = (
+                environment.receive_terrestrial if kind == TERRESTRIAL_KIND else environment.receive_frame
+            )
             self.timers.add_timer(Timer(arrival_time, environment, handler, (source, payload)))
 
     def _read_link_faults(self) -> None:

@@ -6,7 +6,7 @@ import numpy as np
 from numba import types
 
 from orbitmesh.jit import compile_cached
-from orbitmesh.pointers import view_memory
+from orbitmesh.pointers import allocate_stack_words, view_memory
 
 STALE_WAKE_TIME_S: Final = 0.05
 """A sender sets the timer again to a wake time this much earlier than its own, in case the process that
@@ -29,18 +29,20 @@ _set_timer: Final = _declare(
 
 @compile_cached
 def read_monotonic_clock() -> float:
-    time = np.empty(2, np.int64)
-    _get_clock(_CLOCK_MONOTONIC, time.ctypes.data)
+    address = allocate_stack_words()
+    _get_clock(_CLOCK_MONOTONIC, address)
+    time = view_memory(address, 2, np.int64)
     return float(time[0] + time[1] * 1e-9)
 
 
 @compile_cached
-def _arm_timer(descriptor: int, wake_time: float) -> int:
-    setting = np.zeros(4, np.int64)
+def _arm_timer(descriptor: int, wake_time: float) -> None:
+    address = allocate_stack_words()
+    setting = view_memory(address, 4, np.int64)
+    setting[0] = setting[1] = 0
     # A value of 0 would disarm the timer.
     setting[2], setting[3] = int(wake_time), max(int((wake_time - int(wake_time)) * 1e9), 1)
-    _set_timer(descriptor, _TFD_TIMER_ABSTIME, setting.ctypes.data, 0)
-    return int(setting[0])  # Numba would otherwise free the array before the call.
+    _set_timer(descriptor, _TFD_TIMER_ABSTIME, address, 0)
 
 
 @compile_cached
@@ -55,11 +57,11 @@ def set_wake_time(inbox: InboxHandles, wake_time: float) -> None:
 
 @compile_cached
 def add_datagram(inbox: InboxHandles, datagram: bytes, wake_time: float) -> None:
-    """Queue datagram unless the queue is full, and have the node awake at wake_time or earlier."""
+    """Queue datagram unless the queue is full, and have the node awake at wake_time, unless that is inf."""
     is_queued = _write(inbox[0], np.frombuffer(datagram, np.uint8).ctypes.data, len(datagram)) >= 0
     wake_time = max(wake_time, 0.0) if is_queued else 0.0
     published_time = view_memory(inbox[2], 1, np.float64)[0]
     if wake_time < published_time:
         set_wake_time(inbox, wake_time)
-    elif 0.0 <= published_time < wake_time - STALE_WAKE_TIME_S:
+    elif 0.0 <= published_time < wake_time - STALE_WAKE_TIME_S < np.inf:
         _arm_timer(inbox[1], published_time)

@@ -15,13 +15,14 @@ from orbitmesh.model.arithmetic import compile_inline
 from orbitmesh.pointers import call_function, copy_memory, view_memory
 from orbitmesh.protocol.step_loan import CONTINUE, LOAN_HEADER_DTYPE, OUTBOX_SIZE, REJECT
 from orbitmesh.routing.relay import find_next_deadline
-from orbitmesh.runtime.datagram_format import FRAME_KIND, HEADER_DTYPE, MAX_DATAGRAM_BYTES
+from orbitmesh.runtime.datagram_format import FRAME_KIND, HEADER_DTYPE, MAX_DATAGRAM_BYTES, PASSIVE_FRAME_KIND
 from orbitmesh.runtime.lateness import record_lateness
 from orbitmesh.runtime.loan_bursts import reserve_next_burst
-from orbitmesh.runtime.loop_relay import handle_frame, send_acknowledgements
+from orbitmesh.runtime.loop_relay import handle_frame, send_acknowledgements, send_early_acknowledgements
 from orbitmesh.runtime.loop_state import (
     DATAGRAM_HEADER_BYTES,
     SLOT_BYTES,
+    SLOT_COUNT,
     find_port,
     get_wake_time,
     list_ports,
@@ -54,10 +55,12 @@ def _read_inbox(loop: Any) -> int:
         if size <= 0:
             return 0
         header = view_memory(target, 1, HEADER_DTYPE)[0]
-        if not (has_slot and header.kind == FRAME_KIND and header.fragment_count == 1):
+        is_passive = header.kind == PASSIVE_FRAME_KIND
+        if not (has_slot and (header.kind == FRAME_KIND or is_passive) and header.fragment_count == 1):
             copy_memory(loop.buffer, target, size)
             return size
         loop.slot_times[index], loop.slot_sizes[index] = header.time, size
+        loop.passive_flags = loop.passive_flags & ~(1 << index) | is_passive << index
 
 
 @compile_cached
@@ -74,17 +77,20 @@ def _send_outbox(address: int) -> bool:
         arrival_time = reserve_next_burst(loan, loop.link_counts, port.transmitter, loop.time, 0.0, target)
         if arrival_time == np.inf:
             return False
-        send_buffer(loop, port, loan.burst_bytes, arrival_time)
+        send_buffer(loop, port, FRAME_KIND, loan.burst_bytes, arrival_time)
     return True
 
 
 @compile_inline
 def _wait_for_timer(loop: Any) -> bool:
     """Sleep, and return whether a packet from another host has ended the sleep."""
+    loop.armed_time = np.nan
+    if loop.remote_descriptor < 0:
+        read_descriptor(loop.timer_descriptor, loop.buffer, 8)
+        return False
     requests = view_memory(loop.buffer, (2, 2), np.int32)  # struct pollfd
     requests[0, 0], requests[1, 0], requests[:, 1] = loop.timer_descriptor, loop.remote_descriptor, _POLLIN
     poll_descriptors(loop.buffer, 2, -1)
-    loop.armed_time = np.nan
     return bool(requests[1, 1] != _POLLIN)
 
 
@@ -102,58 +108,83 @@ def _get_limit_time(loop: Any) -> float:
 
 
 @compile_inline
+def _get_next_arrival(loop: Any) -> float:
+    """Return the first arrival time of a frame that is not passive."""
+    time = np.inf
+    for index in range(SLOT_COUNT):
+        if not loop.passive_flags >> index & 1:
+            time = min(time, loop.slot_times[index])
+    return time
+
+
+@compile_inline
+def _run_frame(address: int, index: int, time: float) -> int:
+    """Return the status of the loan's function, or the same for a frame of the link layer."""
+    loop = view_loop(address)
+    slot = loop.slots + index * SLOT_BYTES
+    frame, size = slot + DATAGRAM_HEADER_BYTES, loop.slot_sizes[index] - DATAGRAM_HEADER_BYTES
+    if _is_burst(loop, frame, size):
+        return call_function(view_memory(loop.loan, 1, LOAN_HEADER_DTYPE)[0].function, loop.loan, frame, time)
+    if not handle_frame(address, view_memory(slot, 1, HEADER_DTYPE)[0].source, frame, size, time):
+        return REJECT
+    loop.deadline, loop.deadline_channel = find_next_deadline(loop.channel_table)
+    return CONTINUE
+
+
+@compile_inline
 def _run_events(address: int, timer_time: float, resume_time: float) -> int:
     loop = view_loop(address)
     loan = view_memory(loop.loan, 1, LOAN_HEADER_DTYPE)[0]
-    loop.deadline, channel = find_next_deadline(loop.channel_table)
+    loop.deadline, loop.deadline_channel = find_next_deadline(loop.channel_table)
     while True:
         size = _read_inbox(loop)
         if size:
             loop.limit_time = -np.inf
             return size
-        index = loop.slot_times.argmin()
-        frame_time, step_time = loop.slot_times[index], loan.wake_time if loop.loan else np.inf
-        event_time = min(frame_time, step_time, loop.deadline)
+        step_time = loan.wake_time if loop.loan else np.inf
         return_time = min(timer_time, loan.deadline) if loop.loan else timer_time
         origin = view_memory(loop.clock_origin, 1, np.float64)[0]
         present = (read_monotonic_clock() - origin) / loop.time_scale
-        if min(event_time, return_time) > present:
-            wake_time = get_wake_time(loop, min(event_time, return_time))
-            if wake_time != loop.armed_time:
+        next_time = min(_get_next_arrival(loop), step_time, loop.deadline, return_time)
+        index = loop.slot_times.argmin()
+        frame_time = loop.slot_times[index]
+        if min(next_time, frame_time) > present:
+            wake_time = get_wake_time(loop, next_time)
+            if wake_time == loop.armed_time:
+                if _wait_for_timer(loop):
+                    loop.limit_time = -np.inf
+                    return REMOTE_READABLE
+            elif loop.deadline < np.inf and send_early_acknowledgements(address, loop.time):
+                loop.deadline, loop.deadline_channel = find_next_deadline(loop.channel_table)
+            else:
                 loop.armed_time = wake_time
                 set_wake_time((0, loop.timer_descriptor, loop.wake_address), wake_time)
-            elif _wait_for_timer(loop):
-                loop.limit_time = -np.inf
-                return REMOTE_READABLE
             continue
-        loop.limit_time = _get_limit_time(loop)
+        event_time, loop.limit_time = min(frame_time, step_time, loop.deadline), _get_limit_time(loop)
         if return_time <= event_time:
             return TIMER_DUE
-        time, lateness_s = max(loop.time, event_time), present - max(event_time, resume_time)
+        is_frame = frame_time == event_time != loop.deadline
+        is_passive = is_frame and loop.passive_flags >> index & 1 != 0
+        time = max(loop.time, event_time)
+        if is_passive:
+            event_time = min(next_time, present)  # It is not late until it delays another event.
+        lateness_s = present - max(event_time, resume_time)
         is_paused, status = lateness_s > loop.pause_threshold_s, CONTINUE
-        if event_time == loop.deadline:
-            if is_paused or not send_acknowledgements(address, channel, time):
+        if is_frame:
+            loop.slot_times[index] = np.inf
+            status = REJECT if is_paused else _run_frame(address, index, time)
+            if status == REJECT:
+                copy_memory(loop.buffer, loop.slots + index * SLOT_BYTES, loop.slot_sizes[index])
+                view_memory(loop.buffer, 1, HEADER_DTYPE)[0].time = event_time
+                loop.limit_time = max(_get_limit_time(loop), event_time)
+                return int(loop.slot_sizes[index])
+            if is_passive:
+                continue
+        elif event_time == loop.deadline:
+            if is_paused or not send_acknowledgements(address, loop.deadline_channel, time):
                 loop.limit_time = frame_time
                 return DEADLINE_DUE
-            loop.deadline, channel = find_next_deadline(loop.channel_table)
-        elif event_time == frame_time:
-            loop.slot_times[index] = np.inf
-            slot, size = loop.slots + index * SLOT_BYTES, loop.slot_sizes[index]
-            frame, frame_bytes = slot + DATAGRAM_HEADER_BYTES, size - DATAGRAM_HEADER_BYTES
-            if is_paused:
-                status = REJECT
-            elif _is_burst(loop, frame, frame_bytes):
-                status = call_function(loan.function, loop.loan, frame, time)
-            elif handle_frame(
-                address, view_memory(slot, 1, HEADER_DTYPE)[0].source, frame, frame_bytes, time
-            ):
-                loop.deadline, channel = find_next_deadline(loop.channel_table)
-            else:
-                status = REJECT
-            if status == REJECT:
-                copy_memory(loop.buffer, slot, size)
-                loop.limit_time = _get_limit_time(loop)
-                return int(size)
+            loop.deadline, loop.deadline_channel = find_next_deadline(loop.channel_table)
         elif is_paused:
             return TIMER_DUE
         else:
