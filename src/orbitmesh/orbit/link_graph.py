@@ -1,11 +1,11 @@
-"""The fixed graph of inter-satellite links, and Dijkstra's algorithm on it.
+"""The fixed graph of inter-satellite links, and shortest paths on it.
 
 scipy.sparse.csgraph cannot stop at a target, and validates and copies its graph in every call, which
 costs several times the search itself (journal/host-cost.md).
 """
 
 import heapq
-from typing import Any, NamedTuple
+from typing import Final, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -14,6 +14,8 @@ from orbitmesh.jit import compile_cached
 from orbitmesh.orbit.geometry import FloatArray
 
 IntArray = NDArray[np.int64]
+MIN_GAIN_S: Final = 1e-12
+"""Routes whose delays differ only by rounding are equal."""
 
 
 class LinkGraph(NamedTuple):
@@ -82,12 +84,26 @@ def continue_search(
 def search_tree(
     graph: LinkGraph, link_delays: FloatArray, roots: IntArray, root_delays: FloatArray
 ) -> tuple[NDArray[np.float32], NDArray[np.int32]]:
-    """Return each satellite's delay and predecessor (-1 for roots)."""
-    search = create_search(len(graph.offsets) - 1)
-    heap = [(root_delays[index], roots[index], -1) for index in range(len(roots))]
-    heapq.heapify(heap)
-    # With integer literals as arguments, Numba would compile continue_search a second time.
-    number: Any = np.int64(0)
-    target: Any = np.int64(-1)
-    continue_search(graph, link_delays, search, number, heap, target, len(graph.offsets))
-    return search.delays.astype(np.float32), search.predecessors.astype(np.int32)
+    """Return each satellite's delay and predecessor (-1 for roots).
+
+    This is Bellman-Ford with a queue. The delays of a shell's links are similar, so few satellites are visited
+    twice, and it is several times faster than a heap (journal/compiled-relay.md).
+    """
+    offsets, neighbors, links = graph
+    count = len(offsets) - 1
+    delays, predecessors = np.full(count, np.inf), np.full(count, -1, np.int32)
+    queue, is_queued = np.empty(count + 1, np.int32), np.zeros(count, np.bool_)
+    head, tail = 0, len(roots)
+    for index, root in enumerate(roots):
+        queue[index], delays[root], is_queued[root] = root, root_delays[index], True
+    while head != tail:
+        satellite = queue[head]
+        head, is_queued[satellite] = (head + 1 if head < count else 0), False
+        for edge in range(offsets[satellite], offsets[satellite + 1]):
+            neighbor, delay = neighbors[edge], delays[satellite] + link_delays[links[edge]]
+            if delay < delays[neighbor] - MIN_GAIN_S:
+                delays[neighbor], predecessors[neighbor] = delay, satellite
+                if not is_queued[neighbor]:
+                    queue[tail], is_queued[neighbor] = neighbor, True
+                    tail = tail + 1 if tail < count else 0
+    return delays.astype(np.float32), predecessors

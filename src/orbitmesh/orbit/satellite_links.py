@@ -49,15 +49,16 @@ class SatelliteLinks:
 
         self.ends: NDArray[np.int64] = ends[can_exist]
         self._cosines = np.stack([means, amplitudes, phases])[:, can_exist]
-        self._outage_starts = ((start_angles - condition_phases) / self._frequency_rad_s)[can_exist]
-        self._outage_lengths = (2 * (math.pi - start_angles) / self._frequency_rad_s)[can_exist]
+        outage_starts = ((start_angles - condition_phases) / self._frequency_rad_s)[can_exist]
+        outage_lengths = (2 * (math.pi - start_angles) / self._frequency_rad_s)[can_exist]
+        has_outage = outage_lengths > 0
+        self._outage_links = np.nonzero(has_outage)[0]
+        self._outage_starts, self._outage_lengths = outage_starts[has_outage], outage_lengths[has_outage]
         # Python floats for the scalar methods, which run for each frame.
         self._cosine_rows: list[list[float]] = self._cosines.T.tolist()
         self._outage_rows: list[list[tuple[float, float]]] = [
             [(start, length) for start, length in zip(starts, lengths, strict=True) if length > 0]
-            for starts, lengths in zip(
-                self._outage_starts.tolist(), self._outage_lengths.tolist(), strict=True
-            )
+            for starts, lengths in zip(outage_starts.tolist(), outage_lengths.tolist(), strict=True)
         ]
 
     def _fit_cosines(self, geometry: Geometry, ends: NDArray[np.int64]) -> tuple[FloatArray, ...]:
@@ -90,12 +91,13 @@ class SatelliteLinks:
 
     def get_delays(self, t: float, duration_s: float) -> FloatArray:
         """Return all delays at t, with inf for links that have an outage in [t, t + duration_s]."""
-        offsets = (t + duration_s - self._outage_starts) % self._cycle_s
-        has_outage = (self._outage_lengths > 0) & (offsets < self._outage_lengths + duration_s)
+        offsets = t + duration_s - self._outage_starts
+        offsets -= np.floor(offsets / self._cycle_s) * self._cycle_s  # Several times faster than %.
         means, amplitudes, phases = self._cosines
         separations = 1 - means - amplitudes * np.cos(self._frequency_rad_s * t + phases)
-        delays = self._delay_scale_s * np.sqrt(np.maximum(separations, MIN_SEPARATION))
-        return np.where(has_outage.any(axis=1), np.inf, delays)
+        delays: FloatArray = self._delay_scale_s * np.sqrt(np.maximum(separations, MIN_SEPARATION))
+        delays[self._outage_links[offsets < self._outage_lengths + duration_s]] = np.inf
+        return delays
 
 
 def _check_in_plane_visibility(shell: ConstellationSettings, radius_km: float) -> None:
