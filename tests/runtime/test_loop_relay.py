@@ -1,0 +1,152 @@
+"""Three satellites of one plane with real drivers, which take turns in this process."""
+
+import pytest
+
+from orbitmesh.emulation.faults import LinkFaults
+from orbitmesh.protocol.data_messages import RowsReply
+from orbitmesh.runtime.datagrams import AddressBook, DatagramEndpoint
+from orbitmesh.runtime.deployment import create_deployment
+from orbitmesh.runtime.disks import MemoryDisk
+from orbitmesh.runtime.inbox import create_inboxes
+from orbitmesh.runtime.loop_state import SLOT_COUNT
+from orbitmesh.runtime.satellite_driver import SatelliteDriver, compile_wait_loop
+from orbitmesh.runtime.shared_memory import SharedMemory
+from orbitmesh.runtime.simulator import Simulation
+from orbitmesh.scenario.loading import load_scenario
+
+SOURCE, RELAY, DESTINATION = NODES = (0, 1, 2)
+MARKER = b"relayed payload"
+TURN_S = 0.004
+"""Less than a link's delay, so no node runs past the arrival of a frame that is not sent yet."""
+WARMUP_ID = 1000
+
+
+class LoopExitError(Exception):
+    pass
+
+
+def exit_loop():
+    raise LoopExitError
+
+
+class Chain:
+    def __init__(self, checkpoint, loss_probability=0):
+        overrides = ["links.failure_probability=0", f"links.frame_loss_probability={loss_probability}"]
+        self.scenario = load_scenario("small", overrides)
+        deployment = create_deployment(self.scenario, checkpoint, "mesh")
+        compile_wait_loop(deployment)
+        self.shared = shared = SharedMemory(self.scenario, len(NODES))
+        book = AddressBook(create_inboxes(list(NODES)), {}, None)
+        shared.clock.advance_time(0)
+        self.drivers = [
+            SatelliteDriver(
+                node, deployment, shared, DatagramEndpoint(node, None, book, shared.clock), MemoryDisk()
+            )
+            for node in NODES
+        ]
+        self.networks = [driver.environment.node.network for driver in self.drivers]
+        self.time = shared.clock.get_time()
+        self.arrival_times = {}
+        self.interpreted_count = 0
+        """The test's frames that the relay's interpreter has handled."""
+        self.networks[DESTINATION].subscribe(RowsReply, self._record_arrival)
+        self.drivers[RELAY].environment.node.handle_frame = self._count_frame
+        self.run_for(0.02)
+        # The interpreter sends a link's first frame.
+        self.send(0.0, WARMUP_ID)
+        self.run_for(0.2)
+        self.arrival_times.clear()
+        self.interpreted_count = 0
+
+    def send(self, delay_s, request_id, row_count=0, **options):
+        message = RowsReply(request_id, row_count, MARKER)
+        self.drivers[SOURCE].environment.call_at(
+            self.time + delay_s, lambda: self.networks[SOURCE].send(DESTINATION, message, **options)
+        )
+
+    def run_for(self, duration_s, nodes=NODES):
+        for _ in range(round(duration_s / TURN_S)):
+            self.time += TURN_S
+            for node in nodes:
+                self.drivers[node].environment.call_at(self.time, exit_loop)
+                with pytest.raises(LoopExitError):
+                    self.drivers[node].run_event_loop()
+
+    def get_count(self, node, name):
+        return self.networks[node].get_status()[name]
+
+    def _record_arrival(self, _source, message):
+        assert message.request_id not in self.arrival_times
+        self.arrival_times[message.request_id] = self.drivers[DESTINATION].environment.now
+
+    def _count_frame(self, neighbor, frame):
+        self.interpreted_count += MARKER in frame
+        self.networks[RELAY].handle_frame(neighbor, frame)
+
+
+@pytest.mark.parametrize("options", [{}, {"is_repeated": True}, {"is_lazy": True}, {"is_bulk": True}])
+def test_loop_relays_at_the_simulated_times_without_the_interpreter(tiny_model, options):
+    chain = Chain(tiny_model)
+    start_time, delays_s = chain.time, [0.001 + index * 0.007 for index in range(30)]
+    for index, delay_s in enumerate(delays_s):
+        chain.send(delay_s, index, index % 8, **options)
+    chain.run_for(0.5)
+
+    simulation, expected_times = Simulation(chain.scenario, tiny_model), {}
+    simulation.get_node(DESTINATION).network.subscribe(
+        RowsReply, lambda _, message: expected_times.setdefault(message.request_id, simulation.now)
+    )
+    send = simulation.get_node(SOURCE).network.send
+    flags = [options.get(name, False) for name in ("is_bulk", "is_repeated", "is_lazy")]
+    for index, delay_s in enumerate(delays_s):
+        message = RowsReply(index, index % 8, MARKER)
+        simulation.call_at(
+            start_time + delay_s, simulation.call_node, SOURCE, send, DESTINATION, message, *flags
+        )
+    simulation.run_until(start_time + 0.5)
+
+    assert len(expected_times) == len(delays_s)
+    # An acknowledgement or a report ahead of a frame takes a few microseconds.
+    assert chain.arrival_times == pytest.approx(expected_times, abs=2e-5)
+    assert chain.interpreted_count == 0
+    assert chain.get_count(RELAY, "relayed_packets") > len(delays_s)
+
+
+def test_frames_beyond_the_slots_go_through_the_interpreter(tiny_model):
+    chain = Chain(tiny_model)
+    for index in range(5 * SLOT_COUNT):
+        chain.send(0.001, index)
+    chain.run_for(0.2)
+    assert list(chain.arrival_times) == list(range(5 * SLOT_COUNT))
+    assert 0 < chain.interpreted_count < 5 * SLOT_COUNT
+
+
+def test_lost_frames_of_the_loop_are_retransmitted(tiny_model):
+    chain = Chain(tiny_model, loss_probability=0.05)
+    for index in range(400):
+        chain.send(index * 0.002, index)
+    chain.run_for(2)
+    assert set(chain.arrival_times) - {WARMUP_ID} == set(range(400))
+    assert chain.get_count(RELAY, "retransmitted_frames") > 0
+    assert chain.interpreted_count < 200
+
+
+def test_packets_of_the_loop_are_rerouted_from_a_silent_neighbor(tiny_model):
+    chain = Chain(tiny_model)
+    for index in range(5):
+        chain.send(index * 0.002, index)
+    chain.run_for(0.6, (SOURCE, RELAY))
+    assert chain.interpreted_count == 0
+    assert chain.networks[RELAY].is_neighbor_silent(DESTINATION)
+    assert chain.get_count(RELAY, "rerouted_packets") >= 5
+
+
+def test_loop_forwards_nothing_from_a_dropped_source(tiny_model):
+    chain = Chain(tiny_model)
+    faults = LinkFaults(dropped_sources=frozenset([SOURCE]))
+    chain.shared.link_faults.write_value(RELAY, faults)
+    chain.drivers[RELAY].environment.set_link_faults(faults)
+    chain.send(0.001, 0)
+    chain.run_for(0.6)
+    assert not chain.arrival_times
+    assert chain.networks[SOURCE].is_neighbor_silent(RELAY)
