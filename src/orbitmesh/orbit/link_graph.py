@@ -86,8 +86,8 @@ def search_tree(
 ) -> tuple[NDArray[np.float32], NDArray[np.int32]]:
     """Return each satellite's delay and predecessor (-1 for roots).
 
-    This is Bellman-Ford with a queue. The delays of a shell's links are similar, so few satellites are visited
-    twice, and it is several times faster than a heap (journal/compiled-relay.md).
+    This is Bellman-Ford with a queue. The delays of a shell's links are similar, so few satellites are
+    visited twice, and it is several times faster than a heap (journal/compiled-relay.md).
     """
     offsets, neighbors, links = graph
     count = len(offsets) - 1
