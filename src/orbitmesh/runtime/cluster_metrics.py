@@ -30,6 +30,8 @@ _NODE_METRICS = (
     (CounterMetricFamily, "station_store_failures", "store_failure_count", "Unconfirmed store requests."),
 )
 """A counter restarts with its node, so it has one series per node, which rate() can correct."""
+_INITIAL_STATION_COUNTS = {"stream_migration_total": 0, "restart_total": 0}
+"""A station reports these from their first event on, which increase() would miss."""
 
 
 class ClusterCollector(Collector):
@@ -52,8 +54,10 @@ class ClusterCollector(Collector):
             if node["role"] == "station"
         }
         yield _create_family(GaugeMetricFamily, "station_ready", "1 if the station can serve.", readiness)
+        details = {node["name"]: node["details"] for node in self._nodes}
+        details |= {station: _INITIAL_STATION_COUNTS | details[station] for station in readiness}
         for family_type, name, key, description in _NODE_METRICS:
-            values = {node["name"]: node["details"][key] for node in self._nodes if key in node["details"]}
+            values = {node: entries[key] for node, entries in details.items() if key in entries}
             yield _create_family(family_type, name, description, values)
 
     def _collect_totals(self) -> Iterator[Metric]:

@@ -41,9 +41,7 @@ class Generator:
         self._admission = AdmissionQueue(environment, network, self._try_start, self._refuse_generation)
         self.changed_recorders: deque[TimelineRecorder] = deque(maxlen=MAX_CHANGED_RECORDER_COUNT)
         self._running: list[GenerationBase] = []
-        self._counters = Counter(
-            prefix_query_tokens=0, prefix_hit_tokens=0, restart_total=0, stream_migration_total=0
-        )
+        self._counters = Counter(prefix_query_tokens=0, prefix_hit_tokens=0)
         environment.call_at(environment.now + environment.random.random() * TICK_INTERVAL_S, self._run_tick)
 
     @property
