@@ -2,6 +2,7 @@
 
 from random import Random
 
+from orbitmesh.bench.arrivals import Arrival
 from orbitmesh.bench.transport import ChatRequest
 from orbitmesh.bench.workload import Workload
 from orbitmesh.model.sampling_options import GREEDY
@@ -28,15 +29,38 @@ class Conversation:
         """Draw the next turn. The oldest turns are dropped until it fits the context limit."""
         turns, random = self._workload.turns, self._random
         if not self._messages:
-            self._topic_rank = draw_zipf_rank(TOPIC_COUNT, self._workload.topic_exponent, random)
+            self._draw_topic()
         self._messages.append({"role": "user", "content": self._create_prompt(time_s)})
         max_tokens = max(1, round(turns.output_tokens.draw_value(random)))
         token_ids = self._tokenizer.encode_chat(self._messages)
         while len(token_ids) + max_tokens > self._context_limit and len(self._messages) > 1:
             del self._messages[:2]
             token_ids = self._tokenizer.encode_chat(self._messages)
+        return self._build_request(request_id, token_ids, max_tokens)
+
+    def create_arrival_request(self, request_id: int, arrival: Arrival) -> ChatRequest:
+        """The prompt includes the chat template. Past the context limit, both lengths are scaled down."""
+        limit = self._context_limit
+        prompt_length = (
+            arrival.prompt_tokens * limit // max(arrival.prompt_tokens + max(arrival.output_tokens, 1), limit)
+        )
+        self._draw_topic()
+        text = self._generate_text(arrival.time_s, max(prompt_length, 1))
+        words = [f" {word}" for word in text.split()]
+
+        while True:
+            self._messages = [{"role": "user", "content": "".join(words)}]
+            token_ids = self._tokenizer.encode_chat(self._messages)
+            if len(token_ids) <= prompt_length or len(words) == 1:
+                return self._build_request(request_id, token_ids, arrival.output_tokens)
+            del words[-max(1, len(words) * (len(token_ids) - prompt_length) // len(token_ids)) :]
+
+    def _draw_topic(self) -> None:
+        self._topic_rank = draw_zipf_rank(TOPIC_COUNT, self._workload.topic_exponent, self._random)
+
+    def _build_request(self, request_id: int, token_ids: list[int], max_tokens: int) -> ChatRequest:
         trace_share = self._workload.trace_share
-        is_traced = random.random() < trace_share
+        is_traced = self._random.random() < trace_share
         sampling = self._workload.draw_sampling(self._sampling_random)
         return ChatRequest(
             request_id=request_id,
@@ -59,9 +83,13 @@ class Conversation:
         return turns.pause_s.draw_value(self._random)
 
     def _create_prompt(self, time_s: float) -> str:
-        turns, drift_s = self._workload.turns, self._workload.topic_drift_s
+        turns = self._workload.turns
         if turns.prompts:
             return self._random.choice(turns.prompts)
-        topic = (self._topic_rank - (int(time_s / drift_s) if drift_s else 0)) % TOPIC_COUNT
         token_count = min(round(turns.prompt_tokens.draw_value(self._random)), self._context_limit * 3 // 4)
-        return create_prompt(topic, max(1, token_count), Random(self._random.getrandbits(64)))
+        return self._generate_text(time_s, max(1, token_count))
+
+    def _generate_text(self, time_s: float, word_count: int) -> str:
+        drift_s = self._workload.topic_drift_s
+        topic = (self._topic_rank - (int(time_s / drift_s) if drift_s else 0)) % TOPIC_COUNT
+        return create_prompt(topic, word_count, Random(self._random.getrandbits(64)))

@@ -30,7 +30,12 @@ def create_report(history: History, checkpoint: Checkpoint, baseline: History | 
         "scenario": scenario.name,
         "placement": header.placement,
         "workload": workload.name,
-        "sessions": workload.sessions,
+        "sessions": 0 if workload.arrivals else workload.sessions,
+        "arrival_count": len(workload.arrivals),
+        "shortened_arrival_count": sum(
+            item.prompt_tokens + item.output_tokens > scenario.service.context_limit
+            for item in workload.arrivals
+        ),
         "duration_s": workload.duration_s,
         "warmup_s": workload.warmup_s,
         "seed": workload.seed,

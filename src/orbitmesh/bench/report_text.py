@@ -20,8 +20,11 @@ class TextTable:
 
 
 def describe_run(report: Report) -> str:
+    load = f"{report['sessions']} sessions"
+    if report["arrival_count"]:
+        load = f"{report['arrival_count']} requests ({report['shortened_arrival_count']} shortened)"
     return (
-        f"{report['scenario']}, workload {report['workload']}: {report['sessions']} sessions, "
+        f"{report['scenario']}, workload {report['workload']}: {load}, "
         f"{report['duration_s']:g} s, seed {report['seed']}, {report['failure_probability']:.0%} of links "
         f"down, time_scale {report['time_scale']:g}, {DRIVER_LABELS[report['driver']]}"
     )

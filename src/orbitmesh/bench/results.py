@@ -34,7 +34,7 @@ class Results:
     def get_history_path(self, placement: str) -> Path:
         return self.directory / (f"history-{placement}.jsonl" if self._is_comparison else "history.jsonl")
 
-    def add_history(self, path: Path) -> None:
+    def add_history(self, path: Path) -> Report:
         """Verify the history at path, and rewrite the reports to include it."""
         history = read_history(path)
         self._reports.append(create_report(history, load_checkpoint(history.header.model_directory)))
@@ -43,6 +43,7 @@ class Results:
         (self.directory / "report.html").write_text(
             render_html(self._reports, self._charts), encoding="utf-8"
         )
+        return self._reports[-1]
 
     def print_summary(self, as_json: bool = False) -> None:
         if as_json:

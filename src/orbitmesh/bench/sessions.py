@@ -8,6 +8,7 @@ from dataclasses import dataclass, replace
 from functools import partial
 from random import Random
 
+from orbitmesh.bench.arrivals import Arrival
 from orbitmesh.bench.conversation import Conversation, draw_zipf_rank
 from orbitmesh.bench.history import Record
 from orbitmesh.bench.stream_client import StreamClient
@@ -68,6 +69,10 @@ class SessionRunner:
 
     def start_sessions(self) -> None:
         workload = self._workload
+        if workload.arrivals:
+            for index, arrival in enumerate(workload.arrivals):
+                self._transport.call_at(arrival.time_s, self._send_arrival, index, arrival)
+            return
         self._schedule_sessions(0, workload.sessions, 0.0, workload.ramp_s, math.inf)
         for group, surge in enumerate(workload.surges, start=1):
             session_count = round(workload.sessions * (surge.multiplier - 1))
@@ -106,13 +111,23 @@ class SessionRunner:
         return f"{len(self.clients)} streams, {self.token_count:,} tokens, {self.refusal_count} refusals"
 
     def _schedule_sessions(self, group: int, count: int, start_s: float, ramp_s: float, end_s: float) -> None:
-        workload, context_limit = self._workload, self._scenario.service.context_limit
         for index in range(count):
-            random = Random(f"{workload.seed}/{group}/{index}")
-            station = draw_zipf_rank(self._transport.station_count, workload.station_exponent, random)
-            session = Session(Conversation(workload, self._tokenizer, context_limit, random), station, end_s)
+            random = Random(f"{self._workload.seed}/{group}/{index}")
+            session = self._create_session(random, end_s)
             time_s = start_s + ramp_s * (index + random.random()) / count
             self._transport.call_at(time_s, self._send_request, session, None)
+
+    def _create_session(self, random: Random, end_s: float) -> Session:
+        workload, context_limit = self._workload, self._scenario.service.context_limit
+        station = draw_zipf_rank(self._transport.station_count, workload.station_exponent, random)
+        return Session(Conversation(workload, self._tokenizer, context_limit, random), station, end_s)
+
+    def _send_arrival(self, index: int, arrival: Arrival) -> None:
+        """Its session has already ended, and so sends neither a retry nor another turn."""
+        if not self._is_stopped:
+            session = self._create_session(Random(f"{self._workload.seed}/arrival/{index}"), -math.inf)
+            request = session.conversation.create_arrival_request(next(self._request_ids), arrival)
+            self._start_client(session, request)
 
     def _send_request(self, session: Session, refused_request: ChatRequest | None) -> None:
         now = self._transport.get_time()
@@ -123,7 +138,10 @@ class SessionRunner:
             request = session.conversation.create_request(request_id, now)
         else:
             request = replace(refused_request, request_id=request_id)
-        self.clients[request_id] = StreamClient(
+        self._start_client(session, request)
+
+    def _start_client(self, session: Session, request: ChatRequest) -> None:
+        self.clients[request.request_id] = StreamClient(
             self._transport, request, session.station, partial(self._finish_turn, session), self._count_token
         )
 

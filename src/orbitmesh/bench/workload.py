@@ -8,12 +8,15 @@ from typing import Any, Literal, Self
 import msgspec
 from pydantic import BaseModel, ConfigDict, Field, ValidationError, model_validator
 
+from orbitmesh.bench.arrivals import Arrival, read_arrivals
 from orbitmesh.errors import UsageError
 from orbitmesh.model.grammar import create_json_grammar
 from orbitmesh.model.sampling_options import SamplingOptions
 from orbitmesh.validation import describe_validation_error, read_toml_file
 
 BUNDLED_DIRECTORY = Path(__file__).parent / "workloads"
+TRACE_TAIL_S = 60.0
+"""By default, a run continues for this long after a trace's last arrival."""
 
 
 class Section(BaseModel):
@@ -128,6 +131,8 @@ class Workload(Section):
     turns: Turns = Turns()
     sampling: tuple[Sampling, ...] = ()
     """The other requests are greedy."""
+    arrivals: tuple[Arrival, ...] = ()
+    """If not empty, these requests are sent once each, instead of those of the sessions and surges."""
     surges: tuple[Surge, ...] = ()
     faults: tuple[ScheduledFault, ...] = ()
 
@@ -154,6 +159,13 @@ def load_workload(name_or_path: str) -> Workload:
     fix = f"give a TOML file or one of {', '.join(bundled_paths)}"
     values = {"name": path.stem} | read_toml_file(path, f"--workload {name_or_path}", fix)
     return _validate_workload(values, name_or_path)
+
+
+def apply_trace(workload: Workload, path: Path, duration_s: float | None) -> Workload:
+    arrivals = read_arrivals(path, duration_s)
+    values = {"name": path.name, "arrivals": arrivals, "warmup_s": 0, "context_limit": None}
+    duration_s = arrivals[-1].time_s + TRACE_TAIL_S if duration_s is None else duration_s
+    return _validate_workload(workload.model_dump() | values | {"duration_s": duration_s}, path.name)
 
 
 def override_workload(

@@ -1,4 +1,4 @@
-"""The arguments that `bench` and `simulate` have in common."""
+"""The arguments that `bench`, `simulate` and `compare` have in common."""
 
 import inspect
 from collections.abc import Callable
@@ -16,6 +16,7 @@ if TYPE_CHECKING:
 class RunOptions:
     scenario_name: options.ScenarioArgument = None
     workload_name: workload_options.WorkloadOption = "chat"
+    trace_path: workload_options.TraceOption = None
     sessions: workload_options.SessionsOption = None
     duration_s: workload_options.DurationOption = None
     seed: workload_options.SeedOption = None
@@ -38,10 +39,15 @@ class RunOptions:
         return list(dict.fromkeys(self.placements or ["mesh"]))
 
     def load_workload(self) -> "Workload":
-        from orbitmesh.bench.workload import load_workload, override_workload
+        from orbitmesh.bench.workload import apply_trace, load_workload, override_workload
 
+        workload = load_workload(self.workload_name)
+        if self.trace_path is not None:
+            if self.sessions is not None:
+                raise UsageError(f"--sessions {self.sessions} has no effect with --trace; omit one of them")
+            workload = apply_trace(workload, self.trace_path, self.duration_s)
         overrides = (self.sessions, self.duration_s, self.seed, self.topic_drift_s, self.return_trace)
-        return override_workload(load_workload(self.workload_name), *overrides, self.temperature, self.top_p)
+        return override_workload(workload, *overrides, self.temperature, self.top_p)
 
 
 def expand_run_options(command: Callable[..., None]) -> Callable[..., None]:

@@ -23,6 +23,12 @@ TopicDriftOption = Annotated[
     float | None,
     typer.Option("--topic-drift", metavar="SECONDS", help="Change the most frequent topic at this interval."),
 ]
+TraceOption = Annotated[
+    Path | None,
+    typer.Option(
+        "--trace", metavar="FILE", help="Instead of sessions, replay a CSV of times and token counts."
+    ),
+]
 ReturnTraceOption = Annotated[
     bool, typer.Option("--return-trace", help="Record every token's trace and check it against the plans.")
 ]
