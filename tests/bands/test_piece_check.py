@@ -8,7 +8,7 @@ import numpy as np
 import pytest
 
 from orbitmesh.placement.bands.group_model import ATTENTION, EXPERTS
-from orbitmesh.placement.bands.step_timing import KEPT, STEP_DTYPE
+from orbitmesh.placement.bands.step_timing import FRAME_COUNT, KEPT, STEP_DTYPE
 from orbitmesh.runtime.deployment import Deployment, create_deployment
 from orbitmesh.runtime.piece_check import PhysicsViolationError
 from orbitmesh.runtime.simulator import Simulation
@@ -91,7 +91,10 @@ def change_arrivals(change):
     def call_function(record, burst, call):
         if burst:
             change(
-                view_records(burst + record["burst_bytes"].item() - TIMES_BYTES, np.dtype(float), 5), record
+                view_records(
+                    burst + record["burst_bytes"].item() - TIMES_BYTES, np.dtype(float), FRAME_COUNT
+                ),
+                record,
             )
         return call()
 
@@ -120,7 +123,7 @@ def post_early(record, _burst, call):
     status, word_count = call(), (record["burst_bytes"].item() + TIMES_BYTES) // 8
     if record["written_count"] > record["sent_count"] > 0:
         outbox = view_records(record["outbox"].item(), np.dtype((float, word_count)), 4)
-        outbox[record["sent_count"].item() % 4, -7] -= ERROR_S
+        outbox[record["sent_count"].item() % 4, -FRAME_COUNT - 2] -= ERROR_S
     return status
 
 

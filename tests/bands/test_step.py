@@ -142,7 +142,7 @@ def test_wrong_preview_costs_the_overlap_and_changes_no_bit(tiny_model, context)
 
 def test_share_with_other_piece_sizes_counts_as_one_piece(tiny_model, context):
     last, kernels, end_times = LastPosition(tiny_model, 1), StepKernels(context), []
-    for fractions in (None, [0.01, 0.01, 0.01, 0.97]):
+    for fractions in (None, [0.01] * 6 + [0.94]):
         schedules = list_schedules(context, [0, 3])
         if fractions:
             steps = schedules[1].steps.copy()

@@ -5,18 +5,22 @@ from random import Random
 import numpy as np
 import pytest
 
-from orbitmesh.placement.bands.step_timing import FRAME_COUNT, KEPT, STEP_DTYPE, schedule_step
+from orbitmesh.placement.bands.step_timing import FRAME_COUNT, KEPT, PIECE_COUNT, STEP_DTYPE, schedule_step
 from orbitmesh.scenario.costs import PIECE_OVERHEAD_S
 
 WHOLE = (0, 0, 0, 1)
 HALVES = (0, 0, 0.5, 0.5)
 
 
+def pad_pieces(values):
+    return np.pad(np.array(values, float), (PIECE_COUNT - len(values), 0))
+
+
 def run_schedule(input_times, input_fractions=WHOLE, free_time=0.0, position=0, **fields):
     steps, ready_times = np.zeros(1, STEP_DTYPE), np.empty((KEPT, FRAME_COUNT))
     for name, value in ({"fractions": WHOLE} | fields).items():
-        steps[name] = value
-    arrays = np.array(input_times, float), np.array(input_fractions, float)
+        steps[name] = pad_pieces(value) if name == "fractions" else value
+    arrays = pad_pieces(input_times), pad_pieces(input_fractions)
     return schedule_step(steps[0], position, free_time, *arrays, ready_times), ready_times
 
 

@@ -315,7 +315,7 @@ class BandFaultRun(FaultRun):
             "board.gflops": [2.5, 7.28, 7.28, 20],
             "service.mirror_count": [0, 1, 1, 1, 2],
             "service.spare_price": [0, 1, 100],
-            "service.piece_count": [1, 4, 4],
+            "service.piece_count": [1, 4, 7],
             "links.failure_probability": [0, 0.05, 0.15],
             "links.frame_loss_probability": [0.0001, 0.01, 0.05],
             "emulation.start_time_s": [random.randrange(6000)],

@@ -133,8 +133,8 @@ class ServiceSettings(Section):
     ring_count: int | None = Field(default=None, ge=2, le=4)
     """Rings per band. This key and the next override the planner's choice, and select bands."""
     ring_direction: RingDirection | None = None
-    piece_count: int = Field(default=4, ge=1, le=4)
-    """In bands, the pieces in which attention's sums are exchanged. The experts' sums take one fewer."""
+    piece_count: int = Field(default=7, ge=1, le=7)
+    """In bands, the maximum number of pieces in which a partial sum is exchanged."""
     mirror_count: int = Field(default=1, ge=0, le=3)
     """In bands, the satellites on each side of a pair that also hold its KV rows."""
     spare_price: NonNegativeFloat = 1.0

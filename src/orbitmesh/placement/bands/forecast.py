@@ -81,9 +81,11 @@ class BandForecaster:
         group_size: int = 2,
         context_length: int = TYPICAL_CONTEXT_LENGTH,
     ) -> list[float]:
+        """No next step hides a stage's last exchange, which adds about half of a hop."""
         return [
             len(band.get_attention_layers(stage))
             * self.model.get_layer_time(group_size, delay_s, context_length)
+            + self.model.get_hop_time() / 2
             for stage, delay_s in zip(band.stages, delays.tolist(), strict=True)
         ]
 

@@ -38,7 +38,7 @@ MAX_CONTEXT_COUNT = 9
 """Schedules are optimized for context lengths up to twice LONG_CONTEXT_LENGTH."""
 DETOUR_FACTOR = 2.0
 """How much longer a layer takes when a pair exchanges over the next ring."""
-_GROWTH_FACTORS = (2.0, 1.0, 1.3, 1.6, 2.5, 3.2, 4.0, 5.5)
+_GROWTH_FACTORS = (2.0, 1.0, 1.15, 1.3, 1.6, 2.5, 4.0)
 """The candidates for the size of a piece relative to the one before it."""
 
 
@@ -132,26 +132,29 @@ class GroupModel:
             np.array([_get_shares(assign_units(size, counts)) for counts in options])
             for options in candidates
         )
-        piece_counts = (self._service.piece_count, max(self._service.piece_count - 1, 1))
-        fractions = np.array(
-            [[_get_fractions(n, factor) for factor in _GROWTH_FACTORS] for n in piece_counts]
-        )
+        piece_counts = sorted({self._service.piece_count, (self._service.piece_count + 1) // 2})
+        fractions = np.array([_get_fractions(n, factor) for n in piece_counts for factor in _GROWTH_FACTORS])
+        solutions = np.zeros((DELAY_COUNT, self._context_count, 2, 2), np.int64)
         piece_s = self._costs.get_transmission_time(self._costs.state_bytes / 2)
         for delay_index, context_index in np.ndindex(DELAY_COUNT, self._context_count):
             steps = self._create_steps(size)
             layer_steps = steps[:, :FIRST_HEAD].copy()
+            # A descent from the first candidates often ends in a local minimum, unlike one from a neighbor.
+            start = solutions[max(delay_index - (not context_index), 0), max(context_index - 1, 0)]
             time_s, choices = optimize_layer(
                 layer_steps,
                 shares,
                 fractions,
                 context_index * self.context_step,
                 self.delays.item(delay_index) + piece_s,
+                start,
             )
+            solutions[delay_index, context_index] = choices
             self.layer_times[size - 2, delay_index, context_index] = time_s
             steps[:, :FIRST_HEAD] = layer_steps
             for is_reversed in (False, True) if has_schedules else ():
                 attention, experts = (
-                    options[index] for options, index in zip(candidates, choices, strict=True)
+                    options[index] for options, index in zip(candidates, choices[0], strict=True)
                 )
                 portions = [
                     assign_units(size, attention),

@@ -22,7 +22,7 @@ SHARED: Final = 0
 FOR_HUB: Final = 1
 KEPT: Final = 2
 PORTION_COUNT: Final = 3
-PIECE_COUNT: Final = 4
+PIECE_COUNT: Final = 7
 FRAME_COUNT: Final = 1 + PIECE_COUNT
 """A burst has a frame with KV rows and the router's preview, then the pieces of the partial sum."""
 MAX_UNIT_COUNT: Final = 62
@@ -121,19 +121,24 @@ def estimate_layer_time(steps: Steps, position: int, delay_s: float) -> float:
 
 @compile_cached
 def optimize_layer(
-    steps: Steps, shares: tuple[FloatArray, ...], fractions: FloatArray, position: int, delay_s: float
+    steps: Steps,
+    shares: tuple[FloatArray, ...],
+    fractions: FloatArray,
+    position: int,
+    delay_s: float,
+    choices: NDArray[np.int64],
 ) -> tuple[float, NDArray[np.int64]]:
-    """Write the best shares and fractions to steps, by coordinate descent from the first candidates.
+    """Write the best shares and fractions to steps, by coordinate descent from choices.
 
-    shares is by step kind [candidate, member, portion], and fractions is [step kind, candidate, piece].
-    Return the layer's time, and the index of each kind's candidate in shares.
+    shares is by step kind [candidate, member, portion], and fractions is [candidate, piece]. choices has
+    their indexes, [shares then fractions, step kind]. Return the layer's time and the best choices.
     """
-    choices, best_s, is_improved = np.zeros((2, 2), np.int64), np.inf, True
+    best_s, is_improved = np.inf, True
     while is_improved:
         is_improved = False
         for kind in range(2):
             for axis in range(2):
-                for index in range(fractions.shape[1] if axis else len(shares[kind])):
+                for index in range(len(fractions) if axis else len(shares[kind])):
                     trial = choices.copy()
                     trial[axis, kind] = index
                     _apply_choices(steps, shares, fractions, trial)
@@ -141,7 +146,7 @@ def optimize_layer(
                     if time_s < best_s - 1e-7:
                         choices, best_s, is_improved = trial, time_s, True
     _apply_choices(steps, shares, fractions, choices)
-    return best_s, choices[0]
+    return best_s, choices
 
 
 @compile_cached
@@ -153,4 +158,4 @@ def _apply_choices(
             for portion in range(PORTION_COUNT):
                 steps[member, kind].shares[portion] = shares[kind][choices[0, kind], member, portion]
             for piece in range(PIECE_COUNT):
-                steps[member, kind].fractions[piece] = fractions[kind, choices[1, kind], piece]
+                steps[member, kind].fractions[piece] = fractions[choices[1, kind], piece]

@@ -1,7 +1,7 @@
 """The lanes of one band: their order, their homes, and their groups under the present failures."""
 
 from dataclasses import dataclass, field
-from itertools import pairwise
+from itertools import islice, pairwise, takewhile
 
 import numpy as np
 
@@ -116,12 +116,18 @@ class BandLanes:
         ]
 
     def list_window(self, lane: ScheduledLane) -> list[int]:
-        """Return the satellites that should hold the lane's rows, its members first."""
-        columns = range(max(lane.home - self._mirror_count, 0), lane.home + 2 + self._mirror_count)
-        members = [self._members[ring, first:end] for ring, (first, end) in enumerate(lane.spans)]
-        satellites: list[int] = np.concatenate(
-            [*members, self._members[:, columns.start : columns.stop].ravel()]
-        ).tolist()
+        """Return the lane's members, then its home and the nearest usable satellites on each side of that.
+
+        A column that is lost in all rings may partition the network, so no mirror is beyond one.
+        """
+        rings, is_usable, home = self._members.tolist(), self._view.get_usable()[self._members], lane.home
+        satellites = [key for ring, span in zip(rings, lane.spans, strict=True) for key in ring[slice(*span)]]
+        is_connected = is_usable.any(axis=0)
+        for ring, flags in zip(rings, is_usable, strict=True):
+            satellites += ring[home : home + 2]
+            for side in (range(home - 1, -1, -1), range(home + 2, len(ring))):
+                columns = filter(flags.item, takewhile(is_connected.item, side))
+                satellites += [ring[column] for column in islice(columns, self._mirror_count)]
         return list(dict.fromkeys(satellites))
 
     def _get_planning_arguments(self) -> tuple[Records, FloatArray, FloatArray, FloatArray, Records]:
