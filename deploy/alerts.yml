@@ -1,4 +1,4 @@
-# Prometheus alert rules. "Monitoring" in docs/operations.md has the scrape jobs.
+# Prometheus alert rules. docs/monitoring.md has the scrape jobs.
 groups:
   - name: orbitmesh
     rules:
