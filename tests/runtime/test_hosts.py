@@ -1,5 +1,6 @@
 """Clusters of several hosts, each on its own loopback address."""
 
+import json
 import select
 import shutil
 import signal
@@ -10,7 +11,9 @@ from pathlib import Path
 import httpx
 import psutil
 import pytest
+from typer.testing import CliRunner
 
+from orbitmesh.cli.main import create_app
 from orbitmesh.errors import UsageError
 from orbitmesh.placement.plan import LanePlan, Stage
 from orbitmesh.runtime.cluster_file import Host
@@ -38,6 +41,11 @@ def write_cluster_file(directory: Path, base_port: int = 10_000) -> Path:
 
 def get_state_counts(cluster):
     return Counter(node["state"] for node in cluster.get_status()["nodes"])
+
+
+def run_drain_command(cluster, *arguments):
+    command = ["drain", *arguments, "--json", "--admin-url", cluster.admin_url]
+    return json.loads(CliRunner().invoke(create_app(), command, catch_exceptions=False).stdout)
 
 
 def create_lane(*stage_members):
@@ -115,7 +123,7 @@ def test_hosts_whose_keys_differ_are_refused(tmp_path, tiny_model_directory, var
         assert f"{message}; set the same {variable}" in " ".join(refused.log_path.read_text().split())
 
 
-def test_cluster_survives_the_replacement_of_a_host(tmp_path, tiny_model_directory):
+def test_cluster_survives_the_drain_and_the_replacement_of_a_host(tmp_path, tiny_model_directory):
     cluster_file = write_cluster_file(tmp_path, find_free_ports(32, range(12_000, 16_000)))
     with ExitStack() as stack:
 
@@ -151,6 +159,22 @@ def test_cluster_survives_the_replacement_of_a_host(tmp_path, tiny_model_directo
             lambda: httpx.get(f"{first.admin_url}/streams/{stream_id}").json().get("generations")
         )
         assert explanation[0]["station"] == "station-02"
+
+        assert second.stop() == 0
+        assert "without a complete drain" not in second.log_path.read_text()
+        drained = run_drain_command(first, "sat-00-03")["nodes"]
+        assert "station-01" in drained and len(drained) > 12
+        second = start_host("b")
+        second.wait_until_ready()
+        assert httpx.get(f"{first.admin_url}/drains").json() == {"nodes": ["sat-00-03"]}
+        for nodes, message in (
+            (["store-0"], "carries no streams"),
+            (["station-00", "station-01", "station-02"], "no station in service"),
+            ([f"sat-{plane:02}-{slot:02}" for plane in range(6) for slot in range(8)], "no lane in service"),
+        ):
+            response = httpx.post(f"{third.admin_url}/drains", json={"nodes": nodes})
+            assert response.status_code == 400 and message in response.text
+        assert run_drain_command(third, "--undo") == {"nodes": []}
 
         pids = {child.pid for child in psutil.Process(third.process.pid).children(recursive=True)}
         names = [node["name"] for node in first.get_status()["nodes"] if node["pid"] in pids]

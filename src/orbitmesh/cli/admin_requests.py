@@ -4,7 +4,11 @@ from typing import Any
 
 
 def request_admin_api(
-    admin_url: str, path: str, body: dict[str, Any] | None = None, method: str | None = None
+    admin_url: str,
+    path: str,
+    body: dict[str, Any] | None = None,
+    method: str | None = None,
+    wait_s: float = 0.0,
 ) -> Any:
     """method defaults to GET, or POST with a body. Raises UsageError if the request fails."""
     import asyncio
@@ -15,6 +19,6 @@ def request_admin_api(
 
     async def send_request() -> Any:
         async with aiohttp.ClientSession() as session:
-            return await AdminClient(session, admin_url).request_json(path, body, method=method)
+            return await AdminClient(session, admin_url, wait_s).request_json(path, body, method=method)
 
     return asyncio.run(send_request())

@@ -117,6 +117,8 @@ class RecordStore:
         logger.error("replacing damaged values in the store: %s", ", ".join(damaged_keys))
         if DEPLOYMENT_KEY in damaged_keys:
             writes[DEPLOYMENT_KEY] = keys.deployment.encode()
+        if keys.drains_key in damaged_keys:
+            writes[keys.drains_key] = b""
         new_records = [
             LaneRecord(lane)
             for lane in plan

@@ -1,8 +1,9 @@
 """Plan types: which satellite holds which block and runs which step."""
 
 import hashlib
-from collections.abc import Iterator
+from collections.abc import Iterator, Set
 from functools import cached_property
+from itertools import pairwise
 from typing import Literal
 
 import msgspec
@@ -116,6 +117,13 @@ class LanePlan(msgspec.Struct, frozen=True, dict=True):
         members = self.stages[stage_index].members
         first = members.index(satellites[0]) if satellites[0] in members else len(members)
         return len(satellites) in (2, 3) and members[first : first + len(satellites)] == satellites
+
+    def can_serve_without(self, satellites: Set[int]) -> bool:
+        """Return whether a stream can avoid satellites. A band needs one pair of columns without them."""
+        if self.decode_mode != "band":
+            return satellites.isdisjoint(self.satellite_blocks)
+        columns = zip(*(stage.members for stage in self.stages), strict=True)
+        return any(map(all, pairwise(map(satellites.isdisjoint, columns))))
 
     def get_next_member(self, satellite: int) -> int | None:
         """Return the member that follows satellite in its stage, if there is one."""

@@ -46,6 +46,7 @@ class DeploymentKeys:
         self.prefix = f"{CONTROL_PREFIX}plans/{deployment}/"
         self.first_plan_key = self.prefix + "first"
         self.revisions_key = self.prefix + "revisions"
+        self.drains_key = self.prefix + "drains"
         self._lane_prefix = self.prefix + "lanes/"
 
     def get_lane_key(self, lane: int) -> str:

@@ -18,8 +18,10 @@ from orbitmesh.emulation.faults import Fault, FaultSelection
 from orbitmesh.errors import UsageError
 from orbitmesh.runtime.cluster import Cluster
 from orbitmesh.runtime.cluster_metrics import ClusterCollector
+from orbitmesh.runtime.drains import DrainRequest, Drains
 from orbitmesh.runtime.explanation import explain_stream, parse_id_prefix
 from orbitmesh.runtime.shared_timelines import TIMELINES_PER_STATION
+from orbitmesh.store.interface import StoreUnavailableError
 from orbitmesh.validation import describe_validation_error
 
 LOOPBACK_HOST_NAMES = ("127.0.0.1", "localhost", "[::1]")
@@ -55,7 +57,7 @@ def create_json_response(body: Any) -> Response:
     return Response(msgspec.json.encode(body), media_type="application/json")
 
 
-def create_admin_app(cluster: Cluster, api_key: str | None) -> FastAPI:
+def create_admin_app(cluster: Cluster, drains: Drains, api_key: str | None) -> FastAPI:
     app = FastAPI(openapi_url=None, dependencies=[Depends(check_request_origin)])
     scenario = cluster.deployment.scenario
 
@@ -103,6 +105,20 @@ def create_admin_app(cluster: Cluster, api_key: str | None) -> FastAPI:
             {"cleared": cluster.clear_faults(await read_model(request, FaultSelection))}
         )
 
+    @app.api_route("/drains", methods=["GET", "POST", "DELETE"])
+    async def handle_drains(request: Request) -> Response:
+        if request.query_params:
+            raise UsageError(f"the query {request.url.query!r:.80} selects nothing; send a JSON body")
+        try:
+            if request.method != "GET":
+                change_drains = drains.drain_nodes if request.method == "POST" else drains.restore_nodes
+                await change_drains(await read_model(request, DrainRequest))
+            return create_json_response({"nodes": await drains.list_names()})
+        except StoreUnavailableError as error:
+            raise HTTPException(503, f"the store is unavailable: {error}") from error
+        except TimeoutError as error:
+            raise HTTPException(504, str(error)) from error
+
     @app.exception_handler(UsageError)
     async def handle_usage_error(_request: Request, error: UsageError) -> Response:
         return JSONResponse({"detail": str(error)}, 400)
@@ -116,8 +132,10 @@ def create_admin_app(cluster: Cluster, api_key: str | None) -> FastAPI:
     return app
 
 
-async def serve_admin_api(cluster: Cluster, listening_socket: socket.socket, api_key: str | None) -> None:
+async def serve_admin_api(
+    cluster: Cluster, drains: Drains, listening_socket: socket.socket, api_key: str | None
+) -> None:
     """Serve until canceled."""
     await serve_app(
-        create_admin_app(cluster, api_key), listening_socket, limit_concurrency=MAX_CONNECTION_COUNT
+        create_admin_app(cluster, drains, api_key), listening_socket, limit_concurrency=MAX_CONNECTION_COUNT
     )

@@ -16,6 +16,7 @@ from orbitmesh.runtime.capacity import check_disk, check_memory
 from orbitmesh.runtime.cluster import Cluster
 from orbitmesh.runtime.deployment import create_deployment
 from orbitmesh.runtime.disk_errors import DiskErrors, convert_full_disk_error
+from orbitmesh.runtime.drains import Drains
 from orbitmesh.runtime.heap import freeze_heap
 from orbitmesh.runtime.host_store import HostStore
 from orbitmesh.runtime.layout import Layout, create_layout
@@ -88,20 +89,24 @@ class Launcher:
         self._cluster = Cluster(programs, layout, local_host)
         self._is_store_bootstrapped = False
         self._is_store_usable = False
+        self._drained_nodes: frozenset[int] = frozenset()
+        """As of the start, which does not wait for them."""
 
     async def run_until_signal(self) -> None:
-        stop_event = asyncio.Event()
+        signals: asyncio.Queue[int] = asyncio.Queue()
         for signal_number in (signal.SIGINT, signal.SIGTERM):
-            asyncio.get_running_loop().add_signal_handler(signal_number, stop_event.set)
+            asyncio.get_running_loop().add_signal_handler(signal_number, signals.put_nowait, signal_number)
+        store = self._programs.store.create_client()
+        drains = Drains(self._cluster, self._layout, store)
         ports = self._programs.ports
         api_key = next(iter(self._programs.options.api_keys), None)
         coroutines = [
             self._local_host.send_commands(),
             self._local_host.watch_supervisor(),
             self._cluster.exchange.exchange_states(self._programs.store.create_report_route),
-            serve_admin_api(self._cluster, socket.create_server(ports.admin_address), api_key),
-            self._start_cluster(),
-            self._follow_store(),
+            serve_admin_api(self._cluster, drains, socket.create_server(ports.admin_address), api_key),
+            self._start_cluster(drains),
+            self._follow_store(store),
             self._sample_counters(),
             self._adjust_priorities(),
             self._programs.store.maintain_store(),
@@ -110,14 +115,24 @@ class Launcher:
         try:
             async with asyncio.TaskGroup() as group:
                 tasks = [group.create_task(coroutine) for coroutine in coroutines]
-                await stop_event.wait()
+                await self._wait_for_shutdown(signals, drains)
                 logger.info("stopping")
                 for task in tasks:
                     task.cancel()
         except* UsageError as errors:
             raise errors.exceptions[0] from None
 
-    async def _start_cluster(self) -> None:
+    async def _wait_for_shutdown(self, signals: asyncio.Queue[int], drains: Drains) -> None:
+        """SIGTERM first drains a host whose cluster continues, until any further signal."""
+        exchange, signal_number = self._cluster.exchange, await signals.get()
+        has_peers = self._cluster.ready_time is not None and any(map(exchange.is_reachable, exchange.peers))
+        if signal_number == signal.SIGTERM and has_peers:
+            tasks = (asyncio.create_task(drains.drain_local_host()), asyncio.create_task(signals.get()))
+            await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+            for task in tasks:
+                task.cancel()
+
+    async def _start_cluster(self, drains: Drains) -> None:
         cluster, state = self._cluster, self._programs.state
         clock, peers = cluster.clock, cluster.exchange.peers
         await wait_until(
@@ -143,6 +158,7 @@ class Launcher:
         )
         start_delay_s = 2 * START_POLL_INTERVAL_S / clock.time_scale
         clock.advance_time(cluster.deployment.scenario.emulation.start_time_s - start_delay_s)
+        self._drained_nodes = await drains.restore_local_host()
         await wait_until(self._are_nodes_ready, "the stations to be able to serve", self._get_unready_reason)
         cluster.ready_time = cluster.get_time()
         cluster.sample_counters()
@@ -175,11 +191,12 @@ class Launcher:
         uncovered = self._find_uncovered_stations()
         if uncovered.issuperset(self._cluster.deployment.context.nodes.stations):
             uncovered.clear()
+        omitted = uncovered | self._drained_nodes
         return {
             node: status
             for node, status in self._cluster.get_node_statuses().items()
             if status.state == "starting"
-            or (status.state == "running" and not status.is_ready and node not in uncovered)
+            or (status.state == "running" and not status.is_ready and node not in omitted)
         }
 
     def _get_unready_reason(self) -> str:
@@ -188,10 +205,9 @@ class Launcher:
                 return f": at {self._cluster.deployment.context.nodes.get_name(node)}, {reason}"
         return ""
 
-    async def _follow_store(self) -> None:
+    async def _follow_store(self, store: StoreClient) -> None:
         """Bootstrap the store, then record the plans that controllers commit to it."""
         await wait_until(lambda: self._local_host.has_started_nodes, "the start of the nodes")
-        store = self._programs.store.create_client()
         plans = self._cluster.plans
         try:
             while True:

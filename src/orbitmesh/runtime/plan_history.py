@@ -15,22 +15,22 @@ MAX_SUPERSEDED_PLAN_COUNT = 8192
 
 class PlanHistory:
     def __init__(self, deployment: Deployment) -> None:
-        self._keys = get_deployment_keys(deployment.initial_plan, deployment.context, deployment.placement)
+        self.keys = get_deployment_keys(deployment.initial_plan, deployment.context, deployment.placement)
         self._values: dict[str, bytes] = {}
         self._current_plans: dict[int, LanePlan] = {}
         self._superseded_plans: dict[tuple[int, int], msgspec.Raw] = {}
         """Entries of GET /plans by lane and epoch. A decoded plan takes about ten times the memory."""
 
     def create_revision_transaction(self) -> Transaction:
-        return Transaction(read_prefixes=(self._keys.revisions_key,))
+        return Transaction(read_prefixes=(self.keys.revisions_key,))
 
     def is_stale(self, result: TransactionResult) -> bool:
         """Take the result of the revision transaction, and return whether the plans must be read."""
-        key = self._keys.revisions_key
+        key = self.keys.revisions_key
         return not self._current_plans or result.values.get(key) != self._values.get(key)
 
     def create_read_transaction(self) -> Transaction:
-        return Transaction(read_prefixes=(self._keys.prefix,))
+        return Transaction(read_prefixes=(self.keys.prefix,))
 
     def add_plans(self, result: TransactionResult) -> list[LanePlan]:
         """Take the result of the read transaction, and return the plans that have become current."""
@@ -38,7 +38,7 @@ class PlanHistory:
         new_plans = []
         changes = {key: value for key, value in result.values.items() if value != previous_values.get(key)}
         for key, value in verify_values(changes)[0].items():
-            for record in self._keys.decode_records({key: value}).values():
+            for record in self.keys.decode_records({key: value}).values():
                 if record.phase == "retiring" and record.other_plan:
                     self._add_plan(record.other_plan)
                 if self._add_plan(record.plan):

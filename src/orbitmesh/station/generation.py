@@ -144,6 +144,11 @@ class Generation(GenerationBase):
             self._repair_time = now
             run.send_credit(run.plan.stages)
 
+    def list_satellites(self) -> list[int]:
+        source = None if self._is_decoding else self._location
+        users = (self._run, self._migration.next_run if self._migration else None, source)
+        return [satellite for user in users if user for satellite in user.plan.satellite_blocks]
+
     def follow_epoch(self) -> None:
         """Use the lane's new epoch if it has the same members."""
         run = self._run

@@ -57,6 +57,10 @@ class GenerationBase(ABC):
     def confirm_saved(self, token_count: int) -> None: ...
 
     @abstractmethod
+    def list_satellites(self) -> list[int]:
+        """Return the satellites that compute for the stream, or hold rows that it needs."""
+
+    @abstractmethod
     def follow_epoch(self) -> None:
         """Use the latest committed plan from a later token on."""
 

@@ -24,6 +24,9 @@ from orbitmesh.station.timeline import TimelineRecorder
 TICK_INTERVAL_S = 0.1
 MAX_CHANGED_RECORDER_COUNT = 4096
 HOST_OVERLOAD_MESSAGE = "The satellites' hosts are short of CPU. Retry later."
+DRAIN_GRACE_PERIOD_S = 30.0
+"""A drained station's streams may finish within this time, because not every client resumes."""
+DRAINED_ERROR = StreamError("no_lane_available", "This station is drained. Retry or resume at another one.")
 
 
 class Generator:
@@ -42,11 +45,16 @@ class Generator:
         self.changed_recorders: deque[TimelineRecorder] = deque(maxlen=MAX_CHANGED_RECORDER_COUNT)
         self._running: list[GenerationBase] = []
         self._counters = Counter(prefix_query_tokens=0, prefix_hit_tokens=0)
+        self._last_service_time = environment.now
         environment.call_at(environment.now + environment.random.random() * TICK_INTERVAL_S, self._run_tick)
 
     @property
     def is_ready(self) -> bool:
         return self._plane is not None and self._network.has_usable_link
+
+    @property
+    def is_drained(self) -> bool:
+        return self._environment.node_id in self._directory.drained_nodes
 
     def start_generation(
         self,
@@ -69,6 +77,7 @@ class Generator:
         return {
             "running_count": sum(not generation.is_stopped for generation in self._running),
             "waiting_count": self._admission.waiting_count,
+            "draining_stream_count": self._count_draining_streams(),
             "kv_usage": self._plane.get_kv_usage() if self._plane else 0.0,
             "lane_groups": self._plane.get_lane_groups() if isinstance(self._plane, BandPlane) else {},
             "is_host_congested": self._window.is_congested,
@@ -76,11 +85,22 @@ class Generator:
             **self._directory.get_status(),
         }
 
+    def _count_draining_streams(self) -> int:
+        drained = self._directory.drained_nodes
+        return sum(
+            self.is_drained or not drained.isdisjoint(generation.list_satellites())
+            for generation in (self._running if drained else ())
+            if not generation.is_stopped
+        )
+
     def _count_event(self, name: str, count: int) -> None:
         self._counters[name] += count
 
     def _try_start(self, generation: GenerationBase) -> bool:
         plane = self._plane
+        if self.is_drained:
+            generation.fail(DRAINED_ERROR)
+            return True
         if plane and generation.refuse_if_oversized(plane.max_row_count):
             return True
         if not (
@@ -116,13 +136,17 @@ class Generator:
                 self._window,
                 self._count_event,
             )
+        if not self.is_drained:
+            self._last_service_time = self._environment.now
         running_count = sum(not generation.is_stopped for generation in self._running)
         for generation in list(self._running):
             if generation.is_stopped:
                 continue
             generation.follow_epoch()
             should_shed = self._window.should_shed(running_count)
-            if should_shed and generation.needs_recovery(self._window.host_delay_s):
+            if self._environment.now > self._last_service_time + DRAIN_GRACE_PERIOD_S:
+                generation.fail(DRAINED_ERROR)
+            elif should_shed and generation.needs_recovery(self._window.host_delay_s):
                 # A new run would open on every member, and copy or recompute rows, and so add load.
                 generation.fail(StreamError("overloaded", HOST_OVERLOAD_MESSAGE))
             else:

@@ -28,6 +28,8 @@ class Station:
 
     def find_unavailable_reason(self) -> str | None:
         """Return what is missing to produce and save a token now, or None."""
+        if self._generator.is_drained:
+            return "the station is drained"
         if not self.streams.is_store_reachable:
             return self._environment.store_refusal or "the store does not confirm writes"
         return self._generator.health.find_unavailable_reason()

@@ -6,6 +6,7 @@ from orbitmesh.model.checkpoint import Checkpoint
 from orbitmesh.placement.plan import FIRST_EPOCH, LanePlan
 from orbitmesh.protocol.context import NodeContext
 from orbitmesh.protocol.control_messages import StationReport
+from orbitmesh.protocol.drains import DrainRecord, decode_drain_record
 from orbitmesh.protocol.environment import Environment
 from orbitmesh.protocol.lane_records import (
     CLOSED_PHASES,
@@ -47,6 +48,10 @@ class PlanDirectory:
         self.lanes: dict[int, LanePlan] = {}
         """The committed plans. Empty until they are read from the store."""
         self.draining_lanes: set[int] = set()
+        """The lanes that a migration has closed, or that cannot avoid the drained satellites."""
+        self.drained_nodes: frozenset[int] = frozenset()
+        self._drains = DrainRecord()
+        self._closed_lanes: set[int] = set()
         self._gateway = SatelliteGateway(environment, context, network)
         self._server = BlockServer(network, checkpoint.catalog, context, checkpoint.read_block_range)
         self._keys: DeploymentKeys | None = None
@@ -59,13 +64,16 @@ class PlanDirectory:
     def refresh(self) -> None:
         """Check the store for changes now, unless a check is in progress."""
         if not self._is_reading:
-            self._read_prefixes([self._keys.revisions_key if self.lanes and self._keys else DEPLOYMENT_KEY])
+            keys = self._keys if self.lanes else None
+            self._read_prefixes([keys.revisions_key, keys.drains_key] if keys else [DEPLOYMENT_KEY])
 
     def get_status(self) -> dict[str, Any]:
         return {
             "epoch": max((plan.epoch for plan in self.lanes.values()), default=0),
             "lane_count": len(self.lanes),
             "draining_lanes": sorted(self.draining_lanes),
+            "drain_revision": self._drains.revision,
+            "drained_node_count": len(self.drained_nodes),
             "damaged_plan_keys": self._damaged_keys,
             "sent_chunk_count": self._server.sent_chunk_count,
         }
@@ -97,6 +105,8 @@ class PlanDirectory:
             is_first_read = not self.lanes
             for record in self._keys.decode_records(values).values():
                 self._apply_record(record)
+            if self._keys.drains_key in values:
+                self._apply_drains(decode_drain_record(values[self._keys.drains_key]))
             if is_first_read and any(plan.epoch > FIRST_EPOCH for plan in self.lanes.values()):
                 self._gateway.announce_plans()
             self._read_changed_lanes(self._keys, self._keys.decode_revisions(values))
@@ -116,7 +126,21 @@ class PlanDirectory:
         if lane not in self.lanes or self.lanes[lane].epoch != record.plan.epoch:
             self.lanes[lane] = record.plan
         if record.phase in CLOSED_PHASES:
+            self._closed_lanes.add(lane)
+        else:
+            self._closed_lanes.discard(lane)
+        self._update_draining_state(lane)
+        self._gateway.set_record(record)
+
+    def _apply_drains(self, drains: DrainRecord) -> None:
+        if drains != self._drains:
+            self._drains, self.drained_nodes = drains, drains.nodes
+            for lane in self.lanes:
+                self._update_draining_state(lane)
+
+    def _update_draining_state(self, lane: int) -> None:
+        is_drained = self.drained_nodes and not self.lanes[lane].can_serve_without(self.drained_nodes)
+        if is_drained or lane in self._closed_lanes:
             self.draining_lanes.add(lane)
         else:
             self.draining_lanes.discard(lane)
-        self._gateway.set_record(record)

@@ -42,6 +42,7 @@ class FleetView:
         """By satellite, its index in members."""
         self._reports: dict[int, tuple[float, LinkReport]] = {}
         self._suspect_times: dict[int, float] = {}
+        self._drained_nodes: frozenset[int] = frozenset()
         self.refresh_links(now)
 
     def refresh_links(self, now: float) -> None:
@@ -78,6 +79,12 @@ class FleetView:
         self._suspect_times.update(dict.fromkeys(satellites, now))
         self._is_stale = True
         return self._get_bands(satellites)
+
+    def record_drains(self, nodes: frozenset[int]) -> set[int]:
+        """Give nodes no work, though they still relay. Return the bands for which that is a change."""
+        bands, self._drained_nodes = self._get_bands(nodes ^ self._drained_nodes), nodes
+        self._is_stale = self._is_stale or bool(bands)
+        return bands
 
     def get_usable(self) -> np.ndarray:
         """Return whether each satellite is believed to work, by id."""
@@ -134,7 +141,9 @@ class FleetView:
             if report.failed_neighbors and report.satellite in self.coordinates:
                 band, ring, column = self.coordinates[report.satellite]
                 self._live_delays[band, ring, column : column + 1] = np.inf
-        self._is_usable[list(self._silent.union(self._suspect_times).intersection(self.coordinates))] = False
+        self._is_usable[
+            list(self._silent.union(self._suspect_times, self._drained_nodes).intersection(self.coordinates))
+        ] = False
         self._live_link_delays, graph = self._link_delays.copy(), self._contact_plan.graph
         for satellite in self._silent:
             self._live_link_delays[graph.links[graph.offsets[satellite] : graph.offsets[satellite + 1]]] = (

@@ -119,6 +119,12 @@ class BandGeneration(GenerationBase):
             self._source = location.get_source(range(services.context.model.shape.layer_count), 0)
         self._stalls.record_progress(self._start_time)
 
+    def list_satellites(self) -> list[int]:
+        sources = self._source.holders.values() if self._source else ()
+        workers = self._job.run.holders if self._job else ()
+        holders = () if self.phase is Phase.WAITING else self._holders.run.holders
+        return [*workers, *holders, *(satellite for satellites in sources for satellite in satellites)]
+
     def get_decoding_lane(self) -> Lane | None:
         return self.routes.route.lane if self.routes.route else None
 

@@ -83,6 +83,9 @@ class BandScheduler:
         if report.silent_neighbors:
             self._stale_homes |= bands
 
+    def record_drains(self, nodes: frozenset[int]) -> None:
+        self._stale_homes |= self.view.record_drains(nodes)
+
     def record_requirements(self, station: int, message: StationRequirements, now: float) -> None:
         """Replace the station's streams."""
         if message.suspects:

@@ -101,6 +101,7 @@ class SchedulerHost:
         self._is_scheduled, now = False, self._environment.now
         if (scheduler := self._scheduler) is None:
             return
+        scheduler.record_drains(self._directory.drained_nodes)
         review_s = REVIEW_INTERVAL_S / len(self._directory.lanes)
         self._review_time = max(self._review_time, now - REVIEW_INTERVAL_S)
         while self._review_time + review_s <= now:

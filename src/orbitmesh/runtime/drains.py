@@ -1,0 +1,145 @@
+"""Takes satellites and stations out of service, and waits until no stream depends on them."""
+
+import asyncio
+import logging
+import time
+from collections.abc import Callable
+
+import msgspec
+from pydantic import BaseModel, ConfigDict, Field
+
+from orbitmesh.errors import UsageError
+from orbitmesh.protocol.drains import DrainRecord, decode_drain_record
+from orbitmesh.protocol.lane_records import add_checksums, verify_values
+from orbitmesh.protocol.transactions import Transaction
+from orbitmesh.runtime.cluster import Cluster
+from orbitmesh.runtime.layout import Layout, find_host
+from orbitmesh.store.interface import StoreClient, StoreUnavailableError
+
+logger = logging.getLogger(__name__)
+
+OPERATOR = "operator"
+POLL_INTERVAL_S = 0.25
+SHUTDOWN_TIMEOUT_S = 45.0
+"""Longer than a station's grace period, and shorter than the 90 s after which systemd kills a service."""
+
+Owners = dict[str, frozenset[int]]
+
+
+class DrainRequest(BaseModel):
+    """The body of POST and DELETE /drains."""
+
+    model_config = ConfigDict(frozen=True, extra="forbid", strict=True)
+    nodes: tuple[str, ...] = ()
+    host: str | None = None
+    timeout_s: float = Field(default=600.0, ge=0, le=86_400)
+
+
+class Drains:
+    """Methods raise UsageError for a bad request, and StoreUnavailableError."""
+
+    def __init__(self, cluster: Cluster, layout: Layout, store: StoreClient) -> None:
+        self._cluster = cluster
+        self._layout = layout
+        self._store = store
+        self._nodes = cluster.deployment.context.nodes
+        self._key = cluster.plans.keys.drains_key
+        self._host_owner = f"host {layout.local_host.name}"
+
+    async def list_names(self) -> list[str]:
+        return [self._nodes.get_name(node) for node in sorted((await self._read_record())[1].nodes)]
+
+    async def drain_nodes(self, request: DrainRequest, owner: str = OPERATOR) -> None:
+        """Raises TimeoutError after request.timeout_s. The nodes then stay out of service."""
+        if not (nodes := self._resolve_nodes(request)):
+            raise UsageError("the drain has no satellite or station; give nodes or a host")
+        deadline = time.monotonic() + request.timeout_s
+        await self._update_record(lambda owners: owners | {owner: nodes.union(owners.get(owner, ()))})
+        while nodes <= (record := (await self._read_record())[1]).nodes:
+            if not (obstacles := self._list_obstacles(record)):
+                return
+            if time.monotonic() >= deadline:
+                raise TimeoutError(
+                    f"the drain is incomplete after {request.timeout_s:g} s, and continues: {obstacles[0]}"
+                )
+            await asyncio.sleep(POLL_INTERVAL_S)
+        raise UsageError("another request has returned the nodes to service")
+
+    async def restore_nodes(self, request: DrainRequest) -> None:
+        """A request without nodes and host restores all."""
+        nodes = self._resolve_nodes(request) if request.nodes or request.host is not None else None
+        await self._update_record(
+            lambda owners: {} if nodes is None else {key: value - nodes for key, value in owners.items()}
+        )
+
+    async def drain_local_host(self) -> None:
+        """Prepare this host's shutdown, which proceeds whatever the outcome."""
+        request = DrainRequest(host=self._layout.local_host.name, timeout_s=SHUTDOWN_TIMEOUT_S)
+        logger.info("draining for up to %g s; a second signal stops at once", SHUTDOWN_TIMEOUT_S)
+        try:
+            await self.drain_nodes(request, self._host_owner)
+        except (UsageError, TimeoutError, StoreUnavailableError) as error:
+            logger.warning("stopping without a complete drain: %s", error)
+
+    async def restore_local_host(self) -> frozenset[int]:
+        """End the drain of this host's last shutdown, and return the nodes that stay drained."""
+        while True:
+            try:
+                await self._update_record(lambda owners: owners | {self._host_owner: frozenset()})
+                return (await self._read_record())[1].nodes
+            except StoreUnavailableError:
+                await asyncio.sleep(POLL_INTERVAL_S)
+
+    def _resolve_nodes(self, request: DrainRequest) -> frozenset[int]:
+        drainable = frozenset([*self._nodes.satellites, *self._nodes.stations])
+        nodes = frozenset(map(self._nodes.get_id, request.nodes))
+        if others := nodes - drainable:
+            name = self._nodes.get_name(min(others))
+            raise UsageError(f"node {name!r} carries no streams; give satellites or stations")
+        if request.host is None:
+            return nodes
+        host = find_host(self._layout.hosts, request.host)
+        return nodes.union(node for node in drainable if self._layout.node_hosts.get(node) == host)
+
+    def _check_remaining_service(self, drained: frozenset[int]) -> None:
+        if drained.issuperset(self._nodes.stations):
+            raise UsageError("the drain would leave no station in service")
+        unavailable = drained | self._nodes.dead_satellites
+        if not any(
+            plan.can_serve_without(unavailable if plan.decode_mode == "band" else drained)
+            for plan in self._cluster.plans.get_current_plans()
+        ):
+            raise UsageError("the drain would leave no lane in service")
+
+    def _list_obstacles(self, record: DrainRecord) -> list[str]:
+        """A station that is killed, or whose host is lost, has no streams."""
+        statuses, obstacles = self._cluster.get_node_statuses(), []
+        for station in self._nodes.stations:
+            name, details = self._nodes.get_name(station), statuses[station].report.details
+            if statuses[station].state in ("killed", "unreachable"):
+                continue
+            if details.get("drain_revision") != record.revision:
+                obstacles.append(f"{name} has not read it from the store")
+            elif count := details["draining_stream_count"]:
+                obstacles.append(f"{count} streams of {name} depend on drained nodes")
+        return obstacles
+
+    async def _read_record(self) -> tuple[bytes | None, DrainRecord]:
+        """Return the stored value and its record, which is empty if the value is damaged."""
+        (result,) = await self._store.execute([Transaction(read_prefixes=(self._key,))])
+        payloads, _ = verify_values(result.values)
+        return result.values.get(self._key), decode_drain_record(payloads.get(self._key))
+
+    async def _update_record(self, change_owners: Callable[[Owners], Owners]) -> None:
+        while True:
+            value, record = await self._read_record()
+            owners = {owner: nodes for owner, nodes in change_owners(record.nodes_by_owner).items() if nodes}
+            if owners == record.nodes_by_owner:
+                return
+            new_record = DrainRecord(record.revision + 1, owners)
+            if not new_record.nodes <= record.nodes:
+                self._check_remaining_service(new_record.nodes)
+            writes = add_checksums({self._key: msgspec.msgpack.encode(new_record)})
+            (result,) = await self._store.execute([Transaction(conditions={self._key: value}, writes=writes)])
+            if result.succeeded:
+                return
