@@ -20,8 +20,11 @@ from orbitmesh.store.witness import Evidence
 
 logger = logging.getLogger(__name__)
 
-POLL_INTERVAL_S = 0.2
-REPORT_INTERVAL_S = 1.0
+MIN_POLL_INTERVAL_S = 0.2
+MAX_POLLS_PER_S = 40
+"""Over all peers. Each reply repeats the time and faults that its host has learned, so these spread in
+a logarithmic number of polls, although the interval for one peer grows with the cluster."""
+POLLS_PER_REPORT = 5
 PEER_TIMEOUT_S = 3.0
 MAX_REQUEST_BYTES = 1024
 STATE_PATH = "/v1/state"
@@ -59,9 +62,11 @@ class PeerExchange:
         self._refuse_host = refuse_host
         self._timelines = timelines
         self._reply_times: dict[str, float] = {}
+        self._poll_interval_s = max(MIN_POLL_INTERVAL_S, len(self.peers) / MAX_POLLS_PER_S)
 
     def is_reachable(self, host: Host) -> bool:
-        return time.monotonic() - self._reply_times.get(host.name, -math.inf) < PEER_TIMEOUT_S
+        silence_s = time.monotonic() - self._reply_times.get(host.name, -math.inf)
+        return silence_s < self._poll_interval_s + PEER_TIMEOUT_S
 
     async def exchange_states(self, create_other_route: Callable[[bytes], web.RouteDef]) -> None:
         """Serve and poll until canceled. create_other_route receives the cluster key."""
@@ -112,6 +117,7 @@ class PeerExchange:
     async def _poll_peer(self, session: aiohttp.ClientSession, host: Host) -> None:
         next_report_time = -math.inf
         previous_problem = ""
+        await asyncio.sleep(self.peers.index(host) / MAX_POLLS_PER_S)
         while True:
             problem = ""
             try:
@@ -124,12 +130,12 @@ class PeerExchange:
             else:
                 self._reply_times[host.name] = time.monotonic()
                 if state.report:
-                    next_report_time = time.monotonic() + REPORT_INTERVAL_S
+                    next_report_time = time.monotonic() + POLLS_PER_REPORT * self._poll_interval_s
                 self._handle_state(host, state)
             if problem != previous_problem:
                 logger.warning("host %s %s", host.name, problem or "is reachable")
                 previous_problem = problem
-            await asyncio.sleep(POLL_INTERVAL_S)
+            await asyncio.sleep(self._poll_interval_s)
 
     async def _request_state(
         self, session: aiohttp.ClientSession, host: Host, is_report_requested: bool
