@@ -9,6 +9,9 @@ from typer.testing import CliRunner
 
 from orbitmesh.cli.commands.plan import register_commands
 from orbitmesh.errors import UsageError
+from orbitmesh.placement.capacity import estimate_session_capacity
+from orbitmesh.placement.summary import summarize_plan
+from tests.support.planning import create_inputs
 
 
 def run_command(model_directory: Path, *arguments: str) -> str:
@@ -67,8 +70,20 @@ def test_bands_are_explained_with_their_rings_and_times(tiny_model_directory: Pa
         "bands, because the scenario sets service.ring_count = 3",
         "sat-00-03 to sat-03-03",
         "embedding, head",
+        f"about {report['session_capacity']} sessions",
         "10 of 3 rings across planes",
         "along_planes",
         f"p99 {failures['p99_token_time_s'] * 1e3:.0f} ms",
     ):
         assert expected in output
+
+
+@pytest.mark.parametrize("layout", ["lanes", "bands"])
+def test_session_capacity_of_lumara_is_in_the_measured_range(layout: str) -> None:
+    inputs = create_inputs("lumara", f"service.layout={layout}")
+    arguments = (inputs.contact_plan, inputs.costs)
+    summary = summarize_plan(inputs.create_plan(), "mesh", inputs.scenario, *arguments, inputs.activations)
+    service, turn = inputs.scenario.service, (70, 215, 25)
+    assert 400 <= estimate_session_capacity(summary, service, *arguments, turn) < 475
+    strict_service = service.model_copy(update={"on_time_budget_s": 0.4})
+    assert estimate_session_capacity(summary, strict_service, *arguments, turn) == 0

@@ -24,6 +24,8 @@ from orbitmesh.scenario.settings import Scenario
 
 STREAMS_PER_SATELLITE = 0.32
 """The design load: decoding streams per satellite of the shell."""
+MAX_BOARD_SHARE = 0.955
+"""The share of a board's time up to which streams are admitted."""
 
 _TIME_COUNT = 48
 _SAMPLED_LANE_COUNT = 4

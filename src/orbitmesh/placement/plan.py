@@ -112,6 +112,11 @@ class LanePlan(msgspec.Struct, frozen=True, dict=True):
             (split_indexes if is_split else other_indexes).add(index)
         return frozenset(split_indexes - other_indexes)
 
+    @property
+    def overlap_time_s(self) -> float:
+        """The redundant board time of a sharded pass with service.overlap."""
+        return 2 * len(self.expert_hosts) * self.exchange_delay_s if self.decode_mode == "sharded" else 0.0
+
     def is_group(self, stage_index: int, satellites: tuple[int, ...]) -> bool:
         """Return whether satellites are two or three consecutive members of that stage."""
         members = self.stages[stage_index].members

@@ -5,6 +5,7 @@ from dataclasses import dataclass
 import numpy as np
 from numpy.typing import NDArray
 
+from orbitmesh.placement.lane_shape import MAX_BOARD_SHARE
 from orbitmesh.protocol.context import NodeContext
 from orbitmesh.protocol.data_messages import count_reserved_rows
 from orbitmesh.protocol.environment import Environment
@@ -22,7 +23,6 @@ Costs = NDArray[np.float64]
 
 OVERSUBSCRIPTION = 1.15
 """A lane admits streams until its bottleneck stage stretches the token time by this factor."""
-MAX_BOARD_SHARE = 0.955
 PROMPT_POSITIONS_PER_TOKEN = 0.325
 """Admitted streams leave board time for this much prefill, the ratio of the mean prompt to the mean reply."""
 STATION_RESERVE = 0.05

@@ -91,9 +91,9 @@ class LaneOutlook:
         self.prefill_chunk_size[lane] = chunk_size = plan.prefill_chunk_size
         self.prefill_board_time[lane] = get_chunk_time(costs, chunk_size) / chunk_size
         self.stage_time[lane] = estimates[0].bottleneck_s
-        has_overlap = scenario.service.overlap and plan.decode_mode == "sharded"
-        overlap_time = has_overlap * 2 * len(plan.expert_hosts) * plan.exchange_delay_s
-        self.decode_board_time[lane] = estimates[0].board_time_s + overlap_time
+        self.decode_board_time[lane] = (
+            estimates[0].board_time_s + scenario.service.overlap * plan.overlap_time_s
+        )
         self._coordinates[lane] = divmod(
             plan.stages[0].members[0], scenario.constellation.satellites_per_plane
         )

@@ -37,8 +37,10 @@ def explain_plan(
     """Show a placement's layout and its reason, memory, predicted token times, roofline and polar drains."""
     import msgspec
 
+    from orbitmesh.bench.workload import load_workload
     from orbitmesh.model.profile import profile_model
     from orbitmesh.orbit.contact_plan import ContactPlan
+    from orbitmesh.placement.capacity import estimate_session_capacity
     from orbitmesh.placement.planner import create_plan
     from orbitmesh.placement.summary import summarize_plan
     from orbitmesh.scenario.costs import CostModel
@@ -48,19 +50,24 @@ def explain_plan(
     scenario = load_scenario(choose_scenario(scenario_name, model), overrides or ())
     shape, activations = profile_model(model)
     costs, routing = CostModel(scenario, shape), "measured" if activations.any() else "uniform"
-    inputs = (scenario, ContactPlan(scenario), costs, activations)
+    contact_plan = ContactPlan(scenario)
+    inputs = (scenario, contact_plan, costs, activations)
     plan = create_plan(placement, *inputs)
     if not 0 <= lane < len(plan):
         raise UsageError(f"--lane {lane} does not exist; use a value from 0 to {len(plan) - 1}")
     summary = summarize_plan(plan, placement, *inputs)
+    turns = load_workload("chat").turns
+    mean_turn = (turns.prompt_tokens.mean, turns.output_tokens.mean, turns.pause_s.mean)
+    capacity = estimate_session_capacity(summary, scenario.service, contact_plan, costs, mean_turn)
     if as_json:
         report = {"scenario": scenario.name, "placement": placement, "routing": routing}
         charges = {"dimension_source": costs.dimension_source, "charged_shape": costs.charged_shape}
-        typer.echo(msgspec.json.encode(report | charges | vars(summary)))
+        typer.echo(msgspec.json.encode(report | charges | {"session_capacity": capacity} | vars(summary)))
         return
     typer.echo(f"{scenario.name}, placement {placement}, at {summary.time_s:g} s. All times are calculated.")
     _print_model(costs, scenario.cost_model.weight_bytes, routing)
     _print_overview(summary)
+    typer.echo(f"Capacity:   about {capacity} sessions of the chat workload on time")
     (_print_band if summary.layout == "bands" else _print_lane)(summary, lane, NodeDirectory(scenario))
     _print_drains(summary)
 

@@ -57,10 +57,14 @@ def create_group_model(
 
 def count_spares(plan: Plan, contact_plan: ContactPlan) -> float:
     """Return the idle satellites that the design load leaves in a ring, outside the polar zones."""
+    return len(plan[0].stages[0].members) * (get_paired_share(plan, contact_plan) - 2 * STREAMS_PER_SATELLITE)
+
+
+def get_paired_share(plan: Plan, contact_plan: ContactPlan) -> float:
+    """Return the share of adjacent columns whose link is scheduled in every ring, over an orbit."""
     links = get_ring_links(plan, contact_plan)
     has_links = np.isfinite(_sample_link_delays(contact_plan)[:, links]).all(axis=2)
-    ring_size = links.shape[-1] + 1
-    return float(ring_size * (has_links.mean() - 2 * STREAMS_PER_SATELLITE))
+    return float(has_links.mean())
 
 
 def get_ring_links(plan: Plan, contact_plan: ContactPlan) -> IntArray:
