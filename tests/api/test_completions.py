@@ -2,7 +2,7 @@ from typing import get_args
 
 import pytest
 
-from orbitmesh.api.errors import STATUS_BY_CODE
+from orbitmesh.protocol.http_codes import STATUS_BY_CODE
 from orbitmesh.protocol.streams import ErrorCode, StreamError
 from tests.support.api_requests import (
     BODY_BY_PATH,

@@ -7,7 +7,10 @@ import pytest
 from aiohttp import web
 from aiohttp.test_utils import RawTestServer
 
-from orbitmesh.bench.chat import Chat
+from orbitmesh.bench.http_transport import HttpTransport
+from orbitmesh.bench.stream_client import StreamClient
+from orbitmesh.bench.transport import ChatRequest
+from orbitmesh.client.http_stations import create_http_session
 
 DONE = b"data: [DONE]\n\n"
 ERROR = b'data: {"error": {"message": "lost", "type": "server_error", "code": "context_lost"}}\n\n'
@@ -45,9 +48,11 @@ def run_turn(*scripts):
         return response
 
     async def send_turn():
-        async with RawTestServer(handle_request) as server:
+        async with RawTestServer(handle_request) as server, create_http_session("key") as session:
             urls = [str(server.make_url(f"/{station}")) for station in range(2)]
-            return await Chat(urls, 2.0, "key", 8).send_turn("Hello", lambda _text: None)
+            transport, result = HttpTransport(session, urls, 2.0), asyncio.Future()
+            StreamClient(transport, ChatRequest(0, [], 8), 0, result.set_result, lambda _text: None)
+            return await result
 
     return asyncio.run(send_turn()), requests
 

@@ -4,8 +4,9 @@ import pytest
 
 from orbitmesh.bench.sessions import SessionRunner
 from orbitmesh.bench.stream_client import MAX_FAILURE_COUNT, StreamClient
-from orbitmesh.bench.transport import ChatRequest, Ending
+from orbitmesh.bench.transport import ChatRequest
 from orbitmesh.bench.workload import Workload, load_workload
+from orbitmesh.client.resumption import Ending
 from orbitmesh.scenario.loading import load_scenario
 from tests.support.fake_transport import FakeTransport
 

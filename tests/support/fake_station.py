@@ -193,13 +193,13 @@ class FakeStation:
 
 
 @contextlib.contextmanager
-def serve_fake_station(checkpoint, api_keys=()):
+def serve_fake_station(checkpoint, api_keys=(), allowed_origins=()):
     station = FakeStation(checkpoint)
 
     def enter_node(function, *arguments):
         return function(*arguments)
 
     with serve_in_thread(
-        lambda listener: serve_api(station, listener, api_keys, enter_node, 1.0)
+        lambda listener: serve_api(station, listener, api_keys, enter_node, 1.0, allowed_origins)
     ) as station.url:
         yield station

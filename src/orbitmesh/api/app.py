@@ -1,8 +1,11 @@
 """The routes of a station's API, and the conversion of exceptions to OpenAI-shaped errors."""
 
+from collections.abc import Sequence
+
 from fastapi import FastAPI, Request, Response
 from fastapi.exceptions import RequestValidationError
 from starlette.exceptions import HTTPException
+from starlette.middleware.cors import CORSMiddleware
 
 from orbitmesh.api.connection import EnterNode
 from orbitmesh.api.endpoints import Endpoints
@@ -10,10 +13,15 @@ from orbitmesh.api.errors import ApiError
 from orbitmesh.api.fair_sharing import LoopScheduler
 from orbitmesh.api.request_limiter import RequestLimiter
 from orbitmesh.api.station_interface import StationInterface
+from orbitmesh.protocol.http_codes import RESULT_EVENTS_HEADER
 
 
 def create_app(
-    station: StationInterface, scheduler: LoopScheduler, enter_node: EnterNode, time_scale: float
+    station: StationInterface,
+    scheduler: LoopScheduler,
+    enter_node: EnterNode,
+    time_scale: float,
+    allowed_origins: Sequence[str],
 ) -> FastAPI:
     """Create the API of a station that runs on the same event loop."""
     endpoints = Endpoints(station, scheduler, enter_node, time_scale)
@@ -42,6 +50,14 @@ def create_app(
     for exception_type in (ApiError, RequestValidationError, HTTPException, Exception):
         app.add_exception_handler(exception_type, handle_exception)
     app.add_middleware(RequestLimiter, metrics=endpoints.metrics)
+    if allowed_origins:
+        app.add_middleware(
+            CORSMiddleware,
+            allow_origins=allowed_origins,
+            allow_methods=["GET", "POST", "DELETE"],
+            allow_headers=["*"],
+            expose_headers=["Retry-After", "X-Stream-Id", RESULT_EVENTS_HEADER],
+        )
     return app
 
 

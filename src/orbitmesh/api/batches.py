@@ -10,7 +10,7 @@ from starlette.types import Receive, Scope, Send
 
 from orbitmesh.api import limits
 from orbitmesh.api.completion_formatter import create_usage
-from orbitmesh.api.connection import StreamOpener
+from orbitmesh.api.connection import Connection, StreamOpener
 from orbitmesh.api.errors import ApiError
 from orbitmesh.api.http_responses import BufferedResponse, ResponseContext, StreamReader, wait_for_disconnect
 
@@ -29,6 +29,10 @@ class BatchResponse(Response):
         self._openers = openers
         self._choices_per_prompt = choices_per_prompt
         self._slots = asyncio.Semaphore(limits.MAX_RUNNING_CHOICE_COUNT)
+        self._connections: list[Connection] = []
+
+    def count_tokens(self) -> int:
+        return sum(connection.token_count for connection in self._connections)
 
     async def __call__(self, scope: Scope, receive: Receive, send: Send) -> None:
         with ExitStack() as reservations:
@@ -57,6 +61,7 @@ class BatchResponse(Response):
         context = self._context
         async with self._slots:
             with StreamReader(context, self._client, self._openers[index]) as reader:
+                self._connections.append(reader.connection)
                 await reader.wait_for_status(is_streaming=False)
                 result = await reader.create_result()
         choice = result["choices"][0] | {"index": index, "stream_id": result["id"]}

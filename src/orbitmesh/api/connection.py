@@ -39,6 +39,7 @@ class Connection:
         """open_from_start replaces open_stream if the stream turns out to need all its tokens."""
         self.stream: tuple[str, StreamRequest] | None = None
         self.deliveries: deque[Delivery] = deque()
+        self.token_count = 0
         self.finish: Finish | None = None
         self.error: ApiError | None = None
         self.is_closed = False
@@ -88,6 +89,7 @@ class Connection:
 
     def handle_token(self, token: Token, text: str, finish_reason: FinishReason | None) -> None:
         self.deliveries.append((token, text, finish_reason))
+        self.token_count += 1
         self.changed.set()
         if self._meter:
             self._meter.record_token(token.sequence_number, self._get_time())

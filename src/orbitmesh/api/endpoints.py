@@ -14,6 +14,7 @@ from prometheus_client import CONTENT_TYPE_PLAIN_0_0_4
 
 from orbitmesh.api import limits
 from orbitmesh.api.authentication import ANONYMOUS_CLIENT, authenticate_request
+from orbitmesh.api.background import BackgroundStreams
 from orbitmesh.api.batches import BatchResponse
 from orbitmesh.api.bodies import decode_fields, get_max_body_size, read_body
 from orbitmesh.api.connection import EnterNode, StreamOpener
@@ -24,7 +25,9 @@ from orbitmesh.api.http_responses import BufferedResponse, CompletionResponse, R
 from orbitmesh.api.metrics import StationMetrics
 from orbitmesh.api.parsing import Generation, Origin, RequestParser
 from orbitmesh.api.responses_request import InputItem, ResponsesRequest, append_items
+from orbitmesh.api.result_events import ResultEventsResponse
 from orbitmesh.api.station_interface import StationInterface
+from orbitmesh.protocol.http_codes import RESULT_EVENTS_HEADER
 from orbitmesh.protocol.streams import StreamError
 
 Result = TypeVar("Result")
@@ -59,6 +62,7 @@ class Endpoints:
             scheduler,
             FairWorker(),
             FairPool(limits.MAX_BUFFERED_BYTES, "buffered bytes"),
+            BackgroundStreams(station.streams, enter_node, self.metrics, time_scale),
         )
         self._model = {
             "id": context.model.name,
@@ -71,7 +75,9 @@ class Endpoints:
     async def create_completion(self, request: Request) -> Response:
         origin, is_chat = _get_origin(request), _get_endpoint(request) == "chat"
         generation = await self._parse_body(request, self._parser.parse_completion, is_chat, origin)
-        return self._start_generation(generation, origin.scope)
+        return self._add_result_events(
+            request, self._start_generation(generation, origin.scope), generation.is_streaming
+        )
 
     async def create_response(self, request: Request) -> Response:
         origin, context = _get_origin(request), self._context
@@ -81,7 +87,9 @@ class Endpoints:
             previous_id = parsed.body.previous_response_id
             messages = await self._read_conversation(previous_id, origin.scope) if previous_id else []
             generation = await run_function(self._parser.parse_response, parsed, messages, origin)
-        return self._start_generation(generation, origin.scope)
+        return self._add_result_events(
+            request, self._start_generation(generation, origin.scope), generation.is_streaming
+        )
 
     async def resume_completion(
         self, request: Request, stream: bool = False, starting_after: int = -1
@@ -95,9 +103,13 @@ class Endpoints:
         resume_stream = partial(self._station.streams.resume_stream, _get_stream_id(request), scope)
         open_from_start = partial(resume_stream, -1)
         if starting_after == -1 or _get_endpoint(request) == "responses":
-            return CompletionResponse(self._context, scope, open_from_start, stream, starting_after)
-        open_stream = partial(resume_stream, starting_after)
-        return CompletionResponse(self._context, scope, open_stream, stream, starting_after, open_from_start)
+            response = CompletionResponse(self._context, scope, open_from_start, stream, starting_after)
+        else:
+            open_stream = partial(resume_stream, starting_after)
+            response = CompletionResponse(
+                self._context, scope, open_stream, stream, starting_after, open_from_start
+            )
+        return self._add_result_events(request, response, stream)
 
     async def delete_completion(self, request: Request) -> Response:
         scope = authenticate_request(request)
@@ -147,7 +159,14 @@ class Endpoints:
         await self._context.scheduler.wait_for_turn(ANONYMOUS_CLIENT)
         return Response(text, media_type=CONTENT_TYPE_PLAIN_0_0_4)
 
-    def _start_generation(self, generation: Generation, scope: str) -> Response:
+    def _add_result_events(
+        self, request: Request, response: CompletionResponse | BatchResponse, is_streaming: bool
+    ) -> Response:
+        if is_streaming or request.headers.get(RESULT_EVENTS_HEADER) != "true":
+            return response
+        return ResultEventsResponse(response, response.count_tokens, self._context.keep_alive_interval_s)
+
+    def _start_generation(self, generation: Generation, scope: str) -> CompletionResponse | BatchResponse:
         openers: list[StreamOpener] = [
             partial(self._station.streams.create_stream, request) for request in generation.requests
         ]

@@ -10,6 +10,11 @@ from orbitmesh.api.connection import Connection
 from orbitmesh.api.formatting import KEEP_ALIVE_COMMENT, Formatter
 from orbitmesh.protocol.streams import StreamError
 
+EVENT_STREAM_HEADERS = (
+    (b"content-type", b"text/event-stream; charset=utf-8"),
+    (b"cache-control", b"no-cache"),
+    (b"x-accel-buffering", b"no"),
+)
 MAX_TOKENS_PER_WRITE = 16
 """A long replay waits for its client's next turn after this many tokens."""
 
@@ -57,12 +62,7 @@ class EventStreamWriter:
         return formatter.has_reached_start
 
     async def write_response(self) -> None:
-        headers = [
-            (b"content-type", b"text/event-stream; charset=utf-8"),
-            (b"cache-control", b"no-cache"),
-            (b"x-accel-buffering", b"no"),
-            (b"x-stream-id", self._formatter.completion_id.encode()),
-        ]
+        headers = [*EVENT_STREAM_HEADERS, (b"x-stream-id", self._formatter.completion_id.encode())]
         await self._send({"type": "http.response.start", "status": 200, "headers": headers})
         self._timer = self._loop.call_later(self._interval_s, self._check_progress)
         try:

@@ -43,6 +43,7 @@ class ResponseOptions(msgspec.Struct, frozen=True, kw_only=True):
     """The request's fields that a response object repeats. Set only by /v1/responses."""
     conversation: msgspec.Raw = msgspec.Raw(b"[]")
     """The input of /v1/responses as chat messages, for a later previous_response_id."""
+    is_background: bool = False
 
 
 def decode_options(request: StreamRequest) -> ResponseOptions:

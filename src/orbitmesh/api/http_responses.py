@@ -3,7 +3,7 @@
 import asyncio
 from contextlib import ExitStack
 from dataclasses import dataclass
-from functools import partial
+from functools import cached_property, partial
 from typing import Any, Self
 
 import msgspec
@@ -11,6 +11,7 @@ from fastapi import Response
 from starlette.types import Receive, Scope, Send
 
 from orbitmesh.api import limits
+from orbitmesh.api.background import BackgroundStreams
 from orbitmesh.api.completion_formatter import CompletionFormatter
 from orbitmesh.api.connection import Connection, EnterNode, StreamOpener
 from orbitmesh.api.errors import ApiError
@@ -30,6 +31,11 @@ class ResponseContext:
     scheduler: LoopScheduler
     worker: FairWorker
     buffers: FairPool
+    background: BackgroundStreams
+
+    @property
+    def keep_alive_interval_s(self) -> float:
+        return limits.KEEP_ALIVE_INTERVAL_S * min(1.0, self.time_scale)
 
 
 class BufferedResponse(Response):
@@ -78,6 +84,11 @@ class StreamReader:
         self._reservations.close()
         self.connection.close()
 
+    @cached_property
+    def is_background(self) -> bool:
+        assert self.connection.stream is not None
+        return decode_options(self.connection.stream[1]).is_background
+
     async def wait_for_status(self, is_streaming: bool, waits_for_new_tokens: bool = True) -> None:
         """Wait for the start of a stream of events, which reserves one page, and otherwise for the end."""
         connection, reserved_bytes = self.connection, 0
@@ -95,7 +106,7 @@ class StreamReader:
                 self._context.metrics.count_error(error.code)
             if connection.is_closed or (is_streaming and connection.stream):
                 return
-            if connection.is_live and not waits_for_new_tokens:
+            if connection.is_live and (self.is_background or not waits_for_new_tokens):
                 return
             await connection.wait_for_change()
 
@@ -149,14 +160,22 @@ class CompletionResponse(Response):
         self._create_reader = partial(StreamReader, context, client, open_stream, open_from_start)
         self._is_streaming = is_streaming
         self._starting_after = starting_after
+        self._connection: Connection | None = None
+
+    def count_tokens(self) -> int:
+        return self._connection.token_count if self._connection else 0
 
     async def __call__(self, scope: Scope, receive: Receive, send: Send) -> None:
         # The block frees the tokens before a slow client reads the body.
         with self._create_reader() as reader:
+            self._connection = reader.connection
             watcher = asyncio.create_task(_close_on_disconnect(reader.connection, receive))
             try:
                 await reader.wait_for_status(self._is_streaming)
                 response = await self._send_events_or_create_response(reader, scope, send)
+            except ApiError as error:
+                self._context.metrics.count_error(error.code)
+                response = error.create_response()
             finally:
                 watcher.cancel()
         if response:
@@ -170,6 +189,15 @@ class CompletionResponse(Response):
         if not connection.stream:
             return response
         formatter = reader.create_formatter(self._starting_after)
+        is_unfinished = connection.error.is_temporary if connection.error else not connection.finish
+        if is_unfinished and isinstance(formatter, ResponsesFormatter) and reader.is_background:
+            stream_id, is_poll = connection.stream[0], scope["method"] == "GET" and not self._is_streaming
+            if not is_poll or context.background.record_poll(stream_id, connection.token_count):
+                await context.background.keep_generating(stream_id, self._client)
+            if not self._is_streaming:
+                return BufferedResponse(
+                    context, self._client, msgspec.json.encode(formatter.create_pending_result())
+                )
         if self._is_streaming:
             writer = EventStreamWriter(
                 connection,
@@ -178,7 +206,7 @@ class CompletionResponse(Response):
                 scope["state"]["write_body"],
                 partial(context.scheduler.wait_for_turn, self._client),
                 partial(context.worker.run_function, self._client),
-                limits.KEEP_ALIVE_INTERVAL_S * min(1.0, context.time_scale),
+                context.keep_alive_interval_s,
             )
             if await writer.skip_received_events():
                 await writer.write_response()

@@ -21,6 +21,8 @@ MAX_CHARACTERS_PER_TOKEN = 32
 
 MAX_REQUEST_COUNT = 4096
 """Concurrent requests. One API key gets at most half of them."""
+MAX_BACKGROUND_COUNT = 256
+"""Unfinished background responses. One API key gets at most half of them."""
 MAX_BUFFERED_BYTES = 512 * 1024 * 1024
 """Request bodies that await parsing, and whole responses that await a reader. One key gets at most half."""
 MAX_SOCKET_COUNT = 8192
@@ -31,6 +33,9 @@ MAX_METRICS_TIME_SHARE = 0.05
 KEEP_ALIVE_INTERVAL_S = 2.0
 REQUEST_TIMEOUT_S = 15.0
 """The time allowed for receiving a request's headers and body."""
+BACKGROUND_TAKEOVER_S = 10.0
+"""A station continues a background response in which its polls have found no new token for this long."""
+BACKGROUND_RETRY_TIMEOUT_S = 600.0
 IDLE_TIMEOUT_S = 75
 SLOW_READER_TIMEOUT_S = 10.0
 """A write that blocks for this long suspends the stream and queues a slow_reader error."""

@@ -8,7 +8,7 @@ from prometheus_client import CollectorRegistry, Counter, Gauge, Histogram, gene
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector
 
-from orbitmesh.api.errors import STATUS_BY_CODE
+from orbitmesh.protocol.http_codes import STATUS_BY_CODE
 from orbitmesh.protocol.streams import FinishReason
 
 INTER_TOKEN_LATENCY_NAME = "vllm:inter_token_latency_seconds"

@@ -53,6 +53,7 @@ class RequestParser:
     ) -> Generation:
         conversation = request.create_conversation(earlier_messages)
         options = ResponseOptions(
+            is_background=request.body.background,
             response_fields=request.encode_repeated_fields(),
             conversation=msgspec.Raw(msgspec.json.encode(conversation)),
         )

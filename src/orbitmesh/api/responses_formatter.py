@@ -55,7 +55,7 @@ class ResponsesFormatter:
         return self._event_count > self._starting_after
 
     def encode_first_events(self) -> bytes:
-        response = self._create_response("in_progress")
+        response = self.create_pending_result()
         self._add_event("response.created", response=response)
         self._add_event("response.in_progress", response=response)
         return self._take_events()
@@ -91,6 +91,9 @@ class ResponsesFormatter:
         for delivery in deliveries:
             self.encode_token_event(*delivery)
         return self._finish_response(finish)
+
+    def create_pending_result(self) -> dict[str, Any]:
+        return self._create_response("in_progress")
 
     def _add_event(self, event_type: str, **fields: Any) -> None:
         if self._event_count > self._starting_after:

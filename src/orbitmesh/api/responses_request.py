@@ -15,7 +15,6 @@ PARAMETER_BY_CHAT_PARAMETER = {
     "max_tokens": "max_output_tokens",
 }
 NEUTRAL_VALUES: schemas.NeutralValues = {
-    "background": (False,),
     "context_management": ([],),
     "conversation": (),
     "echo": (False,),
@@ -83,6 +82,7 @@ class Reasoning(msgspec.Struct):
 class ResponsesBody(msgspec.Struct, kw_only=True):
     input: str | Annotated[list[InputItem], Meta(max_length=limits.MAX_MESSAGE_COUNT)]
     instructions: str | None = None
+    background: bool = False
     previous_response_id: str | None = None
     max_output_tokens: schemas.PositiveInteger | None = None
     tools: Annotated[list[Tool], Meta(max_length=limits.MAX_TOOL_COUNT)] = []
@@ -131,7 +131,7 @@ class ResponsesRequest:
     def encode_repeated_fields(self) -> dict[str, msgspec.Raw]:
         body = self.body
         names = "instructions previous_response_id max_output_tokens tools tool_choice parallel_tool_calls "
-        names += "metadata temperature top_p top_logprobs"
+        names += "background metadata temperature top_p top_logprobs"
         fields = {name: getattr(body, name) for name in names.split()}
         text_format = body.text.format or TextFormat("text")
         if text_format.type == "json_schema":

@@ -24,12 +24,13 @@ async def serve_api(
     api_keys: Sequence[str],
     enter_node: EnterNode,
     time_scale: float,
+    allowed_origins: Sequence[str] = (),
 ) -> None:
     """Serve until canceled."""
     sys.setswitchinterval(THREAD_SWITCH_INTERVAL_S)
     scheduler = LoopScheduler()
     await serve_app(
-        create_app(station, scheduler, enter_node, time_scale),
+        create_app(station, scheduler, enter_node, time_scale, allowed_origins),
         listening_socket,
         http=partial(LimitedHttpProtocol, Authenticator(api_keys), scheduler, SocketTable()),
         server_header=False,

@@ -6,16 +6,16 @@ from dataclasses import dataclass
 from itertools import islice, pairwise
 from os.path import commonprefix
 
-from orbitmesh.api.errors import STATUS_BY_CODE
 from orbitmesh.bench.baseline import validate_baseline
 from orbitmesh.bench.gaps import collect_gaps, compute_percentile
-from orbitmesh.bench.history import ConnectionRecord, History, Outcome, RequestRecord
-from orbitmesh.bench.stream_client import REPLAY_WINDOW_S
+from orbitmesh.bench.history import ConnectionRecord, History, RequestRecord
 from orbitmesh.bench.traces import TraceValidator
+from orbitmesh.client.resumption import REPLAY_WINDOW_S, Outcome
 from orbitmesh.errors import UsageError
 from orbitmesh.model.checkpoint import ARITHMETIC_VERSION, Checkpoint
 from orbitmesh.model.reference import decode_requests
 from orbitmesh.model.tokenizer import Tokenizer
+from orbitmesh.protocol.http_codes import STATUS_BY_CODE
 from orbitmesh.scenario.nodes import NodeDirectory
 
 PROMISES = {

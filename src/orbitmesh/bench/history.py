@@ -8,8 +8,8 @@ from typing import Any, Literal
 
 import msgspec
 
-from orbitmesh.bench.transport import EndingKind
 from orbitmesh.bench.workload import Workload
+from orbitmesh.client.resumption import EndingKind, Outcome
 from orbitmesh.errors import UsageError
 from orbitmesh.model.sampling_options import GREEDY, SamplingOptions
 from orbitmesh.placement.plan import LanePlan
@@ -18,8 +18,6 @@ from orbitmesh.scenario.settings import Scenario
 HISTORY_VERSION = 3
 """Version 2 lacks sampling and log probabilities. Version 1 also lacks the other fields that have a default
 of None or empty, and arithmetic_version."""
-
-Outcome = Literal["completed", "refused", "failed", "unfinished"]
 
 
 class Header(msgspec.Struct, tag="header", kw_only=True):

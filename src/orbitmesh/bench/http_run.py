@@ -17,11 +17,12 @@ from orbitmesh.bench.admin import AdminClient
 from orbitmesh.bench.fault_targets import resolve_fault, validate_fault_targets
 from orbitmesh.bench.gaps import compute_percentile
 from orbitmesh.bench.history import FaultRecord, Record, encode_record
-from orbitmesh.bench.http_transport import HttpTransport, create_http_session
+from orbitmesh.bench.http_transport import HttpTransport
 from orbitmesh.bench.progress import ProgressCallback
 from orbitmesh.bench.recorder import SAMPLE_INTERVAL_S, ClusterRecorder, SampledStatus
 from orbitmesh.bench.sessions import REPLAY_TIMEOUT_S, SessionRunner
 from orbitmesh.bench.workload import Workload
+from orbitmesh.client.http_stations import create_http_session
 from orbitmesh.errors import UsageError
 from orbitmesh.model.checkpoint import Checkpoint, load_checkpoint
 from orbitmesh.runtime.ports import raise_descriptor_limit

@@ -1,26 +1,21 @@
 """Streams chat completions from stations over HTTP."""
 
-import asyncio
 import secrets
-from collections.abc import Callable, Sequence
-from dataclasses import dataclass
+from collections.abc import Sequence
 from typing import Any
 
 import aiohttp
 import msgspec
 
-from orbitmesh.bench.transport import ChatRequest, ConnectionListener, Ending, is_retryable_status
+from orbitmesh.bench.transport import ChatRequest, ConnectionListener
+from orbitmesh.client.http_stations import ErrorBody, HttpStations, create_resume_query, read_events
+from orbitmesh.client.resumption import Ending
 from orbitmesh.model.sampling_options import TokenLogprobs
 from orbitmesh.protocol.environment import Cancellable
 from orbitmesh.protocol.streams import Token, TraceEntry
 from orbitmesh.scenario.nodes import NodeDirectory
 
 COMPLETIONS_PATH = "/v1/chat/completions"
-
-
-class ErrorBody(msgspec.Struct):
-    message: str = ""
-    code: str | None = None
 
 
 class Delta(msgspec.Struct):
@@ -59,23 +54,6 @@ class Chunk(msgspec.Struct):
 CHUNK_DECODER = msgspec.json.Decoder(Chunk)
 
 
-@dataclass(frozen=True)
-class Handle:
-    cancel_source: Callable[[], object]
-
-    def cancel(self) -> None:
-        self.cancel_source()
-
-
-def create_http_session(api_key: str | None) -> aiohttp.ClientSession:
-    """Return a session with no timeout, and with no pool, whose stale connections would look like faults."""
-    return aiohttp.ClientSession(
-        connector=aiohttp.TCPConnector(limit=0, force_close=True),
-        timeout=aiohttp.ClientTimeout(),
-        headers={"Authorization": f"Bearer {api_key}"} if api_key else None,
-    )
-
-
 def _create_sampling_fields(request: ChatRequest) -> dict[str, Any]:
     fields: dict[str, Any] = msgspec.to_builtins(request.sampling)
     if (count := fields.pop("top_logprob_count", None)) is not None:
@@ -86,7 +64,7 @@ def _create_sampling_fields(request: ChatRequest) -> dict[str, Any]:
     return fields
 
 
-class HttpTransport:
+class HttpTransport(HttpStations):
     def __init__(
         self,
         session: aiohttp.ClientSession,
@@ -95,23 +73,9 @@ class HttpTransport:
         nodes: NodeDirectory | None = None,
     ) -> None:
         """nodes resolves the satellite names of traces. Without it, traces are discarded."""
-        self.station_count = len(station_urls)
-        self._session = session
-        self._urls = [url.rstrip("/").removesuffix("/v1") + COMPLETIONS_PATH for url in station_urls]
-        self._time_scale = time_scale
+        super().__init__(session, station_urls, time_scale)
         self._nodes = nodes
-        self._loop = asyncio.get_running_loop()
-        self._start_time = self._loop.time()
         self._key_prefix = secrets.token_hex(12)
-
-    def get_time(self) -> float:
-        return (self._loop.time() - self._start_time) / self._time_scale
-
-    def call_at(self, time: float, callback: Callable[..., None], *arguments: Any) -> Cancellable:
-        return self._loop.call_at(self._start_time + time * self._time_scale, callback, *arguments)
-
-    async def sleep_until(self, time: float) -> None:
-        await asyncio.sleep((time - self.get_time()) * self._time_scale)
 
     def create_stream(self, station: int, request: ChatRequest, listener: ConnectionListener) -> Cancellable:
         body = {
@@ -124,60 +88,36 @@ class HttpTransport:
             **_create_sampling_fields(request),
         }
         headers = {"Idempotency-Key": f"{self._key_prefix}-{request.request_id}"}
-        return self._open_connection(listener, "POST", self._urls[station], json=body, headers=headers)
+        return self._open_stream(station, "POST", COMPLETIONS_PATH, listener, json=body, headers=headers)
 
     def resume_stream(
         self, station: int, stream_id: str, starting_after: int, listener: ConnectionListener
     ) -> Cancellable:
-        query = {"stream": "true"} | ({"starting_after": str(starting_after)} if starting_after >= 0 else {})
-        return self._open_connection(listener, "GET", f"{self._urls[station]}/{stream_id}", params=query)
+        path = f"{COMPLETIONS_PATH}/{stream_id}{create_resume_query(starting_after)}"
+        return self._open_stream(station, "GET", path, listener)
 
-    def _open_connection(self, listener: ConnectionListener, method: str, url: str, **options: Any) -> Handle:
-        async def run_connection() -> None:
-            try:
-                async with self._session.request(method, url, **options) as response:
-                    if response.ok:
-                        ending = await self._read_events(response, listener)
-                    else:
-                        ending = await self._read_refusal(response)
-            except (aiohttp.ClientError, OSError) as error:
-                ending = Ending("broken", type(error).__name__, str(error))
-            except msgspec.DecodeError as error:
-                ending = Ending("malformed", type(error).__name__, str(error))
-            listener.handle_end(ending)
+    def _open_stream(
+        self, station: int, method: str, path: str, listener: ConnectionListener, **options: Any
+    ) -> Cancellable:
+        def handle_data(data: bytes) -> Ending | None:
+            chunk = CHUNK_DECODER.decode(data)
+            if chunk.error is not None:
+                return Ending("error", chunk.error.code or "", chunk.error.message)
+            for choice in chunk.choices:
+                for token_id in choice.token_ids or ():
+                    trace = self._convert_trace(chunk.trace)
+                    fields = (chunk.sequence_number, token_id, chunk.epoch, chunk.state_digest, trace)
+                    token = Token(*fields, logprobs=choice.get_logprobs())
+                    listener.handle_token(chunk.id, token, choice.delta.content or "")
+            return None
 
-        return Handle(self._loop.create_task(run_connection()).cancel)
+        async def read_response(response: aiohttp.ClientResponse) -> Ending:
+            if not response.ok:
+                return self.parse_refusal(response, await response.read())
+            listener.handle_start()
+            return await read_events(response, handle_data, listener.handle_keep_alive)
 
-    async def _read_refusal(self, response: aiohttp.ClientResponse) -> Ending:
-        # A proxy or the HTTP server itself may answer in plain text.
-        body = await response.read() if response.content_type == "application/json" else b"{}"
-        error = CHUNK_DECODER.decode(body).error or ErrorBody(response.reason or "")
-        retry_after = response.headers.get("Retry-After", "")
-        return Ending(
-            "refused" if is_retryable_status(response.status) else "rejected",
-            error.code or str(response.status),
-            error.message,
-            int(retry_after) / self._time_scale if retry_after.isdecimal() else 0.0,
-        )
-
-    async def _read_events(self, response: aiohttp.ClientResponse, listener: ConnectionListener) -> Ending:
-        listener.handle_start()
-        async for line in response.content:
-            if line.startswith(b":"):
-                listener.handle_keep_alive()
-            elif line.startswith(b"data: [DONE]"):
-                return Ending("done")
-            elif line.startswith(b"data:"):
-                chunk = CHUNK_DECODER.decode(line[len(b"data:") :])
-                if chunk.error is not None:
-                    return Ending("error", chunk.error.code or "", chunk.error.message)
-                for choice in chunk.choices:
-                    for token_id in choice.token_ids or ():
-                        trace = self._convert_trace(chunk.trace)
-                        fields = (chunk.sequence_number, token_id, chunk.epoch, chunk.state_digest, trace)
-                        token = Token(*fields, logprobs=choice.get_logprobs())
-                        listener.handle_token(chunk.id, token, choice.delta.content or "")
-        return Ending("truncated", message="the response ended with neither [DONE] nor an error")
+        return self.open_connection(station, method, path, read_response, listener.handle_end, **options)
 
     def _convert_trace(self, entries: list[dict[str, Any]] | None) -> tuple[TraceEntry, ...] | None:
         if entries is None or self._nodes is None:

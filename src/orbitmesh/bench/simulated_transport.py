@@ -3,10 +3,11 @@
 from collections.abc import Callable
 from typing import Any, cast
 
-from orbitmesh.api.errors import STATUS_BY_CODE, get_retry_delay
 from orbitmesh.api.limits import KEEP_ALIVE_INTERVAL_S
-from orbitmesh.bench.transport import ChatRequest, ConnectionListener, Ending, is_retryable_status
+from orbitmesh.bench.transport import ChatRequest, ConnectionListener
+from orbitmesh.client.resumption import Ending, is_retryable_status
 from orbitmesh.protocol.environment import Cancellable
+from orbitmesh.protocol.http_codes import STATUS_BY_CODE, get_retry_delay
 from orbitmesh.protocol.streams import FinishReason, StreamError, StreamListener, StreamRequest, Token
 from orbitmesh.runtime.simulator import Simulation
 from orbitmesh.station.node import Station

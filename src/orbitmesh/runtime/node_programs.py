@@ -104,6 +104,7 @@ class NodePrograms:
                 self.options.api_keys,
                 driver.enter_node,
                 self.shared.clock.time_scale,
+                self.options.allowed_origins,
             )
             await asyncio.gather(
                 driver.failure, server, self.timelines.publish_changes(station.changed_recorders)

@@ -29,3 +29,4 @@ class LaunchOptions:
     log_level: str
     api_keys: tuple[str, ...] = field(repr=False)
     cluster_key: str | None = field(repr=False)
+    allowed_origins: tuple[str, ...] = ()

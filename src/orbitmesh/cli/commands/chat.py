@@ -7,7 +7,7 @@ import typer
 
 from orbitmesh.cli import options, workload_options
 from orbitmesh.cli.admin_requests import request_admin_api
-from orbitmesh.errors import UsageError
+from orbitmesh.cli.client_options import DEFAULT_RETRY_TIMEOUT_S, RetryTimeoutOption, check_station_urls
 
 
 def register_commands(app: typer.Typer) -> None:
@@ -24,30 +24,41 @@ def run_chat(
     ] = None,
     max_tokens: Annotated[int, typer.Option("--max-tokens", min=1, help="The limit per reply.")] = 128,
     api_key: workload_options.ApiKeyOption = None,
+    retry_timeout_s: RetryTimeoutOption = DEFAULT_RETRY_TIMEOUT_S,
 ) -> None:
     """Chat, one turn per line of standard input. A reply resumes at another station if its own fails."""
     import asyncio
 
-    from orbitmesh.bench.chat import Chat
+    from orbitmesh.client.chat import Chat
+    from orbitmesh.client.resumption import Ending
 
-    for url in station_urls or ():
-        if not url.startswith(("http://", "https://")):
-            raise UsageError(f"--url {url}: give a station's URL, such as http://127.0.0.1:8000")
+    failed_urls: set[str] = set()
+
+    def report_failure(url: str, ending: Ending) -> None:
+        if url not in failed_urls:
+            failed_urls.add(url)
+            print(f"({url}: {ending}; retrying for up to {retry_timeout_s} s)", file=sys.stderr)
+
+    check_station_urls(station_urls or [])
     urls, time_scale = station_urls, 1.0
     if not urls:
         status = request_admin_api(admin_url, "/status")
         urls, time_scale = status["station_urls"], status["time_scale"]
-    chat = Chat(urls, time_scale, api_key, max_tokens)
+    chat = Chat(urls, time_scale, api_key, max_tokens, retry_timeout_s)
     exit_status = 0
     while line := read_line():
         if not line.strip():
             continue
-        client = asyncio.run(chat.send_turn(line.strip(), lambda text: print(text, end="", flush=True)))
+        failed_urls.clear()
+        client = asyncio.run(
+            chat.send_turn(line.strip(), lambda text: print(text, end="", flush=True), report_failure)
+        )
         print(flush=True)
-        if client.record.outcome != "completed":
+        if client.outcome != "completed":
             exit_status = 1
-            print(f"error: {client.ending.code} {client.ending.message}", file=sys.stderr)
-        elif len(client.record.connections) > 1:
+            suffix = f" (stream {client.stream_id})" if client.stream_id else ""
+            print(f"error: {client.ending}{suffix}", file=sys.stderr)
+        elif failed_urls:
             print(f"(resumed at {urls[client.station]})", file=sys.stderr)
     raise typer.Exit(exit_status)
 

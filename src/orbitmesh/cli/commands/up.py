@@ -1,5 +1,6 @@
 """`orbitmesh up`: run a cluster, or one host of it, in the foreground."""
 
+import re
 from pathlib import Path
 from typing import Annotated, Literal
 
@@ -64,6 +65,12 @@ def start_cluster(
             "--api-key", envvar="ORBITMESH_API_KEY", help="A key that clients must send. Repeatable."
         ),
     ] = None,
+    allowed_origins: Annotated[
+        list[str] | None,
+        typer.Option(
+            "--allow-origin", metavar="ORIGIN", help="A web origin that may call the stations. Repeatable."
+        ),
+    ] = None,
     cluster: Annotated[Path | None, typer.Option(help="A TOML file that lists several hosts.")] = None,
     host: Annotated[str | None, typer.Option(metavar="NAME", help="This host in the cluster file.")] = None,
     cluster_key: Annotated[
@@ -79,6 +86,11 @@ def start_cluster(
 
     if any(not key.strip() for key in api_keys or ()):
         raise UsageError("--api-key is empty; give a secret, or omit the option")
+    for origin in allowed_origins or ():
+        if not re.fullmatch(r"\*|[a-z][a-z0-9+.-]*://[a-z0-9_.:\[\]-]+", origin):
+            raise UsageError(
+                f"--allow-origin {origin}: use lower case and no path, as in https://app.example, or *"
+            )
     store_tls = None
     if store_ca and store_certificate and store_key:
         store_tls = TlsFiles(store_ca, store_certificate, store_key)
@@ -99,5 +111,6 @@ def start_cluster(
         log_level=log_level.upper(),
         api_keys=tuple(api_keys or ()),
         cluster_key=cluster_key,
+        allowed_origins=tuple(allowed_origins or ()),
     )
     run_launcher(load_scenario(choose_scenario(scenario, model), overrides or ()), options)

@@ -1,0 +1,49 @@
+"""`orbitmesh gateway`: a local endpoint for a site with an unreliable last hop."""
+
+import logging
+import socket
+from typing import Annotated
+
+import typer
+
+from orbitmesh.cli.client_options import DEFAULT_RETRY_TIMEOUT_S, RetryTimeoutOption, check_station_urls
+from orbitmesh.errors import UsageError
+
+SHUTDOWN_TIMEOUT_S = 1.0
+
+
+def register_commands(app: typer.Typer) -> None:
+    app.command("gateway")(run_gateway)
+
+
+def run_gateway(
+    station_urls: Annotated[
+        list[str], typer.Option("--url", help="A station, in order of preference. Repeatable.")
+    ],
+    further_urls: Annotated[
+        list[str] | None, typer.Argument(metavar="[URL]...", help="More stations.")
+    ] = None,
+    port: Annotated[int, typer.Option(min=1, max=65535, help="The port for local clients.")] = 8100,
+    bind: Annotated[str, typer.Option(metavar="ADDRESS", help="The IPv4 address for them.")] = "127.0.0.1",
+    retry_timeout_s: RetryTimeoutOption = DEFAULT_RETRY_TIMEOUT_S,
+) -> None:
+    """Serve the station API locally, and repeat and resume requests until their replies are complete."""
+    from aiohttp import web
+
+    from orbitmesh.client.gateway import Gateway
+
+    check_station_urls(urls := station_urls + (further_urls or []))
+    try:
+        listening_socket = socket.create_server((bind, port))
+    except OSError as error:
+        raise UsageError(f"--bind {bind} --port {port}: {error.strerror}; choose others") from None
+    logging.basicConfig(format="%(asctime)s %(message)s")
+    web.run_app(
+        Gateway(urls, retry_timeout_s).create_app(),
+        sock=listening_socket,
+        handler_cancellation=True,
+        shutdown_timeout=SHUTDOWN_TIMEOUT_S,
+        keepalive_timeout=75,
+        access_log=None,
+        print=lambda _: print(f"ready: http://{bind}:{port}/v1", flush=True),
+    )

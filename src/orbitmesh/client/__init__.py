@@ -1,0 +1,1 @@
+"""The client that resumes a reply at any station, and the chat and the gateway that use it."""

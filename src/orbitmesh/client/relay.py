@@ -1,0 +1,137 @@
+"""Any request of the station API, as one unbroken reply over any number of connections."""
+
+import asyncio
+import secrets
+from collections.abc import Callable, Mapping
+from typing import NamedTuple
+
+import aiohttp
+import msgspec
+
+from orbitmesh.client.http_stations import ErrorBody, HttpStations, create_resume_query, read_events
+from orbitmesh.client.resumption import Ending, Outcome, ResumingClient, RetryPolicy, is_retryable_status
+from orbitmesh.protocol.environment import Cancellable
+from orbitmesh.protocol.http_codes import RESULT_EVENTS_HEADER, STATUS_BY_CODE, get_retry_delay
+
+
+class HttpRequest(NamedTuple):
+    method: str
+    path: str
+    """With its query."""
+    headers: Mapping[str, str]
+    body: bytes
+
+
+class HttpReply(NamedTuple):
+    status: int
+    headers: Mapping[str, str]
+    body: bytes | None
+    """None if events follow."""
+
+
+class _Event(msgspec.Struct):
+    type: str = ""
+    sequence_number: int | None = None
+    error: ErrorBody | None = None
+    token_count: int = 0
+    result: msgspec.Raw = msgspec.Raw()
+
+
+class StreamEvent(NamedTuple):
+    type: str
+    data: bytes
+
+
+class RelayClient(ResumingClient):
+    """Puts a stream's HttpReply and its StreamEvents in output, each once, and None at the request's end."""
+
+    def __init__(
+        self,
+        stations: HttpStations,
+        station: int,
+        request: HttpRequest,
+        retry_timeout_s: float,
+        on_failure: Callable[[str, Ending], None],
+    ) -> None:
+        """on_failure takes the station's URL and the ending of each connection that a retry may replace."""
+        self.output: asyncio.Queue[HttpReply | StreamEvent | None] = asyncio.Queue()
+        self.outcome: Outcome | None = None
+        self.reply: HttpReply | None = None
+        """The last connection's result or error, if it had one."""
+        self._http = stations
+        self._request = request
+        self._headers = {"Idempotency-Key": secrets.token_hex(16), RESULT_EVENTS_HEADER: "true"}
+        self._headers |= request.headers
+        self._on_failure = on_failure
+        self._response_headers: Mapping[str, str] = {}
+        self._resume_path = request.path
+        self._stream_path = request.path.partition("?")[0].rstrip("/")
+        self._token_count = 0
+        self._final_events: list[StreamEvent] = []
+        """Events without a number, which a resume would repeat. They are held until [DONE]."""
+        policy = RetryPolicy(stations.station_count, retry_timeout_s, retries_refusal=True)
+        super().__init__(stations, station, policy, None)
+
+    def _send_request(self) -> Cancellable:
+        self.reply, self._final_events = None, []
+        method, body = ("GET", None) if self.stream_id else (self._request.method, self._request.body)
+        options = {"data": body or None, "headers": self._headers, "allow_redirects": False}
+        return self._http.open_connection(
+            self.station, method, self._resume_path, self._read_response, self.handle_end, **options
+        )
+
+    async def _read_response(self, response: aiohttp.ClientResponse) -> Ending:
+        headers = self._response_headers = response.headers
+        if response.content_type != "text/event-stream":
+            body = bytearray()
+            async for piece in response.content.iter_any():
+                self.handle_keep_alive()
+                body += piece
+            self.reply = HttpReply(response.status, headers, bytes(body))
+            return Ending("done") if response.ok else self._http.parse_refusal(response, bytes(body))
+        self.handle_start()
+        if self.stream_id is None and RESULT_EVENTS_HEADER not in headers:
+            if "X-Stream-Id" not in headers:
+                return Ending("rejected", message="the stream has no X-Stream-Id header")
+            self.stream_id = headers["X-Stream-Id"]
+            if self._request.method == "POST":
+                self._stream_path += f"/{self.stream_id}"
+                self._resume_path = self._stream_path + create_resume_query(-1)
+            self.output.put_nowait(HttpReply(response.status, headers, None))
+        return await read_events(response, self._handle_data, self.handle_keep_alive)
+
+    def _handle_data(self, data: bytes) -> Ending | None:
+        event = msgspec.json.decode(data, type=_Event)
+        if event.error is not None:
+            code = event.error.code or ""
+            status, delay_s = STATUS_BY_CODE.get(code, 500), get_retry_delay(code)
+            self._set_json_reply(status, data)
+            if not is_retryable_status(status):
+                return Ending("rejected", code, event.error.message)
+            return Ending("error", code, event.error.message, delay_s if status == 429 else 0.0)
+        if event.sequence_number is not None:
+            self._record_token(self._http.get_time())
+            self._resume_path = self._stream_path + create_resume_query(event.sequence_number)
+            self.output.put_nowait(StreamEvent(event.type, data))
+        elif self.stream_id is not None:
+            self._final_events.append(StreamEvent(event.type, data))
+        elif event.result:
+            self._set_json_reply(200, bytes(event.result))
+            return Ending("done")
+        elif event.token_count > self._token_count:
+            self._token_count, self._failure_count = event.token_count, 0
+        return None
+
+    def _set_json_reply(self, status: int, body: bytes) -> None:
+        headers = {name.title(): value for name, value in self._response_headers.items()}
+        self.reply = HttpReply(status, headers | {"Content-Type": "application/json"}, body)
+
+    def _record_ending(self, ending: Ending) -> None:
+        if ending.kind not in ("done", "rejected", "open"):
+            self._on_failure(self._http.urls[self.station], ending)
+
+    def _end_request(self, outcome: Outcome) -> None:
+        if self.outcome is None:
+            self.outcome = outcome
+            for event in (*self._final_events, None):
+                self.output.put_nowait(event)
