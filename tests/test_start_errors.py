@@ -1,5 +1,6 @@
 """A command that cannot start says why in one line."""
 
+import json
 import os
 import subprocess
 import sys
@@ -85,6 +86,20 @@ def test_download_error_that_is_not_an_os_error(monkeypatch):
 def test_impossible_scenario(tiny_model_directory, arguments, expected_text):
     result = run_orbitmesh("plan", f"--model={tiny_model_directory}", *arguments)
     assert_one_error_line(result, expected_text)
+
+
+def test_warnings_and_the_last_output_of_a_crashed_program_are_logged_as_json():
+    program = """
+import warnings
+from orbitmesh.runtime.logs import configure_logging, execute_with_json_logs
+configure_logging("store-0", "INFO")
+warnings.warn("deprecated")
+execute_with_json_logs(["/bin/sh", "-c", "echo panic >&2; exit 3"])
+"""
+    result = subprocess.run([sys.executable, "-c", program], capture_output=True, timeout=60)
+    warning, panic = map(json.loads, result.stderr.splitlines())
+    assert "deprecated" in warning["message"]
+    assert (result.returncode, panic["node"], panic["message"]) == (3, "store-0", "panic")
 
 
 def test_version():

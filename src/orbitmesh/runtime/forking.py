@@ -17,15 +17,15 @@ def set_parent_death_signal(signal_number: int) -> None:
     _set_process_option(PR_SET_PDEATHSIG, int(signal_number))
 
 
-def fork_process(function: Callable[[], None]) -> int:
-    """Run function in a child that receives SIGKILL when this process dies, and return its pid."""
+def fork_process(function: Callable[[], None], death_signal: int = signal.SIGKILL) -> int:
+    """Return the pid of a child that runs function, and gets death_signal (0: none) if its parent dies."""
     parent_pid = os.getpid()
     if pid := os.fork():
         return pid
     exit_status = 1
     try:
-        set_parent_death_signal(signal.SIGKILL)
-        if os.getppid() == parent_pid:
+        set_parent_death_signal(death_signal)
+        if os.getppid() == parent_pid or not death_signal:
             function()
             exit_status = 0
     except BaseException:

@@ -19,7 +19,7 @@ from orbitmesh.runtime.disks import DeduplicatingDisk, DirectoryDisk
 from orbitmesh.runtime.forking import fork_process
 from orbitmesh.runtime.ground_driver import GroundDriver
 from orbitmesh.runtime.host_store import HostStore
-from orbitmesh.runtime.logs import configure_logging
+from orbitmesh.runtime.logs import configure_logging, execute_with_json_logs
 from orbitmesh.runtime.options import LaunchOptions
 from orbitmesh.runtime.ports import HostPorts
 from orbitmesh.runtime.satellite_driver import SatelliteDriver
@@ -116,7 +116,7 @@ class NodePrograms:
         if self.ports.etcd_members:
             command = self.store.wait_for_member_start(node, partial(self._report_reason, node))
             self.shared.statuses.write_value(node, status)
-            os.execv(command[0], command)
+            execute_with_json_logs(command)
         with closing(self.store.open_embedded_store(node)) as store:
             server_socket = self._create_server_socket(node)
             self.shared.statuses.write_value(node, status)
