@@ -87,6 +87,14 @@ class DatagramEndpoint:
             "buffer": get_address(self._buffer),
         }
 
+    def list_wake_descriptors(self) -> list[int]:
+        """Return the descriptors on which an event loop waits."""
+        return [each for each in (self._inbox.timer_descriptor, self._remote_descriptor) if each >= 0]
+
+    def set_wake_time(self, time: float) -> None:
+        """As Inbox.set_wake_time, in emulated time."""
+        self._inbox.set_wake_time(self._get_wake_time(time))
+
     def get_inbox_handles(self, node: int) -> InboxHandles | None:
         inbox = self._inboxes.get(node)
         return None if inbox is None else inbox.handles

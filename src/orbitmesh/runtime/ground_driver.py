@@ -1,13 +1,15 @@
 """The process driver on asyncio, for stations and controllers, which also do HTTP and store I/O."""
 
 import asyncio
+import heapq
 import logging
 from collections.abc import Callable
 from typing import Any, TypeVar
 
 from orbitmesh.protocol.environment import Disk
 from orbitmesh.protocol.transactions import StoreCallback, Transaction
-from orbitmesh.runtime.datagrams import DatagramEndpoint
+from orbitmesh.runtime.datagram_format import PASSIVE_FRAME_KIND
+from orbitmesh.runtime.datagrams import Arrival, DatagramEndpoint
 from orbitmesh.runtime.deployment import Deployment
 from orbitmesh.runtime.process_driver import ProcessDriver
 from orbitmesh.runtime.shared_memory import SharedMemory
@@ -38,10 +40,12 @@ class GroundDriver(ProcessDriver):
         self._store_tasks: set[asyncio.Task[None]] = set()
         self._events_end_time = self.environment.time
         self._is_in_node = False
-        self._wake_handle = self._loop.call_later(0, self._handle_wake)
-        self._wake_time: float | None = self.get_next_time()
-        for descriptor in endpoint.sockets:
-            self._loop.add_reader(descriptor, self._run_events)
+        self._passive_frames: list[tuple[float, int, bytes]] = []
+        """A heap of (arrival time, source, payload). As timers, they would each cost a wake-up."""
+        self._wake_time: float | None = None
+        self._loop.call_soon(self._handle_wake)
+        for descriptor in endpoint.list_wake_descriptors():
+            self._loop.add_reader(descriptor, self._handle_wake)
 
     def enter_node(self, function: Callable[..., Result], *arguments: Any) -> Result:
         """Call into the node from the event loop, with its clock at the present."""
@@ -85,6 +89,7 @@ class GroundDriver(ProcessDriver):
         self._is_in_node = True
         try:
             self.receive_datagrams()
+            self._deliver_passive_frames()
             self._events_end_time = self.run_due_timers()
             self._schedule_wake()
         except Exception as error:
@@ -92,13 +97,30 @@ class GroundDriver(ProcessDriver):
         finally:
             self._is_in_node = False
 
+    def _schedule_arrival(self, arrival: Arrival | None) -> None:
+        if arrival is not None and arrival[0] == PASSIVE_FRAME_KIND:
+            _, source, time, payload = arrival
+            heapq.heappush(self._passive_frames, (time, source, payload))
+        else:
+            super()._schedule_arrival(arrival)
+
+    def _deliver_passive_frames(self) -> None:
+        """One that arrived before every due timer has delayed nothing, and does not count as late."""
+        frames, environment = self._passive_frames, self.environment
+        while frames and frames[0][0] <= self._clock.get_time():
+            time, source, payload = heapq.heappop(frames)
+            if time <= self.get_next_time():
+                environment.advance_time(time)
+                environment.receive_frame(source, payload)
+            else:
+                super()._schedule_arrival((PASSIVE_FRAME_KIND, source, time, payload))
+
     def _handle_wake(self) -> None:
         self._wake_time = None
         self._run_events()
 
     def _schedule_wake(self) -> None:
-        wait_s = self.get_wait_time()
-        if self.get_next_time() != self._wake_time:
-            self._wake_handle.cancel()
-            self._wake_time = self.get_next_time()
-            self._wake_handle = self._loop.call_later(wait_s, self._handle_wake)
+        while (time := self.get_next_time()) != self._wake_time:
+            self._wake_time = time
+            self._endpoint.set_wake_time(time)
+            self.receive_datagrams()

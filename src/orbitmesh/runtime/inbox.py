@@ -1,7 +1,7 @@
 """The queue through which the processes of one host send datagrams to a node, and its wake-up timer.
 
-A satellite does not wait on its queue. It waits on its timer, which a sender moves forward to the
-datagram's arrival time if the satellite would otherwise sleep past it (journal/host-cost.md).
+A node does not wait on its queue. It waits on its timer, which a sender moves forward to the
+datagram's arrival time if the node would otherwise sleep past it (journal/host-cost.md).
 """
 
 import ctypes
@@ -33,7 +33,7 @@ class Inbox:
         if self.timer_descriptor < 0:
             raise OSError(ctypes.get_errno(), "timerfd_create failed")
         self._wake_times = wake_times
-        wake_times[index] = -1.0  # A node that never sets a wake time waits on its socket.
+        wake_times[index] = -1.0  # Senders leave the timer alone until the node has set it.
         self.handles: InboxHandles = (
             self._writer.fileno(),
             self.timer_descriptor,
@@ -41,6 +41,11 @@ class Inbox:
         )
         handles, data = numba.typeof(self.handles), numba.typeof(b"")  # type: ignore[no-untyped-call]
         self._add_datagram = specialize_operation(system_calls.add_datagram, handles, data, numba.float64)
+        self._set_wake_time = specialize_operation(system_calls.set_wake_time, handles, numba.float64)
+
+    def set_wake_time(self, wake_time: float) -> None:
+        """This overwrites the times of queued datagrams, so the node must read its queue afterwards."""
+        self._set_wake_time(self.handles, wake_time)
 
     def add_datagram(self, datagram: bytes, wake_time: float) -> None:
         """Queue datagram unless the queue is full, and have the node awake at wake_time or earlier."""

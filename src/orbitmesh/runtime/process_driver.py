@@ -88,10 +88,6 @@ class ProcessDriver:
         assert timer is not None, "the status timer is always pending"
         return timer.time
 
-    def get_wait_time(self) -> float:
-        """Return the real seconds until the next timer."""
-        return (self.get_next_time() - self._clock.get_time()) * self._time_scale
-
     def receive_datagrams(self) -> None:
         """Turn waiting datagrams into timers."""
         for _ in range(MAX_RECEIVE_BATCH):

@@ -1,0 +1,38 @@
+"""A ground driver's waits, with a probe node and frames from another endpoint."""
+
+import asyncio
+
+from orbitmesh.runtime.datagram_format import FRAME_KIND, PASSIVE_FRAME_KIND
+from orbitmesh.runtime.datagrams import AddressBook, DatagramEndpoint
+from orbitmesh.runtime.disks import MemoryDisk
+from orbitmesh.runtime.ground_driver import GroundDriver
+from orbitmesh.runtime.inbox import create_inboxes
+from orbitmesh.runtime.satellite_driver import compile_wait_loop
+from orbitmesh.runtime.shared_memory import SharedMemory
+from tests.support.probe_nodes import create_probe_deployment
+
+
+def test_frames_and_timers_run_in_time_order_and_never_early(tiny_model):
+    deployment = create_probe_deployment(tiny_model)
+    compile_wait_loop(deployment)
+    book, shared = AddressBook(create_inboxes([0, 1]), {}, None), SharedMemory(deployment.scenario, 2)
+    receiver, sender = (DatagramEndpoint(node, None, book, shared.clock) for node in range(2))
+    events = []
+
+    def record_event(event_time):
+        events.append((event_time, shared.clock.get_time()))
+
+    async def run_driver():
+        shared.clock.advance_time(0)
+        driver, end_event = GroundDriver(0, deployment, shared, receiver, MemoryDisk(), None), asyncio.Event()
+        driver.environment.node.handle_frame = lambda _neighbor, frame: record_event(float(frame))
+        frames = {0.08: FRAME_KIND, 0.1: PASSIVE_FRAME_KIND, 0.02: FRAME_KIND, 0.04: PASSIVE_FRAME_KIND}
+        driver.environment.call_at(0.06, record_event, 0.06)
+        for arrival_time, kind in frames.items():
+            sender.send_payload(kind, 0, arrival_time, str(arrival_time).encode())
+        driver.enter_node(driver.environment.call_at, 0.12, end_event.set)
+        await asyncio.wait_for(end_event.wait(), 30)
+
+    asyncio.run(run_driver())
+    assert [event_time for event_time, _ in events] == [0.02, 0.04, 0.06, 0.08, 0.1]
+    assert all(run_time >= event_time for event_time, run_time in events)
