@@ -2,6 +2,7 @@
 
 import pytest
 
+from orbitmesh.protocol.control_messages import ReadinessRequest
 from tests.support.mesh_client import create_token_ids, open_stream
 from tests.support.mesh_cluster import RELIABLE_LINKS, MeshCluster
 
@@ -80,3 +81,15 @@ def test_health_holds_while_one_lane_is_lost(tiny_model, placement):
         for _ in range(16):
             cluster.run_for(0.5)
             assert count_healthy_stations(cluster) == 3
+
+
+def test_idle_stations_ask_only_one_pair_in_each_ring(tiny_model):
+    cluster, requests = start_cluster(tiny_model, "bands"), set()
+    cluster.run_for(2)
+    for satellite in cluster.nodes.satellites:
+        cluster.get_node(satellite).network.subscribe(
+            ReadinessRequest, lambda station, _, satellite=satellite: requests.add((station, satellite))
+        )
+    cluster.run_for(HEALTH_TIMEOUT_S)
+    assert count_healthy_stations(cluster) == 3
+    assert len(requests) == 3 * 2 * len(cluster.initial_plan[0].stages)

@@ -29,6 +29,7 @@ class LaneHealth:
     """The evidence is a token, or a reply from a ready host of every block of one lane.
 
     A station that receives tokens sends no requests. An idle one asks one lane, and the others if that fails.
+    In a band it asks only the pairs that completed the previous evidence.
     """
 
     def __init__(
@@ -41,6 +42,8 @@ class LaneHealth:
         self._renewal_time = -math.inf
         self._lane_index = environment.node_id
         self._failed_round_count = 0
+        self._ready_pairs: dict[bytes, list[int]] = {}
+        """By plan digest, for the band of the latest evidence only: the members of one pair in each ring."""
         self._asked_plans: dict[bytes, LanePlan] = {}
         self._host_groups: dict[bytes, HostGroups] = {}
         self._replies: dict[tuple[bytes, int], tuple[float, bool]] = {}
@@ -69,7 +72,11 @@ class LaneHealth:
         now, plan = self._environment.now, self._asked_plans.get(reply.plan_digest)
         self._replies[reply.plan_digest, satellite] = (now, reply.is_ready)
         if plan and now >= self._renewal_time and not any(self._iterate_missing_blocks(plan)):
-            self._renewal_time = now + max(MIN_RENEWAL_S, len(plan.satellite_blocks) / MAX_REQUESTS_PER_S)
+            if plan.decode_mode == "band":
+                pairs = [self._find_ready_pair(plan, stage.members) for stage in plan.stages]
+                self._ready_pairs = {plan.digest: [member for pair in pairs for member in pair]}
+            request_count = len(self._list_renewal_hosts(plan))
+            self._renewal_time = now + max(MIN_RENEWAL_S, request_count / MAX_REQUESTS_PER_S)
             self._lane_index = plan.lane
 
     def _run_round(self) -> None:
@@ -93,13 +100,27 @@ class LaneHealth:
                 for satellite in sorted(plan.named_satellites):
                     self._network.send(satellite, request)
             else:
-                self._network.send_bundle(dict.fromkeys(plan.satellite_blocks, request))
+                self._network.send_bundle(dict.fromkeys(self._list_renewal_hosts(plan), request))
         self._failed_round_count += 1
+
+    def _list_renewal_hosts(self, plan: LanePlan) -> list[int]:
+        return self._ready_pairs.get(plan.digest) or list(plan.satellite_blocks)
+
+    def _is_ready(self, plan: LanePlan, host: int) -> bool:
+        return self._replies.get((plan.digest, host), (0.0, False))[1]
+
+    def _find_ready_pair(self, plan: LanePlan, hosts: tuple[int, ...]) -> tuple[int, ...]:
+        """Return two adjacent ready hosts, or ()."""
+        pairs = (pair for pair in pairwise(hosts) if all(self._is_ready(plan, host) for host in pair))
+        return next(pairs, ())
 
     def _iterate_missing_blocks(self, plan: LanePlan) -> Iterator[tuple[str, tuple[int, ...]]]:
         for hosts, block_id in self._host_groups[plan.digest].items():
-            is_ready = [self._replies.get((plan.digest, host), (0.0, False))[1] for host in hosts]
-            if not any(map(all, pairwise(is_ready)) if plan.decode_mode == "band" else is_ready):
+            if plan.decode_mode == "band":
+                has_host = bool(self._find_ready_pair(plan, hosts))
+            else:
+                has_host = any(self._is_ready(plan, host) for host in hosts)
+            if not has_host:
                 yield block_id, hosts
 
     def _describe_host(self, plan: LanePlan, host: int) -> str:
