@@ -78,6 +78,9 @@ class Generation(GenerationBase):
     def is_moving(self) -> bool:
         return self._migration is not None
 
+    def get_lane_id(self) -> int | None:
+        return self._run.plan.lane if self._run else None
+
     def locate_rows(self, services: GenerationServices) -> Demand:
         """Look up the stream's own rows, or else the longest cached prefix."""
         if self.prompt_logprobs.is_complete:

@@ -2,6 +2,7 @@
 
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Collection, Sequence
+from typing import Any
 
 from msgspec.structs import replace
 
@@ -17,6 +18,8 @@ from orbitmesh.station.token_sequence import TokenSequence
 
 RUN_AHEAD_TOKEN_COUNT = 24
 CREDIT_STEP = 10
+STATUS_ID_LENGTH = 8
+"""As in the logs. A whole stream id would let a reader of the status replay the stream."""
 
 
 class GenerationBase(ABC):
@@ -33,6 +36,7 @@ class GenerationBase(ABC):
         self._sequence = TokenSequence(request, generated_token_ids)
         self.token_ids = self._sequence.token_ids
         self.is_stopped = False
+        self._is_finished = False
         needs_logprobs = request.sampling.returns_prompt_logprobs and not generated_token_ids
         self.prompt_logprobs = PromptLogprobTable(len(request.prompt_token_ids) - 1 if needs_logprobs else 0)
         self.progress = PrefillProgressFilter()
@@ -74,6 +78,23 @@ class GenerationBase(ABC):
     @abstractmethod
     def _release_rows(self) -> None:
         """Close the runs, and remember where the rows stay cached."""
+
+    @abstractmethod
+    def get_lane_id(self) -> int | None:
+        """Return the id of the lane that computes the next token, if there is one."""
+
+    def get_status(self, now: float) -> dict[str, Any]:
+        if self.is_stopped:
+            state = "finished" if self._is_finished else "stopped"
+        else:
+            state = "decoding" if self._stalls.has_token and self.get_lane_id() is not None else "preparing"
+        return {
+            "id": self.stream_id[:STATUS_ID_LENGTH],
+            "state": state,
+            "lane": None if self.is_stopped else self.get_lane_id(),
+            "token_count": len(self.token_ids) - len(self.request.prompt_token_ids),
+            "longest_gap_s": round(self._stalls.get_longest_gap(now), 3),
+        }
 
     def get_sampling(self) -> RunSampling | None:
         """Return what a run that starts now needs to know."""
@@ -144,6 +165,7 @@ class GenerationBase(ABC):
                 self._record_event("decode")
             if self._sequence.is_last_token(next_token, eos_token_ids):
                 self._record_event("end", "the last token")
+                self._is_finished = True
                 self.stop()
             if next_token.sequence_number == 0 and self.request.sampling.returns_prompt_logprobs:
                 assert self.prompt_logprobs.is_complete

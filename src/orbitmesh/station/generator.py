@@ -23,6 +23,8 @@ from orbitmesh.station.timeline import TimelineRecorder
 
 TICK_INTERVAL_S = 0.1
 MAX_CHANGED_RECORDER_COUNT = 4096
+MAX_LISTED_RUNNING_COUNT = 1024
+MAX_LISTED_STOPPED_COUNT = 32
 HOST_OVERLOAD_MESSAGE = "The satellites' hosts are short of CPU. Retry later."
 DRAIN_GRACE_PERIOD_S = 30.0
 """A drained station's streams may finish within this time, because not every client resumes."""
@@ -44,6 +46,7 @@ class Generator:
         self._admission = AdmissionQueue(environment, network, self._try_start, self._refuse_generation)
         self.changed_recorders: deque[TimelineRecorder] = deque(maxlen=MAX_CHANGED_RECORDER_COUNT)
         self._running: list[GenerationBase] = []
+        self._stopped_statuses: deque[dict[str, Any]] = deque(maxlen=MAX_LISTED_STOPPED_COUNT)
         self._counters = Counter(prefix_query_tokens=0, prefix_hit_tokens=0)
         self._last_service_time = environment.now
         environment.call_at(environment.now + environment.random.random() * TICK_INTERVAL_S, self._run_tick)
@@ -74,12 +77,16 @@ class Generator:
         return self._plane.get_epochs_in_use() if self._plane else set()
 
     def get_status(self) -> dict[str, Any]:
+        statuses = [
+            item.get_status(self._environment.now) for item in self._running[:MAX_LISTED_RUNNING_COUNT]
+        ]
         return {
             "running_count": sum(not generation.is_stopped for generation in self._running),
             "waiting_count": self._admission.waiting_count,
             "draining_stream_count": self._count_draining_streams(),
             "kv_usage": self._plane.get_kv_usage() if self._plane else 0.0,
             "lane_groups": self._plane.get_lane_groups() if isinstance(self._plane, BandPlane) else {},
+            "streams": [*self._stopped_statuses, *statuses],
             "is_host_congested": self._window.is_congested,
             **self._counters,
             **self._directory.get_status(),
@@ -152,6 +159,11 @@ class Generator:
             else:
                 generation.check_deadlines(may_restart=not should_shed)
             running_count -= generation.is_stopped
+        self._stopped_statuses.extend(
+            generation.get_status(self._environment.now)
+            for generation in self._running
+            if generation.is_stopped
+        )
         self._running = [generation for generation in self._running if not generation.is_stopped]
         self._window.update_size(len(self._running))
         self._admission.serve_queue(may_preempt=self.is_ready)

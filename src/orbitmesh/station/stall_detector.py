@@ -20,6 +20,7 @@ class StallDetector:
     def __init__(self) -> None:
         self._last_token_time: float | None = None
         self._last_gap_s = 0.0
+        self._longest_gap_s = 0.0
         self._progress_time = 0.0
         self._deadline = 0.0
         self._backoff = 1.0
@@ -28,12 +29,17 @@ class StallDetector:
     def has_token(self) -> bool:
         return self._last_token_time is not None
 
+    def get_longest_gap(self, now: float) -> float:
+        """Return the longest time between two tokens, including the gap that is open at now."""
+        return 0.0 if self._last_token_time is None else max(self._longest_gap_s, now - self._last_token_time)
+
     def record_progress(self, now: float) -> None:
         self._progress_time = now
 
     def record_token(self, now: float) -> None:
         if self._last_token_time is not None:
             self._last_gap_s = now - self._last_token_time
+        self._longest_gap_s = self.get_longest_gap(now)
         self._last_token_time = now
         self._backoff = max(STALL_BACKOFF_DECAY * self._backoff, 1.0)
 

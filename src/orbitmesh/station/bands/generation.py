@@ -128,6 +128,10 @@ class BandGeneration(GenerationBase):
     def get_decoding_lane(self) -> Lane | None:
         return self.routes.route.lane if self.routes.route else None
 
+    def get_lane_id(self) -> int | None:
+        lane = self.get_decoding_lane()
+        return lane.lane_id if lane else None
+
     @property
     def is_unplaced(self) -> bool:
         return self._placement is None
