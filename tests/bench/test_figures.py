@@ -115,6 +115,7 @@ def test_results_compare_placements_in_a_self_contained_page(tiny_model, tmp_pat
     page = (tmp_path / "report.html").read_text()
     assert "<th>mesh</th><th>random</th>" in page and "<polyline" in page and 'class="fault"' in page
     assert 'passed">mesh: PASSED.' in page and 'failed">random: FAILED. No token arrived.' in page
+    assert '<h2 class="verdict failed">FAILED: 1 of 2 runs passed, and 0 of 3 tokens are wrong' in page
     assert "<script" not in page and "http" not in page
 
 

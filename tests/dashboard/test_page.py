@@ -5,14 +5,23 @@ import shutil
 import pytest
 from playwright.sync_api import expect, sync_playwright
 
-from orbitmesh.emulation.faults import Fault
+from orbitmesh.emulation.faults import Fault, FaultSelection
 from orbitmesh.protocol.streams import StreamError
+from tests.dashboard.statuses import create_fault, create_stream, get_entry
 from tests.support.cluster import wait_until
 from tests.support.fake_station import get_token_text
 
 CHROMIUM_PATH = shutil.which("chromium")
 COUNT_PAINTED_PIXELS = """canvas => canvas.getContext("2d").getImageData(0, 0, canvas.width, canvas.height)
     .data.filter((value, index) => index % 4 === 3 && value > 0).length"""
+SHORTEN_POLL_INTERVAL = """const setRealTimeout = setTimeout;
+    window.setTimeout = (callback, delayMs) => setRealTimeout(callback, Math.min(delayMs, 400));"""
+GET_PIXEL = """(canvas, [x, y]) => [...canvas.getContext("2d").getImageData(x, y, 1, 1).data]"""
+FIND_OVERFLOWS = """() => [...document.querySelectorAll("html, section, .title, .title > *")]
+    .filter(element => element.scrollWidth > element.clientWidth + 1
+        || (element.tagName === "SECTION" && element.scrollHeight > element.clientHeight + 1))
+    .map(element => element.textContent.trim().slice(0, 30))"""
+FAILED_COLOR = [255, 84, 104, 255]
 
 pytestmark = pytest.mark.skipif(CHROMIUM_PATH is None, reason="chromium is not on PATH")
 expect.set_options(timeout=30_000)
@@ -33,6 +42,7 @@ def page(browser, dashboard):
     with browser.new_page(viewport={"width": 1600, "height": 900}) as page:
         page.on("pageerror", lambda error: errors.append(error))
         page.on("request", lambda request: urls.append(request.url))
+        page.add_init_script(SHORTEN_POLL_INTERVAL)
         page.goto(dashboard.url)
         wait_for_drawing(page, "#map")
         yield page
@@ -44,8 +54,27 @@ def wait_for_drawing(page, selector):
     wait_until(lambda: page.locator(selector).evaluate(COUNT_PAINTED_PIXELS) > 20)
 
 
+def get_map_image(page):
+    page.evaluate("() => new Promise(requestAnimationFrame)")
+    return hash(page.locator("#map").evaluate("canvas => canvas.toDataURL()"))
+
+
+def click_grid(page, plane, slot, offset_px=0):
+    """Return the position in the canvas."""
+    page.get_by_label("View").select_option("grid")
+    box = page.locator("#map").bounding_box()
+    x, y = (slot + 0.5) / 32 * box["width"] + offset_px, (plane + 0.5) / 33 * 0.93 * box["height"]
+    page.mouse.click(box["x"] + x, box["y"] + y)
+    return [x, y]
+
+
+def advance_time(dashboard, page, time):
+    dashboard.status["time"] = time
+    expect(page.locator("#subtitle")).to_contain_text(f"t = {time} s")
+
+
 def test_page_shows_the_cluster_and_follows_it(dashboard, page):
-    expect(page.locator("#subtitle")).to_contain_text("lumara · mesh · 1 lanes · controller-1")
+    expect(page.locator("#subtitle")).to_contain_text("lumara · mesh · 1 lane · controller-1")
     expect(page.locator("#figures")).to_contain_text(
         f"1055 / 1056Links down100 / {len(dashboard.status['links'])}"
     )
@@ -57,49 +86,151 @@ def test_page_shows_the_cluster_and_follows_it(dashboard, page):
     expect(page.locator("#migrations progress")).to_have_js_property("value", 0.75)
 
 
-def test_chat_shows_markup_as_text_and_draws_routes(dashboard, page):
-    dashboard.station.token_limit, dashboard.station.failure = 3, StreamError("context_lost", "<i>Lost</i>")
-    page.get_by_label("Message").fill("<b>Hello</b>")
-    page.get_by_role("button", name="Send").click()
-    reply = "".join(map(get_token_text, range(3)))
-    expect(page.locator("#chat-log p")).to_have_text(["<b>Hello</b>", reply, "<i>Lost</i>"])
-    expect(page.locator("#chat-log b, #chat-log i")).to_have_count(0)
-    expect(page.locator("#route-summary")).to_have_text("token 2 · epoch 7 · 4 satellites")
-    page.locator("#chat-log span").first.click()
-    expect(page.locator("#route-summary")).to_contain_text("token 0")
-    wait_for_drawing(page, "#route-overlay")
-    wait_for_drawing(page, "#route-chart")
+def test_banner_leads_with_the_state_and_its_cause(dashboard, page):
+    banner = page.locator("#service-state > *")
+    expect(banner).to_have_text(["Serving", "12 of 12 stations can serve"])
+    get_entry(dashboard.status, "station-00")["state"] = "killed"
+    expect(banner).to_have_text(["Degraded", "station-00 Svalbard: killed", "11 of 12 stations can serve"])
+    get_entry(dashboard.status, "store-0")["state"] = "paused"
+    for index in range(12):
+        get_entry(dashboard.status, f"station-{index:02}").update(
+            state="running", details={"unavailable_reason": "no store"}
+        )
+    expect(banner).to_have_text(
+        ["Not serving", "store-0: paused", "12 stations: no store", "0 of 12 stations can serve"]
+    )
 
 
-def test_map_selects_the_targets_of_faults(dashboard, page):
-    page.get_by_label("View").select_option("grid")
+def test_page_retries_its_first_request_and_follows_a_restart(dashboard, page):
+    page.route("**/dashboard/layout", lambda route: route.fulfill(status=503, body="Unavailable"))
+    page.reload()
+    expect(page.locator("#service-state")).to_contain_text("State unknownThe request to the admin API failed")
+    page.unroute("**/dashboard/layout")
+    expect(page.locator("#figures")).to_contain_text("1055 / 1056")
+    dashboard.start_launcher("small")
+    expect(page.locator("#figures")).to_contain_text("47 / 48")
+    expect(page.locator("#chat-station option")).to_have_count(3)
+
+
+def test_latency_chart_omits_the_time_in_which_the_page_was_hidden(dashboard, page, monkeypatch):
+    monkeypatch.setattr("orbitmesh.dashboard.traffic.estimate_percentile", lambda _buckets, share: share)
+    advance_time(dashboard, page, 1)
+    advance_time(dashboard, page, 30)
+    page.evaluate("Object.defineProperty(document, 'hidden', { value: true, configurable: true })")
+    expect(page.locator("#service-state")).to_contain_text("hidden")
+    dashboard.status["time"] = 110
+    page.evaluate("delete document.hidden")
+    advance_time(dashboard, page, 110)
     page.evaluate("() => new Promise(requestAnimationFrame)")
-    box = page.locator("#map").bounding_box()
-    row_y = box["y"] + 2.5 / 33 * 0.93 * box["height"]
-    page.mouse.click(box["x"] + 3.5 / 32 * box["width"], row_y)
-    expect(page.locator("#tooltip")).to_contain_text("sat-02-03 · running · 67% busy")
-    with page.expect_response("**/faults"):
-        page.get_by_role("button", name="Kill").click()
-    page.mouse.click(box["x"] + 5 / 32 * box["width"], row_y)
-    with page.expect_response("**/faults"):
-        page.get_by_role("button", name="Cut link").click()
+    has_line = """(canvas, share) => canvas.getContext("2d").getImageData(canvas.width * share, 0, 1, 100)
+        .data.some((value, index) => index % 4 === 0 && value === 255)"""
+    assert [page.locator("#latency-chart").evaluate(has_line, share) for share in (0.42, 0.8)] == [
+        True,
+        False,
+    ]
+
+
+def test_faults_hit_only_the_selected_target_once(dashboard, page):
+    summary = page.locator("#selection-summary")
+    click_grid(page, 2, 3, offset_px=-8)
+    expect(summary).to_contain_text("sat-02-03 · running · 67% busy")
+    expect(page.get_by_role("button", name="Cut link")).to_be_disabled()
+    page.get_by_label("Node").press("Enter")
+    page.get_by_role("button", name="Kill").dblclick(delay=150)
+    next(link for link in dashboard.status["links"] if (link["a"], link["b"]) == ("sat-09-04", "sat-09-05"))[
+        "up"
+    ] = False
+    position = click_grid(page, 9, 4.45)
+    expect(summary).to_have_text("link sat-09-04 \N{EN DASH} sat-09-05 · down")
+    wait_until(lambda: page.locator("#map").evaluate(GET_PIXEL, position) == FAILED_COLOR)
+    expect(page.get_by_role("button", name="Kill")).to_be_disabled()
+    for name in ("Cut link", "End its faults"):
+        with page.expect_request_finished(lambda request: request.url.endswith("/faults")):
+            page.get_by_role("button", name=name).click()
     assert dashboard.faults == [
         Fault(action="kill", nodes=["sat-02-03"], duration_s=30),
-        Fault(action="cut", links=[["sat-02-04", "sat-02-05"]], duration_s=30),
+        Fault(action="cut", links=[["sat-09-04", "sat-09-05"]], duration_s=30),
+        FaultSelection(links=[["sat-09-04", "sat-09-05"]]),
     ]
-    page.locator("#fault-node").fill("missing")
+    page.keyboard.press("Escape")
+    expect(page.locator("#fault-actions button:enabled")).to_have_count(0)
+    page.get_by_label("Node").fill("store")
     page.get_by_role("button", name="Kill").click()
-    expect(page.locator("#fault-error")).to_have_text("node 'missing' does not exist")
+    expect(page.locator("#fault-error")).to_have_text("the test refuses store-0")
 
 
-def test_bands_show_their_rings_and_the_lanes_that_decode(dashboard, page):
+def test_nodes_show_their_layers_and_streams_and_a_fault_shows_its_effect(dashboard, page):
     expect(page.get_by_text("decoding lane")).to_be_hidden()
-    lane = [["sat-00-02", "sat-01-02"], ["sat-00-03", "sat-01-03"]]
-    dashboard.status.update(layout="bands", band_lanes=[lane])
-    expect(page.locator("#subtitle")).to_contain_text("1 bands, 1 lanes")
+    details = get_entry(dashboard.status, "station-00")["details"]
+    streams = [create_stream(f"{index:08}", 10, lane=index) for index in range(400)]
+    details.update(streams=streams, lane_groups={"7": [[2, 34], [3, 35]]})
+    dashboard.status.update(
+        layout="bands", band_lanes=[[["sat-00-02", "sat-01-02"], ["sat-00-03", "sat-01-03"]]]
+    )
+    expect(page.locator("#subtitle")).to_contain_text("1 band, 1 lane")
     expect(page.get_by_text("decoding lane")).to_be_visible()
-    page.get_by_label("View").select_option("grid")
-    page.evaluate("() => new Promise(requestAnimationFrame)")
-    box = page.locator("#map").bounding_box()
-    page.mouse.move(box["x"] + 3.5 / 32 * box["width"], box["y"] + 1.5 / 33 * 0.93 * box["height"])
-    expect(page.locator("#tooltip")).to_contain_text("band 0, ring 3, epoch 3 · decodes in a group of 2")
+    for query, expected in [
+        ("sat-01", '32 nodes match "sat-01".'),
+        ("svalb", "station-00 Svalbard · running · 400 streams"),
+        (" SAT-01-02", "band 0, ring 2, epoch 3 · layers 16 to 23 · decodes with sat-00-02 · 1 stream"),
+    ]:
+        page.get_by_label("Node").fill(query)
+        expect(page.locator("#selection-summary")).to_contain_text(expected)
+    expect(page.locator("#selection-streams")).to_have_text(
+        "00000007 at station-00 Svalbard: decoding, 10 tokens"
+    )
+    dashboard.status["faults"].append(create_fault("kill", nodes=["sat-00-02"]))
+    expect(page.locator("#faults")).to_contain_text("Stream 00000007: waits for a token")
+    details["lane_groups"]["7"][0] = [34, 66]
+    streams[7].update(token_count=13, longest_gap_s=1.23)
+    expect(page.locator("#faults")).to_contain_text("moved to sat-02-02, 3 more tokens, longest gap 1.2 s")
+
+
+def test_chat_keeps_its_input_resumes_and_draws_routes(dashboard, page):
+    station, log, message = dashboard.station, page.locator("#chat-log"), page.get_by_label("Message")
+    station.token_limit = 150
+    page.get_by_label("Token limit").fill("160")
+    message.fill("if a:\n    <b>b</b>")
+    page.get_by_role("button", name="Send").dblclick()
+    expect(log.locator("span")).to_have_count(150)
+    assert log.locator(".user").inner_text() == "if a:\n    <b>b</b>"
+    message.fill("next")
+    message.press("Enter")
+    expect(page.locator("#route-path")).to_contain_text("→ station-00 Svalbard")
+    assert log.evaluate("log => log.scrollTop") > 0
+    log.evaluate("log => log.scrollTop = 0")
+    station.failure = StreamError("context_lost", "<i>Lost.</i>")
+    expect(log).to_contain_text("station-00 Svalbard: <i>Lost.</i> Trying station-")
+    station.token_limit = None
+    expect(log.locator(".muted")).to_contain_text(["Continued from token 150", "its limit of 160 tokens"])
+    expect(log.locator(".assistant")).to_have_text("".join(map(get_token_text, range(160))))
+    assert (log.evaluate("log => log.scrollTop"), message.input_value(), len(station.saved_streams)) == (
+        0,
+        "next",
+        1,
+    )
+    expect(page.locator("#route-path")).not_to_contain_text("Svalbard")
+    log.locator("span").first.click()
+    expect(page.locator("#route-summary")).to_have_text("token 0 · epoch 7 · 4 satellites")
+    wait_for_drawing(page, "#route-overlay")
+    wait_for_drawing(page, "#route-chart")
+    station.refusal = StreamError("overloaded", "The queue is full.")
+    message.press("Enter")
+    expect(log.locator(".error")).to_have_text("The queue is full.")
+    expect(message).to_have_value("next")
+
+
+def test_map_zooms_by_keyboard_and_touch_and_nothing_overflows(page):
+    initial_image = get_map_image(page)
+    page.locator("#map").press("+")
+    assert get_map_image(page) != initial_image
+    page.get_by_label("Reset zoom").click()
+    assert get_map_image(page) == initial_image
+    session = page.context.new_cdp_session(page)
+    for event_type, positions in [("touchStart", [500, 550]), ("touchMove", [500, 700]), ("touchEnd", [])]:
+        points = [{"id": index, "x": x, "y": 400} for index, x in enumerate(positions)]
+        session.send("Input.dispatchTouchEvent", {"type": event_type, "touchPoints": points})
+    wait_until(lambda: get_map_image(page) != initial_image)
+    for width in (1280, 1024, 390):
+        page.set_viewport_size({"width": width, "height": 720})
+        assert page.evaluate(FIND_OVERFLOWS) == [], f"width={width}"

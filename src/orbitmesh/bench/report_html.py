@@ -68,6 +68,17 @@ def collect_chart_data(history: History) -> ChartData:
     )
 
 
+def describe_overall_verdict(reports: Sequence[Report]) -> str:
+    passed_count = sum(report["passed"] for report in reports)
+    wrong_count, token_count = (
+        sum(report[key] for report in reports) for key in ("wrong_token_count", "token_count")
+    )
+    return (
+        f"{'PASSED' if passed_count == len(reports) else 'FAILED'}: {passed_count} of {len(reports)} runs "
+        f"passed, and {wrong_count:,} of {token_count:,} tokens are wrong"
+    )
+
+
 def render_html(reports: Sequence[Report], chart_data: Sequence[ChartData]) -> str:
     runs = {report["placement"]: data for report, data in zip(reports, chart_data, strict=True)}
     charts = [
@@ -104,6 +115,8 @@ def render_html(reports: Sequence[Report], chart_data: Sequence[ChartData]) -> s
     )
     return environment.get_template("report.html").render(
         description=describe_run(reports[0]),
+        has_passed=all(report["passed"] for report in reports),
+        overall_verdict=describe_overall_verdict(reports),
         verdicts=[(report["passed"], describe_verdict(report)) for report in reports],
         tables=create_tables(reports),
         charts=[compute_layout(chart) for chart in charts if any(series.points for series in chart.series)],

@@ -10,7 +10,7 @@ import msgspec
 from fastapi import APIRouter, HTTPException, Response
 from fastapi.responses import FileResponse, StreamingResponse
 
-from orbitmesh.dashboard.chat_proxy import ChatRequest, relay_chat
+from orbitmesh.dashboard.chat_proxy import ChatRelay, ChatRequest
 from orbitmesh.dashboard.cluster_view import ClusterView, describe_lanes
 from orbitmesh.dashboard.traffic import TrafficWindow, scrape_stations
 from orbitmesh.orbit.contact_plan import ContactPlan
@@ -52,7 +52,10 @@ def create_dashboard_router(
     get_current_plans: Callable[[], list[LanePlan]],
     api_key: str | None,
 ) -> APIRouter:
-    """get_status returns the body of GET /status. Both callbacks run on the event loop."""
+    """get_status returns the body of GET /status, with the lateness of the last WINDOW_S.
+
+    Both callbacks run on the event loop.
+    """
     router = APIRouter(include_in_schema=False)
     static_files = {path.name: path for path in STATIC_DIRECTORY.iterdir()}
     view = ClusterView(scenario, contact_plan)
@@ -60,8 +63,11 @@ def create_dashboard_router(
 
     async def create_state() -> dict[str, Any]:
         status = get_status()
-        traffic = traffic_window.add_samples(status["time"], await scrape_stations(status["station_urls"]))
-        return {**view.describe_state(status), "traffic": traffic}
+        samples = await scrape_stations(status["station_urls"])
+        state = view.describe_state(
+            status, get_current_plans(), sum(url in samples for url in status["station_urls"])
+        )
+        return state | {"traffic": traffic_window.add_samples(status["time"], samples)}
 
     async def create_lanes() -> list[dict[str, Any]]:
         return describe_lanes(get_current_plans())
@@ -77,7 +83,7 @@ def create_dashboard_router(
             raise HTTPException(
                 400, f"station={chat.station} does not exist; use 0 to {len(station_urls) - 1}."
             )
-        events = relay_chat(station_urls[chat.station], chat, api_key)
+        events = ChatRelay(station_urls, chat, scenario.emulation.time_scale).relay_events(api_key)
         return StreamingResponse(events, media_type="text/event-stream")
 
     @router.get("/dashboard/static/{name}")

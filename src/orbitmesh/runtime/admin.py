@@ -14,6 +14,7 @@ from orbitmesh.api.bodies import read_body
 from orbitmesh.api.embedded_server import serve_app
 from orbitmesh.api.errors import ApiError
 from orbitmesh.dashboard.routes import create_dashboard_router
+from orbitmesh.dashboard.traffic import WINDOW_S
 from orbitmesh.emulation.faults import Fault, FaultSelection
 from orbitmesh.errors import UsageError
 from orbitmesh.runtime.cluster import Cluster
@@ -123,10 +124,13 @@ def create_admin_app(cluster: Cluster, drains: Drains, api_key: str | None) -> F
     async def handle_usage_error(_request: Request, error: UsageError) -> Response:
         return JSONResponse({"detail": str(error)}, 400)
 
+    def get_recent_status() -> dict[str, Any]:
+        return cluster.get_status(lateness_since=max(cluster.get_time() - WINDOW_S, cluster.ready_time or 0))
+
     contact_plan = cluster.deployment.context.contact_plan
     app.include_router(
         create_dashboard_router(
-            scenario, contact_plan, cluster.get_status, cluster.plans.get_current_plans, api_key
+            scenario, contact_plan, get_recent_status, cluster.plans.get_current_plans, api_key
         )
     )
     return app

@@ -50,3 +50,12 @@ export function fillCircle(context, [x, y], radius, fillStyle) {
   context.arc(x, y, radius, 0, 2 * Math.PI);
   context.fill();
 }
+
+/** Fills a triangle at the middle of the segment that points to its end. */
+export function fillArrowhead(context, [x1, y1, x2, y2], fillStyle) {
+  context.save();
+  context.translate((x1 + x2) / 2, (y1 + y2) / 2);
+  context.rotate(Math.atan2(y2 - y1, x2 - x1));
+  Object.assign(context, { fillStyle }).fill(new Path2D("M 5 0 L -4 5 L -4 -5"));
+  context.restore();
+}

@@ -31,7 +31,7 @@ export function drawLatencyChart(history) {
       left + width * (1 - (endTime - sample.time) / LATENCY_HISTORY_S),
       bottom - (height * sample[key]) / maxLatency,
     ];
-    const pairs = history.slice(1).map((sample, index) => [history[index], sample]);
+    const pairs = history.slice(1).flatMap((sample, index) => (sample.isAfterGap ? [] : [[history[index], sample]]));
     const segments = pairs.filter((pair) => pair.every((sample) => sample[key] !== null)).map((pair) => pair.flatMap(getPoint));
     strokeSegments(context, segments, { strokeStyle, lineWidth: 2, lineCap: "round" });
   }
@@ -39,7 +39,11 @@ export function drawLatencyChart(history) {
 
 /** activations is indexed [layer][expert]. */
 export function drawExpertChart(activations) {
-  if (!activations.length) return;
+  if (!activations.length) {
+    prepareCanvas(getElement("expert-chart"));
+    getElement("expert-summary").textContent = "no controller";
+    return;
+  }
   const shares = activations.map((counts) => {
     const total = counts.reduce((sum, count) => sum + count) || 1;
     return counts.map((count) => count / total);
@@ -58,7 +62,7 @@ export function drawExpertChart(activations) {
 
 export function drawLoadChart(utilizations) {
   const sorted = utilizations.toSorted((a, b) => b - a);
-  const { context, left, bottom, width, height } = prepareChart("load-chart", ["0%", "50%", "100%"], ["busiest", "least busy"]);
+  const { context, left, bottom, width, height } = prepareChart("load-chart", ["0%", "50%", "100%"], ["max", "min"]);
   for (let x = 0; x < width; x += 1) {
     const utilization = sorted[Math.floor((x / width) * sorted.length)];
     context.fillStyle = getLoadColor(utilization);

@@ -1,4 +1,4 @@
-// What the page knows about the cluster. Node ids are satellites first, then stations.
+// What the page knows about the cluster. Node ids are satellites, then stations, controllers and stores.
 
 export class Cluster {
   state = null;
@@ -7,9 +7,13 @@ export class Cluster {
 
   constructor(layout) {
     this.layout = layout;
+    /** The names that the admin API accepts. */
     this.names = layout.names;
+    /** The names that the page shows, which include a station's location. */
+    this.labels = layout.labels;
     this.ids = new Map(layout.names.map((name, node) => [name, node]));
-    this.satelliteCount = layout.plane_count * layout.slot_count;
+    this.satelliteCount = this.ids.get("station-00");
+    this.drawnNodeCount = this.satelliteCount + layout.stations.length;
   }
 
   get hasBands() {
@@ -24,7 +28,20 @@ export class Cluster {
     return this.layout.stations[node - this.satelliteCount];
   }
 
-  getNeighbors(node) {
-    return this.state.links.filter(([a, b]) => a === node || b === node).map(([a, b]) => (a === node ? b : a));
+  /** Returns [neighbor, isUp] for each scheduled link of node. */
+  getLinks(node) {
+    const links = this.state.links.filter(([a, b]) => a === node || b === node);
+    return links.map(([a, b, isUp]) => [a === node ? b : a, isUp]);
+  }
+
+  /** Returns the node whose name is query, or else all nodes whose label contains it. Ignores case. */
+  searchNodes(query) {
+    const text = query.trim().toLowerCase();
+    const nodes = [...this.state.problems.keys()].filter((node) => text && this.labels[node].toLowerCase().includes(text));
+    return nodes.includes(this.ids.get(text)) ? [this.ids.get(text)] : nodes;
+  }
+
+  joinLabels(nodes) {
+    return nodes.map((node) => this.labels[node]).join(", ");
   }
 }

@@ -1,21 +1,23 @@
 // Requests to the admin API.
 
+const REQUEST_TIMEOUT_MS = 10000;
+
 async function sendRequest(path, options) {
   const response = await fetch(path, options);
   if (!response.ok) {
-    const { detail } = await response.json();
+    const { detail } = await response.json().catch(() => ({ detail: `${path} returned status ${response.status}` }));
     throw new Error(typeof detail === "string" ? detail : JSON.stringify(detail));
   }
   return response;
 }
 
 export async function fetchJson(path) {
-  return (await sendRequest(path, { signal: AbortSignal.timeout(10000) })).json();
+  return (await sendRequest(path, { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) })).json();
 }
 
-export function postJson(path, body, signal) {
+export function sendJson(method, path, body, signal = AbortSignal.timeout(REQUEST_TIMEOUT_MS)) {
   const headers = { "Content-Type": "application/json" };
-  return sendRequest(path, { method: "POST", headers, body: JSON.stringify(body), signal });
+  return sendRequest(path, { method, headers, body: JSON.stringify(body), signal });
 }
 
 /** Yields the chunks of a completion. Throws on an error event, or if [DONE] never arrives. */

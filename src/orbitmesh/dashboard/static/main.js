@@ -4,30 +4,42 @@ import { LATENCY_HISTORY_S, drawExpertChart, drawLatencyChart, drawLoadChart } f
 import { ChatBox } from "./chat.js";
 import { Cluster } from "./cluster.js";
 import { getElement } from "./dom.js";
-import { FaultForm } from "./fault_form.js";
+import { FaultPanel } from "./faults.js";
 import { fetchJson } from "./http.js";
 import { drawMap } from "./map.js";
 import { attachMapInput } from "./map_input.js";
 import { RouteView } from "./route.js";
-import { renderFaults, renderFigures, renderMigrations } from "./summary.js";
+import { Selection } from "./selection.js";
+import { renderConnectionError, renderFigures, renderMigrations, renderServiceState } from "./summary.js";
 import { Viewport } from "./viewport.js";
 
 const POLL_INTERVAL_MS = 2000;
 
-const [layout, land] = await Promise.all(["/dashboard/layout", "/dashboard/static/land.json"].map(fetchJson));
-const cluster = new Cluster(layout);
-const viewport = new Viewport(cluster, getElement("map"));
-const routeView = new RouteView(cluster, viewport);
-const faultForm = new FaultForm(cluster, requestRedraw);
 let latencyHistory = [];
+/** Whether a poll was skipped or has failed since the last sample. */
+let hasMissedPoll = false;
 let redrawFrame = 0;
+
+const waitForNextPoll = () => new Promise((resolve) => setTimeout(resolve, POLL_INTERVAL_MS));
+
+/** Retries until the page is visible and all requests succeed. */
+async function fetchResources(...names) {
+  for (; ; await waitForNextPoll()) {
+    try {
+      if (!document.hidden) return await Promise.all(names.map((name) => fetchJson(`/dashboard/${name}`)));
+      renderConnectionError("The page does not poll while it is hidden.");
+    } catch (error) {
+      renderConnectionError(`The request to the admin API failed: ${error.message}. Retrying.`);
+    }
+    hasMissedPoll = true;
+  }
+}
 
 function requestRedraw() {
   cancelAnimationFrame(redrawFrame);
-  if (!cluster.state) return;
+  viewport.updatePoints();
   redrawFrame = requestAnimationFrame(() => {
-    viewport.updatePoints();
-    drawMap(cluster, viewport, land.polygons, faultForm.getSelectedNodes());
+    drawMap(cluster, viewport, land.polygons, selection.nodes);
     routeView.drawViews();
     drawLatencyChart(latencyHistory);
     drawExpertChart(cluster.state.activations);
@@ -35,28 +47,37 @@ function requestRedraw() {
   });
 }
 
-async function refreshCluster() {
-  [cluster.state, cluster.lanes] = await Promise.all(["/dashboard/state", "/dashboard/lanes"].map(fetchJson));
+function renderState() {
   const { time, traffic } = cluster.state;
-  latencyHistory = latencyHistory.filter((sample) => sample.time <= time && time - sample.time <= LATENCY_HISTORY_S);
-  latencyHistory.push({ time, ...traffic });
+  latencyHistory = latencyHistory.filter((sample) => sample.time < time && time - sample.time <= LATENCY_HISTORY_S);
+  latencyHistory.push({ time, ...traffic, isAfterGap: hasMissedPoll });
+  hasMissedPoll = false;
+  renderServiceState(cluster);
   renderFigures(cluster);
-  renderFaults(cluster.state);
-  renderMigrations(cluster.state);
+  renderMigrations(cluster);
+  selection.renderDetails();
+  faultPanel.renderFaults();
   requestRedraw();
 }
 
-async function pollCluster() {
-  try {
-    if (!document.hidden) await refreshCluster();
-    getElement("connection-error").textContent = "";
-  } catch (error) {
-    getElement("connection-error").textContent = `The figures are stale: ${error.message}`;
-  }
-  setTimeout(pollCluster, POLL_INTERVAL_MS);
-}
-
-new ChatBox(layout.stations, (chunk) => routeView.showToken(chunk));
-attachMapInput(cluster, viewport, requestRedraw, (node, neighbor) => faultForm.selectNodes(node, neighbor));
+const [layout, land, ...initialData] = await fetchResources("layout", "static/land.json", "state", "lanes");
+const cluster = new Cluster(layout);
+[cluster.state, cluster.lanes] = initialData;
+const viewport = new Viewport(cluster, getElement("map"));
+const routeView = new RouteView(cluster, viewport);
+const chatBox = new ChatBox(cluster, (token) => routeView.showToken(token));
+const selection = new Selection(cluster, viewport, () => {
+  faultPanel.updateButtons();
+  requestRedraw();
+});
+const faultPanel = new FaultPanel(cluster, selection, () => chatBox.streamId);
+attachMapInput(cluster, viewport, requestRedraw, (nodes) => selection.selectNodes(nodes));
 new ResizeObserver(requestRedraw).observe(viewport.canvas);
-pollCluster();
+
+for (let [state, lanes] = initialData; state.instance_id === layout.instance_id; ) {
+  Object.assign(cluster, { state, lanes });
+  renderState();
+  await waitForNextPoll();
+  [state, lanes] = await fetchResources("state", "lanes");
+}
+location.reload(); // Another launcher has the port now, and its node ids may differ.

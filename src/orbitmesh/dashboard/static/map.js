@@ -4,19 +4,28 @@ import { COLORS, drawLabel, fillCircle, getLoadColor, prepareCanvas, strokeSegme
 
 /** As a share of the map's width. A wider polygon is near a pole, where it would misrepresent its nodes. */
 const MAX_POLYGON_RADIUS = 0.08;
+const LABEL_HEIGHT = 13;
 
 export function drawMap(cluster, viewport, landPolygons, selectedNodes) {
   const { context } = prepareCanvas(viewport.canvas);
   if (viewport.isEarth) drawLand(context, viewport, landPolygons);
   (cluster.hasBands ? drawBands : drawLanes)(context, cluster, viewport);
   drawLinks(context, cluster, viewport);
+  drawSelection(context, cluster, viewport, selectedNodes);
   drawNodes(context, cluster, viewport);
-  if (selectedNodes.length === 2) {
-    strokeSegments(context, viewport.getSegments(...selectedNodes), { strokeStyle: COLORS.text, lineWidth: 2 });
-  }
-  if (selectedNodes.length) {
-    const [x, y] = viewport.points[selectedNodes[0]];
-    Object.assign(context, { strokeStyle: COLORS.text, lineWidth: 1.5 }).strokeRect(x - 8, y - 8, 16, 16);
+  drawStationLabels(context, cluster, viewport);
+}
+
+/** Draws an outline, inside which a link keeps the color of its state. */
+function drawSelection(context, cluster, viewport, [node, neighbor]) {
+  if (neighbor !== undefined) {
+    const isDown = new Map(cluster.getLinks(node)).get(neighbor) === false;
+    for (const [strokeStyle, lineWidth] of [[COLORS.text, 11], [COLORS.ocean, 8], [isDown ? COLORS.failed : COLORS.link, 5]]) {
+      strokeSegments(context, viewport.getSegments(node, neighbor), { strokeStyle, lineWidth, lineCap: "round" });
+    }
+  } else if (viewport.points[node]) {
+    const [x, y] = viewport.points[node];
+    Object.assign(context, { strokeStyle: COLORS.text, lineWidth: 2 }).strokeRect(x - 9, y - 9, 18, 18);
   }
 }
 
@@ -81,8 +90,7 @@ function drawLinks(context, cluster, viewport) {
   const [satelliteLinks, groundLinks, failedLinks] = [[], [], []];
   for (const [a, b, isUp] of cluster.state.links) {
     const isGround = !cluster.isSatellite(Math.max(a, b));
-    if (isGround && !viewport.isEarth) continue;
-    (isUp ? (isGround ? groundLinks : satelliteLinks) : failedLinks).push(...viewport.getSegments(a, b));
+    (isUp ? (isGround ? groundLinks : satelliteLinks) : failedLinks).push(...viewport.getLinkSegments(a, b));
   }
   strokeSegments(context, satelliteLinks, { strokeStyle: COLORS.link, globalAlpha: 0.28 });
   strokeSegments(context, groundLinks, { strokeStyle: COLORS.station, globalAlpha: 0.7 });
@@ -90,7 +98,7 @@ function drawLinks(context, cluster, viewport) {
 }
 
 function drawNodes(context, cluster, viewport) {
-  const { states, utilizations } = cluster.state;
+  const { problems, utilizations } = cluster.state;
   const radius = Math.min(5, Math.max(1.5, viewport.width / Math.sqrt(cluster.satelliteCount) / 16));
   viewport.points.forEach((point, node) => {
     const [x, y] = point;
@@ -99,14 +107,29 @@ function drawNodes(context, cluster, viewport) {
     } else {
       fillCircle(context, point, 7, COLORS.ocean);
       fillCircle(context, point, 5, COLORS.station);
-      const { name } = cluster.getStation(node);
-      Object.assign(context, { textAlign: "center", strokeStyle: COLORS.ocean, lineWidth: 4 });
-      context.strokeText(name, x, y + 15);
-      drawLabel(context, name, x, y + 15, "center", COLORS.station);
     }
-    if (states[node] !== "running") {
+    if (problems[node]) {
       const cross = [[x - 6, y - 6, x + 6, y + 6], [x - 6, y + 6, x + 6, y - 6]];
       strokeSegments(context, cross, { strokeStyle: COLORS.failed, lineWidth: 3 });
     }
+  });
+}
+
+/** Draws each label below its station, or else above it. Omits one that would overlap another in both positions. */
+function drawStationLabels(context, cluster, viewport) {
+  const { clientWidth, clientHeight } = viewport.canvas;
+  const drawnLabels = [];
+  Object.assign(context, { textAlign: "center", strokeStyle: COLORS.ocean, lineWidth: 4 });
+  viewport.points.forEach(([stationX, stationY], node) => {
+    if (cluster.isSatellite(node) || stationX < 0 || stationX > clientWidth) return;
+    const halfWidth = context.measureText(cluster.labels[node]).width / 2 + 2;
+    const x = Math.min(Math.max(stationX, halfWidth), clientWidth - halfWidth);
+    const isFree = (y) => y > LABEL_HEIGHT / 2 && y < clientHeight - LABEL_HEIGHT / 2 && drawnLabels.every((other) =>
+      Math.abs(other.x - x) >= other.halfWidth + halfWidth || Math.abs(other.y - y) >= LABEL_HEIGHT);
+    const y = [stationY + LABEL_HEIGHT, stationY - LABEL_HEIGHT].find(isFree);
+    if (y === undefined) return;
+    drawnLabels.push({ x, y, halfWidth });
+    context.strokeText(cluster.labels[node], x, y);
+    drawLabel(context, cluster.labels[node], x, y, "center", COLORS.station);
   });
 }

@@ -1,78 +1,102 @@
-// Pointer input on the map: hover for details, click to select, drag to pan and scroll to zoom.
+// Input on the map: hover for details, click to select, and pan and zoom by mouse, touch or keyboard.
 
-import { formatPercent, getElement } from "./dom.js";
+import { describeTarget } from "./descriptions.js";
+import { getElement } from "./dom.js";
 
-const NODE_HIT_RADIUS = 6;
-const LINK_HIT_RADIUS = 5;
-const CLICK_TOLERANCE = 4;
+const NODE_HIT_RADIUS = 12;
+const LINK_HIT_RADIUS = 4;
+const CLICK_TOLERANCE = 6;
+const ZOOM_STEP = 1.5;
+const PAN_STEP = 60;
 
 export function attachMapInput(cluster, viewport, handleViewChange, handleSelection) {
   const { canvas } = viewport;
   const tooltip = getElement("tooltip");
+  /** The position of each pressed pointer, by its id. */
+  const pointers = new Map();
   let dragDistance = 0;
-  const findTarget = (event) => findNodes(cluster, viewport, event.offsetX, event.offsetY);
+  const getPoint = (event) => [event.offsetX, event.offsetY];
 
-  canvas.addEventListener("pointerdown", () => (dragDistance = 0));
+  canvas.addEventListener("pointerdown", (event) => {
+    if (event.button !== 0) return;
+    dragDistance = pointers.size ? Infinity : 0;
+    pointers.set(event.pointerId, getPoint(event));
+    canvas.setPointerCapture(event.pointerId);
+  });
+  canvas.addEventListener("lostpointercapture", (event) => pointers.delete(event.pointerId));
   canvas.addEventListener("pointerleave", () => (tooltip.hidden = true));
   canvas.addEventListener("pointermove", (event) => {
-    if (event.buttons) {
-      dragDistance += Math.hypot(event.movementX, event.movementY);
-      viewport.panBy(event.movementX, event.movementY);
-      handleViewChange();
+    const [previous, point] = [pointers.get(event.pointerId), getPoint(event)];
+    if (!previous) {
+      const nodes = findTarget(cluster, viewport, point);
+      tooltip.hidden = !nodes.length;
+      if (nodes.length) tooltip.textContent = describeTarget(cluster, nodes);
       return;
     }
-    const nodes = findTarget(event);
-    tooltip.hidden = !nodes;
-    if (nodes) tooltip.textContent = describeTarget(cluster, nodes);
+    const anchor = [...pointers.values()].find((other) => other !== previous);
+    if (anchor) viewport.zoomAt(anchor, (getDistance(point, anchor) || 1) / (getDistance(previous, anchor) || 1));
+    else viewport.panBy(point[0] - previous[0], point[1] - previous[1]);
+    dragDistance += getDistance(point, previous);
+    pointers.set(event.pointerId, point);
+    handleViewChange();
   });
   canvas.addEventListener("click", (event) => {
-    const nodes = findTarget(event);
-    if (nodes && dragDistance < CLICK_TOLERANCE) handleSelection(...nodes);
+    if (dragDistance < CLICK_TOLERANCE) handleSelection(findTarget(cluster, viewport, getPoint(event)));
   });
   canvas.addEventListener("wheel", (event) => {
     event.preventDefault();
-    viewport.zoomAt([event.offsetX, event.offsetY], Math.exp(-event.deltaY / 400));
+    viewport.zoomAt(getPoint(event), Math.exp(-event.deltaY / 400));
     handleViewChange();
   }, { passive: false });
   getElement("projection").addEventListener("change", (event) => {
     viewport.isEarth = event.target.value === "earth";
     handleViewChange();
   });
+  attachKeys(viewport, handleViewChange);
 }
 
-/** Returns [node] or the two ends of a link under the pointer, or undefined. */
-function findNodes(cluster, viewport, x, y) {
-  if (!viewport.points.length) return undefined;
-  const nodes = viewport.points.map(([pointX, pointY], node) => [Math.hypot(pointX - x, pointY - y), [node]]);
-  const links = cluster.state.links
-    .filter(([a, b]) => viewport.isEarth || cluster.isSatellite(Math.max(a, b)))
-    .flatMap(([a, b]) => viewport.getSegments(a, b).map((segment) => [getDistance(segment, x, y), [a, b]]));
-  return findNearest(nodes, NODE_HIT_RADIUS) ?? findNearest(links, LINK_HIT_RADIUS);
+/** Each zoom button has the key with the same effect as its value. */
+function attachKeys(viewport, handleViewChange) {
+  const actions = new Map(Object.entries({
+    "+": () => viewport.zoomAt(viewport.center, ZOOM_STEP),
+    "=": () => viewport.zoomAt(viewport.center, ZOOM_STEP),
+    "-": () => viewport.zoomAt(viewport.center, 1 / ZOOM_STEP),
+    "0": () => viewport.zoomAt(viewport.center, 0),
+    ArrowLeft: () => viewport.panBy(PAN_STEP, 0),
+    ArrowRight: () => viewport.panBy(-PAN_STEP, 0),
+    ArrowUp: () => viewport.panBy(0, PAN_STEP),
+    ArrowDown: () => viewport.panBy(0, -PAN_STEP),
+  }));
+  const runAction = (event, key) => {
+    if (!actions.has(key) || event.ctrlKey || event.metaKey || event.altKey) return;
+    event.preventDefault();
+    actions.get(key)();
+    handleViewChange();
+  };
+  viewport.canvas.addEventListener("keydown", (event) => runAction(event, event.key));
+  getElement("zoom").addEventListener("click", (event) => runAction(event, event.target.value));
 }
 
-function findNearest(candidates, maxDistance) {
-  return candidates.reduce((nearest, candidate) => (candidate[0] < nearest[0] ? candidate : nearest), [maxDistance])[1];
+/** Returns [node], the two ends of a link with the nearer one first, or []. */
+function findTarget(cluster, viewport, point) {
+  const distances = viewport.points.map((nodePoint) => getDistance(nodePoint, point));
+  const nodeDistance = Math.min(...distances);
+  const isOnNode = nodeDistance <= NODE_HIT_RADIUS;
+  const [linkDistance, link] = cluster.state.links
+    .flatMap(([a, b]) => viewport.getLinkSegments(a, b).map((segment) => [getSegmentDistance(segment, point), [a, b]]))
+    // The hit areas of its ends cover a short link, so the middle fifth of a link takes precedence.
+    .filter(([, ends]) => !isOnNode || ends.every((node) => distances[node] < 1.5 * nodeDistance))
+    .reduce((nearest, candidate) => (candidate[0] < nearest[0] ? candidate : nearest), [Infinity]);
+  if (linkDistance <= LINK_HIT_RADIUS) return link.toSorted((a, b) => distances[a] - distances[b]);
+  return isOnNode ? [distances.indexOf(nodeDistance)] : [];
 }
 
-function getDistance([x1, y1, x2, y2], x, y) {
+function getDistance([x1, y1], [x2, y2]) {
+  return Math.hypot(x2 - x1, y2 - y1);
+}
+
+function getSegmentDistance([x1, y1, x2, y2], [x, y]) {
   const [deltaX, deltaY] = [x2 - x1, y2 - y1];
   const share = Math.min(1, Math.max(0, ((x - x1) * deltaX + (y - y1) * deltaY) / (deltaX ** 2 + deltaY ** 2)));
-  return Math.hypot(x1 + share * deltaX - x, y1 + share * deltaY - y);
-}
-
-function describeTarget(cluster, [node, neighbor]) {
-  const { names, state } = cluster;
-  if (neighbor !== undefined) {
-    const [, , isUp] = state.links.find(([a, b]) => a === node && b === neighbor);
-    return `${names[node]} – ${names[neighbor]} · ${isUp ? "up" : "down"}`;
-  }
-  const lanes = cluster.lanes.flatMap(({ lane, epoch, stages }) => {
-    const ring = stages.findIndex((members) => members.includes(node));
-    if (ring < 0) return [];
-    return `${cluster.hasBands ? `band ${lane}, ring ${ring}` : `lane ${lane}`}, epoch ${epoch}`;
-  });
-  const group = state.band_lanes.flat().find((members) => members.includes(node));
-  if (group) lanes.push(`decodes in a group of ${group.length}`);
-  const detail = cluster.isSatellite(node) ? `${formatPercent(state.utilizations[node])} busy` : cluster.getStation(node).name;
-  return [names[node], state.states[node], detail, ...lanes].join(" · ");
+  return getDistance([x1 + share * deltaX, y1 + share * deltaY], [x, y]);
 }

@@ -1,6 +1,6 @@
 // Draws one token's trace: as an animated path on the map, and as a chart of satellites by layer.
 
-import { COLORS, drawLabel, fillCircle, prepareCanvas, strokeSegments } from "./canvas.js";
+import { COLORS, drawLabel, fillArrowhead, fillCircle, prepareCanvas, strokeSegments } from "./canvas.js";
 import { getElement } from "./dom.js";
 
 const MAX_ANIMATION_MS = 600;
@@ -10,6 +10,7 @@ export class RouteView {
   #trace = [];
   #satellites = [];
   #hops = [];
+  #downlink = [];
   #startTime = 0;
   #durationMs = MAX_ANIMATION_MS;
   #frame = 0;
@@ -19,11 +20,24 @@ export class RouteView {
     this.viewport = viewport;
   }
 
-  showToken({ trace, sequence_number: sequenceNumber, epoch }) {
-    this.#trace = trace.toSorted((a, b) => a.layer - b.layer);
-    const path = this.#trace.map((entry) => this.cluster.ids.get(entry.satellite));
+  /** Takes a chunk with the id of its station, or null to show no route. */
+  showToken(token) {
+    this.#trace = token?.trace.toSorted((a, b) => a.layer - b.layer) ?? [];
+    if (!token) {
+      cancelAnimationFrame(this.#frame);
+      for (const id of ["route-overlay", "route-chart"]) prepareCanvas(getElement(id));
+      for (const id of ["route-summary", "route-path"]) getElement(id).textContent = "";
+      return;
+    }
+    const { sequence_number: sequenceNumber, epoch, station } = token;
+    const { ids, labels, hasBands } = this.cluster;
+    const path = this.#trace.map((entry) => ids.get(entry.satellite));
     this.#satellites = [...new Set(path)];
-    this.#hops = [...new Map(this.#listHops().map((hop) => [hop.toSorted().join(), hop])).values()];
+    this.#hops = [...new Map(this.#listHops().map((hop) => [hop.join(), hop])).values()];
+    // A trace does not name the member that reports the token. In a band, it is one of the first ring.
+    this.#downlink = [hasBands ? path[0] : path.at(-1), station];
+    getElement("route-path").textContent =
+      `${labels[path[0]]} → … → ${labels[this.#satellites.at(-1)]} → ${hasBands ? "first ring → " : ""}${labels[station]}`;
     // An animation as long as the previous gap ends at about the time when the next token arrives.
     this.#durationMs = Math.min(MAX_ANIMATION_MS, performance.now() - this.#startTime);
     this.#startTime = performance.now();
@@ -32,15 +46,18 @@ export class RouteView {
     this.drawViews();
   }
 
-  /** Joins the members of each attention step, and each new satellite to the nearest of the step before. */
+  /**
+   * Returns [sender, receiver, isHandoff]. Exchanges join the members of each attention step, and a handoff
+   * goes to each new satellite from the nearest of the step before.
+   */
   #listHops() {
     const steps = Map.groupBy(this.#trace, ({ layer, block }) => `${layer} ${block.split("-")[0]}`);
     let senders = [];
     return [...steps].flatMap(([step, entries]) => {
       const members = [...new Set(entries.map((entry) => this.cluster.ids.get(entry.satellite)))].sort((a, b) => a - b);
-      const hops = step.endsWith("attention") ? members.slice(1).map((member, index) => [members[index], member]) : [];
+      const hops = step.endsWith("attention") ? members.slice(1).map((member, index) => [members[index], member, false]) : [];
       for (const member of senders.length ? members.filter((node) => !senders.includes(node)) : []) {
-        hops.push([senders.toSorted((a, b) => Math.abs(a - member) - Math.abs(b - member))[0], member]);
+        hops.push([senders.toSorted((a, b) => Math.abs(a - member) - Math.abs(b - member))[0], member, true]);
       }
       senders = members;
       return hops;
@@ -56,10 +73,17 @@ export class RouteView {
   #drawOverlay() {
     const { context } = prepareCanvas(getElement("route-overlay"));
     const progress = (performance.now() - this.#startTime) / this.#durationMs;
-    const segments = this.#hops.flatMap((hop) => this.viewport.getSegments(...hop));
-    strokeSegments(context, segments, { strokeStyle: COLORS.ocean, lineWidth: 5, globalAlpha: 0.7 });
+    const segments = this.#hops.flatMap(([a, b]) => this.viewport.getSegments(a, b));
+    const downlink = this.viewport.getSegments(...this.#downlink);
+    strokeSegments(context, [...segments, ...downlink], { strokeStyle: COLORS.ocean, lineWidth: 5, globalAlpha: 0.7 });
     strokeSegments(context, segments, { strokeStyle: COLORS.route, lineWidth: 2 });
-    for (const node of this.#satellites) fillCircle(context, this.viewport.points[node], 3.5, COLORS.route);
+    context.setLineDash([5, 4]);
+    strokeSegments(context, downlink, { strokeStyle: COLORS.route, lineWidth: 1.5 });
+    for (const [a, b, isHandoff] of [...this.#hops, [...this.#downlink, true]]) {
+      const path = this.viewport.getSegments(a, b);
+      if (isHandoff) fillArrowhead(context, path[path.length >> 1], COLORS.route);
+    }
+    for (const node of [...this.#satellites, this.#downlink[1]]) fillCircle(context, this.viewport.points[node], 3.5, COLORS.route);
     cancelAnimationFrame(this.#frame);
     if (progress < 1) {
       const { satellite } = this.#trace[Math.floor(progress * this.#trace.length)];

@@ -22,10 +22,15 @@ export class Viewport {
     this.canvas = canvas;
   }
 
+  get center() {
+    return [this.canvas.clientWidth / 2, this.canvas.clientHeight / 2];
+  }
+
   updatePoints() {
+    this.panBy(0, 0); // A resize changes the limits of the offset.
     this.width = this.canvas.clientWidth * this.zoom;
     this.height = this.canvas.clientHeight * this.zoom;
-    this.points = this.cluster.names.map((_, node) =>
+    this.points = Array.from({ length: this.cluster.drawnNodeCount }, (_, node) =>
       this.isEarth ? this.projectCoordinates(...this.#getCoordinates(node)) : this.#projectOnGrid(node));
   }
 
@@ -46,6 +51,16 @@ export class Viewport {
       const segment = [...start, ...nearestEnd];
       return nearestEnd[0] === end[0] ? [segment] : [segment, [...this.unwrapPoint(start, end), ...end]];
     });
+  }
+
+  /** As getSegments, but the grid omits ground links, which would cross all of it. */
+  getLinkSegments(a, b) {
+    return this.isEarth || this.cluster.isSatellite(Math.max(a, b)) ? this.getSegments(a, b) : [];
+  }
+
+  centerNode(node) {
+    const point = this.points[node] ?? this.center;
+    this.panBy(this.center[0] - point[0], this.center[1] - point[1]);
   }
 
   zoomAt([x, y], factor) {
