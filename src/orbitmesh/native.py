@@ -19,7 +19,7 @@ MYPYC_OPTIONS = {"opt_level": "1", "debug_level": "0", "multi_file": True, "grou
 COMPILED_MODULES = {
     "emulation": "board clock environment links",
     "model": "kernels steps",
-    "orbit": "contact_plan satellite_links",
+    "orbit": "contact_plan imported_links satellite_links sgp4_links",
     "routing": "bulk_queue channel counters forwarder frames link link_functions network routes",
     "runtime": "datagrams ground_driver host_clock host_transport inbox event_loop piece_check "
     "process_driver satellite_driver",

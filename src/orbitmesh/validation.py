@@ -1,8 +1,10 @@
 """One-line errors for input files and for the values that pydantic rejects."""
 
+import csv
 import difflib
+import io
 import tomllib
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import Any, get_args
 
@@ -10,6 +12,7 @@ from pydantic import BaseModel, ValidationError
 
 from orbitmesh.errors import UsageError
 
+MAX_FILE_LENGTH = 32_000_000
 REQUIREMENTS = {
     "model_type": "be a table",
     "tuple_type": "be an array",
@@ -18,14 +21,39 @@ REQUIREMENTS = {
 """Replacements, by pydantic error type, for messages that use Python's terms."""
 
 
-def read_toml_file(path: Path, source: str, fix: str = "give a readable TOML file") -> dict[str, Any]:
-    """Raise UsageError with source as its prefix. fix is the advice for a file that cannot be opened."""
+def read_text_file(path: Path, source: str, fix: str) -> str:
+    """Return UTF-8 text without its BOM, with newlines as \\n. Errors are as in read_toml_file."""
     try:
-        return tomllib.loads(path.read_text(encoding="utf-8-sig"))
+        with path.open(encoding="utf-8-sig") as file:
+            text = file.read(MAX_FILE_LENGTH + 1)
     except OSError as error:
         raise UsageError(f"{source}: {error.strerror}; {fix}") from None
     except UnicodeDecodeError:
         raise UsageError(f"{source}: the encoding is not UTF-8; save the file as UTF-8") from None
+    if len(text) > MAX_FILE_LENGTH:
+        raise UsageError(f"{source}: the file exceeds {MAX_FILE_LENGTH / 1e6:g} MB; give a smaller one")
+    return text
+
+
+def read_csv_rows(text: str) -> Iterator[tuple[int, dict[str, str]]]:
+    """Yield the line number and the values, by lowercase column name, of each row that is not blank."""
+    delimiter = max(",;\t", key=text.lstrip().partition("\n")[0].count)
+    reader = csv.reader(io.StringIO(text), delimiter=delimiter, skipinitialspace=True)
+    rows = filter(any, ([value.strip() for value in row] for row in reader))
+    try:
+        columns = [name.lower() for name in next(rows, [])]
+        for row in rows:
+            if len(row) < len(columns) or any(row[len(columns) :]):
+                raise csv.Error(f"it has {len(row)} values, and the header has {len(columns)}")
+            yield reader.line_num, dict(zip(columns, row, strict=False))
+    except csv.Error as error:
+        raise UsageError(f"line {reader.line_num}: {error}; correct the CSV syntax") from None
+
+
+def read_toml_file(path: Path, source: str, fix: str = "give a readable TOML file") -> dict[str, Any]:
+    """Raise UsageError with source as its prefix. fix is the advice for a file that cannot be opened."""
+    try:
+        return tomllib.loads(read_text_file(path, source, fix))
     except tomllib.TOMLDecodeError as error:
         raise UsageError(f"{source}: {error}; correct the TOML syntax") from None
 

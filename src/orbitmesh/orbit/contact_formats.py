@@ -7,9 +7,8 @@ from collections.abc import Sequence
 from typing import TextIO
 
 from orbitmesh.orbit.contacts import Contact
+from orbitmesh.scenario.contact_file import COLUMNS
 from orbitmesh.scenario.nodes import NodeDirectory
-
-COLUMNS = ("a", "b", "start_s", "end_s", "rate_mbit_s", "mean_delay_ms")
 
 
 def write_csv(contacts: Sequence[Contact], nodes: NodeDirectory, output: TextIO) -> None:

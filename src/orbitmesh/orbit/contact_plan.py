@@ -6,10 +6,14 @@ from typing import Final
 import numpy as np
 from scipy.sparse import csr_array
 
-from orbitmesh.orbit.geometry import FloatArray, Geometry
+from orbitmesh.orbit.geometry import FloatArray, WalkerGeometry
 from orbitmesh.orbit.ground_links import GroundLinks
+from orbitmesh.orbit.imported_links import ImportedGroundLinks, ImportedLinks
 from orbitmesh.orbit.link_graph import create_link_graph
-from orbitmesh.orbit.satellite_links import SatelliteLinks
+from orbitmesh.orbit.satellite_links import SatelliteLinks, WalkerLinks
+from orbitmesh.orbit.sgp4_geometry import Sgp4Geometry
+from orbitmesh.orbit.sgp4_links import Sgp4Links
+from orbitmesh.scenario.contact_file import parse_contacts
 from orbitmesh.scenario.nodes import NodeDirectory
 from orbitmesh.scenario.settings import Scenario
 
@@ -22,16 +26,15 @@ class ContactPlan:
         nodes = NodeDirectory(scenario)
         self._stations = nodes.stations
         self._satellite_count = len(nodes.satellites)
-        self._geometry = Geometry(scenario)
-        self._satellite_links = SatelliteLinks(scenario, self._geometry)
-        self._ground_links = GroundLinks(scenario, self._geometry)
+        self._geometry = create_geometry(scenario)
+        self._satellite_links, self._ground_links = _create_links(scenario, nodes, self._geometry)
         self.period_s = self._geometry.period_s
         self.links = self._satellite_links.ends
         """(lower id, higher id) of every inter-satellite link that can exist, [link_count, 2]."""
         self.graph = create_link_graph(self.links, self._satellite_count)
-        self._link_indexes: list[dict[int, int]] = [{} for _ in range(nodes.stores.stop)]
-        for index, (a, b) in enumerate(self.links.tolist()):
-            self._link_indexes[a][b] = self._link_indexes[b][a] = index
+        self._link_indexes = self._satellite_links.indexes + [
+            {} for _ in range(nodes.stations.start, nodes.stores.stop)
+        ]
 
     def get_neighbors(self, satellite: int) -> tuple[int, ...]:
         """Return the satellites to which satellite can ever have a link."""
@@ -58,24 +61,20 @@ class ContactPlan:
         return math.inf
 
     def get_scheduled_neighbors(self, node: int, t: float) -> tuple[int, ...]:
-        satellites = (
-            neighbor
-            for neighbor, index in self._link_indexes[node].items()
-            if self._satellite_links.is_scheduled(index, t)
-        )
+        satellites = self._satellite_links.get_neighbors(node, t) if node < self._satellite_count else ()
         return (*satellites, *self._ground_links.get_neighbors(node, t))
 
     def get_next_change(self, node: int, t: float) -> float:
         """Return the earliest time after t at which the node's scheduled neighbors may change."""
-        times = [
-            self._satellite_links.get_next_change(index, t) for index in self._link_indexes[node].values()
-        ]
-        return min([self._ground_links.get_next_change(node, t), *times]) + CHANGE_MARGIN_S
+        time = self._ground_links.get_next_change(node, t)
+        if node < self._satellite_count:
+            time = min(time, self._satellite_links.get_next_neighbor_change(node, t))
+        return time + CHANGE_MARGIN_S
 
     def get_contact_end(self, a: int, b: int, t: float) -> float:
         """Return the time until which a link stays scheduled, or t if it is not scheduled at t.
 
-        For a ground link that lasts more than 45 s the result is a lower bound, at least 45 s after t.
+        For a link that lasts more than 45 s the result may be a lower bound, at least 45 s after t.
         """
         if not self.is_scheduled(a, b, t):
             return t
@@ -117,3 +116,22 @@ class ContactPlan:
             (np.tile(delays[is_scheduled], 2), (np.concatenate([a, b]), np.concatenate([b, a]))),
             shape=(self._satellite_count, self._satellite_count),
         )
+
+
+def create_geometry(scenario: Scenario) -> WalkerGeometry | Sgp4Geometry:
+    return Sgp4Geometry(scenario) if scenario.constellation.ephemeris else WalkerGeometry(scenario)
+
+
+def _create_links(
+    scenario: Scenario, nodes: NodeDirectory, geometry: WalkerGeometry | Sgp4Geometry
+) -> tuple[SatelliteLinks, GroundLinks | ImportedGroundLinks]:
+    if scenario.constellation.contact_plan:
+        rows = parse_contacts(scenario)
+        bounds = (nodes.stores.stop, min(row.start_s for row in rows), max(row.end_s for row in rows))
+        return (
+            ImportedLinks([row for row in rows if row.b in nodes.satellites], *bounds),
+            ImportedGroundLinks(ImportedLinks([row for row in rows if row.b in nodes.stations], *bounds)),
+        )
+    if isinstance(geometry, Sgp4Geometry):
+        return Sgp4Links(scenario, geometry), GroundLinks(scenario, geometry)
+    return WalkerLinks(scenario, geometry), GroundLinks(scenario, geometry)

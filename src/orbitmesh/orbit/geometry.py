@@ -1,9 +1,7 @@
-"""Positions of satellites and stations around a rotating spherical Earth.
-
-The inertial and the Earth-fixed frame coincide at t = 0. Directions are unit vectors.
-"""
+"""Positions of satellites and stations around a rotating spherical Earth. Directions are unit vectors."""
 
 import math
+from abc import ABC, abstractmethod
 
 import numpy as np
 from numpy.typing import NDArray
@@ -18,21 +16,9 @@ LIGHT_SPEED_KM_S = 299_792.458
 FloatArray = NDArray[np.float64]
 
 
-class Geometry:
-    def __init__(self, scenario: Scenario) -> None:
-        shell = scenario.constellation
-        self.radius_km = EARTH_RADIUS_KM + shell.altitude_km
-        self.mean_motion_rad_s = math.sqrt(EARTH_MU_KM3_S2 / self.radius_km**3)
-        self.period_s = math.tau / self.mean_motion_rad_s
-        self.inclination_rad = math.radians(shell.inclination_deg)
-
-        planes, slots = np.divmod(np.arange(shell.satellite_count), shell.satellites_per_plane)
-        self._ascending_nodes_rad = math.radians(shell.raan_spread_deg) * planes / shell.plane_count
-        self.initial_arguments_rad: FloatArray = math.tau * (
-            slots / shell.satellites_per_plane + shell.phasing * planes / shell.satellite_count
-        )
-        """Each satellite's argument of latitude at t = 0."""
-
+class Geometry(ABC):
+    def __init__(self, scenario: Scenario, period_s: float) -> None:
+        self.period_s = period_s
         latitudes = np.radians([station.latitude_deg for station in scenario.ground.stations])
         longitudes = np.radians([station.longitude_deg for station in scenario.ground.stations])
         self.station_directions: FloatArray = np.column_stack(
@@ -44,8 +30,40 @@ class Geometry:
         )
         """Earth-fixed, [station_count, 3]."""
 
+    @abstractmethod
     def get_satellite_directions(self, t: float) -> FloatArray:
         """Return Earth-fixed directions, [satellite_count, 3]."""
+
+    @abstractmethod
+    def get_radii(self, t: float) -> FloatArray:
+        """Return the distances from the Earth's center in km, which broadcast to [satellite_count]."""
+
+    @abstractmethod
+    def get_ground_delay(self, station_index: int, satellite: int, t: float) -> float:
+        """Return one link's propagation delay."""
+
+
+class WalkerGeometry(Geometry):
+    """The inertial and the Earth-fixed frame coincide at t = 0."""
+
+    def __init__(self, scenario: Scenario) -> None:
+        shell = scenario.constellation
+        self.radius_km = EARTH_RADIUS_KM + shell.altitude_km
+        self.mean_motion_rad_s = math.sqrt(EARTH_MU_KM3_S2 / self.radius_km**3)
+        super().__init__(scenario, math.tau / self.mean_motion_rad_s)
+        self.inclination_rad = math.radians(shell.inclination_deg)
+
+        planes, slots = np.divmod(np.arange(shell.satellite_count), shell.satellites_per_plane)
+        self._ascending_nodes_rad = math.radians(shell.raan_spread_deg) * planes / shell.plane_count
+        self.initial_arguments_rad: FloatArray = math.tau * (
+            slots / shell.satellites_per_plane + shell.phasing * planes / shell.satellite_count
+        )
+        """Each satellite's argument of latitude at t = 0."""
+
+    def get_radii(self, t: float) -> FloatArray:
+        return np.array([self.radius_km])
+
+    def get_satellite_directions(self, t: float) -> FloatArray:
         arguments = self.initial_arguments_rad + self.mean_motion_rad_s * t
         ascending_nodes = self._ascending_nodes_rad - EARTH_ROTATION_RAD_S * t
         along_node, sin_arguments = np.cos(arguments), np.sin(arguments)
@@ -60,7 +78,7 @@ class Geometry:
         )
 
     def get_ground_delay(self, station_index: int, satellite: int, t: float) -> float:
-        """Return one link's propagation delay. Scalar arithmetic, because it runs for each frame."""
+        """Scalar arithmetic, because it runs for each frame."""
         argument = self.initial_arguments_rad.item(satellite) + self.mean_motion_rad_s * t
         ascending_node = self._ascending_nodes_rad.item(satellite) - EARTH_ROTATION_RAD_S * t
         x, y, z = self.station_directions[station_index].tolist()

@@ -1,4 +1,4 @@
-"""The schedule and delay of inter-satellite links, in closed form.
+"""The schedule and delay of inter-satellite links: the interface, and a Walker shell's in closed form.
 
 In a circular shell the cosine of the angle between two satellites is
 mean + amplitude * cos(2nt + phase), where n is the mean motion, and the squared sine of a latitude
@@ -13,7 +13,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from orbitmesh.errors import UsageError
-from orbitmesh.orbit.geometry import EARTH_RADIUS_KM, LIGHT_SPEED_KM_S, FloatArray, Geometry
+from orbitmesh.orbit.geometry import EARTH_RADIUS_KM, LIGHT_SPEED_KM_S, FloatArray, WalkerGeometry
 from orbitmesh.scenario.settings import ConstellationSettings, Scenario
 
 MIN_SEPARATION: Final = 1e-12
@@ -21,7 +21,40 @@ MIN_SEPARATION: Final = 1e-12
 
 
 class SatelliteLinks:
-    def __init__(self, scenario: Scenario, geometry: Geometry) -> None:
+    def __init__(self, ends: NDArray[np.int64], node_count: int) -> None:
+        """ends has the sorted (lower id, higher id) of every link that can exist."""
+        self.ends = ends
+        self.indexes: list[dict[int, int]] = [{} for _ in range(node_count)]
+        """By node and neighbor, the link's row of ends."""
+        for index, (a, b) in enumerate(ends.tolist()):
+            self.indexes[a][b] = self.indexes[b][a] = index
+
+    def is_scheduled(self, index: int, t: float) -> bool:
+        raise NotImplementedError
+
+    def get_delay(self, index: int, t: float) -> float:
+        raise NotImplementedError
+
+    def get_next_change(self, index: int, t: float) -> float:
+        """Return a time up to which is_scheduled does not change."""
+        raise NotImplementedError
+
+    def get_delays(self, t: float, duration_s: float) -> FloatArray:
+        """Return all delays at t, with inf for links that have an outage in [t, t + duration_s]."""
+        raise NotImplementedError
+
+    def get_neighbors(self, satellite: int, t: float) -> tuple[int, ...]:
+        return tuple(
+            [other for other, index in self.indexes[satellite].items() if self.is_scheduled(index, t)]
+        )
+
+    def get_next_neighbor_change(self, satellite: int, t: float) -> float:
+        times = [self.get_next_change(index, t) for index in self.indexes[satellite].values()]
+        return min(times, default=math.inf)
+
+
+class WalkerLinks(SatelliteLinks):
+    def __init__(self, scenario: Scenario, geometry: WalkerGeometry) -> None:
         self._cycle_s = geometry.period_s / 2
         self._frequency_rad_s = 2 * geometry.mean_motion_rad_s
         self._delay_scale_s = math.sqrt(2) * geometry.radius_km / LIGHT_SPEED_KM_S
@@ -47,7 +80,7 @@ class SatelliteLinks:
         start_angles = np.arccos(np.clip(thresholds, -1, 1))
         can_exist = (start_angles > 0).all(axis=1)
 
-        self.ends: NDArray[np.int64] = ends[can_exist]
+        super().__init__(ends[can_exist], scenario.constellation.satellite_count)
         self._cosines = np.stack([means, amplitudes, phases])[:, can_exist]
         outage_starts = ((start_angles - condition_phases) / self._frequency_rad_s)[can_exist]
         outage_lengths = (2 * (math.pi - start_angles) / self._frequency_rad_s)[can_exist]
@@ -61,7 +94,7 @@ class SatelliteLinks:
             for starts, lengths in zip(outage_starts.tolist(), outage_lengths.tolist(), strict=True)
         ]
 
-    def _fit_cosines(self, geometry: Geometry, ends: NDArray[np.int64]) -> tuple[FloatArray, ...]:
+    def _fit_cosines(self, geometry: WalkerGeometry, ends: NDArray[np.int64]) -> tuple[FloatArray, ...]:
         """Return each link's (mean, amplitude, phase) from samples at 2nt = 0, pi / 2 and pi."""
         first, second, third = (
             geometry.get_satellite_directions(self._cycle_s * share)[ends].prod(axis=1).sum(axis=1)
@@ -90,7 +123,6 @@ class SatelliteLinks:
         return t + wait_s
 
     def get_delays(self, t: float, duration_s: float) -> FloatArray:
-        """Return all delays at t, with inf for links that have an outage in [t, t + duration_s]."""
         offsets = t + duration_s - self._outage_starts
         offsets -= np.floor(offsets / self._cycle_s) * self._cycle_s  # Several times faster than %.
         means, amplitudes, phases = self._cosines

@@ -8,7 +8,7 @@ import numpy as np
 
 from orbitmesh.orbit.contact_plan import ContactPlan
 from orbitmesh.orbit.geometry import FloatArray
-from orbitmesh.orbit.ground_links import get_node_phase
+from orbitmesh.orbit.interval_links import get_node_phase
 from orbitmesh.orbit.link_graph import search_tree
 from orbitmesh.routing.frames import get_link_ends, get_link_key
 

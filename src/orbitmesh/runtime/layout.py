@@ -103,8 +103,7 @@ def divide_satellites(scenario: Scenario, plan: Plan, host_count: int) -> list[i
     The division separates the fewest stages, whose members would pay the real network's delay twice per
     layer, and then the fewest lanes (journal/host-transport.md).
     """
-    shell = scenario.constellation
-    satellites = range(shell.satellite_count)
+    positions = scenario.constellation.list_coordinates()
     stages = [stage.members for lane in plan for stage in lane.stages]
     lanes = [tuple(member for stage in lane.stages for member in stage.members) for lane in plan]
 
@@ -128,8 +127,8 @@ def divide_satellites(scenario: Scenario, plan: Plan, host_count: int) -> list[i
         boundaries = sorted(choose_boundary(length * index / host_count) for index in range(1, host_count))
         return [bisect_right(boundaries, coordinate) for coordinate in coordinates]
 
-    by_slot = divide_axis([satellite % shell.satellites_per_plane for satellite in satellites])
-    by_plane = divide_axis([satellite // shell.satellites_per_plane for satellite in satellites])
+    by_slot = divide_axis([slot for _, slot in positions])
+    by_plane = divide_axis([plane for plane, _ in positions])
     return min(by_slot, by_plane, key=count_split_groups)
 
 

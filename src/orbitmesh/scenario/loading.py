@@ -8,6 +8,7 @@ from typing import Any
 from pydantic import ValidationError
 
 from orbitmesh.errors import UsageError
+from orbitmesh.scenario.orbit_files import load_orbit_files, resolve_orbit_paths
 from orbitmesh.scenario.settings import Scenario
 from orbitmesh.validation import describe_validation_error, read_toml_file
 
@@ -28,6 +29,7 @@ def load_scenario(name_or_path: str, overrides: Sequence[str] = ()) -> Scenario:
     table = {"name": path.stem} | _read_table(path, ())
     for override in overrides:
         table = _merge_tables(table, _parse_override(override))
+    load_orbit_files(table)
     try:
         return Scenario.model_validate(table)
     except ValidationError as error:
@@ -52,6 +54,7 @@ def _read_table(path: Path, descendant_paths: tuple[Path, ...]) -> Table:
     if path in descendant_paths:
         raise UsageError(f"scenario {path}: extends leads back to this file; remove the cycle")
     table = read_toml_file(path, f"scenario {path}")
+    resolve_orbit_paths(table, path.parent)
     if "extends" not in table:
         return table
     parent = table.pop("extends")

@@ -12,16 +12,16 @@ STORE_COUNT = 3
 
 
 class NodeDirectory:
-    """Consecutive id ranges: satellites (plane * satellites_per_plane + slot), then the ground nodes."""
+    """Consecutive id ranges: satellites (by plane, then by slot), then the ground nodes."""
 
     def __init__(self, scenario: Scenario) -> None:
-        slot_count = scenario.constellation.satellites_per_plane
+        coordinates = scenario.constellation.list_coordinates()
         self.satellites = range(scenario.constellation.satellite_count)
         self.stations = _create_next_range(self.satellites, len(scenario.ground.stations))
         self.controllers = _create_next_range(self.stations, scenario.service.controller_count)
         self.stores = _create_next_range(self.controllers, STORE_COUNT)
         self._names = [
-            *(f"sat-{node // slot_count:02}-{node % slot_count:02}" for node in self.satellites),
+            *(f"sat-{plane:02}-{slot:02}" for plane, slot in coordinates),
             *(f"station-{index:02}" for index in range(len(self.stations))),
             *(f"controller-{index}" for index in range(len(self.controllers))),
             *(f"store-{index}" for index in range(len(self.stores))),

@@ -1,8 +1,11 @@
 """The scenario schema: one frozen model per TOML section."""
 
+from datetime import UTC, datetime
+from itertools import accumulate, pairwise
 from typing import Annotated, Literal, Self
 
 from pydantic import (
+    AfterValidator,
     BaseModel,
     ConfigDict,
     Field,
@@ -19,8 +22,55 @@ Probability = Annotated[float, Field(ge=0, le=1)]
 RingDirection = Literal["across_planes", "along_planes"]
 
 
+def _convert_to_utc(time: datetime) -> datetime:
+    if not 1957 <= time.year <= 2200:
+        raise ValueError(f"the year {time.year} is invalid; give one from 1957 to 2200")
+    return time.astimezone(UTC) if time.tzinfo else time.replace(tzinfo=UTC)
+
+
+UtcTime = Annotated[datetime, Field(strict=False), AfterValidator(_convert_to_utc)]
+
+
 class Section(BaseModel):
     model_config = ConfigDict(frozen=True, extra="forbid", strict=True, allow_inf_nan=False)
+
+
+class ElementSet(BaseModel):
+    """The fields of an OMM that SGP4 uses. Angles are in degrees, and mean_motion in revolutions a day."""
+
+    model_config = ConfigDict(
+        frozen=True, allow_inf_nan=False, alias_generator=str.upper, populate_by_name=True
+    )
+
+    object_name: str = Field(default="", max_length=200)
+    norad_cat_id: int = Field(ge=0, lt=10**9)
+    mean_element_theory: Literal["SGP4", "SGP/SGP4"] = "SGP4"
+    epoch: UtcTime
+    mean_motion: float = Field(gt=0, le=20)
+    eccentricity: float = Field(ge=0, lt=1)
+    inclination: float = Field(ge=0, le=180)
+    ra_of_asc_node: float = Field(ge=-360, le=360)
+    arg_of_pericenter: float = Field(ge=-360, le=360)
+    mean_anomaly: float = Field(ge=-360, le=360)
+    bstar: float = Field(ge=-100, le=100)
+
+
+class ExcludedSatellite(Section):
+    name: str
+    catalog_number: int
+    reason: str
+
+
+class Ephemeris(BaseModel, frozen=True):
+    planes: tuple[tuple[ElementSet, ...], ...]
+    """[plane][slot]"""
+    excluded: tuple[ExcludedSatellite, ...]
+
+
+class ContactFile(Section):
+    name: str
+    digest: str
+    text: str = Field(default="", exclude=True, repr=False)
 
 
 class ConstellationSettings(Section):
@@ -33,6 +83,11 @@ class ConstellationSettings(Section):
     phasing: NonNegativeFloat
     dead_satellites: tuple[str, ...] | float = ()
     """The names, or the share, of the satellites that never start. Every node knows them."""
+    ephemeris: Ephemeris | None = None
+    """With it, the Walker keys only summarize the fleet, and satellites_per_plane is the largest plane's."""
+    epoch: UtcTime | None = None
+    """The time t = 0 of an ephemeris."""
+    contact_plan: ContactFile | None = None
 
     @field_validator("dead_satellites", mode="before")
     @classmethod
@@ -54,8 +109,27 @@ class ConstellationSettings(Section):
             )
         return self
 
+    @model_validator(mode="after")
+    def check_epoch(self) -> Self:
+        if self.epoch and not self.ephemeris:
+            raise ValueError(f"epoch = {self.epoch.isoformat()} needs ephemeris; add it, or remove epoch")
+        return self
+
+    def list_planes(self) -> list[range]:
+        """Return the satellite ids of each plane, by slot."""
+        sizes = [self.satellites_per_plane] * self.plane_count
+        if self.ephemeris:
+            sizes = [len(plane) for plane in self.ephemeris.planes]
+        return [range(first, end) for first, end in pairwise(accumulate(sizes, initial=0))]
+
+    def list_coordinates(self) -> list[tuple[int, int]]:
+        """Return the plane and the slot of each satellite, by id."""
+        return [(index, slot) for index, plane in enumerate(self.list_planes()) for slot in range(len(plane))]
+
     @property
     def satellite_count(self) -> int:
+        if self.ephemeris:
+            return sum(map(len, self.ephemeris.planes))
         return self.plane_count * self.satellites_per_plane
 
     @property

@@ -30,8 +30,8 @@ def export_contacts(
 ) -> None:
     """Write the scheduled contacts to standard output."""
     from orbitmesh.orbit.contact_formats import WRITERS
+    from orbitmesh.orbit.contact_plan import create_geometry
     from orbitmesh.orbit.contacts import list_contacts
-    from orbitmesh.orbit.geometry import Geometry
     from orbitmesh.scenario.loading import load_scenario
     from orbitmesh.scenario.nodes import NodeDirectory
 
@@ -43,5 +43,5 @@ def export_contacts(
         )
     scenario = load_scenario(choose_scenario(scenario_name, None), overrides or ())
     start_s = scenario.emulation.start_time_s
-    contacts = list_contacts(scenario, start_s, start_s + (duration_s or Geometry(scenario).period_s))
+    contacts = list_contacts(scenario, start_s, start_s + (duration_s or create_geometry(scenario).period_s))
     WRITERS["json" if as_json else output_format](contacts, NodeDirectory(scenario), sys.stdout)
