@@ -6,7 +6,7 @@ from typing import Any
 from orbitmesh.bench.workload import ScheduledFault, Workload
 from orbitmesh.emulation.faults import Fault
 from orbitmesh.errors import UsageError
-from orbitmesh.orbit.satellite_links import list_adjacent_pairs
+from orbitmesh.orbit.contact_plan import ContactPlan
 from orbitmesh.scenario.nodes import NodeDirectory
 from orbitmesh.scenario.settings import Scenario
 
@@ -61,10 +61,9 @@ def _select_links(
         return random.sample(links, min(len(links), max(1, round(scheduled.link_share * len(links)))))
     if scheduled.between_planes is None:
         return []
-    shell, nodes = scenario.constellation, NodeDirectory(scenario)
+    nodes = NodeDirectory(scenario)
     return [
         (nodes.get_name(a), nodes.get_name(b))
-        for a, b in list_adjacent_pairs(shell).tolist()
-        if [a // shell.satellites_per_plane, b // shell.satellites_per_plane]
-        == sorted(scheduled.between_planes)
+        for a, b in ContactPlan(scenario).links.tolist()
+        if [nodes.coordinates[a][0], nodes.coordinates[b][0]] == sorted(scheduled.between_planes)
     ]

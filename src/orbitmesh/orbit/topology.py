@@ -8,21 +8,34 @@ from numpy.typing import ArrayLike
 from orbitmesh.orbit.contact_plan import ContactPlan
 from orbitmesh.orbit.geometry import FloatArray
 from orbitmesh.orbit.link_graph import IntArray
-from orbitmesh.scenario.settings import RingDirection, Scenario
+from orbitmesh.scenario.settings import ConstellationSettings, RingDirection, Scenario
 
 RING_DIRECTIONS: tuple[RingDirection, ...] = get_args(RingDirection)
+MIN_SLIDE_RATE = 1 / 30
+"""In slots per day. Element sets are stale before slower planes change their neighbors."""
 _UNSCHEDULED_LINK_DELAY_S = 1.0
 """The distance charged for a kind of link that the contact plan never schedules."""
 
 
 class Topology:
-    """What the planner and the controller know about a Walker shell, without its planes and slots."""
+    """What the planner and the controller know about a shell, without its planes and slots."""
 
     def __init__(self, scenario: Scenario, contact_plan: ContactPlan) -> None:
         shell = scenario.constellation
         self.satellite_count = shell.satellite_count
-        self._grid = np.arange(shell.satellite_count).reshape(shell.plane_count, shell.satellites_per_plane)
-        self.failure_domains: IntArray = self._grid.ravel() // shell.satellites_per_plane
+        self._planes = shell.list_planes()
+        self.has_sliding_planes = _get_slide_rate(shell) > MIN_SLIDE_RATE
+        """Whether a satellite's neighbors in the adjacent planes change over time."""
+        slot_count = min(map(len, self._planes))
+        if self.has_sliding_planes:
+            slot_count -= (
+                slot_count % 2
+            )  # A satellite that shift_chain moves to the other end keeps its parity.
+        self.ids: IntArray = np.array([plane[:slot_count] for plane in self._planes])
+        """Satellite ids [plane, slot]. The larger planes have further slots."""
+        planes, slots = np.array(shell.list_coordinates()).T
+        self.slots: IntArray = slots
+        self.failure_domains: IntArray = planes
         """By satellite id. The satellites of one domain, an orbital plane, may fail together."""
         self.failure_domain_size = shell.satellites_per_plane
         self._wrap_slot_offset = shell.wrap_slot_offset
@@ -35,14 +48,20 @@ class Topology:
 
     def get_chains(self, direction: RingDirection) -> IntArray:
         """Return satellite ids [chain, column]. Those that are adjacent on either axis are neighbors."""
-        return self._grid.T if direction == "across_planes" else self._grid
+        if direction == "along_planes":
+            return self.ids
+        return self.ids.T[:0] if self.has_sliding_planes else self.ids.T
+
+    def shift_chain(self, chain: tuple[int, ...], offset: int) -> tuple[int, ...]:
+        """Return the satellites that are offset slots after those of chain, which is along one plane."""
+        plane = self._planes[self.failure_domains[chain[0]]]
+        return tuple(plane[(plane.index(satellite) + offset) % len(plane)] for satellite in chain)
 
     def get_distances(self, first: ArrayLike, second: ArrayLike) -> FloatArray:
         """Return the typical delay between satellite ids. The arguments broadcast."""
-        plane_count, slot_count = self._grid.shape
-        first_plane, first_slot = np.divmod(np.asarray(first), slot_count)
-        second_plane, second_slot = np.divmod(np.asarray(second), slot_count)
-        plane_gap, slot_gap = second_plane - first_plane, second_slot - first_slot
+        first, second, plane_count = np.asarray(first), np.asarray(second), len(self._planes)
+        plane_gap = self.failure_domains[second] - self.failure_domains[first]
+        slot_gap = self.slots[second] - self.slots[first]
         distances = self._get_path_delays(plane_gap, slot_gap)
         if self._has_seam:
             return distances
@@ -53,10 +72,18 @@ class Topology:
         return np.minimum(distances, wrapped_distances)
 
     def _get_path_delays(self, plane_gap: ArrayLike, slot_gap: ArrayLike) -> FloatArray:
-        slot_count = self._grid.shape[1]
+        slot_count = self.failure_domain_size
         slot_hops = np.minimum(np.mod(slot_gap, slot_count), np.mod(np.negative(slot_gap), slot_count))
         delays: FloatArray = np.abs(plane_gap) * self.cross_plane_delay_s + slot_hops * self.in_plane_delay_s
         return delays
+
+
+def _get_slide_rate(shell: ConstellationSettings) -> float:
+    """Return the slots per day that the fastest plane gains on the slowest."""
+    if shell.ephemeris is None:
+        return 0.0
+    mean_motions = [np.median([item.mean_motion for item in plane]) for plane in shell.ephemeris.planes]
+    return float(np.ptp(mean_motions)) * shell.satellites_per_plane
 
 
 def _get_mean_delay(delays: FloatArray) -> float:

@@ -8,7 +8,7 @@ from orbitmesh.scenario.settings import Scenario
 class ShellGrid(Topology):
     def __init__(self, scenario: Scenario, contact_plan: ContactPlan) -> None:
         super().__init__(scenario, contact_plan)
-        self.plane_count, self.slot_count = self._grid.shape
+        self.plane_count, self.slot_count = self.ids.shape
         self.member_count = min(2, self.plane_count)
         """Satellites per stage. A shell of one plane has no pairs."""
         self.column_count = self.plane_count // self.member_count

@@ -43,7 +43,7 @@ class SingleLanePlanner:
         grid, shape = self._grid, self._costs.shape
         ranges = list(pairwise(self._boundaries))
         is_gateway = [bool(get_expert_layers(*step_range)) for step_range in ranges]
-        slot_subnets = np.arange(grid.slot_count) * sum(is_gateway) // grid.slot_count
+        slot_subnets = grid.slots * sum(is_gateway) // grid.slot_count
         central_satellite = np.sort(self._pairs[:, 0])[grid.column_count // 2 * grid.slot_count]
         subnets = np.maximum(np.cumsum(is_gateway) - 1, 0)
         central_slots = ((subnets + 0.5) * grid.slot_count / sum(is_gateway)).astype(int)
@@ -57,9 +57,7 @@ class SingleLanePlanner:
         ranks = []
         for stage in stages:
             delays = grid.get_distances(stage.members[0], satellites)
-            is_outside = (
-                slot_subnets[satellites % grid.slot_count] != slot_subnets[stage.members[0] % grid.slot_count]
-            )
+            is_outside = slot_subnets != slot_subnets[stage.members[0]]
             ranks += [delays + is_outside * delays.max()] * len(
                 get_expert_layers(stage.first_step, stage.end_step)
             )
@@ -129,7 +127,7 @@ class SingleLanePlanner:
         ignored_bytes [satellite] do not count for that order.
         """
         grid, shape = self._grid, self._costs.shape
-        planes = np.arange(grid.satellite_count) // grid.slot_count
+        planes = grid.failure_domains
         hosts: list[list[list[int]]] = [
             [[] for _ in range(shape.expert_count)] for _ in range(shape.layer_count)
         ]

@@ -18,8 +18,7 @@ def get_pairs(grid: ShellGrid, band_width: int) -> IntArray:
     rows = np.where(bands % 2, grid.slot_count - 1 - slots, slots)
     order = np.lexsort((np.where(rows % 2, -columns, columns), rows, bands))
     planes = columns * grid.member_count + (grid.plane_count % grid.member_count) * (bands > bands.max() // 2)
-    first_members = (planes * grid.slot_count + slots)[order]
-    pairs: IntArray = first_members[:, None] + np.arange(grid.member_count) * grid.slot_count
+    pairs: IntArray = grid.ids[planes[order, None] + np.arange(grid.member_count), slots[order, None]]
     return pairs
 
 

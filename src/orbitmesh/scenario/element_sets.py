@@ -46,7 +46,10 @@ def parse_element_sets(text: str) -> list[ElementSet]:
         except ValidationError as error:
             raise UsageError(f"{location}: {describe_validation_error(error, ElementSet)}") from None
     if not element_sets:
-        raise UsageError("it has no element set; give TLE, or OMM as JSON, CSV or XML")
+        raise UsageError(
+            f"it starts with {text.lstrip()[:30]!r} and has no element set; "
+            "give TLE, or OMM as JSON, XML or CSV with its header in the first line"
+        )
     return element_sets
 
 

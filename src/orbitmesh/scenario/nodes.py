@@ -15,13 +15,14 @@ class NodeDirectory:
     """Consecutive id ranges: satellites (by plane, then by slot), then the ground nodes."""
 
     def __init__(self, scenario: Scenario) -> None:
-        coordinates = scenario.constellation.list_coordinates()
+        self.coordinates = scenario.constellation.list_coordinates()
+        """The plane and the slot of each satellite."""
         self.satellites = range(scenario.constellation.satellite_count)
         self.stations = _create_next_range(self.satellites, len(scenario.ground.stations))
         self.controllers = _create_next_range(self.stations, scenario.service.controller_count)
         self.stores = _create_next_range(self.controllers, STORE_COUNT)
         self._names = [
-            *(f"sat-{plane:02}-{slot:02}" for plane, slot in coordinates),
+            *(f"sat-{plane:02}-{slot:02}" for plane, slot in self.coordinates),
             *(f"station-{index:02}" for index in range(len(self.stations))),
             *(f"controller-{index}" for index in range(len(self.controllers))),
             *(f"store-{index}" for index in range(len(self.stores))),

@@ -1,6 +1,8 @@
-"""Replaces the paths in a scenario's [constellation] table by what their files contain."""
+"""Replaces the paths in a scenario's [constellation] table by what their files contain.
 
-import hashlib
+A scenario is then complete by itself, so hosts compare the content, and a history needs no other file.
+"""
+
 from pathlib import Path
 from typing import Any
 
@@ -46,5 +48,4 @@ def _parse_ephemeris(text: str, shell: dict[str, Any]) -> dict[str, Any]:
 
 
 def _describe_contact_file(text: str, shell: dict[str, Any]) -> dict[str, Any]:
-    name, digest = Path(shell["contact_plan"]).name, hashlib.sha256(text.encode()).hexdigest()
-    return {"contact_plan": ContactFile(name=name, digest=digest, text=text)}
+    return {"contact_plan": ContactFile(name=Path(shell["contact_plan"]).name, text=text)}

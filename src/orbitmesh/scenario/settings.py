@@ -69,8 +69,7 @@ class Ephemeris(BaseModel, frozen=True):
 
 class ContactFile(Section):
     name: str
-    digest: str
-    text: str = Field(default="", exclude=True, repr=False)
+    text: str = Field(repr=False)
 
 
 class ConstellationSettings(Section):

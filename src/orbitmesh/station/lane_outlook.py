@@ -94,9 +94,7 @@ class LaneOutlook:
         self.decode_board_time[lane] = (
             estimates[0].board_time_s + scenario.service.overlap * plan.overlap_time_s
         )
-        self._coordinates[lane] = divmod(
-            plan.stages[0].members[0], scenario.constellation.satellites_per_plane
-        )
+        self._coordinates[lane] = self._context.nodes.coordinates[plan.stages[0].members[0]]
         self.board_count[lane] = sum(
             len(stage.members) for stage in plan.stages if plan.get_attention_layers(stage)
         )
