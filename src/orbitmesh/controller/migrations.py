@@ -97,13 +97,13 @@ class MigrationTracker:
         return None
 
     def _poll_unready_satellites(self, migration: Migration, plan: LanePlan) -> None:
-        """Wait for every satellite of plan, except a failed one to which plan assigns nothing new."""
+        """Wait for every satellite of plan, except a failed one that gains nothing or is in a band."""
         committed_blocks = migration.record.plan.satellite_blocks
         missing_bytes = {
             satellite: self._fleet.get_missing_bytes(satellite, plan)
             for satellite, block_ids in plan.satellite_blocks.items()
             if satellite not in self._fleet.failed_satellites
-            or not block_ids <= committed_blocks.get(satellite, set())
+            or not (plan.decode_mode == "band" or block_ids <= committed_blocks.get(satellite, set()))
         }
         migration.awaited_nodes = [satellite for satellite, count in missing_bytes.items() if count != 0]
         migration.missing_bytes = sum(count or 0 for count in missing_bytes.values())

@@ -65,7 +65,7 @@ class MigrationScheduler:
         yield from list(self._proposals.values())
         context, fleet = self._context, self._fleet
         failed_share = len(fleet.failed_satellites) / len(context.nodes.satellites)
-        if context.group_model or failed_share > MAX_FAILED_SHARE:  # The planner never revises a band.
+        if failed_share > MAX_FAILED_SHARE:
             return
         due_lanes = sorted(
             (interval_s, self._revision_times.get(lane, 0.0), lane)

@@ -35,6 +35,7 @@ class ClusterView:
             "scenario": self._scenario.name,
             "plane_count": self._scenario.constellation.plane_count,
             "slot_count": self._scenario.constellation.satellites_per_plane,
+            "coordinates": self._nodes.coordinates,
             "names": list(self._labels),
             "labels": list(self._labels.values()),
             "stations": [station.model_dump() for station in self._scenario.ground.stations],

@@ -32,27 +32,28 @@ class ContactPlan:
         self.links = self._satellite_links.ends
         """(lower id, higher id) of every inter-satellite link that can exist, [link_count, 2]."""
         self.graph = create_link_graph(self.links, self._satellite_count)
-        self._link_indexes = self._satellite_links.indexes + [
+        self.link_indexes = self._satellite_links.indexes + [
             {} for _ in range(nodes.stations.start, nodes.stores.stop)
         ]
+        """By node and neighbor, the row of `links`."""
 
     def get_neighbors(self, satellite: int) -> tuple[int, ...]:
         """Return the satellites to which satellite can ever have a link."""
-        return tuple(self._link_indexes[satellite])
+        return tuple(self.link_indexes[satellite])
 
     def get_link_index(self, a: int, b: int) -> int:
         """Return the row of `links` that joins a and b. Raises KeyError if there is none."""
-        return self._link_indexes[a][b]
+        return self.link_indexes[a][b]
 
     def is_scheduled(self, a: int, b: int, t: float) -> bool:
-        index = self._link_indexes[a].get(b)
+        index = self.link_indexes[a].get(b)
         if index is None:
             return b in self._ground_links.get_neighbors(a, t)
         return self._satellite_links.is_scheduled(index, t)
 
     def get_delay(self, a: int, b: int, t: float) -> float:
         """Return the propagation delay, scheduled or not, or inf if a and b can never have a link."""
-        index = self._link_indexes[a].get(b)
+        index = self.link_indexes[a].get(b)
         if index is not None:
             return self._satellite_links.get_delay(index, t)
         satellite, station = (a, b) if a < b else (b, a)
@@ -78,7 +79,7 @@ class ContactPlan:
         """
         if not self.is_scheduled(a, b, t):
             return t
-        index = self._link_indexes[a].get(b)
+        index = self.link_indexes[a].get(b)
         if index is None:
             return self._ground_links.get_next_change(a, t, b)
         return self._satellite_links.get_next_change(index, t)

@@ -24,13 +24,10 @@ class Topology:
         shell = scenario.constellation
         self.satellite_count = shell.satellite_count
         self._planes = shell.list_planes()
-        self.has_sliding_planes = _get_slide_rate(shell) > MIN_SLIDE_RATE
-        """Whether a satellite's neighbors in the adjacent planes change over time."""
+        self._is_sliding = has_sliding_planes(shell)
         slot_count = min(map(len, self._planes))
-        if self.has_sliding_planes:
-            slot_count -= (
-                slot_count % 2
-            )  # A satellite that shift_chain moves to the other end keeps its parity.
+        if self._is_sliding:
+            slot_count -= slot_count % 2  # shift_chain then keeps the alternation of the members' quarters.
         self.ids: IntArray = np.array([plane[:slot_count] for plane in self._planes])
         """Satellite ids [plane, slot]. The larger planes have further slots."""
         planes, slots = np.array(shell.list_coordinates()).T
@@ -47,10 +44,13 @@ class Topology:
         self.cross_plane_delay_s = _get_mean_delay(delays[:, plane_gaps > 0])
 
     def get_chains(self, direction: RingDirection) -> IntArray:
-        """Return satellite ids [chain, column]. Those that are adjacent on either axis are neighbors."""
+        """Return satellite ids [chain, column]. Those that are adjacent on either axis are neighbors.
+
+        No chain crosses sliding planes, because its links would not last.
+        """
         if direction == "along_planes":
             return self.ids
-        return self.ids.T[:0] if self.has_sliding_planes else self.ids.T
+        return self.ids.T[:0] if self._is_sliding else self.ids.T
 
     def shift_chain(self, chain: tuple[int, ...], offset: int) -> tuple[int, ...]:
         """Return the satellites that are offset slots after those of chain, which is along one plane."""
@@ -78,12 +78,12 @@ class Topology:
         return delays
 
 
-def _get_slide_rate(shell: ConstellationSettings) -> float:
-    """Return the slots per day that the fastest plane gains on the slowest."""
+def has_sliding_planes(shell: ConstellationSettings) -> bool:
+    """Return whether a satellite's neighbors in the adjacent planes change over time."""
     if shell.ephemeris is None:
-        return 0.0
+        return False
     mean_motions = [np.median([item.mean_motion for item in plane]) for plane in shell.ephemeris.planes]
-    return float(np.ptp(mean_motions)) * shell.satellites_per_plane
+    return float(np.ptp(mean_motions)) * shell.satellites_per_plane > MIN_SLIDE_RATE
 
 
 def _get_mean_delay(delays: FloatArray) -> float:

@@ -56,11 +56,11 @@ class PathFinder:
     def __init__(self, contact_plan: ContactPlan, max_visit_count: int = sys.maxsize) -> None:
         self._max_visit_count = max_visit_count
         self._graph = contact_plan.graph
-        self._link_indexes = {(a, b): index for index, (a, b) in enumerate(contact_plan.links.tolist())}
+        self._link_indexes = contact_plan.link_indexes
 
     def check_links(self, link_delays: FloatArray, pairs: IntArray) -> BoolArray:
         """Return [sample, pair], true where a usable link joins the pair directly."""
-        links = np.array([self._link_indexes.get((min(a, b), max(a, b)), -1) for a, b in pairs.tolist()])
+        links = np.array([self._link_indexes[a].get(b, -1) for a, b in pairs.tolist()])
         is_linked: BoolArray = (links >= 0) & np.isfinite(link_delays[:, links])
         return is_linked
 

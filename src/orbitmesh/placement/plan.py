@@ -130,6 +130,10 @@ class LanePlan(msgspec.Struct, frozen=True, dict=True):
         columns = zip(*(stage.members for stage in self.stages), strict=True)
         return any(map(all, pairwise(map(satellites.isdisjoint, columns))))
 
+    def has_groups(self, groups: tuple[tuple[int, ...], ...]) -> bool:
+        """groups has one group for each stage."""
+        return all(self.is_group(index, group) for index, group in enumerate(groups))
+
     def get_next_member(self, satellite: int) -> int | None:
         """Return the member that follows satellite in its stage, if there is one."""
         members = self.stages[self.stage_indexes[satellite]].members

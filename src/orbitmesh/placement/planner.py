@@ -5,8 +5,9 @@ import msgspec
 from orbitmesh.errors import UsageError
 from orbitmesh.orbit.contact_plan import ContactPlan
 from orbitmesh.orbit.link_graph import IntArray
-from orbitmesh.orbit.topology import Topology
+from orbitmesh.orbit.topology import Topology, has_sliding_planes
 from orbitmesh.placement.backups import BackupFinder, has_stale_backups
+from orbitmesh.placement.bands.realignment import realign_band
 from orbitmesh.placement.forecast import LaneForecaster
 from orbitmesh.placement.frames import check_messages_fit
 from orbitmesh.placement.layout_choice import choose_layout
@@ -89,7 +90,10 @@ def revise_lane(
     """
     current = revised = plan[lane]
     if current.decode_mode == "band":
-        return None  # Every member of a ring can replace its neighbors, and holds a part of every expert.
+        # A band needs no repair: a member can replace its neighbors, and holds a part of every expert.
+        if not (scenario.service.replacement and has_sliding_planes(scenario.constellation)):
+            return None
+        return realign_band(current, Topology(scenario, contact_plan), contact_plan, time)
     is_repair = needs_repair(current, failed_satellites) or is_returning_home(current, failed_satellites)
     can_rebalance = (
         scenario.service.frequency_placement

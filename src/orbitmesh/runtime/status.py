@@ -44,6 +44,7 @@ class StatusBuilder:
         entries = [self._describe_node(node, status) for node, status in sorted(statuses.items())]
         leader: dict[str, Any] = next((entry["details"] for entry in entries if entry.get("leader")), {})
         scenario = self._deployment.scenario
+        ephemeris = scenario.constellation.ephemeris
         return {
             "time": time,
             "scenario": scenario.name,
@@ -51,6 +52,7 @@ class StatusBuilder:
             "layout": "bands" if self._deployment.context.group_model else "lanes",
             "band_lanes": self._describe_band_lanes(entries),
             "dead_satellites": [self._nodes.get_name(node) for node in sorted(self._nodes.dead_satellites)],
+            "excluded_satellites": [item.model_dump() for item in ephemeris.excluded] if ephemeris else [],
             "model": str(self._deployment.checkpoint.directory),
             "time_scale": scenario.emulation.time_scale,
             "epoch": self._plans.get_latest_epoch(),

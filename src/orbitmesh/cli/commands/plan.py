@@ -15,6 +15,7 @@ if TYPE_CHECKING:
     from orbitmesh.placement.summary import PlanSummary
     from orbitmesh.scenario.costs import CostModel
     from orbitmesh.scenario.nodes import NodeDirectory
+    from orbitmesh.scenario.settings import Ephemeris
 
 _LISTED_DRAIN_COUNT = 12
 _TABLE_WIDTH = 110
@@ -56,13 +57,17 @@ def explain_plan(
     if not 0 <= lane < len(plan):
         raise UsageError(f"--lane {lane} does not exist; use a value from 0 to {len(plan) - 1}")
     summary = summarize_plan(plan, placement, *inputs)
+    ephemeris = scenario.constellation.ephemeris
     turns = load_workload("chat").turns
     mean_turn = (turns.prompt_tokens.mean, turns.output_tokens.mean, turns.pause_s.mean)
     capacity = estimate_session_capacity(summary, scenario.service, contact_plan, costs, mean_turn)
     if as_json:
         report = {"scenario": scenario.name, "placement": placement, "routing": routing}
         charges = {"dimension_source": costs.dimension_source, "charged_shape": costs.charged_shape}
-        typer.echo(msgspec.json.encode(report | charges | {"session_capacity": capacity} | vars(summary)))
+        fleet = {"ephemeris": ephemeris.model_dump(mode="json")} if ephemeris else {}
+        typer.echo(
+            msgspec.json.encode(report | fleet | charges | {"session_capacity": capacity} | vars(summary))
+        )
         return
     typer.echo(f"{scenario.name}, placement {placement}, at {summary.time_s:g} s. All times are calculated.")
     _print_model(costs, scenario.cost_model.weight_bytes, routing)
@@ -70,6 +75,19 @@ def explain_plan(
     typer.echo(f"Capacity:   about {capacity} sessions of the chat workload on time")
     (_print_band if summary.layout == "bands" else _print_lane)(summary, lane, NodeDirectory(scenario))
     _print_drains(summary)
+    if ephemeris:
+        _print_fleet(ephemeris)
+
+
+def _print_fleet(ephemeris: "Ephemeris") -> None:
+    sizes = [len(plane) for plane in ephemeris.planes]
+    typer.echo(f"\nEphemeris: {sum(sizes)} satellites in {len(sizes)} planes of {', '.join(map(str, sizes))}")
+    if ephemeris.excluded:
+        _print_table(
+            f"Satellites left out: {len(ephemeris.excluded)}",
+            ["Catalog number", "Name", "Reason"],
+            [[item.catalog_number, ascii(item.name)[1:-1], item.reason] for item in ephemeris.excluded],
+        )
 
 
 def _print_model(costs: "CostModel", weight_bytes: int, routing: str) -> None:
@@ -225,4 +243,4 @@ def _print_table(title: str, columns: list[str], rows: list[list[object]]) -> No
     for row in rows:
         table.add_row(*map(str, row))
     typer.echo(f"\n{title}")
-    Console(width=_TABLE_WIDTH).print(table)
+    Console(width=_TABLE_WIDTH, markup=False).print(table)

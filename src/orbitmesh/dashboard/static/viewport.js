@@ -102,7 +102,7 @@ export class Viewport {
     if (!this.cluster.isSatellite(node)) {
       return this.#convertToPixels((node - satelliteCount + 0.5) / layout.stations.length, 1 - STATION_ROW_HEIGHT * 0.7);
     }
-    const [plane, slot] = [Math.floor(node / layout.slot_count), node % layout.slot_count];
+    const [plane, slot] = layout.coordinates[node];
     const verticalShare = ((plane + 0.5) / layout.plane_count) * (1 - STATION_ROW_HEIGHT);
     return this.#convertToPixels((slot + 0.5) / layout.slot_count, verticalShare);
   }

@@ -4,7 +4,7 @@ from dataclasses import dataclass, replace
 from math import inf
 
 from orbitmesh.orbit.contact_plan import ContactPlan
-from orbitmesh.orbit.topology import RING_DIRECTIONS, Topology
+from orbitmesh.orbit.topology import RING_DIRECTIONS, Topology, has_sliding_planes
 from orbitmesh.placement.bands.forecast import BandForecaster
 from orbitmesh.placement.bands.group_model import GroupModel
 from orbitmesh.placement.bands.planner import count_spares, create_bands, create_group_model, tile_chains
@@ -109,6 +109,8 @@ def _create_plans(
         if count <= layer_count
         and (tiles := tile_chains(topology.get_chains(direction), count, dead_satellites))
     ]
+    if service.ring_direction == "across_planes" and has_sliding_planes(scenario.constellation):
+        return "the planes of constellation.ephemeris slide past each other"
     if not tilings:
         return (
             f"a band needs {ring_counts[0]} adjacent rings with a live pair each, so a "

@@ -263,10 +263,8 @@ class PassOutput:
         """The members divide the receivers, unless the lane is new: the others may not have switched yet."""
         assert run.plan is not None
         stages, ring = run.plan.stages, (current.ring + 1) % len(route.lane.groups)
-        receivers, id_offset = (
-            route.lane.groups[ring],
-            stages[ring].members[0] - stages[current.ring].members[0],
-        )
+        receivers = route.lane.groups[ring]
+        id_offset = receivers[0] - stages[current.ring].members[stages[ring].members.index(receivers[0])]
         is_new = route is not current.handoff.route and route.lane != current.handoff.route.lane
         for receiver in (
             receivers if is_new else list_served(self._node_id, current.group, receivers, id_offset)

@@ -378,7 +378,9 @@ class BandGeneration(GenerationBase):
         """Use the placement's lane as soon as its members have the rows. The first route starts decoding."""
         previous, lane, now = self.routes.route, placement.lane, self._environment.now
         ready = self._holders.list_ready(len(self.token_ids) - 1)
+        plans = self._services.directory.lanes
         has_rows = all(member in ready for group in lane.groups for member in group)
+        has_rows = has_rows and plans[lane.band].has_groups(lane.groups)
         if previous is None:
             if has_rows:
                 self._vacancy_deadline = min(self._vacancy_deadline, now + VACANCY_TIMEOUT_S)
@@ -390,9 +392,7 @@ class BandGeneration(GenerationBase):
             self._ready_holders = ready
             self._services.report_change(())
         mirrors = self._holders.list_by_ring(self._holders.run.holders)
-        self.routes.set_route(
-            lane, self._services.directory.lanes[lane.band], mirrors, self._get_credit_limit()
-        )
+        self.routes.set_route(lane, plans[lane.band], mirrors, self._get_credit_limit())
         if previous is None or previous.holders != mirrors:
             self._services.prefixes.announce_location(StreamLocation(self.stream_id, lane.band, mirrors))
         if previous is None:

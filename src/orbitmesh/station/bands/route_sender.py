@@ -18,6 +18,7 @@ class RouteSender:
         self._environment = environment
         self._network = network
         self._run_id = 0
+        self._plan: LanePlan | None = None
         self._epoch_times: dict[tuple[int, int], float] = {}
         """By (band, epoch), the time until which a pass may use that plan."""
 
@@ -49,6 +50,9 @@ class RouteSender:
 
     def set_route(self, lane: Lane, plan: LanePlan, holders: tuple[Group, ...], end_position: int) -> None:
         """Make a new version if anything differs, and send it unless it is the run's first."""
+        if self._plan and not plan.has_groups(lane.groups):
+            plan = self._plan  # A member has left its ring, so the lane stays in the previous epoch.
+        self._plan = plan
         previous, now = self.route, self._environment.now
         if previous and (previous.lane, previous.plan_digest, previous.holders) == (
             lane,

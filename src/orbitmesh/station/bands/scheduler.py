@@ -167,7 +167,9 @@ class BandScheduler:
     def _adopt_stream(self, station: int, requirements: StreamRequirements) -> ScheduledStream:
         """Continue with the lane and the workers that an earlier scheduler chose, if the lane has a seat."""
         stream, placement = ScheduledStream(station, requirements), requirements.placement
-        if placement is None:
+        if placement is None or not all(
+            key in self.view.coordinates for keys in placement.lane.groups + placement.workers for key in keys
+        ):
             return stream
         stream.workers, stream.job_number = placement.workers, placement.job_number
         stream.prefill_deadline = placement.prefill_deadline

@@ -2,6 +2,7 @@
 
 import math
 
+from orbitmesh.placement.plan import Stage
 from orbitmesh.protocol.band_messages import LinkReport, Placements, StationRequirements
 from orbitmesh.protocol.context import NodeContext
 from orbitmesh.protocol.environment import Environment
@@ -38,6 +39,8 @@ class SchedulerHost:
         self._network = network
         self._directory = directory
         self._scheduler: BandScheduler | None = None
+        self._stages: list[tuple[Stage, ...]] = []
+        """The rings that the scheduler knows. A new one takes over when they shift."""
         self._leader, self._leader_time = environment.node_id, -math.inf
         self._start_time = self._refresh_time = self._review_time = environment.now
         self._station_times: dict[int, float] = {}
@@ -76,7 +79,9 @@ class SchedulerHost:
         environment.call_at(now + HEARTBEAT_INTERVAL_S, self._send_heartbeats)
         if self.leader != environment.node_id:
             return
-        if self._scheduler is None:
+        stages = [plan.stages for plan in self._directory.lanes.values()]
+        if self._scheduler is None or stages != self._stages:
+            self._stages = stages
             self._scheduler = BandScheduler(
                 self._context, self._directory.lanes, self._directory.draining_lanes, environment.random, now
             )
