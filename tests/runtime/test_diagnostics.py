@@ -72,6 +72,7 @@ def test_phases_add_up_and_a_repeated_prompt_is_cached(cluster):
     assert re.search(
         r"station-00: .* ended\n  queue .* decode ", run_command(cluster, "explain", reply["id"][5:13])
     )
+    assert re.search(r"streams +0 running.*\nlatency .*\n +ITL p50 [1-9]", run_command(cluster, "status"))
     assert httpx.get(f"{cluster.admin_url}/streams/00000000").status_code == 404
     assert httpx.get(f"{cluster.admin_url}/streams/0").status_code == 400
 
@@ -95,6 +96,7 @@ def test_lost_station_appears_in_the_explanation_and_the_metrics(cluster):
         lost, resumed = wait_for_generations(cluster, stream_id, ["lost", "running"])
     assert (lost["station"], resumed["station"]) == ("station-01", "station-00")
     assert resumed["events"][0]["token_count"] > 0
+    assert re.match(r"health +degraded, 2 of 3 .*\ncause +station-01: killed", run_command(cluster, "status"))
     metrics = scrape_metrics(cluster.admin_url)
     assert [metrics["orbitmesh:station_ready", f"station-0{index}"] for index in (0, 1)] == [1, 0]
     assert metrics["orbitmesh:nodes", "station", "killed"] == metrics["orbitmesh:store_up",] == 1

@@ -21,6 +21,7 @@ from orbitmesh.runtime.cluster import Cluster
 from orbitmesh.runtime.cluster_metrics import ClusterCollector
 from orbitmesh.runtime.drains import DrainRequest, Drains
 from orbitmesh.runtime.explanation import explain_stream, parse_id_prefix
+from orbitmesh.runtime.service_report import measure_service
 from orbitmesh.runtime.shared_timelines import TIMELINES_PER_STATION
 from orbitmesh.store.interface import StoreUnavailableError
 from orbitmesh.validation import describe_validation_error
@@ -63,8 +64,12 @@ def create_admin_app(cluster: Cluster, drains: Drains, api_key: str | None) -> F
     scenario = cluster.deployment.scenario
 
     @app.get("/status")
-    async def get_status(memory: bool = False, lateness_since: float | None = None) -> Response:
+    async def get_status(
+        memory: bool = False, service: bool = False, lateness_since: float | None = None
+    ) -> Response:
         status = cluster.get_status(lateness_since)
+        if service:
+            status |= await measure_service(cluster, status)
         if memory:
             status["memory_pss_bytes"] = await asyncio.to_thread(cluster.local_host.measure_memory)
         return create_json_response(status)

@@ -18,13 +18,35 @@ def register_commands(app: typer.Typer) -> None:
 
 
 def show_status(admin_url: AdminUrlOption = DEFAULT_ADMIN_URL, as_json: JsonOption = False) -> None:
-    """Show the nodes, links, epoch, migrations and faults of a running cluster."""
-    status = request_admin_api(admin_url, "/status")
+    """Show the health, streams, latency, nodes, links, epoch, migrations and faults of a running cluster."""
+    status = request_admin_api(admin_url, "/status?service=true")
     if as_json:
         print(json.dumps(status))
         return
-    for label, text in create_summary(status):
+    for label, text in describe_service(status) + create_summary(status):
         print(f"{label:<12}{text}")
+
+
+def describe_service(status: dict[str, Any]) -> list[tuple[str, str]]:
+    service, traffic = status["service"], status["traffic"]
+    station_count = sum(node["role"] == "station" for node in status["nodes"])
+    streams = f"{traffic['running_count']} running, {traffic['waiting_count']} waiting"
+    return [
+        (
+            "health",
+            f"{service['level']}, {service['serving_station_count']} of {station_count} stations can serve",
+        ),
+        *(("cause", cause) for cause in service["causes"]),
+        ("streams", f"{streams}, {traffic['tokens_per_s'] or 0:.0f} tokens/s"),
+        ("latency", f"{describe_latency(traffic)} in the last second"),
+        ("", f"{describe_latency(status['itl_since_start'])} since the stations started"),
+    ]
+
+
+def describe_latency(percentiles: dict[str, Any]) -> str:
+    if percentiles["p50_s"] is None:
+        return "no samples"
+    return f"ITL p50 {percentiles['p50_s'] * 1000:.0f} ms, p99 {percentiles['p99_s'] * 1000:.0f} ms"
 
 
 def create_summary(status: dict[str, Any]) -> list[tuple[str, str]]:
@@ -49,8 +71,6 @@ def create_summary(status: dict[str, Any]) -> list[tuple[str, str]]:
     ]
     if drained_count := max(node["details"].get("drained_node_count", 0) for node in nodes):
         rows.append(("drained", f"{drained_count} nodes, which GET /drains lists"))
-    if status.get("store_error"):
-        rows.append(("store", status["store_error"]))
     rows += [(node["name"], reason) for node in nodes if (reason := node["details"].get("waiting_reason"))]
     names_by_state = defaultdict(list)
     for node in nodes:
