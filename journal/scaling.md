@@ -68,3 +68,15 @@ Traffic and lateness between hosts are in [host-transport.md](host-transport.md)
   and 9,900 with the limit of 100 (calculated).
 - **400 sessions have no row.** That simulation did not finish in its time limit. All sessions started within 4 s, and
   29 streams on one lane restarted after a timeout, with one member silent. The cause is not known.
+
+## Bands at 10,000 satellites
+
+Measured by direct calls on 100 × 100 satellites, in single runs. Creating the deployment takes 2.7 s with a filled Numba cache, and the first
+plan is 23 kB in the store. Its 50 bands leave 10 of 60 hosts without satellites, so 25 or 50 hosts suit it.
+
+- **Launchers** each polled every other five times a second, and fetched all its nodes' status every second. On 50 hosts that is 245 requests
+  and 10,000 decoded statuses per second and launcher. A launcher now makes at most 40 requests per second, with 1,600 statuses (all calculated).
+- **A route tree** takes 0.18 ms instead of 2.4 ([compiled-relay.md](compiled-relay.md)), and its link delays 0.3 ms. It still covers the whole shell.
+- **The scheduler is the limit.** Driven with 3,200 streams, 29 new prompts and 10 rounds per second under `cProfile`, a development version with the
+  prefill timetable needed 9.4 cores with the old route search and 4.3 with the new one. With 320 streams on `lumara` it needed 0.1. Of the 4.3, the choice
+  and review of workers took 1.8, the stations' complete lists of streams 1.1, and the search for seats 0.7.
