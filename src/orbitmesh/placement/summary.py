@@ -9,7 +9,7 @@ from orbitmesh.orbit.contact_plan import ContactPlan
 from orbitmesh.orbit.link_graph import IntArray
 from orbitmesh.placement.activations import get_probabilities
 from orbitmesh.placement.bands.forecast import BandForecaster
-from orbitmesh.placement.bands.group_model import GROUP_SIZES, GroupModel
+from orbitmesh.placement.bands.group_model import GROUP_SIZES
 from orbitmesh.placement.bands.shapes import BandShape
 from orbitmesh.placement.failure_forecast import FailureForecast, forecast_failures
 from orbitmesh.placement.forecast import LaneEstimate, LaneForecaster
@@ -98,7 +98,7 @@ def summarize_plan(
     forecaster: BandForecaster | LaneForecaster
     if plan[0].decode_mode == "band":
         forecaster = BandForecaster(plan, scenario, contact_plan, costs)
-        layout, group_forecasts = "bands", _forecast_groups(forecaster.model, scenario)
+        layout, group_forecasts = "bands", _forecast_groups(forecaster, scenario)
     else:
         forecaster = LaneForecaster(contact_plan, costs, activations, scenario.service.overlap)
         layout, group_forecasts = "lanes", []
@@ -148,10 +148,10 @@ def summarize_plan(
     )
 
 
-def _forecast_groups(model: GroupModel, scenario: Scenario) -> list[GroupForecast]:
+def _forecast_groups(forecaster: BandForecaster, scenario: Scenario) -> list[GroupForecast]:
     limit = scenario.service.context_limit
     return [
-        GroupForecast(length, size, model.get_typical_token_time(size, length))
+        GroupForecast(length, size, forecaster.get_typical_token_time(size, length))
         for length in sorted({min(TYPICAL_CONTEXT_LENGTH, limit), limit // 2, limit})
         for size in GROUP_SIZES
     ]
