@@ -44,3 +44,57 @@ considered and not built: it would also shorten routes, but the planner of lanes
 
 It first listed a ring's 33 members for each of 256 experts, in every satellite's memory and manifest. The stage already says
 that, so the lists are empty. `GET /plans` is 8 KB for four bands of 10 planes (**measured**).
+
+## Direction and ring count
+
+The planner first took the fewest rings that fit, always across the planes. It now predicts the p99 of each direction with 2 to 4 rings.
+**Simulated** once each at e22d0e1 on 12 of Lumara's planes, with 120 `chat` sessions for 64 s and seed 3. Every token was right.
+The runs are short, so contexts are small and the p99 rests on about 45 gaps.
+
+| Layout | Predicted for `lumara`, p50 / p99 ms | Simulated p50 / p99 / p99.9 | Tokens/s | First token p50, s |
+| --- | --- | --- | --- | --- |
+| Two rings with slices | 535 / 566 | 521 / 560 / 699 | 151 | 11.0 |
+| Three rings with whole experts | 544 / 575 | 553 / 607 / 1,130 | 143 | 14.5 |
+| Two rings along the planes | 608 / 643 | 612 / 660 / 687 | 132 | 15.2 |
+| Fixed lanes | 612 / 720 | 623 / 727 / 794 | 146 | 8.4 |
+
+The prediction ranks them correctly. Rings along the planes are not closed: no group spans the last and the first slot, which would add one link to 31.
+
+**The lowest p99 was the wrong default on `strip`.** Rings along its planes have 11.5 spares each, so they passed every condition. With 49 sessions for 200 s
+(simulated) they gave 617 / 677 ms against 637 / 765 for the lanes of 8b50e60, but 47 tokens/s against 58, 43 refusals against none, and 28% on time against 100%.
+Prefill fell behind. Such rings are now the default only where their links are shorter than those across the planes.
+
+## Frequency placement in bands
+
+I expected a satellite's spare memory, 36 MB in the first ring and 167 in the second, to be worth giving to the missing quarters of frequent experts.
+Its gain cannot exceed that of holding every expert whole, so I simulated that bound first, on the 12 planes above.
+
+| Two rings | p50 / p99, ms | Tokens/s | First token p50 / p99, s |
+| --- | --- | --- | --- |
+| Three quarters of each expert | 521 / 560 | 151 | 11.0 / 23.6 |
+| Every expert whole, with 4,000 MB | 522 / 561 | 149 | 11.1 / 24.0 |
+| Three quarters, and the hot model | 521 / 560 | 151 | 11.0 / 23.6 |
+
+A pair divides each chosen expert evenly, whichever it is, and the worker that adds a prompt's missing quarter is the next layer's worker anyway. So it was not
+built for bands: a change of topic would move weights for no gain. Fixed lanes that split their experts do follow the frequencies ([expert-placement.md](expert-placement.md)).
+On `strip` with 150 MB, 27 sessions and 120 s, simulated once:
+
+| Model | Random, p50 / p99 ms | By frequency |
+| --- | --- | --- |
+| Default | 943 / 1,142 | 929 / 1,125 |
+| Hot | 933 / 1,131 | 921 / 1,136 |
+
+## The other scenarios against 8b50e60
+
+Simulated once each with the same seed, p50 / p99 in ms. All use fixed lanes.
+
+| Scenario | 8b50e60 | e22d0e1 |
+| --- | --- | --- |
+| `small`, 18 sessions, 100 s | 191 / 266 | 191 / 266 |
+| `strip` with the boards of `lumara-fast`, 49 sessions, 100 s | 162 / 181 | 162 / 181 |
+| `strip` with the memory of `lumara-small-memory`, 27 sessions, 120 s | 931 / 1,109 | 929 / 1,125 |
+| `lumara-fast`, 400 sessions, 60 s | | 159 / 183 |
+| `lumara-small-memory`, 400 sessions, 70 s | | 966 / 1,166 |
+
+The last misses its goal of 1,050. Bands cannot hold it, since attention and three quarters of one layer's experts take 168 MB. Half of each expert on each member
+would save about 50 ms (calculated), and was not built.

@@ -160,3 +160,17 @@ def test_failure_of_an_interim_host_or_a_member_completes_the_move(small_memory:
     repaired = replace_lane(plan, drifted.revise_lane(plan, 0, plan[0].stages[9].members[0]))
     inputs.check_plan(repaired)
     assert repaired[0].home == home
+
+
+@pytest.mark.parametrize(("lost_plane", "expected_planes"), [(1, {2, 3}), (2, {0, 1})])
+def test_lanes_move_to_one_side_of_a_lost_plane(lost_plane: int, expected_planes: set[int]) -> None:
+    inputs = create_inputs("strip")
+    plan = inputs.create_plan()
+    for lane in range(len(plan)):
+        plan = replace_lane(
+            plan, inputs.revise_lane(plan, lane, *range(32 * lost_plane, 32 * lost_plane + 32))
+        )
+    inputs.check_plan(plan)
+    assert {
+        inputs.get_plane(satellite) for lane in plan for satellite in lane.satellite_blocks
+    } == expected_planes

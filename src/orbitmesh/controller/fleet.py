@@ -45,7 +45,8 @@ class Fleet:
         self._relay_stations: list[int] = []
         self._requested_polls: set[int] = set()
         self._poll_count = 0
-        self._domain_size = Topology(context.scenario, context.contact_plan).failure_domain_size
+        topology = Topology(context.scenario, context.contact_plan)
+        self._domains, self._domain_size = topology.failure_domains, topology.failure_domain_size
         self._outage_time = -math.inf
 
     def record_satellite_report(self, report: SatelliteReport) -> None:
@@ -70,6 +71,15 @@ class Fleet:
         if self.time - self._outage_time < REPORT_INTERVAL_S:
             failed &= self.failed_satellites.union(self._get_silent_satellites(OUTAGE_TIMEOUT_S))
         self.failed_satellites = failed | self._dead_satellites
+
+    def get_unavailable_satellites(self) -> frozenset[int]:
+        """Return the failed satellites, and the silent ones of their failure domains.
+
+        The satellites of a lost plane reach their timeouts over a whole report interval.
+        """
+        domains = {self._domains[satellite] for satellite in self.failed_satellites - self._dead_satellites}
+        silent = self._get_silent_satellites(SATELLITE_TIMEOUT_S - SATELLITE_PROBE_DELAY_S)
+        return self.failed_satellites.union(item for item in silent if self._domains[item] in domains)
 
     def get_missing_bytes(self, satellite: int, plan: LanePlan) -> int | None:
         """Return the bytes of plan that satellite lacked in its last report, or None if it lacked plan."""

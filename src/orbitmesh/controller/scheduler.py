@@ -84,7 +84,7 @@ class MigrationScheduler:
                 context.contact_plan,
                 context.costs,
                 self._activations.get_counts(),
-                fleet.failed_satellites,
+                fleet.get_unavailable_satellites(),
                 time,
             )
             if proposal:

@@ -15,7 +15,7 @@ from orbitmesh.placement.memory import check_blocks_fit, fits_during_move
 from orbitmesh.placement.mesh import LanePlanner
 from orbitmesh.placement.plan import LanePlan, Plan
 from orbitmesh.placement.rebalance import ExpertMover, can_move_experts, is_returning_home
-from orbitmesh.placement.repair import LaneRepair, needs_repair
+from orbitmesh.placement.repair import LaneRepair, find_cut_off_satellites, needs_repair
 from orbitmesh.placement.single_lane import SingleLanePlanner
 from orbitmesh.scenario.costs import CostModel
 from orbitmesh.scenario.nodes import NodeDirectory
@@ -45,19 +45,24 @@ def create_plan(
     plan = _create_lanes(placement, scenario, contact_plan, costs, activations)
     dead_satellites = NodeDirectory(scenario).dead_satellites
     if dead_satellites:
-        return _replace_satellites(plan, dead_satellites, Topology(scenario, contact_plan), costs)
+        return _replace_satellites(plan, dead_satellites, scenario, contact_plan, costs)
     return plan
 
 
-def _replace_satellites(plan: Plan, satellites: frozenset[int], topology: Topology, costs: CostModel) -> Plan:
+def _replace_satellites(
+    plan: Plan, satellites: frozenset[int], scenario: Scenario, contact_plan: ContactPlan, costs: CostModel
+) -> Plan:
     """Return plan as a controller would repair it after the satellites have failed."""
+    topology = Topology(scenario, contact_plan)
+    cut_off = [find_cut_off_satellites(lane, contact_plan, satellites) for lane in plan]
     for lane in range(len(plan)):
-        if needs_repair(plan[lane], satellites):
-            repaired = LaneRepair(plan, lane, topology, costs, satellites).create_lane() or plan[lane]
+        if needs_repair(plan[lane], cut_off[lane]):
+            repaired = LaneRepair(plan, lane, topology, costs, cut_off[lane]).create_lane() or plan[lane]
             plan = (*plan[:lane], repaired, *plan[lane + 1 :])
     finder = BackupFinder(plan, topology)
     return tuple(
-        msgspec.structs.replace(lane, backup_hosts=finder.find_backups(lane, satellites)) for lane in plan
+        msgspec.structs.replace(lane, backup_hosts=finder.find_backups(lane, cut_off[lane.lane]))
+        for lane in plan
     )
 
 
@@ -94,6 +99,7 @@ def revise_lane(
         if not (scenario.service.replacement and has_sliding_planes(scenario.constellation)):
             return None
         return realign_band(current, Topology(scenario, contact_plan), contact_plan, time)
+    failed_satellites = find_cut_off_satellites(current, contact_plan, failed_satellites)
     is_repair = needs_repair(current, failed_satellites) or is_returning_home(current, failed_satellites)
     can_rebalance = (
         scenario.service.frequency_placement

@@ -2,8 +2,11 @@
 
 import msgspec
 import numpy as np
+from scipy.sparse import coo_array
+from scipy.sparse.csgraph import connected_components
 
 from orbitmesh.model import steps
+from orbitmesh.orbit.contact_plan import ContactPlan
 from orbitmesh.orbit.geometry import FloatArray
 from orbitmesh.orbit.topology import Topology
 from orbitmesh.placement.memory import MemoryLedger, get_stage_block_ids
@@ -29,6 +32,25 @@ def needs_repair(lane: LanePlan, failed_satellites: frozenset[int]) -> bool:
     satellites = lane.satellite_blocks.keys()
     displaced = get_home_plan(lane).satellite_blocks.keys() - satellites
     return not failed_satellites.isdisjoint(satellites) or not displaced <= failed_satellites
+
+
+def find_cut_off_satellites(
+    lane: LanePlan, contact_plan: ContactPlan, failed_satellites: frozenset[int]
+) -> frozenset[int]:
+    """Return all satellites outside the connected component that has most of the lane's home layout.
+
+    The larger component wins a tie. Failed satellites are in none.
+    """
+    if not failed_satellites:
+        return failed_satellites
+    is_working = np.ones(len(contact_plan.graph.offsets) - 1, bool)
+    is_working[list(failed_satellites)] = False
+    links = contact_plan.links[is_working[contact_plan.links].all(axis=1)]
+    graph = coo_array((np.ones(len(links)), (links[:, 0], links[:, 1])), (len(is_working), len(is_working)))
+    count, labels = connected_components(graph, directed=False)
+    home = [satellite for satellite in get_home_plan(lane).satellite_blocks if is_working[satellite]]
+    sizes, home_counts = (np.bincount(items, minlength=count) for items in (labels[is_working], labels[home]))
+    return failed_satellites.union(np.flatnonzero(labels != np.lexsort((sizes, home_counts))[-1]).tolist())
 
 
 class LaneRepair:
