@@ -25,6 +25,7 @@ class StreamClient(ResumingClient):
         on_end: Callable[["StreamClient"], None],
         on_text: Callable[[str], None],
         replayed_stream_id: str | None = None,
+        max_failure_count: int = MAX_FAILURE_COUNT,
     ) -> None:
         self.request = request
         self.text = ""
@@ -40,7 +41,7 @@ class StreamClient(ResumingClient):
         self._transport = transport
         self._on_end = on_end
         self._on_text = on_text
-        super().__init__(transport, station, RetryPolicy(MAX_FAILURE_COUNT), replayed_stream_id)
+        super().__init__(transport, station, RetryPolicy(max_failure_count), replayed_stream_id)
 
     def handle_start(self) -> None:
         self.record.connections[-1].started_s = self._transport.get_time()
