@@ -98,3 +98,22 @@ Simulated once each with the same seed, p50 / p99 in ms. All use fixed lanes.
 
 The last misses its goal of 1,050. Bands cannot hold it, since attention and three quarters of one layer's experts take 168 MB. Half of each expert on each member
 would save about 50 ms (calculated), and was not built.
+
+## A plane lost for good
+
+One run each, with short prompts and replies. No token was wrong.
+
+| Shell | Run | Result |
+| --- | --- | --- |
+| `lumara`, plane 16 | Simulated, 24 sessions | Service continues. Two connections ended with `generation_stalled`, and the longest gap was 18 s |
+| `strip` with `service.layout=bands`, plane 1 | Measured, 5 sessions | The other band serves. Four connections ended, and all five streams had resumed after 28 s |
+| `strip` with fixed lanes, plane 1 | Measured, 3 sessions | **No token in the 4 minutes after the loss** |
+
+Repairs first kept the members in plane 0, which the lost plane cuts off, and chose substitutes in the lost plane whose timeouts had not yet expired. Both are fixed,
+and the lanes are now planned into planes 2 and 3. But each lane then lacks 5 to 7 GB after the 120 s that a migration may take. Half of the model must come from the
+stations, and probably their chunks are lost on routes through the dead plane, which no node remembers between packets.
+
+## The model against the simulator
+
+`tests/bands/test_token_time.py` checks contexts from 100 to 2,000 within 5%, on a model of 4 layers. At 4,000, reached by decoding, the model is 0.4% above the simulator
+for pairs and 3.0% for three members. A prompt of 3,920 tokens on four planes ended with `generation_stalled` instead, at 15e7c17.
