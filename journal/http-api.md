@@ -108,6 +108,31 @@ on the cluster's latency was not measured.
 The first map drew links as straight lines, which turned a short link across a pole into a line across half of the
 world. Links are now great-circle arcs, and a second view shows slots by planes.
 
+### Service state and the effects of faults
+
+With the store paused, the first page looked healthy: it showed only figures, and those cover 30 s. The banner now uses the stations'
+own health reasons and the state of the store's members. Measured on real processes of `small`, in Chromium: it named a paused
+store after 0.8 s, and said "Not serving" after 6.8 s, when the stations did. One reply of 220 tokens continued across a killed
+satellite, a killed station and that pause, and equaled the reference.
+
+To say what a fault did, the launcher compares the stations' stream lists before and after it. Against scripted statuses the first
+version passed. The real cluster showed three errors in it:
+
+| Error | Fix |
+| --- | --- |
+| A fault of the store hit no stream | Every stream depends on the store |
+| An earlier fault was blamed for what a later one did | A stream's outcome is frozen when the next fault hits it |
+| A stream "stopped after 86 tokens" while its client had 65 | Count saved tokens, because a lane runs ahead of the store |
+
+The chat first had its own resume loop, which the gateway's client replaced.
+
+A click 8 px from a satellite missed its radius of 6 px, hit one of its links, and selected that link's first end, often the
+neighbor. A radius of 12 px alone would cover a link of 16 px completely, so the middle fifth of a link takes precedence.
+
+For the full size, statuses of a simulated `lumara` with 400 sessions (short prompts, 323 open streams, 173 lanes) were replayed through
+the real routes. Measured on two shared cores, with the 12 mock stations in the server's process: `/dashboard/state` has 102,000 bytes and
+takes 131 to 157 ms, a zoom step takes 52 ms at the median and 64 ms at worst without a GPU, and a hover takes 6 ms.
+
 ## Clients
 
 Against a real `small` cluster, guidellm 0.8.1 completed 12 of 12 requests at a concurrency of 4, with one token per

@@ -89,6 +89,14 @@ def test_page_shows_the_cluster_and_follows_it(dashboard, page):
 def test_banner_leads_with_the_state_and_its_cause(dashboard, page):
     banner = page.locator("#service-state > *")
     expect(banner).to_have_text(["Serving", "12 of 12 stations can serve"])
+    details = get_entry(dashboard.status, "station-01")["details"]
+    initial_image = get_map_image(page)
+    details.update(drain_revision=1, drained_nodes=[67], draining_stream_count=2)
+    expect(banner.last).to_have_text("draining sat-02-03: 2 streams left")
+    assert get_map_image(page) != initial_image
+    details.update(draining_stream_count=0)
+    expect(banner.last).to_have_text("drained: sat-02-03")
+    get_entry(dashboard.status, "station-02")["details"].update(drain_revision=2, drained_nodes=[])
     get_entry(dashboard.status, "station-00")["state"] = "killed"
     expect(banner).to_have_text(["Degraded", "station-00 Svalbard: killed", "11 of 12 stations can serve"])
     get_entry(dashboard.status, "store-0")["state"] = "paused"
@@ -214,9 +222,9 @@ def test_chat_keeps_its_input_resumes_and_draws_routes(dashboard, page):
     expect(page.locator("#route-summary")).to_have_text("token 0 · epoch 7 · 4 satellites")
     wait_for_drawing(page, "#route-overlay")
     wait_for_drawing(page, "#route-chart")
-    station.refusal = StreamError("overloaded", "The queue is full.")
+    station.refusal = StreamError("context_length_exceeded", "The prompt is too long.")
     message.press("Enter")
-    expect(log.locator(".error")).to_have_text("The queue is full.")
+    expect(log.locator(".error")).to_have_text("The prompt is too long.")
     expect(message).to_have_value("next")
 
 

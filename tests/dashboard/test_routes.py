@@ -48,20 +48,22 @@ def test_closing_the_chat_disconnects_from_the_station(dashboard, client):
 
 
 def test_refusal_and_lost_station_become_error_events(dashboard, client, monkeypatch):
-    monkeypatch.setattr(chat_proxy, "RETRY_DELAY_S", 0)
+    monkeypatch.setattr(chat_proxy, "RETRY_TIMEOUT_S", 0)
+    dashboard.status["station_urls"] = [dashboard.station.url]
     dashboard.station.refusal = StreamError("overloaded", "The queue is full.")
-    assert parse_events(client.post("/chat", json=CHAT).text)[0]["error"]["code"] == "overloaded"
+    assert parse_events(client.post("/chat", json=CHAT).text)[-1]["error"]["code"] == "overloaded"
     with socket.socket() as refusing_socket:
         refusing_socket.bind(("127.0.0.1", 0))
         dashboard.status["station_urls"] = [f"http://127.0.0.1:{refusing_socket.getsockname()[1]}"]
-        assert parse_events(client.post("/chat", json=CHAT).text)[-1]["error"]["code"] == "not_ready"
+        failover, last_event = parse_events(client.post("/chat", json=CHAT).text)
+        assert failover == {"failover": "The connection is broken."} and last_event["error"]["message"]
         state = client.get("/state").json()
         assert state["traffic"]["waiting_count"] == 0
         assert state["service"]["causes"] == ["only 0 of 12 stations answer HTTP requests in time"]
 
 
 def test_chat_resumes_after_a_silent_connection(dashboard, client, monkeypatch):
-    monkeypatch.setattr(chat_proxy, "SILENCE_TIMEOUT_S", 0.5)
+    monkeypatch.setattr("orbitmesh.client.resumption.SILENCE_TIMEOUT_S", 0.5)
     dashboard.station.token_limit = 2
     text = ""
     with client.stream("POST", "/chat", json=CHAT) as response:
@@ -98,4 +100,8 @@ def test_fault_effects_follow_the_streams_that_a_fault_hit(dashboard, client):
     get_entry(status, "station-01")["details"]["streams"] = [create_stream("a", 7)]
     ((before, after),) = get_effects(4.0)["pause"]
     assert (before["station"], after["station"], after["token_count"]) == (1056, 1057, 7)
+    status["faults"].append(create_fault("isolate", nodes=["store-0"], start_time=5.0))
+    get_entry(status, "station-01")["details"]["streams"] = [create_stream("a", 7, None, "stopped")]
+    effects = get_effects(6.0)
+    assert [effects[action][0][1]["state"] for action in ("pause", "isolate")] == ["decoding", "stopped"]
     assert get_effects(100.0)["pause"] is None

@@ -61,6 +61,7 @@ class ClusterView:
             "links": [(get_id(link["a"]), get_id(link["b"]), link["up"]) for link in status["links"]],
             "band_lanes": [[list(map(get_id, group)) for group in lane] for lane in status["band_lanes"]],
             "streams": [stream for stream in streams.values() if not stream.has_ended],
+            **_describe_drains([entries[node] for node in self._nodes.stations]),
             "fault_count": len(status["faults"]),
             "fault_effects": self._fault_tracker.add_sample(status, streams),
             "leader": leader["name"] if leader else None,
@@ -78,6 +79,16 @@ def describe_lanes(plans: Sequence[LanePlan]) -> list[dict[str, Any]]:
         }
         for plan in plans
     ]
+
+
+def _describe_drains(station_entries: list[dict[str, Any]]) -> dict[str, Any]:
+    """Use the stations' reports, which are available while the store is not."""
+    reports = [entry["details"] for entry in station_entries]
+    newest_report = max(reports, key=lambda report: report.get("drain_revision", -1))
+    return {
+        "drained_nodes": newest_report.get("drained_nodes", []),
+        "draining_stream_count": sum(report.get("draining_stream_count", 0) for report in reports),
+    }
 
 
 def _describe_layers(stage: Stage, layer_count: int) -> str:

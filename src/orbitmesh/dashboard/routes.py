@@ -10,7 +10,7 @@ import msgspec
 from fastapi import APIRouter, HTTPException, Response
 from fastapi.responses import FileResponse, StreamingResponse
 
-from orbitmesh.dashboard.chat_proxy import ChatRelay, ChatRequest
+from orbitmesh.dashboard.chat_proxy import ChatRequest, relay_chat
 from orbitmesh.dashboard.cluster_view import ClusterView, describe_lanes
 from orbitmesh.dashboard.traffic import TrafficWindow, scrape_stations
 from orbitmesh.orbit.contact_plan import ContactPlan
@@ -83,7 +83,7 @@ def create_dashboard_router(
             raise HTTPException(
                 400, f"station={chat.station} does not exist; use 0 to {len(station_urls) - 1}."
             )
-        events = ChatRelay(station_urls, chat, scenario.emulation.time_scale).relay_events(api_key)
+        events = relay_chat(station_urls, chat, api_key, scenario.emulation.time_scale)
         return StreamingResponse(events, media_type="text/event-stream")
 
     @router.get("/dashboard/static/{name}")

@@ -26,7 +26,7 @@ def get_service_state(status: dict[str, Any], labels: Mapping[str, str], scraped
     ]
     causes += _group_problems(_find_problems(status, "store"), labels)
     if store_error := status.get("store_error"):
-        causes.append(f"store: {store_error}")
+        causes.append(store_error)
     stations = [entry for entry in status["nodes"] if entry["role"] == "station"]
     problems = _find_problems(status, "station")
     serving_count = len(stations) - len(problems)

@@ -30,6 +30,8 @@ class StreamStatus(msgspec.Struct):
 
 class FaultEffect(msgspec.Struct):
     fault: dict[str, Any]
+    sample_time: float
+    """The time of the first sample that had the fault."""
     streams: list[tuple[StreamStatus, StreamStatus | None]] | None
     """Each stream before the fault and since then. None if no sample preceded the fault."""
 
@@ -70,13 +72,21 @@ class FaultTracker:
             if fault["id"] not in self._effects:
                 is_observed = is_recent and time - fault["start_time"] <= MAX_SAMPLE_INTERVAL_S
                 self._effects[fault["id"]] = FaultEffect(
-                    fault, self._find_streams(fault) if is_observed else None
+                    fault, time, self._find_streams(fault) if is_observed else None
                 )
+        # What happens to a stream after another fault has hit it is attributed to that fault only.
+        last_hit_times = {
+            before.id: effect.sample_time
+            for effect in sorted(self._effects.values(), key=lambda effect: effect.sample_time)
+            for before, _ in effect.streams or ()
+        }
         for effect in self._effects.values():
             effect.fault = effect.fault | {"is_active": effect.fault["id"] in active_faults}
             if effect.streams and self._previous_time <= effect.fault["start_time"] + OBSERVATION_S:
                 pairs = [
                     (before, streams.get(before.id, _keep_if_ended(after)))
+                    if effect.sample_time == last_hit_times[before.id]
+                    else (before, after)
                     for before, after in effect.streams
                 ]
                 effect.streams = pairs if is_recent else None
@@ -97,7 +107,8 @@ class FaultTracker:
         return [
             (stream, None)
             for stream in self._previous_streams.values()
-            if not stream.has_ended and any(map({stream.station, *stream.satellites}.issuperset, targets))
+            if not stream.has_ended
+            and any(map({stream.station, *stream.satellites, *self._nodes.stores}.issuperset, targets))
         ]
 
 

@@ -92,7 +92,7 @@ class GenerationBase(ABC):
             "id": self.stream_id[:STATUS_ID_LENGTH],
             "state": state,
             "lane": None if self.is_stopped else self.get_lane_id(),
-            "token_count": len(self.token_ids) - len(self.request.prompt_token_ids),
+            "token_count": self._sequence.saved_length - len(self.request.prompt_token_ids),
             "longest_gap_s": round(self._stalls.get_longest_gap(now), 3),
         }
 

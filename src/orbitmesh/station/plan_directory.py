@@ -73,7 +73,7 @@ class PlanDirectory:
             "lane_count": len(self.lanes),
             "draining_lanes": sorted(self.draining_lanes),
             "drain_revision": self._drains.revision,
-            "drained_node_count": len(self.drained_nodes),
+            "drained_nodes": sorted(self.drained_nodes),
             "damaged_plan_keys": self._damaged_keys,
             "sent_chunk_count": self._server.sent_chunk_count,
         }

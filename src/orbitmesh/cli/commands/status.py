@@ -69,7 +69,7 @@ def create_summary(status: dict[str, Any]) -> list[tuple[str, str]]:
         ("host", f"{status['host_cpu_cores']:.1f} cores, p99 lateness {status['lateness_p99_ms']:.2f} ms"),
         ("stations", join_names(status["station_urls"])),
     ]
-    if drained_count := max(node["details"].get("drained_node_count", 0) for node in nodes):
+    if drained_count := max(len(node["details"].get("drained_nodes", ())) for node in nodes):
         rows.append(("drained", f"{drained_count} nodes, which GET /drains lists"))
     rows += [(node["name"], reason) for node in nodes if (reason := node["details"].get("waiting_reason"))]
     names_by_state = defaultdict(list)

@@ -1,7 +1,7 @@
 // Canvas setup and the colors that the stylesheet defines.
 
 const styles = getComputedStyle(document.documentElement);
-const COLOR_NAMES = "text muted border ocean land link failed station route attention expert".split(" ");
+const COLOR_NAMES = "text muted border ocean land link failed drained station route attention expert".split(" ");
 export const COLORS = Object.fromEntries(COLOR_NAMES.map((name) => [name, styles.getPropertyValue(`--${name}`)]));
 
 const LOAD_GRADIENT = [[51, 80, 122], [47, 181, 200], [242, 251, 255]];

@@ -67,14 +67,14 @@ export class ChatBox {
   }
 
   async #readReply(body, reply) {
-    const { labels, satelliteCount } = this.cluster;
+    const { labels, layout, satelliteCount } = this.cluster;
     let station = satelliteCount + body.station;
     /** The first failure since the last token, and the paragraph that reports it. */
     let failure = null;
     for await (const chunk of readChunks(await sendJson("POST", "/dashboard/chat", body, this.#request.signal))) {
       if (chunk.failover) {
-        failure ??= { text: `${labels[station]}: ${chunk.failover.reason}`, paragraph: this.#appendParagraph("muted") };
-        station = satelliteCount + chunk.failover.station;
+        failure ??= { text: `${labels[station]}: ${chunk.failover}`, paragraph: this.#appendParagraph("muted") };
+        station = satelliteCount + ((station - satelliteCount + 1) % layout.stations.length);
       }
       if (failure) {
         const action = chunk.failover ? "Trying" : `Continued from token ${chunk.sequence_number} at`;

@@ -45,7 +45,7 @@ export class FaultPanel {
 
   #describeStreams(streams) {
     if (!streams) return ["Its effect was not observed, because no page was visible."];
-    if (!streams.length) return ["No stream was using it as its station or in its lane."];
+    if (!streams.length) return ["It was not the station, the store or in the lane of any stream."];
     const isChat = ([before]) => Boolean(this.getChatStreamId()?.includes(`-${before.id}`));
     const listed = streams.toSorted((a, b) => isChat(b) - isChat(a)).slice(0, MAX_LISTED_STREAM_COUNT);
     const lines = listed.map((pair) =>

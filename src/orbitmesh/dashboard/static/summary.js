@@ -2,6 +2,7 @@
 
 import { createElement, createRow, formatCount, formatMegabytes, formatMilliseconds, getElement, updateChildren } from "./dom.js";
 
+const MAX_LISTED_NODE_COUNT = 3;
 const LEVEL_TITLES = { serving: "Serving", degraded: "Degraded", down: "Not serving", unknown: "State unknown" };
 
 function renderBanner(level, details) {
@@ -10,9 +11,17 @@ function renderBanner(level, details) {
   updateChildren(getElement("service-state"), [createElement("strong", {}, LEVEL_TITLES[level]), ...spans]);
 }
 
-export function renderServiceState({ layout, state: { service } }) {
+function describeDrains(cluster) {
+  const { drained_nodes: nodes, draining_stream_count: streamCount } = cluster.state;
+  if (!nodes.length) return [];
+  const names = nodes.length > MAX_LISTED_NODE_COUNT ? formatCount(nodes.length, "node") : cluster.joinLabels(nodes);
+  return [streamCount ? `draining ${names}: ${formatCount(streamCount, "stream")} left` : `drained: ${names}`];
+}
+
+export function renderServiceState(cluster) {
+  const { layout, state: { service } } = cluster;
   const summary = `${service.serving_station_count} of ${layout.stations.length} stations can serve`;
-  renderBanner(service.level, [...service.causes, summary]);
+  renderBanner(service.level, [...service.causes, summary, ...describeDrains(cluster)]);
 }
 
 export function renderConnectionError(message) {
