@@ -107,7 +107,7 @@ One run each, with short prompts and replies. No token was wrong.
 | --- | --- | --- |
 | `lumara`, plane 16 | Simulated, 24 sessions | Service continues. Two connections ended with `generation_stalled`, and the longest gap was 18 s |
 | `strip` with `service.layout=bands`, plane 1 | Measured, 5 sessions | The other band serves. Four connections ended, and all five streams had resumed after 28 s |
-| `strip` with fixed lanes, plane 1 | Measured, 3 sessions | **No token in the 4 minutes after the loss** |
+| `strip` with fixed lanes, plane 1 | Measured, 3 sessions | **No token in the 405 s after the loss** |
 
 Repairs first kept the members in plane 0, which the lost plane cuts off, and chose substitutes in the lost plane whose timeouts had not yet expired. Both are fixed,
 and the lanes are now planned into planes 2 and 3. But each lane then lacks 5 to 7 GB after the 120 s that a migration may take. Half of the model must come from the
