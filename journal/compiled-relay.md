@@ -46,3 +46,15 @@ No single cost of a satellite is large any more, so the target needs fewer frame
 - A station woke when a datagram was written, and again at its arrival time. It now waits on its inbox's timer, as a satellite does.
 - A station without tokens asked all 66 satellites of a band whether they were ready, at up to 16 per second. It now asks the 4 that completed its
   previous evidence, every 3 s.
+
+Measured on real processes: 33 × 12 satellites and 40 sessions for 50 s, on 5 cores of a busy host, in three alternating runs with every token verified.
+The first row also lacks a few unrelated changes of that day. Neither gain is clearly larger than the noise.
+
+| Version | Stations' CPU per token (ms) | Satellites' (ms) | p99 lateness (ms) |
+| --- | --- | --- | --- |
+| Before | 8.9, 8.7, 10.0 | 53.2, 53.8, 62.2 | 3.0, 2.8, 4.9 |
+| Stations wait on the timer | 9.5, 8.8, 8.9 | 78.4, 61.2, 62.0 | 14.5, 11.7, 7.2 |
+| And ask one pair per ring | 8.7, 8.7, 8.0 | 54.0, 53.3, 52.1 | 3.4, 4.9, 2.9 |
+
+The second row was host-limited in all three runs, and the cause is not known. I first ran the three versions at once on the same 5 cores, with
+16 sessions each. All nine of those runs were 300 to 500 ms late, and most served no token. Why that overload persisted was not investigated.
