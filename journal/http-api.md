@@ -131,7 +131,7 @@ neighbor. A radius of 12 px alone would cover a link of 16 px completely, so the
 
 For the full size, statuses of a simulated `lumara` with 400 sessions (short prompts, 323 open streams, 173 lanes) were replayed through
 the real routes. Measured on two shared cores, with the 12 mock stations in the server's process: `/dashboard/state` has 102,000 bytes and
-takes 131 to 157 ms, a zoom step takes 52 ms at the median and 64 ms at worst without a GPU, and a hover takes 6 ms.
+takes 82 to 157 ms, a zoom step takes 45 to 52 ms at the median and 90 ms at worst without a GPU, and a hover takes 6 ms.
 
 ## Clients
 
