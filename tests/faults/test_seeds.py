@@ -14,6 +14,7 @@ from orbitmesh.native import get_build_directory
 from orbitmesh.satellite.kv_cache import KvCache, LayerRows
 from orbitmesh.station import generation
 from orbitmesh.station.lane_chooser import LaneChooser
+from tests.support.band_coverage import SITUATIONS, BandCoverage
 from tests.support.fault_simulation import BandFaultRun, FaultRun
 
 SEEDS = range(*map(int, os.environ.get("ORBITMESH_FAULT_SEEDS", "0:24").split(":")))
@@ -55,6 +56,21 @@ def test_promises_hold_while_streams_change_lanes_continually(tiny_model, monkey
 def test_promises_hold_on_bands(tiny_model, seed):
     if failure := BandFaultRun(tiny_model, seed).find_failure():
         pytest.fail(failure, pytrace=False)
+
+
+def test_band_seeds_reach_every_rare_situation(tiny_model):
+    """About eight seeds suffice. The later ones run only if a change has moved a rare situation."""
+    missing = set(SITUATIONS)
+    for seed in range(3, 100):
+        run = BandFaultRun(tiny_model, seed)
+        with pytest.MonkeyPatch.context() as monkeypatch:
+            coverage = BandCoverage(monkeypatch, run.cluster)
+            if failure := run.find_failure():
+                pytest.fail(failure, pytrace=False)
+        missing -= set(+coverage.counts)
+        if not missing:
+            return
+    pytest.fail(f"no seed reaches {sorted(missing)}")
 
 
 @pytest.mark.skipif(not get_build_directory().exists(), reason="the compiled modules are not built")

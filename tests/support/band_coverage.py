@@ -1,0 +1,94 @@
+"""Counts the rare situations that the fault seeds on bands must reach. It changes no result."""
+
+from collections import Counter
+
+from orbitmesh.protocol.band_messages import GroupHandoff, Placements, PrefillChunk
+from orbitmesh.routing.network import Network
+from orbitmesh.satellite.bands.group_repair import GroupRepair
+from orbitmesh.satellite.bands.held_runs import HeldRuns
+from orbitmesh.satellite.kv_cache import MEMORY_FULL, KvCache
+from orbitmesh.station.bands.scheduler_host import HEARTBEAT_INTERVAL_S
+
+SITUATIONS = frozenset(
+    {
+        *("change within a stage", "slide", "fork", "stale mirror", "full KV memory"),
+        *("third member joins", "third member leaves", "third member dies"),
+        *("lost scheduler", "two schedulers"),
+        *("killed worker", "paused worker", "duplicated chunk"),
+    }
+)
+
+
+class BandCoverage:
+    def __init__(self, monkeypatch, cluster):
+        self.counts = Counter()
+        self._cluster = cluster
+        self._groups, self._chunk_keys, self._scheduler_times = {}, set(), {}
+        for owner, name, observer in (
+            (GroupRepair, "regroup_pass", self._observe_regroup),
+            (HeldRuns, "fetch_rows", self._observe_fetch),
+            (KvCache, "acquire_stream", self._observe_acquisition),
+            (KvCache, "record_tokens", self._observe_growth),
+            (Network, "send", self._observe_send),
+            (Network, "_dispatch_message", self._observe_delivery),
+        ):
+            monkeypatch.setattr(owner, name, wrap_method(getattr(owner, name), observer))
+
+    def _get_state(self, node):
+        return self._cluster._faults.get_node_state(node)
+
+    def _observe_regroup(self, call, _repair, run, route):
+        current = run.current
+        call()
+        if run.handoff.route is route:
+            old, new = current.group, route.lane.groups[current.ring]
+            self.counts["change within a stage"] += run.handoff.step > current.handoff.step + 1
+            self.counts["slide"] += len(old) == len(new) == 2 and route.attempt > 0
+            self.counts["third member joins"] += len(old) < len(new)
+            if len(old) > len(new):
+                is_dead = any(self._get_state(node) == "killed" for node in set(old) - set(new))
+                self.counts["third member dies" if is_dead else "third member leaves"] += 1
+
+    def _observe_fetch(self, call, _held, run, *_):
+        self.counts["stale mirror"] += run.request.prefill is None and run.row_copy is None
+        call()
+
+    def _observe_acquisition(self, call, *_):
+        self.counts["full KV memory"] += (stream := call()) is None
+        return stream
+
+    def _observe_growth(self, call, *_):
+        self.counts["full KV memory"] += (error := call()) is MEMORY_FULL
+        return error
+
+    def _observe_send(self, call, network, destination, message, *_):
+        if isinstance(message, GroupHandoff):
+            route = message.route
+            key = (message.run_id, message.position, route.version, route.attempt)
+            self.counts["fork"] += self._groups.setdefault(key, route.lane.groups) != route.lane.groups
+        elif isinstance(message, PrefillChunk) and (state := self._get_state(destination)) != "running":
+            self.counts[f"{state} worker"] += 1
+        elif isinstance(message, Placements) and message.placements:
+            self._record_scheduler(network._environment.node_id)
+        return call()
+
+    def _record_scheduler(self, station):
+        times, now = self._scheduler_times, self._cluster.now
+        previous = max(times, key=times.get, default=station)
+        if previous != station and self._get_state(previous) == "killed":
+            self.counts["lost scheduler"] += 1
+        elif previous != station:
+            self.counts["two schedulers"] += now < times[previous] + HEARTBEAT_INTERVAL_S
+        times[station] = now
+
+    def _observe_delivery(self, call, network, _sender, message):
+        if isinstance(message, PrefillChunk):
+            key = (network._environment.node_id, message.run_id, message.position, message.task)
+            self.counts["duplicated chunk"] += key in self._chunk_keys
+            self._chunk_keys.add(key)
+        call()
+
+
+def wrap_method(method, observer):
+    """observer gets a function that makes the original call, then the call's positional arguments."""
+    return lambda *arguments, **options: observer(lambda: method(*arguments, **options), *arguments)
