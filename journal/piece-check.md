@@ -30,6 +30,9 @@ router of 9 µs that is not charged. The band fault seeds 0 to 11, and 98 of 12 
 The check does not see prefill, the KV rows' presence, the embedding lookup or the head that a first ring computes after
 a timeout. Those use whole operations. It trusts the emulator's own arithmetic, which has its unit tests.
 
+One false alarm so far: a share arrived twice, a slide repeated its layer, and the repetition used the second copy. The check had forgotten
+the arrival at the first use. It now allows one use for each delivered copy.
+
 ## What the audit found
 
 Simulated: `small` with 12 planes, Lumara's board, 24 sessions for 40 s, about 207,000 steps.

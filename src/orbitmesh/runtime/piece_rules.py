@@ -93,6 +93,7 @@ CHECK_DTYPE: Final = np.dtype(
         ("delivery_count", np.int64),
         ("delivery_keys", np.int64, ENTRY_COUNT),
         ("delivery_numbers", np.int64, ENTRY_COUNT),
+        ("copy_counts", np.int64, ENTRY_COUNT),  # A repeated step may use a share's duplicate.
         ("arrival_counts", np.int64, ENTRY_COUNT),
         ("arrivals", np.float64, (ENTRY_COUNT, FRAME_COUNT, 3)),
     ]
@@ -193,9 +194,12 @@ def record_delivery(address: int, sender_address: int, burst: bytes, now: float,
         check.burst_time = now
     elif source >= 0:
         _check_time(check, EARLY_ROUTED_SHARE, now - check.skew_s, sender.completion_times[source])
-    if _find_key(check.delivery_keys, key) >= 0:
+    index = _find_key(check.delivery_keys, key)
+    if index >= 0:
+        check.copy_counts[index] += 1
         return
     index = check.delivery_numbers.argmin()
+    check.copy_counts[index] = 1
     check.delivery_count += 1
     check.delivery_keys[index], check.delivery_numbers[index] = key, check.delivery_count
     if is_routed or source < 0:
@@ -219,7 +223,8 @@ def _copy_arrivals(check: Any, share: FixedArray, now: float, is_used: Any, targ
     for arrival in range(check.arrival_counts[index]):
         for column in range(3):
             target[arrival, column] = check.arrivals[index, arrival, column]
-    if is_used:
+    check.copy_counts[index] -= int(is_used)
+    if not check.copy_counts[index]:
         check.delivery_keys[index] = check.delivery_numbers[index] = 0
     return int(check.arrival_counts[index])
 
