@@ -7,6 +7,7 @@ from orbitmesh.orbit.contact_formats import write_csv
 from orbitmesh.orbit.contacts import list_contacts
 from orbitmesh.scenario.loading import load_scenario
 from orbitmesh.scenario.nodes import NodeDirectory
+from orbitmesh.station.bands.fleet_view import PLANNING_HORIZON_S, FleetView
 from tests.support.element_sets import create_fleet, write_fleet
 from tests.support.mesh_client import create_token_ids, open_stream
 from tests.support.mesh_cluster import MeshCluster, start_mesh
@@ -81,3 +82,15 @@ def test_lanes_serve_unequal_planes_on_an_imported_plan(tmp_path, tiny_model, pl
 
     open_stream(cluster, create_token_ids(10), 100).check_reply()
     assert cluster.now > 3
+
+
+def test_lanes_have_no_home_where_no_link_joins_the_rings(tmp_path, tiny_model):
+    cluster = start_sliding_mesh(tmp_path, tiny_model, [22, 22], "links.max_cross_plane_latitude_deg=60")
+    contact_plan = cluster.context.contact_plan
+    view = FleetView(contact_plan, dict(enumerate(cluster.get_current_plan())), frozenset(), cluster.now)
+
+    latitudes = np.abs(contact_plan.get_coordinates(cluster.now + PLANNING_HORIZON_S)[0][view.members[0]])
+    pair_latitudes = np.minimum(latitudes[:, :-1], latitudes[:, 1:]).max(axis=0)
+    has_home = np.isfinite(view.get_planning_delays(0))
+    assert set(has_home[pair_latitudes > 60]) == {False}
+    assert set(has_home[pair_latitudes < 45]) == {True}

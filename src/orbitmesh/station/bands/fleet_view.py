@@ -56,6 +56,9 @@ class FleetView:
         end_times = np.array([self._contact_plan.get_contact_end(a, b, now) for a, b in ends])
         self.link_ends_s: FloatArray = (end_times - now).reshape(self._links.shape).min(axis=1)
         """[band, link]: the time for which that link of every ring stays scheduled."""
+        self.link_ends_s[self._find_enclosed_pairs(now) & (self.link_ends_s > PLANNING_HORIZON_S)] = (
+            PLANNING_HORIZON_S
+        )
         self._reports = {
             key: item for key, item in self._reports.items() if now < item[0] + REPORT_LIFETIME_S
         }
@@ -127,6 +130,16 @@ class FleetView:
         satellites = np.array([satellite for satellite, _ in roots], np.int64)
         delays = np.array([delay_s for _, delay_s in roots], np.float64)
         return search_tree(graph, link_delays, satellites, delays)[0].astype(np.float64)
+
+    def _find_enclosed_pairs(self, now: float) -> np.ndarray:
+        """Return [band, link], true where the pair of some ring will have no link that leaves the ring.
+
+        That is so where a ring along a plane crosses a pole, and any two failures there cut the pair off.
+        """
+        is_exit = np.isfinite(self._contact_plan.get_link_delays(now + PLANNING_HORIZON_S))
+        is_exit[self._links[self._links >= 0]] = False
+        has_exit = np.isin(self.members, self._contact_plan.links[is_exit])
+        return np.asarray(~(has_exit[..., :-1] | has_exit[..., 1:]).all(axis=1))
 
     def _get_bands(self, satellites: Iterable[int]) -> set[int]:
         return {self.coordinates[satellite][0] for satellite in satellites if satellite in self.coordinates}
