@@ -45,6 +45,6 @@ Measured on 2 cores that other work shared, so both runs were host-limited, with
 | Fleet | p50 / p99 ITL | Wrong tokens |
 | --- | --- | --- |
 | Iridium NEXT. Its links of up to 14.5 ms are too slow for pairs | 988 / 1,084 ms | 0 of 817 |
-| Two planes of OneWeb | 943 / 1,003 ms | 0 of 862 |
+| Two planes of OneWeb, on fixed lanes because they would form only one band | 943 / 1,003 ms | 0 of 862 |
 
 The 7,015 contacts of one orbit of `lumara` are the same as before, and take the same CPU time to list.
