@@ -59,13 +59,14 @@ def read_toml_file(path: Path, source: str, fix: str = "give a readable TOML fil
 
 
 def describe_validation_error(
-    error: ValidationError, model: type[BaseModel], missing_fix: str = "add it"
+    error: ValidationError, model: type[BaseModel], missing_fix: str = "add it", is_secret: bool = False
 ) -> str:
-    """Return the key, the value and the fix of the first error in the input of model."""
+    """Return the key, the value unless is_secret, and the fix of the first error in the input of model."""
     # A misspelled key is both unknown and missing. The unknown key is the more useful report.
     details = min(error.errors(), key=lambda details: details["type"] != "extra_forbidden")
     location, value, kind = details["loc"], details["input"], details["type"]
     key = "".join(f"[{part}]" if isinstance(part, int) else f".{part}" for part in location)[1:]
+    setting = key if is_secret else f"{key} = {value!r:.80}"
     message = details["msg"].removeprefix("Value error, ")
     if kind == "missing":
         return f"{key} is missing; {missing_fix}"
@@ -73,14 +74,14 @@ def describe_validation_error(
         valid_keys = _list_keys(model, location[:-1])
         suggestions = difflib.get_close_matches(str(location[-1]).lower(), valid_keys, n=1)
         fix = f"did you mean {suggestions[0]}?" if suggestions else f"use one of: {', '.join(valid_keys)}"
-        return f"{key} = {value!r:.80} has an unknown key; {fix}"
+        return f"{setting} has an unknown key; {fix}"
     if not key:
         return message
     if kind == "value_error":
         return f"{key}: {message}"
     _, should, requirement = message.partition(" should ")
     problem = f"it{should}{REQUIREMENTS.get(kind, requirement)}" if should else message
-    return f"{key} = {value!r:.80} is invalid; {problem}"
+    return f"{setting} is invalid; {problem}"
 
 
 def _list_keys(model: Any, location: Sequence[str | int]) -> list[str]:

@@ -6,6 +6,7 @@ from types import SimpleNamespace
 
 import pytest
 
+from orbitmesh.protocol.accounts import AccountTable
 from orbitmesh.protocol.streams import StreamRequest
 from orbitmesh.station.admission import MAX_QUEUE_LENGTH, MAX_QUEUE_TIME_S, AdmissionQueue
 
@@ -25,8 +26,8 @@ class FakeGeneration:
         return self.state not in ("waiting", "running")
 
     def fail(self, error):
-        assert (error.code, self.state) == ("overloaded", "running")
-        self.state = "preempted"
+        assert self.state == ("running" if error.code == "overloaded" else "waiting")
+        self.state = "preempted" if error.code == "overloaded" else error.code
 
 
 class FakeNetwork:
@@ -39,15 +40,16 @@ class FakeNetwork:
 class SlotMesh:
     """Delivers each message twice."""
 
-    def __init__(self, slot_count):
+    def __init__(self, slot_count, *accounts):
         self.slot_count = slot_count
+        self.accounts = AccountTable({account.name: account for account in accounts})
         self.generations, self.messages = [], []
         self.delivered_count = 0
         self.may_preempt = True
         self.environments = [SimpleNamespace(node_id=node_id, now=0.0) for node_id in range(3)]
         self.networks = [FakeNetwork(self, node_id) for node_id in range(3)]
         self.queues = [
-            AdmissionQueue(environment, network, self.try_start, self.refuse_generation)
+            AdmissionQueue(environment, network, self.accounts, self.try_start, self.refuse_generation)
             for environment, network in zip(self.environments, self.networks, strict=True)
         ]
 

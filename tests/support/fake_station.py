@@ -7,8 +7,10 @@ import threading
 from dataclasses import dataclass, field
 from types import SimpleNamespace
 
+from orbitmesh.api.authentication import compute_scope
 from orbitmesh.api.server import serve_api
 from orbitmesh.model.sampling_options import TokenLogprobs
+from orbitmesh.protocol.accounts import Account, AccountTable
 from orbitmesh.protocol.streams import StreamError, StreamRequest, Token, TraceEntry
 from orbitmesh.scenario.loading import load_scenario
 from orbitmesh.scenario.nodes import NodeDirectory
@@ -196,11 +198,12 @@ class FakeStation:
 @contextlib.contextmanager
 def serve_fake_station(checkpoint, api_keys=(), allowed_origins=()):
     station = FakeStation(checkpoint)
+    station.accounts = AccountTable({compute_scope(key.encode()): Account(key) for key in api_keys} or None)
 
     def enter_node(function, *arguments):
         return function(*arguments)
 
     with serve_in_thread(
-        lambda listener: serve_api(station, listener, api_keys, enter_node, 1.0, allowed_origins)
+        lambda listener: serve_api(station, listener, enter_node, 1.0, allowed_origins)
     ) as station.url:
         yield station

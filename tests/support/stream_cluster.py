@@ -7,9 +7,11 @@ from random import Random
 from types import SimpleNamespace
 
 from orbitmesh.model.identity import ModelIdentity
+from orbitmesh.protocol.accounts import AccountTable
 from orbitmesh.protocol.streams import StreamError, StreamRequest, Token, TraceEntry
 from orbitmesh.protocol.transactions import STORE_TIMEOUT_S, Transaction
 from orbitmesh.station.streams import StreamManager
+from orbitmesh.station.streams.usage_records import DAYS_PREFIX, REVISION_KEY
 from orbitmesh.store.sqlite import SqliteStore
 
 EOS_TOKEN_ID = 256
@@ -68,7 +70,9 @@ class StreamCluster:
         return list(self.read_values(prefix))
 
     def read_stream_keys(self):
-        return [key for key in self.read_keys("") if not key.startswith("probes/")]
+        return [
+            key for key in self.read_keys("") if not key.startswith(("probes/", DAYS_PREFIX, REVISION_KEY))
+        ]
 
 
 class FakeStation:
@@ -86,6 +90,7 @@ class FakeStation:
         self.token_time_s = 0.2
         self.digest_suffix = ""
         self.generations = []
+        self.accounts = AccountTable()
         self._started_at = cluster.now
         context = SimpleNamespace(
             model_identity=identity,
@@ -95,7 +100,7 @@ class FakeStation:
                 emulation=SimpleNamespace(time_scale=cluster.time_scale),
             ),
         )
-        self.streams = StreamManager(self, context, tokenizer or ByteTokenizer(), self)
+        self.streams = StreamManager(self, context, tokenizer or ByteTokenizer(), self, self.accounts)
 
     @property
     def now(self):

@@ -1,11 +1,11 @@
 """API keys and the scopes that they own."""
 
 import hashlib
-from collections.abc import Sequence
 
 from fastapi import Request
 
 from orbitmesh.api.errors import ApiError
+from orbitmesh.protocol.accounts import AccountTable
 
 ANONYMOUS_CLIENT = "anonymous"
 """The client of monitoring requests, and of requests without a valid key. No scope has this value."""
@@ -17,19 +17,19 @@ def compute_scope(api_key: bytes) -> str:
 
 
 class Authenticator:
-    def __init__(self, api_keys: Sequence[str]) -> None:
-        self._scopes = frozenset(compute_scope(api_key.encode()) for api_key in api_keys)
+    def __init__(self, accounts: AccountTable) -> None:
+        self._table = accounts
 
     def identify_client(self, path: str, authorization: bytes) -> str:
         """Return the key's scope, or ANONYMOUS_CLIENT. Without configured keys, the scope is empty."""
         if path in MONITORING_PATHS:
             return ANONYMOUS_CLIENT
-        if not self._scopes:
+        if (accounts := self._table.accounts) is None:
             return ""
         scheme, _, api_key = authorization.partition(b" ")
         # Only digests are compared, so the time of the lookup reveals nothing about a key.
         scope = compute_scope(api_key.strip())
-        return scope if scheme.lower() == b"bearer" and scope in self._scopes else ANONYMOUS_CLIENT
+        return scope if scheme.lower() == b"bearer" and scope in accounts else ANONYMOUS_CLIENT
 
 
 def authenticate_request(request: Request) -> str:

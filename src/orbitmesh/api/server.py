@@ -21,7 +21,6 @@ THREAD_SWITCH_INTERVAL_S = 0.0002
 async def serve_api(
     station: StationInterface,
     listening_socket: socket.socket,
-    api_keys: Sequence[str],
     enter_node: EnterNode,
     time_scale: float,
     allowed_origins: Sequence[str] = (),
@@ -32,7 +31,7 @@ async def serve_api(
     await serve_app(
         create_app(station, scheduler, enter_node, time_scale, allowed_origins),
         listening_socket,
-        http=partial(LimitedHttpProtocol, Authenticator(api_keys), scheduler, SocketTable()),
+        http=partial(LimitedHttpProtocol, Authenticator(station.accounts), scheduler, SocketTable()),
         server_header=False,
         timeout_keep_alive=limits.IDLE_TIMEOUT_S,
         h11_max_incomplete_event_size=limits.MAX_HEADER_BYTES,

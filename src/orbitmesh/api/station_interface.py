@@ -4,6 +4,7 @@ from collections.abc import Callable
 from typing import Any, Protocol
 
 from orbitmesh.model.tokenizer import Tokenizer
+from orbitmesh.protocol.accounts import AccountTable
 from orbitmesh.protocol.context import NodeContext
 from orbitmesh.protocol.environment import Cancellable
 from orbitmesh.protocol.streams import StreamError, StreamListener, StreamRequest
@@ -24,6 +25,9 @@ class StreamService(Protocol):
 class StationInterface(Protocol):
     @property
     def streams(self) -> StreamService: ...
+
+    @property
+    def accounts(self) -> AccountTable: ...
 
     @property
     def tokenizer(self) -> Tokenizer: ...

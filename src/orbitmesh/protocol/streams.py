@@ -63,6 +63,9 @@ class StreamRequest(msgspec.Struct, frozen=True, kw_only=True):
 
 ErrorCode = Literal[
     "overloaded",
+    "rate_limit_exceeded",
+    "insufficient_quota",
+    "invalid_api_key",
     "no_lane_available",
     "generation_stalled",
     "context_lost",

@@ -2,6 +2,7 @@
 
 import asyncio
 import socket
+from datetime import date
 from typing import Any, TypeVar
 
 import msgspec
@@ -17,12 +18,14 @@ from orbitmesh.dashboard.routes import create_dashboard_router
 from orbitmesh.dashboard.traffic import WINDOW_S
 from orbitmesh.emulation.faults import Fault, FaultSelection
 from orbitmesh.errors import UsageError
+from orbitmesh.protocol.checksums import DamagedValueError
 from orbitmesh.runtime.cluster import Cluster
 from orbitmesh.runtime.cluster_metrics import ClusterCollector
 from orbitmesh.runtime.drains import DrainRequest, Drains
 from orbitmesh.runtime.explanation import explain_stream, parse_id_prefix
 from orbitmesh.runtime.service_report import measure_service
 from orbitmesh.runtime.shared_timelines import TIMELINES_PER_STATION
+from orbitmesh.runtime.usage_report import create_usage_report
 from orbitmesh.store.interface import StoreUnavailableError
 from orbitmesh.validation import describe_validation_error
 
@@ -98,6 +101,18 @@ def create_admin_app(cluster: Cluster, drains: Drains, api_key: str | None) -> F
     @app.get("/plans")
     async def get_plans() -> Response:
         return Response(cluster.plans.encode_plans(), media_type="application/json")
+
+    @app.get("/usage")
+    async def get_usage(since: date = date.min, until: date = date.max) -> Response:
+        if since > until:
+            raise HTTPException(400, f"since={since} is after until={until}; give the earlier day as since")
+        store = cluster.create_store_client()
+        try:
+            return create_json_response(await create_usage_report(store, since, until))
+        except (StoreUnavailableError, DamagedValueError) as error:
+            raise HTTPException(503, f"cannot read the usage: {error}") from error
+        finally:
+            await store.close()
 
     @app.post("/faults")
     async def post_fault(request: Request) -> Response:

@@ -2,7 +2,6 @@
 
 import contextlib
 import hashlib
-import hmac
 import secrets
 from typing import Any
 
@@ -11,6 +10,7 @@ from msgspec.structs import replace
 
 from orbitmesh.emulation.faults import Fault, FaultSelection, create_fault_record, split_fault_records
 from orbitmesh.errors import UsageError
+from orbitmesh.runtime.api_keys import HostKeys
 from orbitmesh.runtime.cluster_file import Host
 from orbitmesh.runtime.cpu_meter import CpuUsage, summarize_usages
 from orbitmesh.runtime.lateness import LatenessHistory, get_percentile_ms
@@ -23,7 +23,9 @@ from orbitmesh.runtime.status import NodeStatus, StatusBuilder
 
 
 class Cluster:
-    def __init__(self, programs: NodePrograms, layout: Layout, local_host: LocalHost) -> None:
+    def __init__(self, programs: NodePrograms, layout: Layout, local_host: LocalHost, keys: HostKeys) -> None:
+        self.keys = keys
+        self.create_store_client = programs.store.create_client
         self.deployment = programs.deployment
         self.local_host = local_host
         self.clock = programs.shared.clock
@@ -50,9 +52,6 @@ class Cluster:
             layout.hosts,
         )
         self._configuration_digest = hashlib.sha256(repr(configuration).encode()).hexdigest()
-        # The digest travels unencrypted, so it is keyed: nobody else can test guessed API keys against it.
-        api_keys = repr(("API keys", sorted(set(programs.options.api_keys)))).encode()
-        self._api_key_digest = hmac.digest(layout.cluster_key or b"", api_keys, "sha256")
 
     def get_time(self) -> float:
         return max(self.clock.get_time(), self.deployment.scenario.emulation.start_time_s)
@@ -84,6 +83,7 @@ class Cluster:
             "lateness_p50_ms": get_percentile_ms(histogram, 0.5),
             "event_count": int(histogram.sum()),
             "store_error": self.store_error,
+            "api_keys_error": self.keys.error or self._find_key_mismatch(),
             "station_urls": self.get_station_urls(),
             "host_cpu_cores": sum(report.cpu_usage.recent_cores for report in reports.values()),
             **summarize_usages(list(self._cpu_usages.values())),
@@ -119,6 +119,10 @@ class Cluster:
         describe_fault = self._status_builder.describe_fault
         return [describe_fault(replace(selected, end_time=self.get_time())) for selected, _ in parts]
 
+    def _find_key_mismatch(self) -> str | None:
+        names = [name for name, state in self.peer_states.items() if state.api_key_digest != self.keys.digest]
+        return f"hosts {names} have other API keys; give every host the same --api-keys" if names else None
+
     def _get_host_reports(self) -> dict[str, HostReport]:
         reports = {
             host.name: self._peer_reports[host.name]
@@ -138,7 +142,7 @@ class Cluster:
         return PeerState(
             self._launch_id,
             self._configuration_digest,
-            self._api_key_digest,
+            self.keys.digest,
             self.is_prepared,
             [record for key, record in self.local_host.recent_faults.items() if key not in cleared_ids],
             list(cleared_ids),
@@ -160,8 +164,14 @@ class Cluster:
                 "start every host with the same options",
             )
             return
-        if state.api_key_digest != self._api_key_digest:
-            self._refuse_host(host, "has other API keys; set the same ORBITMESH_API_KEY on every host")
+        # Hosts that have joined reload their files at different times, which must not separate them.
+        has_joined = (
+            host.name in self.peer_states and self.peer_states[host.name].launch_id == state.launch_id
+        )
+        if state.api_key_digest != self.keys.digest and not has_joined:
+            self._refuse_host(
+                host, "has other API keys; give every host the same ORBITMESH_API_KEY and --api-keys"
+            )
             return
         self._programs.store.witness.record_evidence(state.store_evidence)
         # The peer's reading is already in the past, so following it never overtakes the fastest clock.

@@ -12,6 +12,7 @@ from orbitmesh import IS_COMPILED
 from orbitmesh.errors import UsageError
 from orbitmesh.model.checkpoint import load_checkpoint
 from orbitmesh.runtime.admin import serve_admin_api
+from orbitmesh.runtime.api_keys import HostKeys
 from orbitmesh.runtime.capacity import check_disk, check_memory
 from orbitmesh.runtime.cluster import Cluster
 from orbitmesh.runtime.deployment import create_deployment
@@ -56,6 +57,7 @@ def run_launcher(scenario: Scenario, options: LaunchOptions) -> None:
     if state.manifest.preloaded_digest != layout.get_preload_digest(deployment.get_digest()):
         check_disk(deployment, options.state_directory)
     shared = SharedMemory(scenario, nodes.stores.stop)
+    keys = HostKeys(options, layout.cluster_key, shared.accounts)
     disk_errors = DiskErrors(options.state_directory)
     timelines = SharedTimelines(nodes.stations)
     programs = NodePrograms(deployment, options, ports, state, shared, host_store, disk_errors, timelines)
@@ -65,7 +67,7 @@ def run_launcher(scenario: Scenario, options: LaunchOptions) -> None:
     freeze_heap()
     local_host = LocalHost(programs)
     try:
-        asyncio.run(Launcher(programs, layout, local_host).run_until_signal())
+        asyncio.run(Launcher(programs, layout, local_host, keys).run_until_signal())
     finally:
         local_host.stop_nodes()
 
@@ -82,11 +84,11 @@ async def wait_until(
 
 
 class Launcher:
-    def __init__(self, programs: NodePrograms, layout: Layout, local_host: LocalHost) -> None:
+    def __init__(self, programs: NodePrograms, layout: Layout, local_host: LocalHost, keys: HostKeys) -> None:
         self._programs = programs
         self._layout = layout
         self._local_host = local_host
-        self._cluster = Cluster(programs, layout, local_host)
+        self._cluster = Cluster(programs, layout, local_host, keys)
         self._is_store_bootstrapped = False
         self._is_store_usable = False
         self._drained_nodes: frozenset[int] = frozenset()
@@ -99,7 +101,7 @@ class Launcher:
         store = self._programs.store.create_client()
         drains = Drains(self._cluster, self._layout, store)
         ports = self._programs.ports
-        api_key = next(iter(self._programs.options.api_keys), None)
+        api_key = self._cluster.keys.dashboard_key
         coroutines = [
             self._local_host.send_commands(),
             self._local_host.watch_supervisor(),
@@ -107,6 +109,7 @@ class Launcher:
             serve_admin_api(self._cluster, drains, socket.create_server(ports.admin_address), api_key),
             self._start_cluster(drains),
             self._follow_store(store),
+            self._cluster.keys.watch_file(),
             self._sample_counters(),
             self._adjust_priorities(),
             self._programs.store.maintain_store(),

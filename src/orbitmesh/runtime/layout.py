@@ -73,9 +73,10 @@ def create_layout(scenario: Scenario, plan: Plan, options: LaunchOptions, store:
         local_host = find_host(hosts, options.host_name)
         cluster_key = derive_cluster_key(options.cluster_key)
     api_address = resolve_address("--bind", options.bind_address or local_host.address)
-    if not is_loopback(api_address) and not options.api_keys:
+    if not is_loopback(api_address) and not (options.api_keys or options.api_keys_file):
         raise UsageError(
-            f"the API address is {api_address}, which is not loopback; set --api-key or ORBITMESH_API_KEY"
+            f"the API address is {api_address}, which is not loopback; "
+            "set --api-key, --api-keys or ORBITMESH_API_KEY"
         )
     return Layout(
         hosts, local_host, assign_nodes(scenario, plan, hosts, store), store, api_address, cluster_key

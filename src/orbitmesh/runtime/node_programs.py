@@ -12,6 +12,7 @@ from functools import partial
 from orbitmesh.api.server import serve_api
 from orbitmesh.emulation.node_report import NodeReport
 from orbitmesh.model.checkpoint import LARGE_MODEL_BYTES
+from orbitmesh.runtime.api_keys import follow_accounts
 from orbitmesh.runtime.datagrams import DatagramEndpoint
 from orbitmesh.runtime.deployment import Deployment
 from orbitmesh.runtime.disk_errors import DiskErrors, Result
@@ -98,16 +99,19 @@ class NodePrograms:
         client = self._retry_call(node, lambda: self.store.create_client(node))
         driver = GroundDriver(node, self.deployment, self.shared, endpoint, disk, client)
         if isinstance(station := driver.environment.node, Station):
+            station.accounts.accounts = self.shared.accounts.read_value(0)
             server = serve_api(
                 station,
                 self._create_server_socket(node),
-                self.options.api_keys,
                 driver.enter_node,
                 self.shared.clock.time_scale,
                 self.options.allowed_origins,
             )
             await asyncio.gather(
-                driver.failure, server, self.timelines.publish_changes(station.changed_recorders)
+                driver.failure,
+                server,
+                self.timelines.publish_changes(station.changed_recorders),
+                follow_accounts(self.shared.accounts, station.accounts),
             )
         await driver.failure
 

@@ -28,5 +28,6 @@ class LaunchOptions:
     host_name: str | None
     log_level: str
     api_keys: tuple[str, ...] = field(repr=False)
+    api_keys_file: Path | None
     cluster_key: str | None = field(repr=False)
     allowed_origins: tuple[str, ...] = ()

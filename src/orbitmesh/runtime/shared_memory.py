@@ -9,6 +9,7 @@ import msgspec
 import numpy as np
 
 from orbitmesh.emulation.faults import LinkFaults
+from orbitmesh.protocol.accounts import Account
 from orbitmesh.runtime.host_clock import HostClock
 from orbitmesh.runtime.lateness import BIN_COUNT, Histogram
 from orbitmesh.runtime.status import NodeStatus
@@ -59,6 +60,8 @@ class SharedMemory:
         """Written by each node."""
         self.link_faults = SharedSlots(node_count, LinkFaults)
         """Written by the launcher."""
+        self.accounts = SharedSlots(1, dict[str, Account])
+        """Written by the launcher, unless no API key is required."""
         self.pids = memoryview(mmap.mmap(-1, node_count * 8)).cast("q")
         """Written by the supervisor; 0 while a node has no process."""
         self._lateness_counts = memoryview(mmap.mmap(-1, node_count * BIN_COUNT * 8)).cast("q")

@@ -2,6 +2,7 @@
 
 A key may use all capacity that no other key needs. Free capacity goes to the waiting key that runs the fewest
 generations on all stations together. If none becomes free, the key that runs the most loses its newest one.
+Each count is divided by the weight of the key's account.
 """
 
 import math
@@ -10,6 +11,7 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 from typing import Generic, Protocol, TypeVar
 
+from orbitmesh.protocol.accounts import AccountTable
 from orbitmesh.protocol.admission_messages import KeyUsage, PreemptionRequest
 from orbitmesh.protocol.environment import Environment
 from orbitmesh.protocol.streams import StreamError, StreamRequest
@@ -70,12 +72,14 @@ class AdmissionQueue(Generic[Generation]):
         self,
         environment: Environment,
         network: Network,
+        accounts: AccountTable,
         try_start: Callable[[Generation], bool],
         refuse: Callable[[Generation], None],
     ) -> None:
         """try_start starts a generation if it has capacity now. refuse fails one that can wait no longer."""
         self._environment = environment
         self._network = network
+        self._accounts = accounts
         self._try_start = try_start
         self._refuse = refuse
         self._entries: list[_QueueEntry[Generation]] = []
@@ -101,7 +105,12 @@ class AdmissionQueue(Generic[Generation]):
     def submit_generation(self, generation: Generation) -> None:
         """Start generation now or in a later serve_queue, or refuse it within MAX_QUEUE_TIME_S."""
         entry = _QueueEntry(generation, self._environment.now)
-        if generation.is_stopped or (self._is_next(entry) and self._try_admission(entry)):
+        if generation.is_stopped:
+            return
+        if not generation.has_output and (error := self._find_quota_error(entry.scope)):
+            generation.fail(error)
+            return
+        if self._is_next(entry) and self._try_admission(entry):
             return
         self._entries.append(entry)
         if len(self._entries) > MAX_QUEUE_LENGTH:
@@ -112,7 +121,7 @@ class AdmissionQueue(Generic[Generation]):
             )
             self._entries.remove(excess)
             if not excess.generation.is_stopped:
-                self._refuse(excess.generation)
+                self._refuse_entry(excess)
 
     def serve_queue(self, may_preempt: bool) -> None:
         """Call several times per ROUND_INTERVAL_S. may_preempt is false if free capacity would not help."""
@@ -125,16 +134,46 @@ class AdmissionQueue(Generic[Generation]):
                 self._request_preemptions(usage)
         self._report_usage()
 
+    def _find_quota_error(self, scope: str) -> StreamError | None:
+        account = self._accounts.get_limits(scope)
+        token_count = self._accounts.daily_token_counts.get(account.name, 0)
+        if account.tokens_per_day is None or token_count < account.tokens_per_day:
+            return None
+        message = (
+            f"This API key has reached its tokens_per_day={account.tokens_per_day}. Retry after 00:00 UTC."
+        )
+        return StreamError("insufficient_quota", message)
+
+    def _is_at_stream_limit(self, scope: str) -> bool:
+        max_streams = self._accounts.get_limits(scope).max_streams
+        return max_streams is not None and self._count_usage()[scope] >= max_streams
+
+    def _refuse_entry(self, entry: _QueueEntry[Generation]) -> None:
+        if self._is_at_stream_limit(entry.scope):
+            max_streams = self._accounts.get_limits(entry.scope).max_streams
+            message = f"This API key has reached its max_streams={max_streams}. Retry when one has ended."
+            entry.generation.fail(StreamError("rate_limit_exceeded", message))
+        else:
+            self._refuse(entry.generation)
+
+    def _get_share(self, scope: str, generation_count: float) -> float:
+        return generation_count / self._accounts.get_limits(scope).weight
+
+    def _get_rank(self, entry: _QueueEntry[Generation], usage: Counter[str]) -> tuple[float, bool, float]:
+        """The entry with the lowest rank is admitted first."""
+        share = self._get_share(entry.scope, usage[entry.scope])
+        return share, not entry.generation.has_output, entry.arrival_time
+
     def _is_next(self, entry: _QueueEntry[Generation]) -> bool:
         if not self._entries:
             return True
         usage = self._count_usage()
-        rank = _get_rank(entry, usage)
-        return all(rank < _get_rank(other, usage) for other in self._entries)
+        rank = self._get_rank(entry, usage)
+        return all(rank < self._get_rank(other, usage) for other in self._entries)
 
     def _try_admission(self, entry: _QueueEntry[Generation]) -> bool:
         is_deferred = self._environment.now < self._deferred_until.get(entry.scope, -math.inf)
-        if is_deferred or not self._try_start(entry.generation):
+        if is_deferred or self._is_at_stream_limit(entry.scope) or not self._try_start(entry.generation):
             return False
         self._running.append(entry.generation)
         self._unplaced_entries.append(entry)
@@ -154,7 +193,7 @@ class AdmissionQueue(Generic[Generation]):
         """An entry without capacity blocks only the later entries of its own key."""
         candidates = list(self._entries)
         while candidates:
-            entry = min(candidates, key=lambda entry: _get_rank(entry, usage))
+            entry = min(candidates, key=lambda entry: self._get_rank(entry, usage))
             if entry.generation.is_stopped or self._try_admission(entry):
                 usage[entry.scope] += not entry.generation.is_stopped
                 self._entries.remove(entry)
@@ -166,19 +205,23 @@ class AdmissionQueue(Generic[Generation]):
         while self._entries and self._environment.now - self._entries[0].arrival_time >= MAX_QUEUE_TIME_S:
             entry = self._entries.pop(0)
             if not (entry.generation.is_stopped or self._try_admission(entry)):
-                self._refuse(entry.generation)
+                self._refuse_entry(entry)
 
     def _request_preemptions(self, usage: Counter[str]) -> None:
         now = self._environment.now
         claim_counts = Counter(entry.scope for _, entry in self._claims)
         for entry in sorted(
-            self._entries + self._unplaced_entries, key=lambda entry: _get_rank(entry, usage)
+            self._entries + self._unplaced_entries, key=lambda entry: self._get_rank(entry, usage)
         ):
             if now < entry.preemption_time or not usage:
                 continue
+            max_streams = self._accounts.get_limits(entry.scope).max_streams or math.inf
             for _ in range(entry.preemption_count):
-                scope, running_count = usage.most_common(1)[0]
-                if running_count <= PREEMPTION_RATIO * (usage[entry.scope] + claim_counts[entry.scope] + 1):
+                scope = max(usage, key=lambda scope: self._get_share(scope, usage[scope] - 1))
+                next_count = usage[entry.scope] + claim_counts[entry.scope] + 1
+                if next_count > max_streams or not self._may_preempt(
+                    scope, usage[scope], entry.scope, next_count
+                ):
                     break
                 self._claims.append((now + CLAIM_TIMEOUT_S, entry))
                 claim_counts[entry.scope] += 1
@@ -186,6 +229,11 @@ class AdmissionQueue(Generic[Generation]):
                 self._preempt_generation(scope)
             entry.preemption_time = now + ROUND_INTERVAL_S
             entry.preemption_count *= 2
+
+    def _may_preempt(self, scope: str, running_count: int, waiting_scope: str, next_count: int) -> bool:
+        """Compare the two keys' ranks without the contested generation, as the next admission will."""
+        waiting_share = self._get_share(waiting_scope, PREEMPTION_RATIO * next_count - 1)
+        return self._get_share(scope, running_count - 1) > waiting_share
 
     def _preempt_generation(self, scope: str) -> None:
         """Prefer a generation of this station, because the exhausted capacity may be the station's own."""
@@ -240,8 +288,3 @@ class AdmissionQueue(Generic[Generation]):
         self._deferred_until = {scope: time for scope, time in self._deferred_until.items() if time > now}
         while self._claims and self._claims[0][0] <= now:
             self._claims.popleft()
-
-
-def _get_rank(entry: _QueueEntry[Generation], usage: Counter[str]) -> tuple[int, bool, float]:
-    """The entry with the lowest rank is admitted first."""
-    return usage[entry.scope], not entry.generation.has_output, entry.arrival_time

@@ -5,6 +5,7 @@ from collections.abc import Sequence
 from typing import Any
 
 from orbitmesh.model.checkpoint import Checkpoint
+from orbitmesh.protocol.accounts import AccountTable
 from orbitmesh.protocol.context import NodeContext
 from orbitmesh.protocol.environment import Environment
 from orbitmesh.protocol.streams import GenerationListener, StreamError, StreamRequest
@@ -33,7 +34,12 @@ DRAINED_ERROR = StreamError("no_lane_available", "This station is drained. Retry
 
 class Generator:
     def __init__(
-        self, environment: Environment, context: NodeContext, network: Network, checkpoint: Checkpoint
+        self,
+        environment: Environment,
+        context: NodeContext,
+        network: Network,
+        checkpoint: Checkpoint,
+        accounts: AccountTable,
     ) -> None:
         self._environment = environment
         self._context = context
@@ -43,8 +49,10 @@ class Generator:
         self._directory = PlanDirectory(environment, context, network, checkpoint, self)
         self.health = LaneHealth(environment, context, network, self._directory)
         self._plane: BandPlane | LanePlane | None = None
-        self._admission = AdmissionQueue(environment, network, self._try_start, self._refuse_generation)
         self.changed_recorders: deque[TimelineRecorder] = deque(maxlen=MAX_CHANGED_RECORDER_COUNT)
+        self._admission = AdmissionQueue(
+            environment, network, accounts, self._try_start, self._refuse_generation
+        )
         self._running: list[GenerationBase] = []
         self._stopped_statuses: deque[dict[str, Any]] = deque(maxlen=MAX_LISTED_STOPPED_COUNT)
         self._counters = Counter(prefix_query_tokens=0, prefix_hit_tokens=0)

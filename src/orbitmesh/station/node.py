@@ -3,6 +3,7 @@
 from typing import Any
 
 from orbitmesh.model.checkpoint import Checkpoint
+from orbitmesh.protocol.accounts import AccountTable
 from orbitmesh.protocol.context import NodeContext
 from orbitmesh.protocol.environment import Environment
 from orbitmesh.routing.network import Network
@@ -14,14 +15,15 @@ class Station:
     def __init__(self, environment: Environment, context: NodeContext, checkpoint: Checkpoint) -> None:
         self.context = context
         self.tokenizer = checkpoint.tokenizer
+        self.accounts = AccountTable()
         self.network = network = Network(environment, context)
         self.handle_frame = network.handle_frame
         self.handle_terrestrial = network.handle_terrestrial
         self.handle_link_change = network.handle_link_change
         self._environment = environment
-        self._generator = Generator(environment, context, network, checkpoint)
+        self._generator = Generator(environment, context, network, checkpoint, self.accounts)
         self.changed_recorders = self._generator.changed_recorders
-        self.streams = StreamManager(environment, context, self.tokenizer, self._generator)
+        self.streams = StreamManager(environment, context, self.tokenizer, self._generator, self.accounts)
 
     def can_serve(self) -> bool:
         return self.find_unavailable_reason() is None

@@ -8,6 +8,7 @@ import typer
 
 from orbitmesh.cli import options
 from orbitmesh.cli.scenario_choice import choose_scenario
+from orbitmesh.cli.tables import print_table
 from orbitmesh.errors import UsageError
 
 if TYPE_CHECKING:
@@ -18,7 +19,6 @@ if TYPE_CHECKING:
     from orbitmesh.scenario.settings import Ephemeris
 
 _LISTED_DRAIN_COUNT = 12
-_TABLE_WIDTH = 110
 
 
 def register_commands(app: typer.Typer) -> None:
@@ -83,7 +83,7 @@ def _print_fleet(ephemeris: "Ephemeris") -> None:
     sizes = [len(plane) for plane in ephemeris.planes]
     typer.echo(f"\nEphemeris: {sum(sizes)} satellites in {len(sizes)} planes of {', '.join(map(str, sizes))}")
     if ephemeris.excluded:
-        _print_table(
+        print_table(
             f"Satellites left out: {len(ephemeris.excluded)}",
             ["Catalog number", "Name", "Reason"],
             [[item.catalog_number, ascii(item.name)[1:-1], item.reason] for item in ephemeris.excluded],
@@ -157,7 +157,7 @@ def _print_band(summary: "PlanSummary", band: int, nodes: "NodeDirectory") -> No
         for shape in summary.band_shapes
     ]
     columns = ["Direction", "Rings", "Bands", "Experts", "Spares", "p99 (ms)", "Objection"]
-    _print_table("Shapes that fit, the chosen one first", columns, shape_rows)
+    print_table("Shapes that fit, the chosen one first", columns, shape_rows)
     details = summary.lanes[band]
     ring_rows: list[list[object]] = []
     for ring, stage in enumerate(details.plan.stages):
@@ -173,14 +173,14 @@ def _print_band(summary: "PlanSummary", band: int, nodes: "NodeDirectory") -> No
         if isfinite(token_time_s)
         else "no pair has its link now"
     )
-    _print_table(
+    print_table(
         f"Band {band}: {speed}", ["Ring", "Layers", "Experts", "Other blocks", "Members", "MB"], ring_rows
     )
     time_rows: list[list[object]] = [
         [length, *(f"{item.token_time_s * 1e3:.0f}" for item in items)]
         for length, items in groupby(summary.group_forecasts, lambda item: item.context_length)
     ]
-    _print_table(
+    print_table(
         "Token time on the median link", ["Context length", "Pairs (ms)", "Groups of 3 (ms)"], time_rows
     )
 
@@ -204,7 +204,7 @@ def _print_lane(summary: "PlanSummary", lane: int, nodes: "NodeDirectory") -> No
         stage_rows.append(
             [index // 2, index, first_block, last_block, join_names(stage.members), f"{weight_mb:.0f}"]
         )
-    _print_table(
+    print_table(
         f"Lane {lane}: {estimate.token_time_s * 1e3:.0f} ms per token, "
         f"bottleneck {estimate.bottleneck_s * 1e3:.0f} ms, "
         f"{estimate.solo_stage_count} stages without their pair link",
@@ -220,9 +220,7 @@ def _print_lane(summary: "PlanSummary", lane: int, nodes: "NodeDirectory") -> No
             share = sum(summary.activation_shares[layer][expert] for expert in experts)
             listed = "all" if len(groups) == 1 else " ".join(map(str, experts))
             expert_rows.append([layer, listed, f"{share:.0%}", join_names(hosts), join_names(backups)])
-    _print_table(
-        f"Experts of lane {lane}", ["Layer", "Experts", "Load", "Hosts", "Backup hosts"], expert_rows
-    )
+    print_table(f"Experts of lane {lane}", ["Layer", "Experts", "Load", "Hosts", "Backup hosts"], expert_rows)
 
 
 def _print_drains(summary: "PlanSummary") -> None:
@@ -231,16 +229,4 @@ def _print_drains(summary: "PlanSummary") -> None:
     typer.echo(f"\n{summary.layout.capitalize()} in a polar drain now: {' '.join(active_lanes) or 'none'}")
     if coming:
         rows: list[list[object]] = [[drain.lane, f"{drain.start_s:g}"] for drain in coming]
-        _print_table("Next polar drains", [summary.layout[:-1].capitalize(), "Start (s)"], rows)
-
-
-def _print_table(title: str, columns: list[str], rows: list[list[object]]) -> None:
-    from rich import box
-    from rich.console import Console
-    from rich.table import Table
-
-    table = Table(*columns, box=box.SIMPLE_HEAD, show_edge=False)
-    for row in rows:
-        table.add_row(*map(str, row))
-    typer.echo(f"\n{title}")
-    Console(width=_TABLE_WIDTH, markup=False).print(table)
+        print_table("Next polar drains", [summary.layout[:-1].capitalize(), "Start (s)"], rows)

@@ -71,6 +71,8 @@ def create_summary(status: dict[str, Any]) -> list[tuple[str, str]]:
     ]
     if drained_count := max(len(node["details"].get("drained_nodes", ())) for node in nodes):
         rows.append(("drained", f"{drained_count} nodes, which GET /drains lists"))
+    if status.get("api_keys_error"):
+        rows.append(("API keys", status["api_keys_error"]))
     rows += [(node["name"], reason) for node in nodes if (reason := node["details"].get("waiting_reason"))]
     names_by_state = defaultdict(list)
     for node in nodes:

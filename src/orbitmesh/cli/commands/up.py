@@ -71,6 +71,12 @@ def start_cluster(
             "--allow-origin", metavar="ORIGIN", help="A web origin that may call the stations. Repeatable."
         ),
     ] = None,
+    api_keys_file: Annotated[
+        Path | None,
+        typer.Option(
+            "--api-keys", metavar="FILE", help="A TOML file of named keys, reloaded when it changes."
+        ),
+    ] = None,
     cluster: Annotated[Path | None, typer.Option(help="A TOML file that lists several hosts.")] = None,
     host: Annotated[str | None, typer.Option(metavar="NAME", help="This host in the cluster file.")] = None,
     cluster_key: Annotated[
@@ -110,6 +116,7 @@ def start_cluster(
         host_name=host,
         log_level=log_level.upper(),
         api_keys=tuple(api_keys or ()),
+        api_keys_file=api_keys_file,
         cluster_key=cluster_key,
         allowed_origins=tuple(allowed_origins or ()),
     )

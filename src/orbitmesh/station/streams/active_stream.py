@@ -18,6 +18,7 @@ from orbitmesh.station.streams.group_commit import STORE_UNAVAILABLE
 from orbitmesh.station.streams.records import SavedToken, StreamRecord
 from orbitmesh.station.streams.retention import ACTIVITY_INTERVAL_S
 from orbitmesh.station.streams.services import GenerationHandle, StreamServices
+from orbitmesh.station.streams.usage_records import PendingUsage, TokenUsage
 
 GAP_TIMEOUT_S = 8.0
 """Leaves a margin for the error to reach the client within the promised 10 s."""
@@ -26,6 +27,7 @@ STATUS_POLL_INTERVAL_S = 2.0
 MAX_TOKENS_PER_SAVE = 32
 
 _STALLED = StreamError("generation_stalled", f"No token was generated for {GAP_TIMEOUT_S:g} s.")
+_KEY_REMOVED = StreamError("invalid_api_key", "The API key was removed; send a configured key.")
 
 _logger = logging.getLogger(__name__)
 
@@ -45,6 +47,7 @@ class ActiveStream:
         self._environment = services.environment
         self._entries = StreamEntries(stream_id)
         self._request = record.request
+        self._account_name = services.accounts.get_limits(record.request.scope).name
         self._handle_close = handle_close
         self._is_closed = False
         self._saved_tokens: list[SavedToken] = []
@@ -84,6 +87,8 @@ class ActiveStream:
 
     @fail_on_exception
     def check_timeouts(self) -> None:
+        if self._services.accounts.find_account(self._request.scope) is None:
+            self.fail(_KEY_REMOVED)
         now = self._environment.now
         error = STORE_UNAVAILABLE if self._unsaved_tokens else _STALLED
         for connection in list(self.connections):
@@ -176,7 +181,10 @@ class ActiveStream:
                 replace(saved, token=replace(saved.token, cached_count=cached_count))
                 for saved in self._unsaved_tokens[:MAX_TOKENS_PER_SAVE]
             ]
-            transaction = self._entries.build_append(self._last_entry, tokens, self._renew_lease())
+            token_count = len(self._saved_tokens) + len(tokens)
+            usage = TokenUsage(1, len(self._request.prompt_token_ids), cached_count, token_count)
+            pending = PendingUsage(self._account_name, int(self._environment.wall_time), usage)
+            transaction = self._entries.build_append(self._last_entry, tokens, pending, self._renew_lease())
             self._services.committer.submit_transaction(
                 transaction, partial(self._handle_save, tokens, transaction.writes), self.fail
             )

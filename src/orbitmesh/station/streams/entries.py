@@ -15,6 +15,7 @@ from orbitmesh.station.streams.records import (
     encode_text,
     get_retention_key,
 )
+from orbitmesh.station.streams.usage_records import PENDING_PREFIX, PendingUsage
 
 TRACED_PAGE_TOKEN_COUNT = 128
 PAGE_TOKEN_COUNT = 512
@@ -44,6 +45,8 @@ class StreamEntries:
         self.prefix = f"streams/{stream_id}/"
         self.activity_key = self.prefix + "active"
         self.request_key = self.prefix + "request"
+        self.pending_usage_key = PENDING_PREFIX + stream_id
+        self.counted_usage_key = self.prefix + "counted"
         self._status_key = self.prefix + "status"
         self._shared_key = self.prefix + "shared"
         self._token_prefix = self.prefix + "tokens/"
@@ -115,15 +118,19 @@ class StreamEntries:
         )
 
     def build_append(
-        self, previous: tuple[str, bytes] | None, tokens: Sequence[SavedToken], active_until: int | None
+        self,
+        previous: tuple[str, bytes] | None,
+        tokens: Sequence[SavedToken],
+        usage: PendingUsage,
+        active_until: int | None,
     ) -> Transaction:
         """Save consecutive tokens if the stream is open, and its last token's entry is previous."""
         conditions = {self._status_key: _OPEN, self.get_token_key(tokens[0].token.sequence_number): None}
         if previous is not None:
             conditions[previous[0]] = previous[1]
-        return Transaction(
-            conditions=conditions, writes=self.encode_tokens(tokens) | self._encode_activity(active_until)
-        )
+        writes = self.encode_tokens(tokens) | self._encode_activity(active_until)
+        writes[self.pending_usage_key] = encode_struct(self.pending_usage_key, usage)
+        return Transaction(conditions=conditions, writes=writes)
 
     def build_check(self, active_until: int | None) -> Transaction:
         """Succeed if the stream is open."""

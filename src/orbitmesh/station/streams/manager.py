@@ -8,6 +8,7 @@ from typing import Any
 from msgspec.structs import replace
 
 from orbitmesh.model.tokenizer import Tokenizer
+from orbitmesh.protocol.accounts import AccountTable
 from orbitmesh.protocol.checksums import DamagedValueError
 from orbitmesh.protocol.context import NodeContext
 from orbitmesh.protocol.environment import Cancellable, Environment
@@ -23,6 +24,7 @@ from orbitmesh.station.streams.records import MALFORMED_STREAM_ID, STREAM_ID_PAT
 from orbitmesh.station.streams.replay import Replay
 from orbitmesh.station.streams.retention import RetentionSweeper
 from orbitmesh.station.streams.services import StreamServices, TokenGenerator
+from orbitmesh.station.streams.usage_ledger import UsageSettler
 
 TIMEOUT_CHECK_INTERVAL_S = 0.25
 
@@ -35,14 +37,20 @@ class StreamManager:
     """No listener or callback is called before the method that received it has returned."""
 
     def __init__(
-        self, environment: Environment, context: NodeContext, tokenizer: Tokenizer, generator: TokenGenerator
+        self,
+        environment: Environment,
+        context: NodeContext,
+        tokenizer: Tokenizer,
+        generator: TokenGenerator,
+        accounts: AccountTable,
     ) -> None:
         self._environment = environment
-        self._services = StreamServices(environment, context, tokenizer, generator)
+        self._services = StreamServices(environment, context, tokenizer, generator, accounts)
         self._committer = self._services.committer
         self._streams: dict[str, ActiveStream] = {}
         self._migration_callbacks: dict[str, list[CompletionCallback]] = {}
         RetentionSweeper(environment, context.scenario.service.retention_s)
+        UsageSettler(environment, accounts)
         environment.call_at(environment.now, self._check_timeouts)
 
     @property

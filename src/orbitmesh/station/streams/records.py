@@ -8,6 +8,8 @@ streams/ID/shared       present once a repeated Idempotency-Key has returned the
 idempotency/DIGEST      the stream id of a scope's Idempotency-Key
 retention/TIME/ID       the streams in order of activity; the value is the idempotency entry's key
 
+usage_records.py lists the keys of usage.
+
 A value has a checksum, unless it can only be a constant. The structs are MessagePack, and can gain fields
 with defaults without a new version: sampling options in StreamRequest, log probabilities at the end of Token.
 """
@@ -58,7 +60,7 @@ class _VersionHeader(msgspec.Struct):
 _encode = msgspec.msgpack.encode
 
 
-def encode_struct(key: str, value: StreamRecord | SavedToken) -> bytes:
+def encode_struct(key: str, value: msgspec.Struct) -> bytes:
     return add_checksum(key, _encode(value))
 
 
@@ -69,8 +71,12 @@ def decode_payload(key: str, payload: bytes, record_type: type[Record]) -> Recor
         raise DamagedValueError(f"{key} is not a valid {record_type.__name__}") from error
 
 
+def decode_struct(key: str, value: bytes, record_type: type[Record]) -> Record:
+    return decode_payload(key, verify_checksum(key, value), record_type)
+
+
 def decode_token(key: str, value: bytes) -> SavedToken:
-    return decode_payload(key, verify_checksum(key, value), SavedToken)
+    return decode_struct(key, value, SavedToken)
 
 
 def decode_record(key: str, value: bytes) -> StreamRecord:

@@ -85,6 +85,7 @@ class RetentionSweeper:
                 entries.activity_key: encode_text(entries.activity_key, str(active_until)),
             }
             return Transaction(conditions=conditions, delete_prefixes=(key,), writes=writes)
+        conditions[entries.pending_usage_key] = None  # Its settlement needs the stream's counted usage.
         prefixes = (key, entries.prefix, idempotency_key)
         return Transaction(conditions=conditions, delete_prefixes=tuple(filter(None, prefixes)))
 

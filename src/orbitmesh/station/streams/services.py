@@ -8,6 +8,7 @@ from typing import Protocol
 import tokenizers
 
 from orbitmesh.model.tokenizer import Tokenizer
+from orbitmesh.protocol.accounts import AccountTable
 from orbitmesh.protocol.context import NodeContext
 from orbitmesh.protocol.environment import Environment
 from orbitmesh.protocol.streams import FinishReason, GenerationListener, StreamRequest
@@ -43,11 +44,17 @@ class TextDecoder(Protocol):
 
 class StreamServices:
     def __init__(
-        self, environment: Environment, context: NodeContext, tokenizer: Tokenizer, generator: TokenGenerator
+        self,
+        environment: Environment,
+        context: NodeContext,
+        tokenizer: Tokenizer,
+        generator: TokenGenerator,
+        accounts: AccountTable,
     ) -> None:
         self.environment = environment
         self.identity = context.model_identity
         self.generator = generator
+        self.accounts = accounts
         self.committer = GroupCommitter(environment)
         self.reads = ReadQueue(environment, self.committer)
         self.counters: Counter[str] = Counter()

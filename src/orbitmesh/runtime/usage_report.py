@@ -1,0 +1,31 @@
+"""The body of the admin API's GET /usage."""
+
+import time
+from datetime import date
+from typing import Any, TypeVar, cast
+
+from msgspec.structs import asdict
+
+from orbitmesh.station.streams.usage_ledger import Procedure, read_totals, settle_usage
+from orbitmesh.station.streams.usage_records import TokenUsage
+from orbitmesh.store.interface import StoreClient
+
+Result = TypeVar("Result")
+
+
+async def create_usage_report(store: StoreClient, first_day: date, last_day: date) -> dict[str, Any]:
+    """Include every token that was saved before the call. Raises StoreUnavailableError, DamagedValueError."""
+    await _run_procedure(store, settle_usage(time.time()))
+    totals: dict[str, TokenUsage] = {}
+    for (_, name), usage in (await _run_procedure(store, read_totals(first_day, last_day))).items():
+        totals[name] = totals.get(name, TokenUsage()).add_counts(usage)
+    return {"keys": [{"name": name, **asdict(totals[name])} for name in sorted(totals)]}
+
+
+async def _run_procedure(store: StoreClient, procedure: Procedure[Result]) -> Result:
+    transactions = next(procedure)
+    try:
+        while True:
+            transactions = procedure.send(await store.execute(transactions))
+    except StopIteration as stop:
+        return cast(Result, stop.value)

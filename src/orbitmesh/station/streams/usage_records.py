@@ -1,0 +1,55 @@
+"""The stored format of usage (journal/accounts.md).
+
+usage/v1/pending/ID       PendingUsage: all that stream ID has saved. Written with each of its tokens
+streams/ID/counted        TokenUsage: the part of that which the totals include
+usage/v1/days/DAY/NAME/   TokenUsage: the total of an account on a UTC day
+usage/v1/revision         LedgerRevision. Every change of a total is conditional on it, and replaces it
+"""
+
+from datetime import UTC, date, datetime
+
+import msgspec
+
+PENDING_PREFIX = "usage/v1/pending/"
+DAYS_PREFIX = "usage/v1/days/"
+REVISION_KEY = "usage/v1/revision"
+
+
+class TokenUsage(msgspec.Struct, frozen=True, array_like=True):
+    requests: int = 0
+    prompt_tokens: int = 0
+    cached_tokens: int = 0
+    """The part of prompt_tokens that came from the prefix cache."""
+    completion_tokens: int = 0
+
+    def add_counts(self, other: "TokenUsage", factor: int = 1) -> "TokenUsage":
+        pairs = zip(msgspec.structs.astuple(self), msgspec.structs.astuple(other), strict=True)
+        return TokenUsage(*(count + factor * other_count for count, other_count in pairs))
+
+
+class PendingUsage(msgspec.Struct, frozen=True, array_like=True):
+    account_name: str
+    wall_time: int
+    usage: TokenUsage
+
+    def get_total_key(self) -> str:
+        return get_day_prefix(get_utc_day(self.wall_time)) + self.account_name + "/"
+
+
+class LedgerRevision(msgspec.Struct, frozen=True, array_like=True):
+    number: int = 0
+    wall_time: float = 0.0
+
+
+def get_utc_day(wall_time: float) -> date:
+    return datetime.fromtimestamp(wall_time, UTC).date()
+
+
+def get_day_prefix(day: date) -> str:
+    return f"{DAYS_PREFIX}{day.isoformat()}/"
+
+
+def parse_total_key(key: str) -> tuple[str, str]:
+    """Return the day in ISO format, and the account's name."""
+    day, _, name = key.removeprefix(DAYS_PREFIX).removesuffix("/").partition("/")
+    return day, name
