@@ -56,6 +56,9 @@ def run_audit(
     seed: int = 0,
     store: Store = "etcd",
     overrides: Overrides = None,
+    restart_overrides: Annotated[
+        list[str] | None, typer.Option("--restart-set", help="A further --set for the restart: a new epoch.")
+    ] = None,
     disk_rounds: Annotated[int, typer.Option(help="Rounds of damaged disks, as the only faults.")] = 0,
     port: int = 8000,
     admin_port: int = 8080,
@@ -69,7 +72,7 @@ def run_audit(
             cluster = Cluster(session, output_directory, admin_port, arguments)
             run = AuditRun(session, cluster, seed, disk_rounds)
             try:
-                await run.run_phases(sessions)
+                await run.run_phases(sessions, restart_overrides or [])
             finally:
                 (output_directory / RECORD_NAME).write_bytes(msgspec.json.encode(run.record))
 

@@ -1,11 +1,14 @@
 """One check per promise. Each yields a description of every violation in a record."""
 
 from collections.abc import Callable, Iterator
-from itertools import pairwise
+from itertools import pairwise, takewhile
+
+import msgspec
 
 from audit.client import HEADER_TIMEOUT_S, SILENCE_TIMEOUT_S
 from audit.cluster import EXIT_TIMEOUT_S
 from audit.records import Connection, Record, Stream, Token
+from audit.sampling import Report
 from audit.traces import TraceChecker
 
 MAX_GAP_S = 10.0
@@ -18,11 +21,27 @@ Check = Callable[[Record], Iterator[str]]
 
 
 def check_reference_output(record: Record) -> Iterator[str]:
-    """Every token id and state digest equals that of `orbitmesh reference`."""
+    """Every token id, state digest and log probability equals that of `orbitmesh reference`."""
     for stream, connection in record.iterate_connections():
         for token in connection.tokens:
             if stream.expected[token.index : token.index + 1] != [(token.token_id, token.state_digest)]:
                 yield f"{stream.key}: token {token.index} differs from the reference"
+            elif token.logprobs != (
+                stream.expected_logprobs[token.index] if "logprobs" in stream.body else []
+            ):
+                yield f"{stream.key}: the log probabilities of token {token.index} differ from the reference"
+
+
+def check_schema(record: Record) -> Iterator[str]:
+    """The text before a constrained stream's first EOS token satisfies its schema."""
+    for stream in record.streams:
+        tokens = stream.list_tokens()
+        reply = list(takewhile(lambda token: token.token_id != record.eos_token_id, tokens))
+        if "response_format" in stream.body and len(reply) < len(tokens):
+            try:
+                msgspec.json.decode("".join(token.text for token in reply), type=Report)
+            except msgspec.DecodeError as error:
+                yield f"{stream.key}: {error}"
 
 
 def check_order(record: Record) -> Iterator[str]:
@@ -34,12 +53,12 @@ def check_order(record: Record) -> Iterator[str]:
 
 
 def check_immutability(record: Record) -> Iterator[str]:
-    """Every reading of a token has the same id, digest, epoch, text and trace."""
+    """Every reading of a token has the same id, digest, epoch, text, trace and log probabilities."""
     for stream in record.streams:
         first_readings: dict[int, Token] = {}
         for token in (token for connection in stream.connections for token in connection.tokens):
             first = first_readings.setdefault(token.index, token)
-            for field in ("token_id", "state_digest", "epoch", "text", "trace"):
+            for field in ("token_id", "state_digest", "epoch", "text", "trace", "logprobs"):
                 if getattr(token, field) != getattr(first, field):
                     yield f"{stream.key}: the {field} of token {token.index} changed"
 
@@ -59,10 +78,18 @@ def check_single_epoch(record: Record) -> Iterator[str]:
     """Each token has a committed epoch, and its trace is complete and follows one plan of that epoch."""
     checker = TraceChecker(record)
     for stream in record.streams:
-        tokens = {token.index: token for item in reversed(stream.connections) for token in item.tokens}
-        for token in tokens.values():
+        for token in stream.list_tokens():
             if error := checker.find_error(token, stream.body["return_trace"]):
                 yield f"{stream.key}: token {token.index}: {error}"
+
+
+def check_epoch_change(record: Record) -> Iterator[str]:
+    """After a restart with other settings, new tokens have a later epoch than every earlier plan."""
+    last_epoch = max(sample.epoch for sample in record.samples if sample.time_s < record.killed_s)
+    for stream in record.streams if record.has_new_deployment else ():
+        for connection in stream.list_connections("continue"):
+            if any(token.epoch <= last_epoch for token in stream.list_new_tokens(connection)):
+                yield f"{_describe(record, stream, connection)} has a token of an epoch up to {last_epoch}"
 
 
 def check_no_truncation(record: Record) -> Iterator[str]:
@@ -209,10 +236,12 @@ def check_process_exit(record: Record) -> Iterator[str]:
 
 CHECKS: list[Check] = [
     check_reference_output,
+    check_schema,
     check_order,
     check_immutability,
     check_durability,
     check_single_epoch,
+    check_epoch_change,
     check_no_truncation,
     check_gaps,
     check_responsiveness,

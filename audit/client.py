@@ -9,6 +9,7 @@ import aiohttp
 import msgspec
 
 from audit.records import Connection, Ending, Purpose, Stream, Token
+from audit.sampling import list_chunk_logprobs
 
 SILENCE_TIMEOUT_S = 5.0
 HEADER_TIMEOUT_S = 12.0
@@ -22,6 +23,7 @@ class Choice(msgspec.Struct):
     text: str = ""
     delta: dict[str, str] = {}
     token_ids: list[int] = []
+    logprobs: dict[str, Any] | None = None
     finish_reason: str | None = None
     stop_reason: str | None = None
 
@@ -136,6 +138,7 @@ async def _read_events(
             text = choice.delta.get("content", choice.text)
             for token_id in choice.token_ids:
                 fields = (chunk.sequence_number, token_id, chunk.state_digest, chunk.epoch, text)
-                connection.tokens.append(Token(time.monotonic(), *fields, chunk.trace.copy()))
+                logprobs = list_chunk_logprobs(choice.logprobs)
+                connection.tokens.append(Token(time.monotonic(), *fields, chunk.trace.copy(), logprobs))
         if should_stop(connection):
             return "disconnected"

@@ -14,6 +14,7 @@ import aiohttp
 import psutil
 
 from audit.records import Stream
+from audit.sampling import create_reference_request, list_reference_logprobs
 
 COMMAND = (sys.executable, "-m", "orbitmesh")
 START_TIMEOUT_S = 180.0
@@ -28,7 +29,7 @@ class Cluster:
         self._log_path = directory / "cluster.log"
         self._admin_url = f"http://127.0.0.1:{admin_port}"
         self.state_directory = directory / "state"
-        self._arguments = [
+        self.arguments = [
             *arguments,
             f"--admin-port={admin_port}",
             f"--state-directory={self.state_directory}",
@@ -43,7 +44,7 @@ class Cluster:
             environment["PYTHONPATH"] = os.pathsep.join(filter(None, paths))
         with self._log_path.open("ab") as log:
             self._launcher = await asyncio.create_subprocess_exec(
-                *COMMAND, "up", *self._arguments, stdout=asyncio.subprocess.PIPE, stderr=log, env=environment
+                *COMMAND, "up", *self.arguments, stdout=asyncio.subprocess.PIPE, stderr=log, env=environment
             )
         assert self._launcher.stdout
         async with asyncio.timeout(START_TIMEOUT_S):
@@ -84,11 +85,7 @@ async def add_reference_output(model_directory: str, streams: list[Stream]) -> N
     """Set Stream.expected for as many tokens as any connection received."""
     counts = [(stream, stream.count_tokens("read", "replay", "continue")) for stream in streams]
     counts = [(stream, count) for stream, count in counts if count]
-    requests = "".join(
-        json.dumps({"prompt_token_ids": stream.prompt_token_ids, "max_tokens": count, "ignore_eos": True})
-        + "\n"
-        for stream, count in counts
-    )
+    requests = "".join(json.dumps(create_reference_request(stream, count)) + "\n" for stream, count in counts)
     pipe = asyncio.subprocess.PIPE
     process = await asyncio.create_subprocess_exec(
         *COMMAND, "reference", "--model", model_directory, stdin=pipe, stdout=pipe
@@ -96,6 +93,7 @@ async def add_reference_output(model_directory: str, streams: list[Stream]) -> N
     output, _ = await process.communicate(requests.encode())
     for (stream, _), reply in zip(counts, map(json.loads, output.splitlines()), strict=True):
         stream.expected = list(zip(reply["token_ids"], reply["state_digests"], strict=True))
+        stream.expected_logprobs = list_reference_logprobs(reply)
 
 
 def is_process_alive(pid: int) -> bool:

@@ -4,6 +4,7 @@ import asyncio
 import shutil
 import signal
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from random import Random
 from typing import Any
@@ -22,6 +23,8 @@ STALE_SERVICE_S = 7.0
 STALE_START_TIMEOUT_S = 30.0
 RECOVERY_TIMEOUT_S = 60.0
 SERVICE_S = 4.0
+COPY_THREAD_COUNT = 4
+"""Starting a thread per disk blocks the event loop, whose clients then take a station for silent."""
 
 
 class DiskSchedule:
@@ -144,12 +147,13 @@ class DiskSchedule:
 
     async def _set_disks(self, disks: dict[str, DiskState]) -> None:
         directories = (self._cluster.state_directory, self._copy_directory)
-        await asyncio.gather(
-            *(
-                asyncio.to_thread(replace_disk, *(directory / name for directory in directories), state)
-                for name, state in disks.items()
-            )
-        )
+        paths = [[directory / name for name in disks] for directory in directories]
+
+        def replace_disks() -> None:
+            with ThreadPoolExecutor(COPY_THREAD_COUNT) as executor:
+                list(executor.map(replace_disk, *paths, disks.values()))
+
+        await asyncio.to_thread(replace_disks)
 
 
 def replace_disk(directory: Path, copy_directory: Path, state: DiskState) -> None:

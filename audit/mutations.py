@@ -33,6 +33,20 @@ def is_continued(stream: Stream) -> bool:
     return any(stream.list_new_tokens(item) for item in stream.list_connections("continue"))
 
 
+def is_traced_and_continued(stream: Stream) -> bool:
+    return bool(stream.body["return_trace"]) and is_continued(stream)
+
+
+def is_constrained(stream: Stream) -> bool:
+    """Return whether stream also has log probabilities, and several tokens in its first connection."""
+    return {"response_format", "logprobs"} <= set(stream.body) and len(stream.connections[0].tokens) > 1
+
+
+def keep_first_epoch(record: Record, stream: Stream) -> None:
+    record.has_new_deployment = True
+    stream.connections[-1].tokens[-1].epoch = 1
+
+
 def set_token(connection_index: int, **fields: object) -> Mutation:
     def mutate_token(_record: Record, stream: Stream) -> None:
         tokens = stream.connections[connection_index].tokens
@@ -102,6 +116,10 @@ ERROR = {"message": "m", "type": "t", "code": "overloaded"}
 MUTATIONS: list[tuple[checks.Check, Selector, Mutation]] = [
     (checks.check_reference_output, is_plain, set_token(0, token_id=-1)),
     (checks.check_reference_output, is_plain, set_token(1, state_digest="00")),
+    (checks.check_reference_output, is_constrained, set_token(0, logprobs=[-1.0])),
+    (checks.check_schema, is_constrained, set_token(0, text="]")),
+    (checks.check_immutability, is_plain, set_token(1, logprobs=[-1.0])),
+    (checks.check_epoch_change, is_traced_and_continued, keep_first_epoch),
     (checks.check_order, is_plain, remove_token(0, 1)),
     (checks.check_order, is_plain, set_token(0, index=0)),
     (checks.check_immutability, is_plain, set_token(1, epoch=0)),

@@ -29,6 +29,7 @@ class Token(msgspec.Struct, array_like=True):
     epoch: int
     text: str
     trace: msgspec.Raw
+    logprobs: list[float] = []
 
 
 class Connection(msgspec.Struct):
@@ -59,6 +60,7 @@ class Stream(msgspec.Struct):
     connections: list[Connection] = []
     expected: list[tuple[int, str]] = []
     """The token ids and state digests of `orbitmesh reference`."""
+    expected_logprobs: list[list[float]] = []
 
     @property
     def stream_id(self) -> str:
@@ -69,6 +71,11 @@ class Stream(msgspec.Struct):
 
     def count_tokens(self, *purposes: Purpose) -> int:
         return max((item.end_index for item in self.list_connections(*purposes) if item.tokens), default=0)
+
+    def list_tokens(self) -> list[Token]:
+        """Return the first reading of each token, in order."""
+        tokens = {token.index: token for item in reversed(self.connections) for token in item.tokens}
+        return [tokens[index] for index in sorted(tokens)]
 
     def list_new_tokens(self, connection: Connection) -> list[Token]:
         """Return the tokens of connection that cannot be a replay of saved ones."""
@@ -126,6 +133,9 @@ class Record(msgspec.Struct):
     satellites_per_plane: int = 0
     layer_count: int = 0
     top_k: int = 0
+    eos_token_id: int = 0
+    has_new_deployment: bool = False
+    """Whether the restart has other settings, and so commits new plans."""
     streams: list[Stream] = []
     faults: list[Fault] = []
     outage: Fault | None = None

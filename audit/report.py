@@ -43,6 +43,10 @@ def collect_figures(record: Record) -> dict[str, object]:
         "acknowledged tokens": sum(stream.count_tokens("read") for stream in record.streams),
         "replayed tokens": sum(stream.count_tokens("replay") for stream in record.streams),
         "traced tokens": sum(stream.count_tokens("read") for stream in traced_streams),
+        **{
+            f"tokens with {field}": sum(s.count_tokens("read") for s in record.streams if field in s.body)
+            for field in ("temperature", "logprobs", "response_format")
+        },
         "epochs of all tokens": _count_epochs(record.streams),
         "epochs of traced tokens": _count_epochs(traced_streams),
         "traced streams that changed epoch": sum(_count_epochs([stream]) > 1 for stream in traced_streams),

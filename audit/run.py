@@ -57,18 +57,20 @@ class AuditRun:
             else None
         )
 
-    async def run_phases(self, session_count: int) -> None:
+    async def run_phases(self, session_count: int, restart_overrides: list[str]) -> None:
         record, cluster = self.record, self._cluster
         try:
             await cluster.start_launcher()
             status, scenario = await cluster.call_admin("/status"), await cluster.call_admin("/scenario")
             config = json.loads(Path(status["model"], "config.json").read_text())
             record.layer_count, record.top_k = config["num_hidden_layers"], config["num_experts_per_tok"]
+            record.eos_token_id, record.has_new_deployment = config["eos_token_id"], bool(restart_overrides)
             record.satellites_per_plane = scenario["constellation"]["satellites_per_plane"]
             self._client.station_urls = status["station_urls"]
             await self._run_load(session_count)
             if self._disk_schedule:
                 await self._disk_schedule.damage_stopped_cluster()
+            cluster.arguments += [f"--set={value}" for value in restart_overrides]
             await cluster.start_launcher()
             print(f"restarted in {time.monotonic() - record.killed_s:.0f} s", flush=True)
             satellites = [node["name"] for node in status["nodes"] if node["role"] == "satellite"]
