@@ -6,7 +6,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from orbitmesh.protocol.accounts import AccountTable
+from orbitmesh.protocol.accounts import Account, AccountTable
 from orbitmesh.protocol.streams import StreamRequest
 from orbitmesh.station.admission import MAX_QUEUE_LENGTH, MAX_QUEUE_TIME_S, AdmissionQueue
 
@@ -171,3 +171,40 @@ def test_stations_without_keys_send_no_messages():
     mesh.submit_requests("", 9)
     mesh.run_for(2)
     assert not mesh.messages
+
+
+@pytest.mark.parametrize("first_scope", "ab")
+def test_keys_share_by_weight_and_then_preempt_no_more(first_scope):
+    mesh = SlotMesh(40, Account("a", weight=3), Account("b"))
+    mesh.submit_requests(first_scope, 40, station=2)
+    preempted_counts = []
+    for _ in range(30):
+        mesh.submit_requests("a", 10)
+        mesh.submit_requests("b", 10, station=1)
+        mesh.run_for(1)
+        preempted_counts.append(mesh.count_scopes("preempted"))
+    running = mesh.count_scopes("running")
+    assert running.total() == 40 and 28 <= running["a"] <= 32
+    assert preempted_counts[15] == preempted_counts[-1]
+
+
+def test_max_streams_covers_all_stations_and_preempts_nobody():
+    mesh = SlotMesh(20, Account("a", max_streams=3))
+    mesh.submit_requests("b", 17)
+    first, *_ = mesh.submit_requests("a", 4)
+    mesh.run_for(1)
+    mesh.submit_requests("a", 2, station=1)
+    mesh.run_for(MAX_QUEUE_TIME_S + 0.2)
+    assert (mesh.count_scopes("rate_limit_exceeded"), mesh.count_scopes("preempted")) == ({"a": 3}, {})
+    first.state, mesh.slot_count = "finished", 30
+    mesh.submit_requests("a", 2, station=2)
+    mesh.run_for(2)
+    assert mesh.count_scopes("running") == {"a": 3, "b": 17}
+
+
+def test_tokens_per_day_refuses_new_requests_and_no_resume():
+    mesh = SlotMesh(20, Account("a", tokens_per_day=100), Account("b", tokens_per_day=101))
+    mesh.accounts.daily_token_counts = {"a": 100, "b": 100}
+    for scope, is_resume in (("a", False), ("a", True), ("b", False)):
+        mesh.submit_requests(scope, 1, is_resume=is_resume)
+    assert [item.state for item in mesh.generations] == ["insufficient_quota", "running", "running"]
