@@ -38,8 +38,14 @@ def is_traced_and_continued(stream: Stream) -> bool:
 
 
 def is_constrained(stream: Stream) -> bool:
-    """Return whether stream also has log probabilities, and several tokens in its first connection."""
-    return {"response_format", "logprobs"} <= set(stream.body) and len(stream.connections[0].tokens) > 1
+    """Return whether stream also has log probabilities, ended its object, and began without an error."""
+    is_complete = any("}" in token.text for token in stream.list_tokens()[:-1])
+    return (
+        is_complete
+        and "logprobs" in stream.body
+        and "response_format" in stream.body
+        and len(stream.connections[0].tokens) > 1
+    )
 
 
 def keep_first_epoch(record: Record, stream: Stream) -> None:

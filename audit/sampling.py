@@ -19,7 +19,7 @@ SCHEMA = {
     "type": "object",
     "properties": {
         "is_urgent": {"type": "boolean"},
-        "parts": {"type": "array", "items": {"enum": ["pump", "hull"]}, "minItems": 3, "maxItems": 12},
+        "parts": {"type": "array", "items": {"enum": ["pump", "hull"]}, "minItems": 3, "maxItems": 5},
     },
     "required": ["is_urgent", "parts"],
     "additionalProperties": False,
@@ -30,7 +30,7 @@ class Report(msgspec.Struct, forbid_unknown_fields=True):
     """Validates a reply to SCHEMA."""
 
     is_urgent: bool
-    parts: Annotated[list[Literal["pump", "hull"]], msgspec.Meta(min_length=3, max_length=12)]
+    parts: Annotated[list[Literal["pump", "hull"]], msgspec.Meta(min_length=3, max_length=5)]
 
 
 def draw_sampling_fields(random: Random, is_chat: bool, has_all: bool = False) -> dict[str, Any]:

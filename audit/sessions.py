@@ -55,7 +55,7 @@ class Session:
         )
         fields = draw_sampling_fields(self._sampling_random, is_chat=True, has_all=True)
         messages = [{"role": "user", "content": "report"}]
-        constrained = create_stream("control-json", 100, False, messages=messages, **fields)
+        constrained = create_stream("control-json", 150, False, messages=messages, **fields)
         self._streams += [traced, deleted, suspended, constrained]
         await asyncio.gather(
             self._read_plainly(traced),
