@@ -170,13 +170,32 @@ The table is simulated: the time of the last first token after an outage of 30 s
 - A worker renews a run's lease by its own work, so prompts that were closed during the outage compute 570 to 1,230 more operations.
   Without that renewal they compute 8 to 143, and the mean time of 11 prompts falls only from 71 to 68 s. Not changed.
 
-**`recovery` with etcd: not fixed.** In two rounds both damaged members returned before the current one, and service came back after 18 and
+**`recovery` with etcd: fixed later, in 1fd919f.** In two rounds both damaged members returned before the current one, and service came back after 18 and
 24 s instead of a few. Nothing was lost. Both members logged "its log is behind" within 15 ms of each other while the current one ran.
 The likely cause, not confirmed, is in `MemberStarter.wait_for_proof`: they take their locks together, see each other, and both
 release them, and the random delay of 0.1 to 0.3 s is too short, or too early in the loop, to separate them.
 
 **The checker itself.** Four early runs lacked a traced or a deleted stream for the mutations, so every run now begins with one of each.
 Two ended in a race of the checker with a launcher that had refused a stale store. Band runs stay in one epoch, so `single_epoch` saw no change of plan there.
+
+## Every distinct order, sampled streams and a new epoch on bands
+
+On `small`, with up to four clusters and other work on five cores, so lateness p99 reached 290 ms. No token was wrong, changed or lost.
+
+| Commit | Runs | Tokens | Result |
+| --- | --- | --- | --- |
+| 8150215 | Lanes: 168 disk rounds with etcd (seeds 0 to 7), 48 embedded (0 to 3). `coverage` lacks no case | 38,832 | 11 of 12 pass. **Seed 2 with etcd fails `responsiveness`.** Longest recovery 9.7 s |
+| 8150215 | Bands, 10 sessions | | Passes |
+| bd92478 with accounts | Seed 2 again, now with sampled streams | 4,361 | Passes |
+| The same | Bands and lanes, with `--restart-set` | 2,316 and 5,857 | All checks pass. One mutation is missed, because the control stream's JSON was unfinished |
+| bea5e6a with accounts | The same two with a shorter schema, and 8 disk rounds on bands | 1,241, 2,332 and 652 | Pass. 2, 5 and 1 traced streams changed epoch |
+| The same | Bands, 30 sessions | 1,869 | **`continuation` fails for 12 of 20 streams.** 29 mutations go unproven, the listed ones for lack of a suitable stream |
+| 8150215, bea5e6a | Upgrade from 8b50e60: etcd, embedded, and etcd onto bands | 266 saved and 128 new, each | Pass |
+
+In seed 2 a connection timed out while the audit copied all disks. The audit's own status sample was late until the same moment, so its event loop
+had probably stalled while starting a thread per disk. It now starts four, off the loop.
+
+No fault changes a band's epoch, so the audit restarts with other settings. It sees no change of epoch on a running band.
 
 ## Two changes to the checker of `bench`
 
