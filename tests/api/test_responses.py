@@ -154,7 +154,7 @@ def test_typed_result_and_options(station, strict_client):
         ("truncation", "auto", 400, "unsupported_value"),
         ("previous_response_id", "resp_missing", 404, "stream_not_found"),
     ],
-    ids=range(11),
+    ids=range(10),
 )
 def test_bad_fields_are_named(client, name, value, status, code):
     assert_error(client.post(PATH, json=BODY | {name: value}), status, code, name)

@@ -80,4 +80,5 @@ def test_real_processes_give_the_reference_tokens(load_model, tmp_path, name, ov
     checkpoint, prompt = load_model(name), list(create_token_ids(10))
     with start_cluster(tmp_path, checkpoint.directory, *(f"--set={item}" for item in overrides)) as cluster:
         reply = request_tokens(cluster.station_urls[0], prompt)
-    assert reply == tuple(ReferenceDecoder(checkpoint).decode(prompt, TOKEN_COUNT, True))
+    expected = ReferenceDecoder(checkpoint).decode(prompt, TOKEN_COUNT, True)
+    assert reply == (expected.token_ids, expected.state_digests)

@@ -170,7 +170,7 @@ class Cluster:
         )
         if state.api_key_digest != self.keys.digest and not has_joined:
             self._refuse_host(
-                host, "has other API keys; give every host the same ORBITMESH_API_KEY and --api-keys"
+                host, "has other API keys; set the same ORBITMESH_API_KEY and --api-keys on every host"
             )
             return
         self._programs.store.witness.record_evidence(state.store_evidence)
