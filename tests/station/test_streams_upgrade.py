@@ -130,6 +130,10 @@ def check_old_streams(model, streams, station_urls):
         if name == "cancelled":
             assert get_texts(chunks)[-1] == " moon moon"
             chunks[-1]["choices"][0]["text"] = ""  # Release 0.1.0 dropped the held text.
+            # Release 0.1.0 named the cancellation in finish_reason; the changelog has the upgrade step.
+            choice = chunks[-1]["choices"][0]
+            assert choice["finish_reason"] == "length"
+            choice["finish_reason"] = choice.pop("stop_reason")
         for chunk, expected_chunk in zip(chunks, expected_chunks, strict=name != "suspended"):
             chunk.get("usage", {}).pop("prompt_tokens_details", None)
             assert chunk.items() >= expected_chunk.items()
