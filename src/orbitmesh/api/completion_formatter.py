@@ -9,9 +9,9 @@ from orbitmesh.api.call_parser import CallParser, ReplyPart, create_call_id
 from orbitmesh.api.errors import ApiError
 from orbitmesh.api.formatting import (
     DONE_EVENT,
-    ID_PREFIXES,
     Delivery,
     Finish,
+    Formatter,
     ResponseOptions,
     ServedModel,
     encode_event,
@@ -23,7 +23,7 @@ from orbitmesh.api.logprobs import CompletionLogprobs, format_chat_logprobs
 from orbitmesh.protocol.streams import FinishReason, StreamRequest, Token
 
 
-class CompletionFormatter:
+class CompletionFormatter(Formatter):
     """A Formatter that numbers a chunk by its token."""
 
     def __init__(
@@ -34,17 +34,13 @@ class CompletionFormatter:
         model: ServedModel,
         starting_after: int,
     ) -> None:
-        self._stream_id = stream_id
-        self._request = request
-        self._options = options
-        self._model = model
+        super().__init__("chat" if options.is_chat else "completions", stream_id, request, options, model)
         self._starting_after = starting_after
-        self.has_reached_start = starting_after < 0 or not needs_all_tokens(request)
+        self._has_reached_start = starting_after < 0 or not needs_all_tokens(request)
         self._parser = CallParser(options.call_format) if options.call_format else None
         self._has_logprobs = request.sampling.top_logprob_count is not None
         has_columns = self._has_logprobs and not options.is_chat
         self._columns = CompletionLogprobs(model.tokenizer, request) if has_columns else None
-        self.completion_id = ID_PREFIXES["chat" if options.is_chat else "completions"] + stream_id
         self._header = {
             "id": self.completion_id,
             "object": "chat.completion.chunk" if options.is_chat else "text_completion",
@@ -53,13 +49,17 @@ class CompletionFormatter:
             "system_fingerprint": model.fingerprint,
         }
 
+    @property
+    def has_reached_start(self) -> bool:
+        return self._has_reached_start
+
     def encode_first_events(self) -> bytes:
         return b""
 
     def encode_token_event(self, token: Token, text: str, finish_reason: FinishReason | None) -> bytes:
         choice = self._create_choice("delta", [token], text, finish_reason)
         if token.sequence_number <= self._starting_after:
-            self.has_reached_start = token.sequence_number == self._starting_after
+            self._has_reached_start = token.sequence_number == self._starting_after
             return b""
         chunk: dict[str, Any] = {
             **self._header,

@@ -1,8 +1,9 @@
 """What the formatters of all endpoints share. A formatter's output depends only on the saved stream."""
 
+from abc import ABC, abstractmethod
 from collections.abc import Sequence
 from dataclasses import dataclass
-from typing import Any, Literal, Protocol
+from typing import Any, Literal
 
 import msgspec
 
@@ -69,23 +70,41 @@ class ServedModel:
     nodes: NodeDirectory
 
 
-class Formatter(Protocol):
+class Formatter(ABC):
     """Formats one connection. The encode methods omit the events up to the connection's starting_after."""
 
-    completion_id: str
+    def __init__(
+        self,
+        endpoint: Endpoint,
+        stream_id: str,
+        request: StreamRequest,
+        options: ResponseOptions,
+        model: ServedModel,
+    ) -> None:
+        self.completion_id = ID_PREFIXES[endpoint] + stream_id
+        self._stream_id = stream_id
+        self._request = request
+        self._options = options
+        self._model = model
 
     @property
+    @abstractmethod
     def has_reached_start(self) -> bool:
         """Whether the event numbered starting_after is known to exist."""
 
+    @abstractmethod
     def encode_first_events(self) -> bytes: ...
 
+    @abstractmethod
     def encode_token_event(self, token: Token, text: str, finish_reason: FinishReason | None) -> bytes: ...
 
+    @abstractmethod
     def encode_final_events(self, finish: Finish) -> bytes: ...
 
+    @abstractmethod
     def encode_error_event(self, error: ApiError) -> bytes: ...
 
+    @abstractmethod
     def create_result(
         self, deliveries: Sequence[Delivery], first_traces: list[msgspec.Raw], finish: Finish
     ) -> dict[str, Any]:

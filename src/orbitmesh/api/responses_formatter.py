@@ -10,9 +10,9 @@ from orbitmesh.api.call_parser import CallParser, ReplyPart, create_call_id
 from orbitmesh.api.errors import ApiError
 from orbitmesh.api.formatting import (
     DONE_EVENT,
-    ID_PREFIXES,
     Delivery,
     Finish,
+    Formatter,
     ResponseOptions,
     ServedModel,
     encode_event,
@@ -23,7 +23,7 @@ from orbitmesh.protocol.streams import FinishReason, StreamRequest, Token
 _STATUS_BY_FINISH_REASON = {"stop": "completed", "length": "incomplete", "cancelled": "cancelled"}
 
 
-class ResponsesFormatter:
+class ResponsesFormatter(Formatter):
     """A Formatter that numbers events. It gets all tokens, so every connection counts the same events."""
 
     def __init__(
@@ -34,11 +34,7 @@ class ResponsesFormatter:
         model: ServedModel,
         starting_after: int,
     ) -> None:
-        self.completion_id = ID_PREFIXES["responses"] + stream_id
-        self._stream_id = stream_id
-        self._request = request
-        self._options = options
-        self._model = model
+        super().__init__("responses", stream_id, request, options, model)
         self._starting_after: float = starting_after
         self._parser = CallParser(options.call_format)
         self._event_count = 0
