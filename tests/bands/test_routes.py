@@ -16,8 +16,8 @@ def test_precedence_is_position_then_head_then_version_then_attempt_then_step():
     ascending = [
         HANDOFF,
         replace(HANDOFF, step=3),
-        replace(HANDOFF, route=replace_group(ROUTE, 0, (10, 20), ()), step=3),
-        replace(HANDOFF, route=replace_group(ROUTE, 0, (30, 40), ())),
+        replace(HANDOFF, route=replace_group(ROUTE, 0, (10, 20), (), 0.0), step=3),
+        replace(HANDOFF, route=replace_group(ROUTE, 0, (30, 40), (), 0.0)),
         replace(HANDOFF, route=replace(ROUTE, version=4)),
         replace(HANDOFF, step=HEAD_STEP),
         replace(HANDOFF, route=replace(ROUTE, version=0), position=51, step=0),
@@ -37,7 +37,7 @@ def test_each_receiver_is_served_by_exactly_one_nearest_member(group, receivers)
 
 
 def test_replacing_a_group_counts_an_attempt_and_keeps_the_other_ring():
-    route = replace_group(ROUTE, 1, (31, 41), (21,))
+    route = replace_group(ROUTE, 1, (31, 41), (21,), 0.0)
     assert route == replace(
         ROUTE, attempt=1, absent_members=(21,), lane=replace(LANE, groups=((20, 30), (31, 41)))
     )

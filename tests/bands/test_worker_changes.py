@@ -33,18 +33,20 @@ def test_running_prompts_spread_over_the_boards_that_return(tiny_model):
 
 def test_worker_that_returns_to_a_layer_copies_the_newer_rows(tiny_model, monkeypatch):
     cluster = start_mesh(tiny_model, None, *BANDS)
-    start_time, original_workers = cluster.now, []
+    start_time, original_workers, place_job = cluster.now, [], WorkerChooser.place_job
 
-    def replace_workers(_chooser, workers, _position_count):
+    def move_workers(chooser, requirements, origin, workers, may_switch):
         """Move each worker to an adjacent plane from 1 s to 3 s."""
+        if not workers:
+            return place_job(chooser, requirements, origin, workers, may_switch)
         original_workers.append(workers)
         offset = 8 if 1 < cluster.now - start_time < 3 else 0
         return tuple(
             tuple(worker - offset if worker >= offset else worker + offset for worker in pipeline)
             for pipeline in original_workers[0]
-        )
+        ), 1.0
 
-    monkeypatch.setattr(WorkerChooser, "replace_workers", replace_workers)
+    monkeypatch.setattr(WorkerChooser, "place_job", move_workers)
     open_stream(cluster, create_token_ids(280), 1).check_reply()
     assert len(set(original_workers)) == 2 and original_workers[-1] == original_workers[0]
     assert not cluster.sum_statuses("restart_total", cluster.nodes.stations)

@@ -7,7 +7,7 @@ lane, which decode, or on the workers of a prefill.
 import msgspec
 
 from orbitmesh.model.kernels import HEAD_SHARD_COUNT
-from orbitmesh.protocol.data_messages import RowSource, RunSampling, count_reserved_rows
+from orbitmesh.protocol.data_messages import CloseRun, RowSource, RunSampling, count_reserved_rows
 from orbitmesh.protocol.message import LazyMessage, Message
 from orbitmesh.protocol.streams import TraceEntry
 from orbitmesh.scenario.costs import CostModel
@@ -29,7 +29,8 @@ class Lane(msgspec.Struct, frozen=True, array_like=True, gc=False):
     band: int
     groups: tuple[Group, ...]
     fallbacks: tuple[tuple[Group, ...], ...]
-    """The pairs that may replace a group which has lost a link or a member, the best first."""
+    """The pairs that may replace a group which has lost a link or a member, the best first. One that overlaps
+    the next lane makes that lane slide too."""
     delay_index: int
     """Selects the groups' schedules in the GroupModel."""
 
@@ -47,9 +48,9 @@ class Route(msgspec.Struct, frozen=True, array_like=True, gc=False):
     holders: tuple[Group, ...]
     """By ring, the satellites that get each new KV row."""
     start_time: float
-    """When to switch to this version. Lanes that shift together then vacate each other's boards."""
+    """When to switch to this version, or when this attempt began. The later of two routes keeps a board."""
     absent_members: Group = ()
-    """The satellites that were silent, or declined a pass, in the attempts of this version."""
+    """The satellites that were silent, declined a pass or went to another lane in this version's attempts."""
 
 
 class PrefillPlan(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -58,10 +59,29 @@ class PrefillPlan(msgspec.Struct, frozen=True, array_like=True, gc=False):
     chunk_size: int
     deadline: float
     """A prompt yields a board to those with earlier deadlines."""
+    first_worker: int = -1
+    """The satellite that cuts the prompt into chunks. It stays the same in every version."""
+    start_position: int = 0
+    """The rows of earlier positions come from HoldRows.source."""
+    earlier_workers: tuple[Group, ...] = ()
+    """By layer, the workers that have been replaced, the latest first."""
+
+    def list_layers(self, worker: int) -> tuple[int, ...]:
+        """Return the layers whose rows worker holds."""
+        firsts = zip(*(pipeline[::2] for pipeline in self.workers), strict=True)
+        return tuple(layer for layer, workers in enumerate(firsts) if worker in workers)
+
+    def list_holders(self, layer: int) -> Group:
+        """Return the satellites that may have the layer's rows."""
+        earlier = self.earlier_workers[layer] if self.earlier_workers else ()
+        return tuple(dict.fromkeys((*(pipeline[2 * layer] for pipeline in self.workers), *earlier)))
 
 
 class HoldRows(LazyMessage):
-    """Asks a satellite to reserve KV memory, copy the rows that it lacks, and reply. May be repeated."""
+    """Asks a satellite to reserve KV memory, copy the rows that it lacks, and reply. May be repeated.
+
+    A prefill's worker takes its layers from the plan, and replies only if its copy is slow or fails.
+    """
 
     run_id: int
     request_number: int
@@ -193,11 +213,12 @@ class PrefillChunk(LazyMessage):
         return len(self.states) // (8 * costs.shape.hidden_size) * costs.state_bytes - len(self.states)
 
 
-class StartPrefill(LazyMessage):
-    """Asks the first worker to cut the prompt into chunks from position on."""
+class WorkerChain(LazyMessage):
+    """One request of a station, which visits a prompt's workers in turn, and so takes one long route."""
 
-    run_id: int
-    position: int
+    station: int
+    request: HoldRows | CloseRun
+    next_workers: Group
 
 
 class LinkReport(LazyMessage):
@@ -221,7 +242,7 @@ class Placement(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """False while another lane still computes on the groups' boards."""
     prefill_deadline: float
     lost_holders: Group = ()
-    """Those of StreamRequirements.ready_holders that the scheduler believes to have failed."""
+    """Those of the ready holders and the workers that the scheduler believes to be unreachable."""
 
 
 class StreamRequirements(msgspec.Struct, array_like=True, gc=False):
@@ -240,6 +261,8 @@ class StreamRequirements(msgspec.Struct, array_like=True, gc=False):
     placement: Placement | None
     """The latest that the station has received, from which a new scheduler continues."""
     scope: str
+    finished_counts: tuple[int, ...] = ()
+    """By layer, the positions that the present workers have finished."""
 
     @property
     def reserved_count(self) -> int:
@@ -274,7 +297,7 @@ BandMessage = (
     | PassDeclined
     | HolderAbsent
     | PrefillChunk
-    | StartPrefill
+    | WorkerChain
     | LinkReport
     | StationRequirements
     | Placements

@@ -4,6 +4,8 @@ A run is one attempt of one station to drive one stream on one lane. A pass take
 prefill chunk, through all stages of the lane.
 """
 
+from collections.abc import Iterable
+
 import msgspec
 
 from orbitmesh.model.sampling_options import SamplingOptions, TokenLogprobs
@@ -31,6 +33,16 @@ class RowSource(msgspec.Struct, array_like=True):
     """The number of trailing rows that are not computed yet, and whose token ids are not known."""
     pending_s: float = 0.0
     """The time in which those rows are expected."""
+    may_wait: bool = False
+    """Whether a holder that is itself copying these rows replies once it has them."""
+
+    def select_layers(self, layers: Iterable[int]) -> "RowSource":
+        """Return the source of some layers. Each layer asks another holder first, which spreads the copy."""
+        holders = {}
+        for layer in layers:
+            first = layer % max(len(self.holders[layer]), 1)
+            holders[layer] = self.holders[layer][first:] + self.holders[layer][:first]
+        return RowSource(self.stream_id, self.row_count, holders)
 
 
 class RunSampling(msgspec.Struct, frozen=True, array_like=True):
@@ -278,6 +290,8 @@ class RowsRequest(LazyMessage):
 
     stream_id: str
     ranges: list[RowRange]
+    may_wait: bool = False
+    """As in RowSource."""
 
 
 class RowsReply(Message):

@@ -28,6 +28,7 @@ from orbitmesh.scenario.costs import CostModel
 from orbitmesh.scenario.nodes import NodeDirectory
 from orbitmesh.scenario.settings import Scenario
 from orbitmesh.station.bands.band_lanes import compile_searches
+from orbitmesh.station.bands.worker_search import compile_worker_search
 from orbitmesh.station.node import Station
 
 
@@ -99,4 +100,5 @@ def _prepare_bands(context: NodeContext, plan: Plan) -> NodeContext:
     context = replace(context, group_model=group_model, previews=previews)
     StepKernels(context)
     compile_searches(group_model)
+    compile_worker_search(context.contact_plan.graph)
     return context

@@ -4,7 +4,7 @@ from collections.abc import Sequence
 from typing import Final
 
 from orbitmesh.placement.bands.group_model import DELAY_COUNT
-from orbitmesh.protocol.band_messages import GroupHandoff
+from orbitmesh.protocol.band_messages import GroupHandoff, HoldRows
 from orbitmesh.protocol.context import NodeContext
 from orbitmesh.protocol.data_messages import ExpertRequest, Handoff, Mirror, OpenRun, RowsRequest
 from orbitmesh.satellite.kv_cache import StreamRows
@@ -38,6 +38,18 @@ class MessageChecks:
             capacity <= self._max_position_count
             and (stream is None or len(stream.token_ids) == capacity)
             and self.are_valid_tokens(0, token_ids, capacity)
+        )
+
+    def is_valid_hold(self, request: HoldRows, stream: StreamRows | None) -> bool:
+        plan, layers = request.prefill, set(range(self._layer_count) if request.prefill else request.layers)
+        source_layers = set(request.source.holders) if request.source else layers
+        return self.is_valid_stream(request.token_ids, request.row_capacity, stream) and (
+            source_layers <= layers
+            if plan is None
+            else source_layers == layers
+            and {len(pipeline) for pipeline in plan.workers} == {2 * len(layers)}
+            and len(plan.earlier_workers) in (0, len(layers))
+            and plan.chunk_size > 0 <= plan.start_position
         )
 
     def is_valid_handoff(self, handoff: Handoff, stream: StreamRows, is_first_stage: bool) -> bool:

@@ -108,7 +108,10 @@ class RowTransfers:
                 and stream.get_chain_digest(part.digest_row_count) == part.chain_digest
             ):
                 self.network.send(requester, RowsReply(part.request_id, 0, b""))
-            elif part.digest_row_count <= stream.layers[part.layer].row_count < part.end_row:
+            elif stream.layers[part.layer].row_count < part.end_row and (
+                part.digest_row_count <= stream.layers[part.layer].row_count
+                or (request.may_wait and any(copy.stream is stream for copy in self.copies.values()))
+            ):
                 send_rows = partial(self._send_rows, requester, request.stream_id, part)
                 stream.layers[part.layer].wait_for_rows(part.end_row, send_rows)
             else:
@@ -148,7 +151,7 @@ class RowCopy:
         handle_progress: Callable[[bool], None],
     ) -> None:
         self._transfers = transfers
-        self._stream = stream
+        self.stream = stream
         self._source = source
         self._due_time = transfers.environment.now + source.pending_s
         self._chunks = chunks
@@ -182,8 +185,8 @@ class RowCopy:
         is_late = reply.request_id in self._overdue_requests
         chunk = (self._overdue_requests if is_late else self._requests).pop(reply.request_id)
         # The rows of other token ids are not copied. The next pass or OpenRun reports the conflict.
-        if reply.row_count and self._stream.record_tokens(chunk.first_row, reply.token_ids):
-            self._stream.layers[chunk.layer].write_rows(chunk.first_row, reply.rows)
+        if reply.row_count and self.stream.record_tokens(chunk.first_row, reply.token_ids):
+            self.stream.layers[chunk.layer].write_rows(chunk.first_row, reply.rows)
             self._timeout_count = 0
             self._handle_progress(False)
         first_missing_row = chunk.first_row + reply.row_count
@@ -216,11 +219,13 @@ class RowCopy:
             self._requests[request_id] = chunk
             self._transfers.copies[request_id] = self
             known_count = min(chunk.end_row, self._source.row_count - self._source.pending_count)
-            digest = self._stream.get_chain_digest(known_count)
+            digest = self.stream.get_chain_digest(known_count)
             part = RowRange(request_id, chunk.layer, chunk.first_row, chunk.end_row, known_count, digest)
             ranges[chunk.holders[0]].append(part)
         for holder in ranges:
-            self._transfers.network.send(holder, RowsRequest(self._source.stream_id, ranges[holder]))
+            self._transfers.network.send(
+                holder, RowsRequest(self._source.stream_id, ranges[holder], self._source.may_wait)
+            )
         if self._timer:
             self._timer.cancel()
         if self._requests:

@@ -60,7 +60,7 @@ class Decoder:
         self._runs: dict[int, DecodeRun] = {}
         token_time_s = self._model.get_typical_token_time()
         self._queue = PassQueue(environment, network, self._output, token_time_s, self._advance_passes)
-        self._repair = GroupRepair(self._node_id, network, self._queue, self._output, self._accept_handoff)
+        self._repair = GroupRepair(environment, network, self._queue, self._output, self._accept_handoff)
         self.runner = PassRunner(
             environment,
             network,
@@ -117,6 +117,7 @@ class Decoder:
             self._start_next_pass(run)
             if run.current is not None and not self._repair.is_connected(run.current):
                 self._repair.follow_station(run, run.current)
+            self._repair.resolve_contention()
             self._advance_passes()
 
     def _handle_candidate(self, _sender: int, candidate: HeadCandidate) -> None:
@@ -253,7 +254,7 @@ class Decoder:
         self._queue.add_pass(run, run.current)
         if not self._repair.is_connected(run.current):
             self._repair.repair_group(run, may_defer=True)
-        self._repair.yield_to_pairs()
+        self._repair.resolve_contention()
         return True
 
     def _start_next_pass(self, run: DecodeRun) -> None:

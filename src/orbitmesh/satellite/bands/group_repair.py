@@ -1,10 +1,11 @@
-"""What a member does when its group has lost a link or a member: it requests shares, or changes the group."""
+"""What a member does when its group has lost a link, a member or a board: it requests shares, or slides."""
 
 from collections.abc import Callable
 
 from msgspec.structs import replace
 
 from orbitmesh.protocol.band_messages import Group, GroupHandoff, Route, ShareRequest
+from orbitmesh.protocol.environment import Environment
 from orbitmesh.protocol.streams import TraceEntry
 from orbitmesh.routing.network import Network
 from orbitmesh.satellite.bands.group_pass import GroupPass
@@ -16,14 +17,15 @@ from orbitmesh.satellite.bands.routes import find_fallback, is_same_plan, replac
 class GroupRepair:
     def __init__(
         self,
-        node_id: int,
+        environment: Environment,
         network: Network,
         queue: PassQueue,
         output: PassOutput,
         accept_handoff: Callable[[GroupHandoff], None],
     ) -> None:
         self.repair_total = 0
-        self._node_id = node_id
+        self._environment = environment
+        self._node_id: int = environment.node_id
         self._network = network
         self._queue = queue
         self._output = output
@@ -45,6 +47,8 @@ class GroupRepair:
         """Continue the pass on a fallback pair if this member is the one to start it."""
         current = run.current
         assert current is not None
+        if self._get_next_route(run) and self.follow_station(run, current):
+            return True
         route, members = current.handoff.route, current.list_adjacent_members()
         absent = {*route.absent_members, *declining, *filter(self._network.is_neighbor_silent, members)}
         may_defer = may_defer and absent.isdisjoint(members)
@@ -53,8 +57,7 @@ class GroupRepair:
         )
         if pair is None:
             return not may_defer and self.follow_station(run, current)
-        self.repair_total += 1
-        self.regroup_pass(run, replace_group(route, current.ring, pair, tuple(sorted(absent))))
+        self._slide_pass(run, current, pair, absent)
         return True
 
     def follow_station(self, run: DecodeRun, current: GroupPass) -> bool:
@@ -72,17 +75,49 @@ class GroupRepair:
             self._network.send(member, handoff, is_repeated=True)
         return True
 
-    def yield_to_pairs(self) -> None:
-        """As a third member, leave the group if another lane's pair needs this board."""
-        passes = [run.current for run in self._queue.ready if run.current]
-        pair_lanes = {item.handoff.route.lane.lane_id for item in passes if len(item.group) == 2}
-        for run in self._queue.ready.copy() if pair_lanes else []:
+    def resolve_contention(self) -> None:
+        """If several lanes need this board, move the passes of all but one to groups without it."""
+        runs = [run for run in self._queue.ready if run.current]
+        if len(runs) < 2:
+            return
+        owner = self._get_route(max(runs, key=self._get_claim)).lane.lane_id
+        for run in runs:
             current = run.current
-            is_third = current is not None and len(current.group) == 3 and current.group[1] != self._node_id
-            if current and is_third and current.handoff.route.lane.lane_id not in pair_lanes:
-                route, pair = current.handoff.route, tuple(m for m in current.group if m != self._node_id)
-                self.repair_total += 1
-                self.regroup_pass(run, replace_group(route, current.ring, pair, route.absent_members))
+            if current is None or current.handoff.route.lane.lane_id == owner:
+                continue
+            if self._is_leaving(run):
+                self.follow_station(run, current)
+                continue
+            route = current.handoff.route
+            absent = {*route.absent_members, self._node_id}
+            if pair := next(filter(absent.isdisjoint, route.lane.fallbacks[current.ring]), None):
+                self._slide_pass(run, current, pair, absent)
+
+    def _get_route(self, run: DecodeRun) -> Route:
+        assert run.current is not None
+        return run.current.handoff.route
+
+    def _get_claim(self, run: DecodeRun) -> tuple[bool, bool, bool, float]:
+        """A third member is spared first, and a pass that has slid here has no way back."""
+        assert run.current is not None
+        group, route = run.current.group, run.current.handoff.route
+        is_needed = len(group) == 2 or group[1] == self._node_id
+        return not self._is_leaving(run), is_needed, route.attempt > 0, route.start_time
+
+    def _is_leaving(self, run: DecodeRun) -> bool:
+        """Return whether the station's latest route takes the pass to a group without this satellite."""
+        route = self._get_next_route(run)
+        return route is not None and not any(self._node_id in group for group in route.lane.groups)
+
+    def _get_next_route(self, run: DecodeRun) -> Route | None:
+        """Return the station's latest route if the pass can continue on it."""
+        route = run.latest_route
+        return route if route and is_same_plan(route, self._get_route(run)) else None
+
+    def _slide_pass(self, run: DecodeRun, current: GroupPass, pair: Group, absent: set[int]) -> None:
+        self.repair_total += 1
+        route, now = current.handoff.route, self._environment.now
+        self.regroup_pass(run, replace_group(route, current.ring, pair, tuple(sorted(absent)), now))
 
     def regroup_pass(self, run: DecodeRun, route: Route) -> None:
         """Continue the pass from the start of its layer on route's group, and tell the members that leave."""

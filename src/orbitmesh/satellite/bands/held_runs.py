@@ -4,8 +4,17 @@ from collections.abc import Callable, Iterable, Sequence
 from functools import partial
 from typing import Final
 
+from msgspec.structs import replace
+
 from orbitmesh.model import steps
-from orbitmesh.protocol.band_messages import HolderAbsent, HoldRows, PassDeclined, RowsHeld
+from orbitmesh.protocol.band_messages import (
+    HolderAbsent,
+    HoldRows,
+    PassDeclined,
+    PrefillPlan,
+    RowsHeld,
+    WorkerChain,
+)
 from orbitmesh.protocol.context import NodeContext
 from orbitmesh.protocol.data_messages import CloseRun, Mirror, RowSource, RunFailed, RunRejected
 from orbitmesh.protocol.environment import Environment
@@ -26,8 +35,10 @@ class HeldRun:
         self.activity_time = now
         self.report_time = now
         self.row_copy: RowCopy | None = None
+        self.sources: list[RowSource] = []
+        """The station's sources that are copied after row_copy."""
         self.is_reply_owed = False
-        """Whether row_copy is the one that the station asked for."""
+        """Whether row_copy is one that the station asked for."""
 
     def get_row_count(self, layers: Iterable[int]) -> int:
         """Return the number of leading positions whose rows are present in all of layers."""
@@ -54,6 +65,7 @@ class HeldRuns:
         self._transfers = RowTransfers(environment, context, network, self._cache)
         self._leases = RunLeases(environment, context, network, self._cache, self._close_idle_runs)
         network.subscribe(HoldRows, self._handle_request)
+        network.subscribe(WorkerChain, self._handle_chain)
         network.subscribe(CloseRun, self._handle_close)
         network.subscribe(Mirror, self._handle_mirror)
         network.subscribe(PassDeclined, self._report_absence)
@@ -86,17 +98,25 @@ class HeldRuns:
         if run.row_copy is None:
             pending_count = row_count - run.stream.count_known_tokens(row_count)
             sources = dict.fromkeys(layers, tuple(holders))
-            self._copy_rows(run, RowSource(run.request.stream_id, row_count, sources, pending_count))
+            source = RowSource(run.request.stream_id, row_count, sources, pending_count)
+            run.row_copy = self._copy_rows(run, source)
+
+    def _handle_chain(self, _sender: int, chain: WorkerChain) -> None:
+        if workers := chain.next_workers:
+            self._network.send(workers[0], replace(chain, next_workers=workers[1:]))
+        if isinstance(chain.request, CloseRun):
+            self._handle_close(chain.station, chain.request)
+        else:
+            self._handle_request(chain.station, chain.request)
 
     def _handle_request(self, station: int, request: HoldRows) -> None:
         if self._leases.is_closed(request.run_id, request.request_number):
             return
-        stream = self._cache.get_stream(request.stream_id)
-        source_layers = request.source.holders if request.source else ()
-        is_valid = self.checks.is_valid_stream(request.token_ids, request.row_capacity, stream)
-        if not is_valid or not set(request.layers).issuperset(source_layers):
+        if not self.checks.is_valid_hold(request, self._cache.get_stream(request.stream_id)):
             self._network.count_malformed_message()
             return
+        if request.prefill:
+            request = replace(request, layers=request.prefill.list_layers(self._environment.node_id))
         run = self.runs.get(request.run_id)
         if run is None or request.request_number > run.request.request_number:
             run = self._open_run(station, request)
@@ -104,7 +124,7 @@ class HeldRuns:
             self._network.send(station, RunRejected(request.run_id, 0))
         else:
             run.activity_time = self._environment.now
-            self._report_rows(run)
+            self._report_rows(run, is_overdue=False)
 
     def _open_run(self, station: int, request: HoldRows) -> HeldRun | None:
         """Start the run, or apply a later request to it."""
@@ -117,6 +137,7 @@ class HeldRuns:
         if stream is None:
             return None
         run = self.runs.get(request.run_id)
+        new_layers = [layer for layer in request.layers if run is None or layer not in run.request.layers]
         if run is None:
             run = self.runs[request.run_id] = HeldRun(station, request, stream, self._environment.now)
         else:
@@ -125,33 +146,49 @@ class HeldRuns:
         if not self.record_tokens(run, 0, request.token_ids):
             self._close_run(run, is_handover=True)
             return None
-        if request.source:
-            self._copy_rows(run, request.source)
-            run.is_reply_owed = run.row_copy is not None
+        if request.prefill:
+            run.sources += _list_worker_sources(request, request.prefill, new_layers)
+        elif request.source:
+            self._cancel_copy(run)
+            run.sources = [request.source]
+        self._start_copy(run)
         for handler in self.open_handlers:
             handler(run)
         return run
 
-    def _copy_rows(self, run: HeldRun, source: RowSource) -> None:
+    def _start_copy(self, run: HeldRun) -> None:
+        """Start on the next of the station's sources that has missing rows, unless a copy is in progress."""
+        while run.row_copy is None and run.sources:
+            run.row_copy = self._copy_rows(run, run.sources.pop(0))
+            run.is_reply_owed = run.row_copy is not None
+
+    def _copy_rows(self, run: HeldRun, source: RowSource) -> RowCopy | None:
+        return self._transfers.start_copy(run.stream, source, partial(self._handle_copy, run))
+
+    def _cancel_copy(self, run: HeldRun) -> None:
         if run.row_copy:
             run.row_copy.cancel()
-        run.row_copy = self._transfers.start_copy(run.stream, source, partial(self._handle_copy, run))
+        run.row_copy, run.is_reply_owed = None, False
 
     def _handle_copy(self, run: HeldRun, is_finished: bool) -> None:
-        now = self._environment.now
-        if run.is_reply_owed:
-            run.activity_time = now  # A worker repeats its own fetches, which must not renew the lease.
-        is_reported = run.is_reply_owed and (is_finished or now - run.report_time > COPY_REPORT_INTERVAL_S)
+        now, is_reply_owed = self._environment.now, run.is_reply_owed
         if is_finished:
             run.row_copy, run.is_reply_owed = None, False
-        if is_reported:
-            self._report_rows(run)
+            self._start_copy(run)
+        if is_reply_owed:
+            run.activity_time = now  # A worker repeats its own fetches, which must not renew the lease.
+            is_overdue = now - run.report_time > COPY_REPORT_INTERVAL_S
+            if is_finished or is_overdue:
+                self._report_rows(run, is_overdue)
 
-    def _report_rows(self, run: HeldRun) -> None:
-        run.report_time, request = self._environment.now, run.request
+    def _report_rows(self, run: HeldRun, is_overdue: bool) -> None:
+        request, is_copying = run.request, run.is_reply_owed or bool(run.sources)
         row_count = run.get_row_count(request.layers)
+        if request.prefill and not (is_overdue if is_copying else row_count < request.prefill.start_position):
+            return
+        run.report_time = self._environment.now
         total_count = sum(run.stream.layers[layer].row_count for layer in request.layers)
-        reply = RowsHeld(run.run_id, request.request_number, row_count, run.is_reply_owed, total_count)
+        reply = RowsHeld(run.run_id, request.request_number, row_count, is_copying, total_count)
         self._network.send(run.station, reply)
 
     def _handle_mirror(self, sender: int, mirror: Mirror) -> None:
@@ -185,9 +222,7 @@ class HeldRuns:
 
     def _close_run(self, run: HeldRun, is_handover: bool) -> None:
         del self.runs[run.run_id]
-        if run.row_copy:
-            run.row_copy.cancel()
-        run.row_copy = None
+        self._cancel_copy(run)
         for handler in self.close_handlers:
             handler(run)
         self._leases.release_stream(run.stream, is_handover)
@@ -196,3 +231,10 @@ class HeldRuns:
         for run in list(self.runs.values()):
             if self._environment.now - run.activity_time > RUN_LEASE_S:
                 self._close_run(run, is_handover=False)
+
+
+def _list_worker_sources(request: HoldRows, plan: PrefillPlan, layers: list[int]) -> list[RowSource]:
+    """A worker that takes over a layer first copies what the earlier workers have, and then the prefix."""
+    holders = {layer: plan.earlier_workers[layer] for layer in layers} if plan.earlier_workers else {}
+    sources = [RowSource(request.stream_id, len(request.token_ids), holders)]
+    return [*sources, request.source.select_layers(layers)] if request.source else sources

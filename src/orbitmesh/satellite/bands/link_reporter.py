@@ -13,7 +13,10 @@ _START_DELAY_S: Final = 0.1
 
 
 class LinkReporter:
-    """Only the lower end reports a failed link. A report is repeated while it names a neighbor."""
+    """A ring's failed link is reported by its lower end, and another only if it may cut the neighbor off.
+
+    A report is repeated while it names a neighbor.
+    """
 
     def __init__(
         self, environment: Environment, context: NodeContext, network: Network, inventory: Inventory
@@ -39,13 +42,17 @@ class LinkReporter:
 
     def _report_links(self, is_repeat: bool) -> None:
         network, node_id, now = self._network, self._environment.node_id, self._environment.now
-        next_members = {plan.get_next_member(node_id) for plan in self._inventory.get_ready_plans()}
+        next_members = {band.get_next_member(node_id) for band in self._inventory.get_ready_plans()}
+        plan = self._context.contact_plan
         failed = tuple(
             neighbor
             for neighbor in self._neighbors
-            if neighbor in next_members
-            and not network.is_link_usable(neighbor)
-            and self._context.contact_plan.is_scheduled(node_id, neighbor, now)
+            if not network.is_link_usable(neighbor)
+            and plan.is_scheduled(node_id, neighbor, now)
+            and (
+                neighbor in next_members
+                or sum(plan.is_scheduled(neighbor, other, now) for other in plan.get_neighbors(neighbor)) <= 2
+            )
         )
         state = (failed, tuple(filter(network.is_neighbor_silent, self._neighbors)))
         if state == self._reported and not is_repeat:

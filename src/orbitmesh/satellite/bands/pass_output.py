@@ -219,7 +219,9 @@ class PassOutput:
         digest = self._context.kernels.get_state_digest(current.memory.get_state_array())
         trace = None if current.trace is None else (*current.trace, *head_entries)
         token = Token(position, token_id, current.epoch, digest, trace, logprobs=logprobs)
-        run.unsent_report = TokenReport(current.run_id, token, (), self._environment.lateness_s)
+        run.unsent_report = TokenReport(
+            current.run_id, token, current.handoff.route.absent_members, self._environment.lateness_s
+        )
         if self._node_id == current.group[0]:
             self.send_report(run)
         if request.ignore_eos or token_id not in self._context.model.eos_token_ids:

@@ -18,7 +18,7 @@ from orbitmesh.model import steps
 from orbitmesh.model.arithmetic import Block, FixedArray
 from orbitmesh.model.kernels import EXPERT_SLICE_COUNT
 from orbitmesh.placement.plan import NO_QUARTER
-from orbitmesh.protocol.band_messages import PrefillChunk, PrefillPlan, StartPrefill
+from orbitmesh.protocol.band_messages import PrefillChunk, PrefillPlan
 from orbitmesh.protocol.context import NodeContext
 from orbitmesh.protocol.data_messages import PrefillProgress, RunFailed, RunRejected
 from orbitmesh.protocol.environment import Cancellable, Environment
@@ -27,6 +27,7 @@ from orbitmesh.routing.network import Network
 from orbitmesh.satellite.bands.held_runs import HeldRun, HeldRuns
 from orbitmesh.satellite.compute import MissingBlockError
 from orbitmesh.satellite.inventory import Inventory
+from orbitmesh.satellite.kv_cache import LayerRows
 
 ROWS_TASK: Final = 0
 ATTENTION_TASK: Final = 1
@@ -38,7 +39,7 @@ REPORTING_LAYER_COUNT: Final = 8
 FETCH_DELAY_S: Final = 0.5
 """A chunk that has waited this long for earlier rows, with no work before it, fetches them."""
 MAX_EARLY_MESSAGE_COUNT: Final = 1024
-MAX_YIELD_S: Final = 1.0
+MAX_YIELD_S: Final = 2.5
 YIELD_SCALE_S: Final = 4.0
 """Operations run in the order of their submission, except that one yields to later ones for up to MAX_YIELD_S
 if its prompt arrived with a far deadline. By deadline alone, a prompt could starve behind older ones."""
@@ -96,12 +97,11 @@ class PrefillWorker:
         self._end_task = TASKS_PER_LAYER * (self._layer_count - 1) + 1
         """No later step reads the last layer's output for a prompt position, so it only makes its rows."""
         self._runs: dict[int, PrefillRun] = {}
-        self._early_messages: deque[PrefillChunk | StartPrefill] = deque(maxlen=MAX_EARLY_MESSAGE_COUNT)
+        self._early_messages: deque[PrefillChunk] = deque(maxlen=MAX_EARLY_MESSAGE_COUNT)
         """They have overtaken their PrefillPlan."""
         held.open_handlers.append(self._open_run)
         held.close_handlers.append(self._close_run)
         network.subscribe(PrefillChunk, self._handle_message)
-        network.subscribe(StartPrefill, self._handle_message)
 
     @property
     def chunk_count(self) -> int:
@@ -112,16 +112,19 @@ class PrefillWorker:
         if plan is None:
             return
         yield_s = MAX_YIELD_S * math.tanh(max(plan.deadline - self._environment.now, 0.0) / YIELD_SCALE_S)
+        is_new = held.run_id not in self._runs
         run = self._runs.setdefault(held.run_id, PrefillRun(held, plan, yield_s))
         run.plan = plan
         for chunk in list(run.chunks):
             if run.get_worker(chunk.pipeline, chunk.task) != self._node_id:
                 self._advance_chunk(run, chunk)
-        if self._layer_count - 1 in held.request.layers:
-            rows = held.stream.layers[self._layer_count - 1]
-            rows.wait_for_rows(
-                len(held.request.token_ids), partial(self._report_progress, run, self._layer_count - 1)
-            )
+        for task in sorted({chunk.task for chunk in run.chunks}):
+            self._start_next_chunk(run, task)
+        if is_new and plan.first_worker == self._node_id:
+            count = len(held.request.token_ids)
+            for index, position in enumerate(range(plan.start_position, count, plan.chunk_size)):
+                end_position = min(position + plan.chunk_size, count)
+                self._add_chunk(run, Chunk(index % len(plan.workers), position, end_position, 0, None))
         for message in self._take_early_messages(held.run_id):
             self._handle_message(self._node_id, message)
 
@@ -134,22 +137,16 @@ class PrefillWorker:
             run.chunks.clear()
             run.fetch_timer = None
 
-    def _take_early_messages(self, run_id: int) -> list[PrefillChunk | StartPrefill]:
+    def _take_early_messages(self, run_id: int) -> list[PrefillChunk]:
         messages = [message for message in self._early_messages if message.run_id == run_id]
         for message in messages:
             self._early_messages.remove(message)
         return messages
 
-    def _handle_message(self, _sender: int, message: PrefillChunk | StartPrefill) -> None:
+    def _handle_message(self, _sender: int, message: PrefillChunk) -> None:
         run = self._runs.get(message.run_id)
         if run is None or self._needs_later_plan(run, message):
             self._early_messages.append(message)
-        elif isinstance(message, StartPrefill):
-            count, size = len(run.held.request.token_ids), run.plan.chunk_size
-            for index, position in enumerate(range(max(message.position, 0), count, size)):
-                self._add_chunk(
-                    run, Chunk(index % len(run.plan.workers), position, min(position + size, count), 0, None)
-                )
         elif self._is_valid_chunk(run, message):
             state = np.frombuffer(message.states, np.int64).reshape(-1, self._context.model.shape.hidden_size)
             chunk = Chunk(
@@ -164,9 +161,9 @@ class PrefillWorker:
         else:
             self._network.count_malformed_message()
 
-    def _needs_later_plan(self, run: PrefillRun, message: PrefillChunk | StartPrefill) -> bool:
+    def _needs_later_plan(self, run: PrefillRun, message: PrefillChunk) -> bool:
         """A new plan goes only to the workers that it concerns, so the others keep an earlier one."""
-        if isinstance(message, StartPrefill) or message.version <= run.plan.version:
+        if message.version <= run.plan.version:
             return False
         return (
             self._is_valid_chunk(run, message)
@@ -199,7 +196,9 @@ class PrefillWorker:
         chunk.operation = None
         if chunk.task < self._end_task and run.get_worker(chunk.pipeline, chunk.task) == self._node_id:
             try:
-                self._start_tasks(run, chunk)
+                # With one operation per task on the board, a prompt's backlog delays no other prompt.
+                if not any(other.operation is not None and other.task == chunk.task for other in run.chunks):
+                    self._start_tasks(run, chunk)
                 return
             except MissingBlockError:
                 self._network.send(run.held.station, RunRejected(run.held.run_id, 0))
@@ -230,6 +229,16 @@ class PrefillWorker:
             chunk.pipeline, chunk.position, chunk.end_position, chunk.task, chunk.state, chunk.missing_quarter
         )
         duration_s, new_layer, has_peers = 0.0, None, len(run.plan.workers) > 1
+        if not has_peers and chunk.task % TASKS_PER_LAYER == QUARTER_TASK:
+            # One operation then adds the quarter and computes the next layer.
+            rows = run.held.stream.layers.get(chunk.task // TASKS_PER_LAYER + 1)
+            if (
+                rows
+                and rows.row_count < chunk.position
+                and run.get_worker(0, chunk.task + 1) == self._node_id
+            ):
+                self._wait_for_rows(run, chunk, rows)
+                return
         while result.task < self._end_task and run.get_worker(chunk.pipeline, result.task) == self._node_id:
             layer, kind = divmod(result.task, TASKS_PER_LAYER)
             rows = run.held.stream.layers.get(layer)
@@ -243,8 +252,7 @@ class PrefillWorker:
             # Rows that peers wait for are made at once. Otherwise one operation serves both tasks.
             if rows.row_count < chunk.position and (kind == ATTENTION_TASK or not has_peers):
                 if result.task == chunk.task:
-                    rows.wait_for_rows(chunk.position, partial(self._resume_chunk, run, chunk, chunk.task))
-                    self._arm_fetch(run)
+                    self._wait_for_rows(run, chunk, rows)
                     return
                 break
             if kind == ATTENTION_TASK:
@@ -256,17 +264,24 @@ class PrefillWorker:
                 duration_s, new_layer = duration_s + self._make_rows(run, result, layer), layer
                 if has_peers:
                     break
-        priority = self._environment.now + run.yield_s + chunk.position * _POSITION_PRIORITY
+        # The first chunk's delays add up over all layers, and the station has no other sign of progress.
+        yield_s = run.yield_s if chunk.position > run.plan.start_position else 0.0
+        priority = self._environment.now + yield_s + chunk.position * _POSITION_PRIORITY
         work = (duration_s * self._context.scenario.board.gflops * 1e9, 0.0)
         chunk.operation = self._environment.run_operation(
             work, priority, self._finish_tasks, run, chunk, result, new_layer
         )
+
+    def _wait_for_rows(self, run: PrefillRun, chunk: Chunk, rows: LayerRows) -> None:
+        rows.wait_for_rows(chunk.position, partial(self._resume_chunk, run, chunk, chunk.task))
+        self._arm_fetch(run)
 
     def _resume_chunk(self, run: PrefillRun, chunk: Chunk, task: int) -> None:
         if chunk.operation is None and chunk.task == task and chunk in run.chunks:
             self._advance_chunk(run, chunk)
 
     def _finish_tasks(self, run: PrefillRun, chunk: Chunk, result: Chunk, new_layer: int | None) -> None:
+        finished_tasks = range(chunk.task, result.task)
         chunk.task, chunk.state, chunk.missing_quarter = result.task, result.state, result.missing_quarter
         self.chunk_total += 1
         run.held.activity_time = self._environment.now
@@ -280,25 +295,37 @@ class PrefillWorker:
             run.held.stream.layers[new_layer].mark_present(
                 chunk.position, chunk.end_position - chunk.position
             )
-            if not chunk.pipeline and self._is_report_due(run, new_layer):
-                self._report_progress(run, new_layer)
+        for task in finished_tasks:
+            if task % TASKS_PER_LAYER == ATTENTION_TASK or task == self._end_task - 1:
+                self._report_chunk(run, chunk, task // TASKS_PER_LAYER)
         self._advance_chunk(run, chunk)
+        self._start_next_chunk(run, finished_tasks.start)
 
-    def _is_report_due(self, run: PrefillRun, layer: int) -> bool:
-        """Each layer reports its first chunk, whose way through a few busy boards can exceed the timeout."""
-        if layer not in run.report_times:
-            return True
-        is_reporting = (self._layer_count - 1 - layer) % -(-self._layer_count // REPORTING_LAYER_COUNT) == 0
-        return is_reporting and self._environment.now >= run.report_times[layer] + REPORT_INTERVAL_S
+    def _start_next_chunk(self, run: PrefillRun, task: int) -> None:
+        if waiting := [chunk for chunk in run.chunks if chunk.task == task and chunk.operation is None]:
+            self._advance_chunk(run, min(waiting, key=lambda chunk: chunk.position))
 
-    def _report_progress(self, run: PrefillRun, layer: int) -> None:
-        run.report_times[layer] = self._environment.now
-        position = min(run.held.stream.layers[layer].row_count, len(run.held.request.token_ids))
+    def _report_chunk(self, run: PrefillRun, chunk: Chunk, layer: int) -> None:
+        """Some layers report their first chunk, their last, and one in each interval.
+
+        Only the last layer can finish a chunk before it has all the earlier rows.
+        """
+        now, position = self._environment.now, chunk.end_position
+        if (self._layer_count - 1 - layer) % -(-self._layer_count // REPORTING_LAYER_COUNT):
+            return
+        is_due = not chunk.pipeline and now >= run.report_times.get(layer, -math.inf) + REPORT_INTERVAL_S
+        if is_due or position == len(run.held.request.token_ids):
+            run.report_times[layer], rows = now, run.held.stream.layers[layer]
+            if rows.row_count < position:
+                rows.wait_for_rows(position, partial(self._send_progress, run, layer, position))
+            else:
+                self._send_progress(run, layer, position)
+
+    def _send_progress(self, run: PrefillRun, layer: int, position: int) -> None:
         row_count = position if layer == self._layer_count - 1 else 0
         step, lateness_s = steps.get_attention_step(layer), self._environment.lateness_s
-        self._network.send(
-            run.held.station, PrefillProgress(run.held.run_id, row_count, lateness_s, position, step)
-        )
+        report = PrefillProgress(run.held.run_id, row_count, lateness_s, position, step)
+        self._network.send(run.held.station, report)
 
     def _arm_fetch(self, run: PrefillRun) -> None:
         if run.fetch_timer is None:
@@ -310,14 +337,9 @@ class PrefillWorker:
         run.fetch_timer = None
         waiting = [chunk for chunk in run.chunks if chunk.operation is None]
         if waiting and len(waiting) == len(run.chunks):
-            source = run.held.request.source
             chunk = min(waiting, key=lambda item: (item.task, item.position))
-            layer = chunk.task // TASKS_PER_LAYER
-            holders = [
-                *(source.holders.get(layer, ()) if source else ()),
-                *(row[2 * layer] for row in run.plan.workers),
-            ]
-            self._held.fetch_rows(run.held, chunk.position, [layer], list(dict.fromkeys(holders)))
+            layer = (chunk.task + 1) // TASKS_PER_LAYER
+            self._held.fetch_rows(run.held, chunk.position, [layer], run.plan.list_holders(layer))
         if waiting:
             self._arm_fetch(run)
 

@@ -33,10 +33,10 @@ def list_served(member: int, group: Group, receivers: Sequence[int], id_offset: 
     ]
 
 
-def replace_group(route: Route, ring: int, group: Group, absent_members: Group) -> Route:
+def replace_group(route: Route, ring: int, group: Group, absent_members: Group, now: float) -> Route:
     groups = (*route.lane.groups[:ring], group, *route.lane.groups[ring + 1 :])
     lane = replace(route.lane, groups=groups)
-    return replace(route, attempt=route.attempt + 1, lane=lane, absent_members=absent_members)
+    return replace(route, attempt=route.attempt + 1, lane=lane, start_time=now, absent_members=absent_members)
 
 
 def find_fallback(

@@ -7,7 +7,7 @@ import numpy as np
 
 from orbitmesh.orbit.geometry import FloatArray
 from orbitmesh.placement.bands.group_model import GroupModel
-from orbitmesh.protocol.band_messages import Group, Lane, Placement, StreamRequirements, Workers
+from orbitmesh.protocol.band_messages import Lane, Placement, StreamRequirements, Workers
 from orbitmesh.station.bands import lane_search
 from orbitmesh.station.bands.fleet_view import FleetView
 from orbitmesh.station.bands.lane_search import ANY_HOME, LANE_DTYPE, Records
@@ -32,6 +32,9 @@ class ScheduledStream:
     workers: Workers = ()
     job_number: int = 0
     prefill_deadline: float = 0.0
+    prefill_start_time: float = 0.0
+    prefill_end_time: float = np.inf
+    """As last predicted."""
     placement: Placement | None = None
 
     def describe_load(self, token_time_s: float) -> tuple[float, float]:
@@ -97,13 +100,20 @@ class BandLanes:
         lanes = [lane for lane in self.lanes if lane.is_vacant]
         if len(lanes) < len(self.lanes):
             self._choose_groups(lanes)
-        is_taken = np.zeros(self._members.shape, bool)
-        for lane in lanes:
-            for ring, (first, end) in enumerate(lane.spans):
-                is_triple = end - first > 2
-                is_taken[ring, first + is_triple : end - is_triple] = True
+        has_rows = {lane: self._find_rows(lane) for lane in self.lanes}
+        fallbacks = [self._list_fallbacks(ring, has_rows) for ring in range(len(self._members))]
         for lane in self.lanes:
-            lane.message = self._describe_lane(lane, is_taken)
+            lane.message = self._describe_lane(lane, [starts[lane] for starts in fallbacks])
+
+    def list_detoured_lanes(self) -> list[ScheduledLane]:
+        """Return the decoding lanes for which update_groups has found no working link in some ring."""
+        delays = self._view.get_live_delays(self._band).tolist()
+        return [
+            lane
+            for lane in self.lanes
+            if any(np.inf in delays[ring][first : end - 1] for ring, (first, end) in enumerate(lane.spans))
+            and lane.list_decoding_streams()
+        ]
 
     def list_lost_lanes(self) -> list[ScheduledLane]:
         """Return the lanes that lack a pair of working satellites in some ring of their window."""
@@ -167,29 +177,39 @@ class BandLanes:
         for lane, spans in zip(lanes, groups.tolist(), strict=True):
             lane.spans = [(first, end) for first, end in spans]
 
-    def _describe_lane(self, lane: ScheduledLane, is_taken: np.ndarray) -> Lane:
-        """is_taken marks the satellites that a group cannot do without."""
-        delays, has_rows = self._view.get_scheduled_delays(self._band), self._find_rows(lane)
-        groups: list[Group] = []
-        fallbacks: list[tuple[Group, ...]] = []
-        for ring, (first, end) in enumerate(lane.spans):
-            members: list[int] = self._members[ring].tolist()
-            is_free = has_rows[ring] & ~is_taken[ring]
-            is_free[first:end] = has_rows[ring, first:end]
-            starts = [
-                start
-                for start in (*range(first, end - 1), first - 1, end - 1)
-                if 0 <= start < len(members) - 1
-                and is_free[start]
-                and is_free[start + 1]
-                and delays[ring, start] < np.inf
-            ]
-            groups.append(tuple(members[first:end]))
-            fallbacks.append(tuple((members[start], members[start + 1]) for start in starts))
-        delay_s = max(delays[ring, first : end - 1].max() for ring, (first, end) in enumerate(lane.spans))
-        return Lane(
-            lane.lane_id, self._band, tuple(groups), tuple(fallbacks), self._model.get_delay_index(delay_s)
+    def _list_fallbacks(
+        self, ring: int, has_rows: dict[ScheduledLane, np.ndarray]
+    ) -> dict[ScheduledLane, list[int]]:
+        """Return the first columns of each lane's fallbacks, those that displace the fewest lanes first."""
+        is_linked = (self._view.get_scheduled_delays(self._band)[ring] < np.inf).tolist()
+        options: dict[ScheduledLane, list[tuple[float, int]]] = {lane: [] for lane in self.lanes}
+        for direction in (-1, 1):
+            counts: dict[int, float] = {}
+            """By column, the number of lanes that must slide in this direction to vacate it."""
+            for lane in self.lanes[::-direction]:
+                (first, end), rows = lane.spans[ring], has_rows[lane][ring].tolist()
+                start, column = (first - 1, first - 1) if direction < 0 else (end - 1, end)
+                is_usable = 0 <= start < len(is_linked) and is_linked[start] and all(rows[start : start + 2])
+                count = counts.get(column, 0) if is_usable else np.inf
+                options[lane].append((count, start))
+                if direction > 0:
+                    options[lane] += [(-1, own) for own in range(first, end - 1) if all(rows[own : own + 2])]
+                if lane.is_vacant and end - first == 2:
+                    counts[end - 1 if direction < 0 else first] = count + 1
+        return {
+            lane: [start for count, start in sorted(items) if count < np.inf and is_linked[start]]
+            for lane, items in options.items()
+        }
+
+    def _describe_lane(self, lane: ScheduledLane, fallback_starts: list[list[int]]) -> Lane:
+        delays, rings = self._view.get_scheduled_delays(self._band), self._members.tolist()
+        groups = tuple(tuple(ring[first:end]) for ring, (first, end) in zip(rings, lane.spans, strict=True))
+        fallbacks = tuple(
+            tuple((ring[start], ring[start + 1]) for start in starts)
+            for ring, starts in zip(rings, fallback_starts, strict=True)
         )
+        delay_s = max(delays[ring, first : end - 1].max() for ring, (first, end) in enumerate(lane.spans))
+        return Lane(lane.lane_id, self._band, groups, fallbacks, self._model.get_delay_index(delay_s))
 
 
 def compile_searches(model: GroupModel) -> None:

@@ -96,7 +96,14 @@ class FleetView:
         return self._is_usable
 
     def filter_lost(self, satellites: Iterable[int]) -> tuple[int, ...]:
-        return tuple(filter(self._silent.__contains__, satellites))
+        """Return those of satellites that are silent or cut off."""
+        self.get_usable()
+        return tuple(sorted(self._lost.intersection(satellites)))
+
+    def get_link_delays(self) -> FloatArray:
+        """Return the delay of each of ContactPlan.links, with inf for those that are known to be down."""
+        self.get_usable()
+        return self._live_link_delays
 
     def get_live_delays(self, band: int) -> FloatArray:
         """Return [ring, link], with inf for a link that is down."""
@@ -115,10 +122,10 @@ class FleetView:
         return np.where(is_lasting, self._ring_delays[band].max(axis=0), np.inf)
 
     def get_route_delays(self, node: int) -> FloatArray:
-        """Return the delay from a satellite or a station to each satellite, around the silent ones."""
+        """Return the delay from a satellite or a station to each satellite, around the known failures."""
         self.get_usable()
         graph, link_delays = self._contact_plan.graph, self._live_link_delays
-        if node in self._silent:
+        if node in self._lost:
             links = graph.links[graph.offsets[node] : graph.offsets[node + 1]]
             link_delays = link_delays.copy()
             link_delays[links] = self._link_delays[links]
@@ -146,19 +153,19 @@ class FleetView:
 
     def _apply_failures(self) -> None:
         self._is_stale = False
-        self._is_usable = np.ones(self.satellite_count, bool)
-        self._live_delays = self._ring_delays.copy()
-        self._silent = set(self._dead_satellites)
+        graph, delays = self._contact_plan.graph, self._link_delays.copy()
+        self._lost = set(self._dead_satellites)
         for _, report in self._reports.values():
-            self._silent.update(report.silent_neighbors)
-            if report.failed_neighbors and report.satellite in self.coordinates:
-                band, ring, column = self.coordinates[report.satellite]
-                self._live_delays[band, ring, column : column + 1] = np.inf
-        self._is_usable[
-            list(self._silent.union(self._suspect_times, self._drained_nodes).intersection(self.coordinates))
-        ] = False
-        self._live_link_delays, graph = self._link_delays.copy(), self._contact_plan.graph
-        for satellite in self._silent:
-            self._live_link_delays[graph.links[graph.offsets[satellite] : graph.offsets[satellite + 1]]] = (
-                np.inf
-            )
+            self._lost.update(report.silent_neighbors)
+            for neighbor in report.failed_neighbors:
+                delays[self._contact_plan.get_link_index(report.satellite, neighbor)] = np.inf
+        for satellite in self._lost:
+            delays[graph.links[graph.offsets[satellite] : graph.offsets[satellite + 1]]] = np.inf
+        self._live_link_delays, self._live_delays = delays, np.append(delays, np.inf)[self._links]
+        # Near a pole, two failed links cut a satellite off from every ring.
+        roots = self.members[..., :-1][self._live_delays < np.inf]
+        is_cut_off = search_tree(graph, delays, roots, np.zeros(len(roots)))[0] == np.inf
+        self._lost.update(np.flatnonzero(is_cut_off).tolist())
+        self._is_usable = np.ones(self.satellite_count, bool)
+        avoided = self._lost.union(self._suspect_times, self._drained_nodes)
+        self._is_usable[list(avoided.intersection(self.coordinates))] = False

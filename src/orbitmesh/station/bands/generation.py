@@ -29,10 +29,11 @@ from orbitmesh.protocol.environment import Environment
 from orbitmesh.protocol.streams import GenerationListener, StreamError, StreamRequest
 from orbitmesh.routing.network import Network
 from orbitmesh.station.admission import MAX_QUEUE_TIME_S
-from orbitmesh.station.bands.holder_set import HolderSet, RunDirectory, RunReply
+from orbitmesh.station.bands.holder_set import HolderSet
 from orbitmesh.station.bands.lane_holders import LaneHolders
 from orbitmesh.station.bands.prefill_job import PrefillJob
 from orbitmesh.station.bands.route_sender import RouteSender
+from orbitmesh.station.bands.run_directory import RunDirectory, RunReply
 from orbitmesh.station.congestion_window import CongestionWindow
 from orbitmesh.station.generation_base import GenerationBase
 from orbitmesh.station.lane_run import RowLocation, get_row_capacity
@@ -103,7 +104,8 @@ class BandGeneration(GenerationBase):
         self._job_number = 0
         self._ready_holders: tuple[int, ...] | None = None
         self._vacancy_deadline = math.inf
-        self._has_counted_prefix = False
+        self._cached_count: int | None = len(self.token_ids) - 1
+        """The leading rows that no job of this generation has computed, or None once it has decoded."""
         self._holders: LaneHolders
         """Exists after Phase.WAITING."""
 
@@ -149,6 +151,7 @@ class BandGeneration(GenerationBase):
             self._ready_holders,
             self._placement,
             self.request.scope,
+            self._job.finished_counts if self._job else (),
         )
 
     @fail_on_exception
@@ -163,6 +166,9 @@ class BandGeneration(GenerationBase):
         ):
             # The scheduler has no group without that member.
             self._stalls.expect_repaired_token(self._environment.now, self._get_token_time())
+        elif self.phase is Phase.PREFILLING and self._job:
+            if lost := self._job.find_workers(placement.lost_holders):
+                self._restart_prefill(lost)
         elif self.phase is Phase.COPYING and self._source:
             self._avoid_lost_sources(self._source, set(placement.lost_holders))
         self._advance_phase()
@@ -202,16 +208,15 @@ class BandGeneration(GenerationBase):
         extension_s = 0.0 if self._stalls.has_token else self._services.window.host_delay_s
         if failed := self._holders.run.check_replies(extension_s, is_idle=not is_decoding):
             self._services.report_change(failed)
-        if self._job and (failed := self._job.run.check_replies(extension_s, is_idle=True)):
-            self._handle_failed_workers(failed)
-        elif may_restart and self.needs_recovery(extension_s):
+        if may_restart and self.needs_recovery(extension_s):
             self._restart_run()
         elif is_decoding and self._holders.is_settled(self._placement):
             return
         self._advance_phase()
 
     @fail_on_exception
-    def handle_reply(self, run: HolderSet, satellite: int, reply: RunReply) -> None:
+    def handle_reply(self, satellite: int, reply: RunReply) -> None:
+        """Take a reply from one of the lane's holders."""
         if isinstance(reply, TokenReport):
             self._handle_token(reply)
             return
@@ -220,40 +225,54 @@ class BandGeneration(GenerationBase):
             if reply.position < len(self.token_ids):
                 self.fail(reply.error)
         elif isinstance(reply, RunRejected):
-            if run is not self._holders.run:
-                self._handle_failed_workers([satellite])
-            elif self._placement and any(satellite in group for group in self._placement.lane.groups):
+            if self._placement and any(satellite in group for group in self._placement.lane.groups):
                 self._services.report_change([satellite])
         elif isinstance(reply, HolderAbsent):
             self._holders.record_absence(reply.satellite)
         elif isinstance(reply, RowsHeld):
-            if self.progress.record_copy((-1, satellite), reply.total_row_count):
-                self._record_progress()
-        elif self._job and self._job.start_position is not None and self.phase is Phase.PREFILLING:
-            self._handle_progress(self._job, reply)
+            self._record_copy(satellite, reply)
         self._advance_phase()
 
-    def _handle_progress(self, job: PrefillJob, report: PrefillProgress) -> None:
-        if report.row_count > job.row_count:
-            job.row_count = report.row_count
-            self._source = job.get_source()
-            self.progress.record_positions(job.run.run_id, report.row_count)
+    @fail_on_exception
+    def _handle_worker_reply(self, satellite: int, reply: RunReply) -> None:
+        job = self._job
+        if job is None or self.phase is not Phase.PREFILLING:
+            return
+        if isinstance(reply, RunFailed):
+            self.fail(reply.error)
+        elif isinstance(reply, RunRejected):
+            self._services.report_change([satellite])
+            self._restart_prefill([satellite])
+        elif isinstance(reply, RowsHeld):
+            self._record_copy(satellite, reply)
+            if self._source and not reply.is_copying and job.find_workers([satellite]):
+                # The source lacks some of the rows after which the job has started.
+                self._source.row_count = reply.row_count
+                self._restart_prefill()
+        elif isinstance(reply, PrefillProgress):
+            self._handle_progress(job, reply)
+        self._advance_phase()
+
+    def _record_copy(self, satellite: int, reply: RowsHeld) -> None:
+        if self.progress.record_copy((-1, satellite), reply.total_row_count):
             self._record_progress()
-        elif self.progress.record_step((report.step, 0), report.position, report.step):
+
+    def _handle_progress(self, job: PrefillJob, report: PrefillProgress) -> None:
+        row_count = job.row_count
+        job.record_progress(report.step // 2, report.position)
+        if job.row_count > row_count:
+            self._source = job.get_source()
+            self.progress.record_positions(job.run_id, job.row_count)
+            self._record_progress()
+        elif self.progress.record_copy((report.step, 0), report.position):
             self._record_progress()
 
     def _handle_token(self, report: TokenReport) -> None:
         now = self._environment.now
         if self._receive_token(report.token, now, self._services.context.model.eos_token_ids):
             self._stalls.expect_token(now, self._get_token_time())
-
-    def _handle_failed_workers(self, workers: Sequence[int]) -> None:
-        self._services.report_change(workers)
-        if self.phase is Phase.PREFILLING:
-            self._record_event(
-                "failover", f"without workers {self._services.context.nodes.join_names(workers)}"
-            )
-            self._restart_prefill(workers)
+            if report.absent_members:
+                self.routes.renew_route(self._get_token_time())
 
     def _is_out_of_credit(self) -> bool:
         return len(self.token_ids) > self.routes.end_position
@@ -319,12 +338,7 @@ class BandGeneration(GenerationBase):
         )
         if job is None:
             return
-        if job.start_if_opened():
-            self._set_source(job.get_source())
-            self._stalls.expect_progress(self._environment.now)
-        if job.start_position is not None:
-            self._count_prefix(job.start_position)
-        if job.is_finished:
+        if job.row_count >= len(self.token_ids) - 1:
             self._enter_phase(Phase.COPYING)
         elif workers:
             job.replace_workers(workers)
@@ -332,17 +346,24 @@ class BandGeneration(GenerationBase):
     def _create_job(self, workers: Workers, deadline: float) -> PrefillJob:
         services = self._services
         self._stalls.expect_progress(self._environment.now)
+        if self._cached_count is not None:
+            self._cached_count = min(self._cached_count, self._source.row_count if self._source else 0)
         return PrefillJob(
-            services.runs, services.context, self, self.token_ids[:-1], self._source, workers, deadline
+            services.runs,
+            services.context,
+            self,
+            self.token_ids[:-1],
+            self._source,
+            workers,
+            deadline,
+            self._handle_worker_reply,
         )
-
-    def _count_prefix(self, row_count: int) -> None:
-        if not self._has_counted_prefix:
-            self._has_counted_prefix = True
-            self._record_prefix_hit(row_count, self._services.count_event)
 
     def _restart_prefill(self, failed_workers: Collection[int] = ()) -> None:
         """Ask for new workers, which copy the finished rows from the old ones or from the lane."""
+        if failed_workers:
+            names = self._services.context.nodes.join_names(sorted(failed_workers))
+            self._record_event("failover", f"without workers {names}")
         copied = self._holders.get_source(len(self.token_ids) - 1)
         source = self._source or copied
         holders = {}
@@ -419,7 +440,9 @@ class BandGeneration(GenerationBase):
 
     def _start_decoding(self) -> None:
         position, now = len(self.token_ids) - 1, self._environment.now
-        self._count_prefix(position)
+        if self._cached_count is not None:
+            self._record_prefix_hit(self._cached_count, self._services.count_event)
+        self._cached_count = None
         self._announce_prefixes()
         self._enter_phase(Phase.DECODING)
         self._holders.start_mirroring(position)
@@ -439,7 +462,7 @@ class BandGeneration(GenerationBase):
 
     def _close_job(self) -> None:
         if self._job:
-            self._job.run.close()
+            self._job.close()
         self._job = None
 
     @fail_on_exception

@@ -1,53 +1,18 @@
-"""A station's side of one run: its requests to hold rows, and what each satellite has replied."""
+"""A station's side of a lane's run: its requests to hold rows, and what each satellite has replied."""
 
 import math
 from collections.abc import Iterable, Mapping
 from dataclasses import dataclass
-from typing import Protocol, get_args
 
-from orbitmesh.protocol.band_messages import HolderAbsent, HoldRows, PrefillPlan, RowsHeld
-from orbitmesh.protocol.data_messages import (
-    CloseRun,
-    PrefillProgress,
-    RowSource,
-    RunFailed,
-    RunRejected,
-    RunSampling,
-    TokenReport,
-)
-from orbitmesh.protocol.environment import Environment
+from msgspec.structs import replace
+
+from orbitmesh.protocol.band_messages import HoldRows, RowsHeld
+from orbitmesh.protocol.data_messages import CloseRun, RowSource, RunRejected
 from orbitmesh.protocol.message import Message
-from orbitmesh.protocol.streams import StreamRequest
-from orbitmesh.routing.network import Network
-from orbitmesh.station.lane_run import get_row_capacity
+from orbitmesh.station.bands.run_directory import RunDirectory, RunOwner, RunReply, create_hold_request
 from orbitmesh.station.run_opening import MEMBER_TIMEOUT_S, RESEND_INTERVAL_S
 
-RunReply = RowsHeld | HolderAbsent | RunRejected | RunFailed | PrefillProgress | TokenReport
 LEASE_RENEWAL_S = 10.0
-
-
-class RunOwner(Protocol):
-    stream_id: str
-    request: StreamRequest
-
-    def get_sampling(self) -> RunSampling | None: ...
-
-    def handle_reply(self, run: "HolderSet", satellite: int, reply: RunReply) -> None: ...
-
-
-class RunDirectory:
-    """Delivers the satellites' replies to the open runs."""
-
-    def __init__(self, environment: Environment, network: Network) -> None:
-        self.environment = environment
-        self.network = network
-        self.runs: dict[int, HolderSet] = {}
-        for message_type in get_args(RunReply):
-            network.subscribe(message_type, self._handle_reply)
-
-    def _handle_reply(self, satellite: int, reply: RunReply) -> None:
-        if run := self.runs.get(reply.run_id):
-            run.handle_reply(satellite, reply)
 
 
 @dataclass
@@ -75,7 +40,7 @@ class Holder:
 
 
 class HolderSet:
-    def __init__(self, directory: RunDirectory, owner: RunOwner, is_bundled: bool = True) -> None:
+    def __init__(self, directory: RunDirectory, owner: RunOwner, is_bundled: bool) -> None:
         """A bundle is lost if the satellite that unpacks it has failed, so a recovery sends none."""
         self._is_bundled = is_bundled
         self._directory = directory
@@ -83,32 +48,21 @@ class HolderSet:
         self._network = directory.network
         self._owner = owner
         self.request_number = 0
-        self.run_id = self._environment.random.getrandbits(62)
+        self.run_id = directory.open_run(self._handle_reply)
         self.holders: dict[int, Holder] = {}
-        directory.runs[self.run_id] = self
 
     def request_rows(
         self,
         token_ids: Iterable[int],
         sources: Mapping[int, tuple[tuple[int, ...], RowSource | None]],
-        prefill: PrefillPlan | None = None,
     ) -> None:
         """sources has each satellite's layers, and where it copies their rows from."""
         if not sources:
             return
         self.request_number += 1
-        now, stream, token_ids = self._environment.now, self._owner.request, tuple(token_ids)
-        fields = (
-            self._owner.stream_id,
-            stream.cache_scope,
-            token_ids,
-            get_row_capacity(stream),
-            stream.ignore_eos,
-            stream.return_trace,
-        )
-        sampling = None if prefill else self._owner.get_sampling()
+        now, template = self._environment.now, create_hold_request(self._owner, self.run_id, tuple(token_ids))
         for satellite, (layers, source) in sources.items():
-            request = HoldRows(self.run_id, self.request_number, *fields, layers, source, prefill, sampling)
+            request = replace(template, request_number=self.request_number, layers=layers, source=source)
             row_count = self.holders[satellite].row_count if satellite in self.holders else 0
             self.holders[satellite] = Holder(request, now, now, row_count)
         self._send_messages({satellite: self.holders[satellite].request for satellite in sources})
@@ -134,7 +88,7 @@ class HolderSet:
         if holder := self.holders.get(satellite):
             holder.row_count, holder.is_pending, holder.failure_time = 0, False, self._environment.now
 
-    def handle_reply(self, satellite: int, reply: RunReply) -> None:
+    def _handle_reply(self, satellite: int, reply: RunReply) -> None:
         holder = self.holders.get(satellite)
         if isinstance(reply, RowsHeld):
             if (
@@ -147,7 +101,7 @@ class HolderSet:
             holder.row_count, holder.is_pending = reply.row_count, reply.is_copying
         elif isinstance(reply, RunRejected):
             self.record_failure(satellite)
-        self._owner.handle_reply(self, satellite, reply)
+        self._owner.handle_reply(satellite, reply)
 
     def release_holders(self, satellites: Iterable[int], caching: Iterable[int] = ()) -> None:
         """Close the run on satellites. Those in caching keep its rows for a later prompt."""
@@ -157,7 +111,7 @@ class HolderSet:
         self._send_messages(messages)
 
     def close(self, caching: Iterable[int] = ()) -> None:
-        del self._directory.runs[self.run_id]
+        self._directory.close_run(self.run_id)
         self.release_holders(list(self.holders), caching)
 
     def _send_messages(self, messages: Mapping[int, Message]) -> None:
@@ -166,12 +120,3 @@ class HolderSet:
         else:
             for satellite, message in messages.items():
                 self._network.send(satellite, message)
-
-
-def select_layers(source: RowSource, layers: Iterable[int]) -> RowSource:
-    """Return the source of some layers. Each layer asks another holder first, which spreads the copy."""
-    holders = {}
-    for layer in layers:
-        first = layer % max(len(source.holders[layer]), 1)
-        holders[layer] = source.holders[layer][first:] + source.holders[layer][:first]
-    return RowSource(source.stream_id, source.row_count, holders)

@@ -6,9 +6,9 @@ from orbitmesh.placement.plan import LanePlan
 from orbitmesh.protocol.band_messages import Group, Placement
 from orbitmesh.protocol.data_messages import RowSource
 from orbitmesh.protocol.environment import Environment
-from orbitmesh.station.bands.holder_set import Holder, HolderSet, select_layers
+from orbitmesh.station.bands.holder_set import Holder, HolderSet
 
-MIN_EARLY_COPY_COUNT = 64
+MIN_EARLY_COPY_COUNT = 128
 """While the prompt is being computed, a holder copies at least this many rows at a time."""
 RETRY_INTERVAL_S = 1.0
 RELEASE_DELAY_S = 3.0
@@ -136,15 +136,12 @@ class LaneHolders:
             peers = [key for key, count in counts.items() if count >= max(min_count, 1)]
             peers.sort(key=lambda key: abs(key - satellite))
             is_adjacent = bool(peers) and abs(peers[0] - satellite) == self._column_stride
+            is_local = source is None or all(satellite in source.holders[layer] for layer in layers)
             # The first pass waits for a member, and a holder of the source has nothing to copy.
-            is_urgent = (
-                is_complete
-                and not is_decoding
-                and (satellite in members or source is None or satellite in source.holders[layers[0]])
-            )
+            is_urgent = is_complete and not is_decoding and (satellite in members or is_local)
             if (is_copying or sources) and not (is_urgent or is_adjacent):
                 continue
-            outside = select_layers(source, layers) if source and source.row_count >= min_count else None
+            outside = source.select_layers(layers) if source and source.row_count >= min_count else None
             if peers and (not outside or (is_adjacent and not is_urgent) or counts[peers[0]] >= row_count):
                 holders = dict.fromkeys(layers, tuple(peers))
                 sources[satellite] = RowSource(self._stream_id, counts[peers[0]], holders)
@@ -155,6 +152,11 @@ class LaneHolders:
                         layer: tuple(dict.fromkeys((*peers, *keys)))
                         for layer, keys in outside.holders.items()
                     }
+                if sources and outside.stream_id == self._stream_id and not is_local:
+                    # The rows take the long route once, and each frame is passed on as it arrives.
+                    first = next(iter(sources))
+                    outside.holders = {layer: (first, *keys) for layer, keys in outside.holders.items()}
+                    outside.may_wait = True
                 sources[satellite] = outside
             elif min_count == 0 and not row_count:
                 sources[satellite] = RowSource(self._stream_id, 0, {})

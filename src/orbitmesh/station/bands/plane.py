@@ -7,7 +7,7 @@ from orbitmesh.protocol.context import NodeContext
 from orbitmesh.protocol.environment import Environment
 from orbitmesh.routing.network import Network
 from orbitmesh.station.bands.generation import BandGeneration, BandServices
-from orbitmesh.station.bands.holder_set import RunDirectory
+from orbitmesh.station.bands.run_directory import RunDirectory
 from orbitmesh.station.bands.scheduler import get_row_limit
 from orbitmesh.station.bands.scheduler_host import SchedulerHost, get_batch_delay
 from orbitmesh.station.congestion_window import CongestionWindow

@@ -1,21 +1,18 @@
 """One attempt to compute a stream's missing KV rows on a set of workers."""
 
-import math
-from collections import defaultdict
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 
-from orbitmesh.protocol.band_messages import PrefillPlan, StartPrefill, Workers
+from msgspec.structs import replace
+
+from orbitmesh.protocol.band_messages import HoldRows, PrefillPlan, WorkerChain, Workers
 from orbitmesh.protocol.context import NodeContext
-from orbitmesh.protocol.data_messages import RowSource
-from orbitmesh.station.bands.holder_set import HolderSet, RunDirectory, RunOwner, select_layers
-
-POSITIONS_PER_CHUNK_STEP = 16
-"""A pipeline's chunks grow by one position for this many. Larger ones need fewer frames, but fill later."""
-MAX_CHUNK_SIZE = 6
+from orbitmesh.protocol.data_messages import CloseRun, RowSource
+from orbitmesh.station.bands.run_directory import ReplyHandler, RunDirectory, RunOwner, create_hold_request
+from orbitmesh.station.bands.worker_choice import choose_chunk_size
 
 
 class PrefillJob:
-    """Opens the workers, starts at the first row that one of them lacks, and replaces workers as it runs."""
+    """Starts after the source's rows, which the workers copy meanwhile, and replaces workers as it runs."""
 
     def __init__(
         self,
@@ -26,94 +23,70 @@ class PrefillJob:
         source: RowSource | None,
         workers: Workers,
         deadline: float,
+        handle_reply: ReplyHandler,
     ) -> None:
         """token_ids has the positions that need rows. source has those of them that were computed before."""
-        self.run = HolderSet(directory, owner)
-        self.start_position: int | None = None
-        self.row_count = 0
-        """The positions that every layer has finished."""
-        self._network = directory.network
-        self._stream_id = owner.stream_id
-        self._token_ids = tuple(token_ids)
-        self._replaced: dict[int, list[int]] = defaultdict(list)
-        """By layer, its earlier workers."""
-        count = (len(token_ids) - (source.row_count if source else 0)) / len(workers)
-        chunk_size = context.scenario.service.prefill_chunk_size or min(
-            math.ceil(count / POSITIONS_PER_CHUNK_STEP), MAX_CHUNK_SIZE
-        )
-        self._plan = PrefillPlan(0, workers, min(chunk_size, context.costs.frame_row_count // 2), deadline)
-        self._open_workers(source)
-        if source is None:
-            self._start_chunks(0)
+        self.run_id = directory.open_run(handle_reply)
+        self.start_position = source.row_count if source else 0
+        self.finished_counts = (0,) * context.model.shape.layer_count
+        """By layer, the positions from start_position that it is known to have finished."""
+        self._directory = directory
+        self._owner = owner
+        chunk_size = choose_chunk_size(context, (len(token_ids) - self.start_position) / len(workers))
+        self._plan = PrefillPlan(0, workers, chunk_size, deadline, workers[0][0], self.start_position)
+        self._request = create_hold_request(owner, self.run_id, tuple(token_ids), source, self._plan)
+        self._receivers: dict[int, None] = {}
+        """Every satellite that has been sent a plan."""
+        self._send_plan(worker for column in zip(*workers, strict=True) for worker in column)
 
     @property
-    def is_finished(self) -> bool:
-        return self.row_count >= len(self._token_ids)
+    def row_count(self) -> int:
+        """The positions that every layer has finished."""
+        return self.start_position + self.finished_counts[-1]
+
+    def record_progress(self, layer: int, position: int) -> None:
+        """Record that layer, and so every earlier one, has finished the positions below position."""
+        count = min(position, len(self._request.token_ids)) - self.start_position
+        self.finished_counts = tuple(
+            max(known, count) if index <= layer else known for index, known in enumerate(self.finished_counts)
+        )
+
+    def find_workers(self, satellites: Iterable[int]) -> set[int]:
+        return {worker for pipeline in self._plan.workers for worker in pipeline}.intersection(satellites)
 
     def get_source(self) -> RowSource:
         """Return where the finished rows are."""
-        columns = list(zip(*self._plan.workers, strict=True))[::2]
-        holders = {
-            layer: (*dict.fromkeys([*workers, *self._replaced[layer]]),)
-            for layer, workers in enumerate(columns)
-        }
-        return RowSource(self._stream_id, self.row_count, holders)
-
-    def start_if_opened(self) -> bool:
-        """Start once every worker has copied what it could. Return whether this call did so."""
-        holders = self.run.holders.values()
-        if self.start_position is not None or any(holder.is_pending for holder in holders):
-            return False
-        self._start_chunks(min(holder.row_count for holder in holders))
-        return True
+        holders = {layer: self._plan.list_holders(layer) for layer in range(len(self.finished_counts))}
+        return RowSource(self._owner.stream_id, self.row_count, holders)
 
     def replace_workers(self, workers: Workers) -> None:
         """The new workers copy the rows of the old ones, which send their waiting chunks on."""
         plan = self._plan
-        if workers == plan.workers or self.start_position is None or len(workers) != len(plan.workers):
+        if workers == plan.workers or len(workers) != len(plan.workers):
             return
-        source = self.get_source()
-        source.row_count = len(self._token_ids)
-        receivers: set[int] = set()
-        for old_workers, new_workers in zip(plan.workers, workers, strict=True):
-            for index, (old, new) in enumerate(zip(old_workers, new_workers, strict=True)):
-                if old != new:
-                    receivers.update([old, new_workers[max(index - 1, 0)], *(row[index] for row in workers)])
-                    self._replaced[index // 2] += [] if index % 2 else [old]
-        self._plan = PrefillPlan(plan.version + 1, workers, plan.chunk_size, plan.deadline)
-        self._open_workers(source, receivers, plan.workers)
+        earlier = list(plan.earlier_workers or [()] * len(self.finished_counts))
+        receivers: list[int] = []
+        for index in range(len(workers[0])):
+            for old_workers, new_workers in zip(plan.workers, workers, strict=True):
+                if (old := old_workers[index]) != new_workers[index]:
+                    predecessor = new_workers[index - 1] if index else plan.first_worker
+                    receivers += [*(pipeline[index] for pipeline in workers), old, predecessor]
+                    if not index % 2:
+                        earlier[index // 2] = tuple(dict.fromkeys((old, *earlier[index // 2])))
+        self._plan = replace(plan, version=plan.version + 1, workers=workers, earlier_workers=tuple(earlier))
+        self._send_plan(receivers)
 
-    def _open_workers(
-        self, source: RowSource | None, receivers: set[int] | None = None, old_workers: Workers = ()
-    ) -> None:
-        """Send the plan to receivers, or to all workers. Each copies the layers that it gains."""
-        layers = {satellite: list(holder.request.layers) for satellite, holder in self.run.holders.items()}
-        new_layers: dict[int, list[int]] = defaultdict(list)
-        for workers in self._plan.workers:
-            for index, worker in enumerate(workers):
-                own, layer = layers.setdefault(worker, []), index // 2
-                if (
-                    index % 2
-                    or layer in new_layers[worker]
-                    or any(row[index] == worker for row in old_workers)
-                ):
-                    continue
-                # A worker that returns to a layer lacks the rows that its replacements made.
-                new_layers[worker].append(layer)
-                if layer not in own:
-                    own.append(layer)
-        sources = {
-            worker: (
-                tuple(own),
-                select_layers(source, new_layers[worker]) if source and new_layers[worker] else None,
-            )
-            for worker, own in layers.items()
-            if receivers is None or worker in receivers
-        }
-        self.run.request_rows(self._token_ids, sources, self._plan)
+    def close(self) -> None:
+        self._directory.close_run(self.run_id)
+        self._send_chain(CloseRun(self.run_id, is_handover=True), self._receivers)
 
-    def _start_chunks(self, position: int) -> None:
-        self.start_position = self.row_count = min(position, len(self._token_ids))
-        if not self.is_finished:
-            start = StartPrefill(self.run.run_id, position)
-            self._network.send(self._plan.workers[0][0], start, is_repeated=True)
+    def _send_plan(self, workers: Iterable[int]) -> None:
+        receivers = dict.fromkeys(workers)
+        self._receivers |= receivers
+        request = replace(self._request, request_number=self._plan.version + 1, prefill=self._plan)
+        self._send_chain(request, receivers)
+
+    def _send_chain(self, request: HoldRows | CloseRun, workers: Iterable[int]) -> None:
+        first, *others = workers
+        chain = WorkerChain(self._directory.environment.node_id, request, tuple(others))
+        self._directory.network.send(first, chain)

@@ -3,6 +3,8 @@
 import math
 from collections.abc import Sequence
 
+from msgspec.structs import replace
+
 from orbitmesh.placement.plan import LanePlan
 from orbitmesh.protocol.band_messages import ROUTE_LEAD_S, Group, GroupHandoff, Lane, Route, RouteUpdate
 from orbitmesh.protocol.environment import Environment
@@ -69,6 +71,13 @@ class RouteSender:
         if previous:
             members = {member for group in (*previous.lane.groups, *lane.groups) for member in group}
             self._send_update(sorted(members), end_position, is_urgent=lane.groups != previous.lane.groups)
+
+    def renew_route(self, min_age_s: float) -> None:
+        """Call the passes back from their fallbacks, which the scheduler takes for idle."""
+        route, now = self.route, self._environment.now
+        if route and now > route.start_time + min_age_s:
+            self.route = replace(route, version=route.version + 1, start_time=now + ROUTE_LEAD_S)
+            self._send_update([key for group in self.groups for key in group], self.end_position, False)
 
     def extend_credit(self, end_position: int) -> None:
         self._send_update(self.groups[0], end_position, is_urgent=True)

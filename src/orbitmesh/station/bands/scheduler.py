@@ -3,11 +3,11 @@
 import math
 from collections import Counter
 from collections.abc import Container, Mapping
+from itertools import chain
 from random import Random
 
 import numpy as np
 
-from orbitmesh.orbit.geometry import FloatArray
 from orbitmesh.placement.plan import LanePlan
 from orbitmesh.placement.step_times import get_chunk_time
 from orbitmesh.protocol.band_messages import (
@@ -37,10 +37,8 @@ PRICED_BACKLOG_S = 0.5
 PRICE_SMOOTHING_S = 10.0
 MIRROR_MEMORY_SHARE = 0.9
 """Mirrors leave the rest of the KV memory to new members and to prefill."""
-MIRROR_IDLE_SHARE = 0.7
-"""A lane may take a mirror's board at any time, so prefill prefers others."""
-REBALANCE_GROWTH = 1.2
-"""All prompts get new workers once the usable boards exceed their lowest count since by this factor."""
+WORKER_REVIEW_INTERVAL_S = 0.5
+"""The workers of running prompts are reconsidered this often."""
 
 
 class BandScheduler:
@@ -70,8 +68,11 @@ class BandScheduler:
         self._pinned_rows = np.zeros(self.view.satellite_count, np.int64)
         self._stale_homes: set[int] = set()
         self._stale_groups: set[int] = set()
+        self._detoured_lanes: dict[int, list[ScheduledLane]] = {}
+        """By band, the lanes that the last call of schedule left on a failed link."""
+        self._worker_review_time = -math.inf
         self._next_band = 0
-        self._lowest_usable_count = self.view.satellite_count
+        self._workers = WorkerChooser(context, self.view, self._plan)
         self._position_s = get_chunk_time(context.costs, 1)
         self._price_time = now
         self.free_seat_count = 0
@@ -128,10 +129,11 @@ class BandScheduler:
             key=lambda item: (seat_counts[item.requirements.scope], not item.requirements.is_resume),
         )
         is_full = not all(self._seat_stream(stream, np.inf) for stream in waiting)
-        for index in sorted(self._stale_homes):
-            for lane in self._bands[index].list_lost_lanes():
-                for stream in [item for item in lane.streams if item.next_lane is None]:
-                    self._seat_stream(stream, np.inf)
+        lost_lanes = [self._bands[index].list_lost_lanes() for index in sorted(self._stale_homes)]
+        for lane in chain(*lost_lanes, *self._detoured_lanes.values()):
+            for stream in [item for item in lane.streams if item.next_lane is None]:
+                self._seat_stream(stream, np.inf)
+        self._detoured_lanes.clear()
         for stream in streams:
             if stream.next_lane:
                 self._finish_move(stream)
@@ -143,10 +145,10 @@ class BandScheduler:
             for lane in band.lanes:
                 for stream in lane.streams:
                     self._update_holders(stream)
+            self._detoured_lanes[index] = band.list_detoured_lanes()
         self._stale_homes, self._stale_groups = set(), set()
-        idle_shares = self._get_idle_shares()
-        self._update_workers([stream for stream in streams if stream.lane], idle_shares, now)
-        position_s = self._position_s / max(idle_shares[self.view.members].sum(), 1.0)
+        self._update_workers([stream for stream in streams if stream.lane], now)
+        position_s = self._position_s / max(self._workers.idle_board_count, 1.0)
         self._update_price(position_s * sum(stream.requirements.prefill_count for stream in streams), now)
         self._backlogged_scopes = find_backlogged_scopes((item.requirements for item in streams), position_s)
         self.free_seat_count = 0 if is_full else self._count_free_seats(len(streams))
@@ -280,22 +282,21 @@ class BandScheduler:
                 stream.job_number,
                 stream.lane.is_vacant,
                 stream.prefill_deadline,
-                self.view.filter_lost(stream.requirements.ready_holders or ()),
+                self.view.filter_lost(chain(stream.requirements.ready_holders or (), *stream.workers)),
             )
 
-    def _get_idle_shares(self) -> FloatArray:
-        idle_shares = np.where(self._pinned_rows > 0, MIRROR_IDLE_SHARE, 1.0)
-        for band in self._bands:
-            for lane in band.lanes:
-                # The streams that do not decode yet will soon, so they count as one in two.
-                seat_count = (len(lane.list_decoding_streams()) + len(lane.streams)) / 2
-                share = MIRROR_IDLE_SHARE * (1 - seat_count / self._ring_count) ** 2
-                for group in lane.message.groups if lane.message else ():
-                    for member in group:
-                        idle_shares[member] = share
-        return idle_shares
+    def _reset_timetable(self, streams: list[ScheduledStream], now: float) -> None:
+        """A stream needs its lane's boards from the end of its prefill."""
+        satellites: list[int] = []
+        start_times: list[float] = []
+        for stream in streams:
+            start_s = stream.prefill_end_time - now if stream.requirements.prefill_count else 0.0
+            for group in stream.placement.lane.groups if stream.placement else ():
+                satellites += group
+                start_times += [start_s] * len(group)
+        self._workers.reset_timetable(satellites, start_times)
 
-    def _update_workers(self, streams: list[ScheduledStream], idle_shares: FloatArray, now: float) -> None:
+    def _update_workers(self, streams: list[ScheduledStream], now: float) -> None:
         for stream in streams:
             requirements = stream.requirements
             if stream.workers and (
@@ -303,30 +304,28 @@ class BandScheduler:
             ):
                 stream.workers = ()
                 self._update_placement(stream)
+        is_review = now >= self._worker_review_time + WORKER_REVIEW_INTERVAL_S
+        if is_review:
+            self._worker_review_time = now
+        elif all(stream.workers or not stream.requirements.prefill_count for stream in streams):
+            return
+        self._reset_timetable(streams, now)
         streams = [stream for stream in streams if stream.requirements.prefill_count]
-        jobs = [(stream.workers, stream.requirements.prefill_count) for stream in streams if stream.workers]
-        usable_count = int(self.view.get_usable().sum())
-        is_rebalancing = usable_count > REBALANCE_GROWTH * self._lowest_usable_count
-        if is_rebalancing or usable_count < self._lowest_usable_count:
-            self._lowest_usable_count = usable_count
-        chooser = WorkerChooser(self.view, self._plan, idle_shares, [] if is_rebalancing else jobs)
         queue = PrefillQueue(
             ((stream.requirements, stream.prefill_deadline) for stream in streams if stream.workers),
             self._context.scenario.service.context_limit,
         )
         for stream in streams:
-            requirements = stream.requirements
-            if stream.workers and is_rebalancing:
-                stream.workers = chooser.choose_workers(
-                    requirements.prefill_count, min(stream.holders), len(stream.workers)
-                )
-            elif stream.workers:
-                stream.workers = chooser.replace_workers(stream.workers, requirements.prefill_count)
-            else:
-                origin = min(stream.holders)
-                stream.workers = chooser.choose_workers(requirements.prefill_count, origin)
-                stream.job_number = requirements.job_number
-                stream.prefill_deadline = queue.add_job(requirements, now)
+            if not stream.workers:
+                stream.job_number, stream.prefill_start_time = stream.requirements.job_number, now
+                stream.prefill_deadline = queue.add_job(stream.requirements, now)
+        for stream in sorted(streams, key=lambda item: item.prefill_deadline - item.prefill_start_time):
+            # The rows of a lost worker cannot be copied, so its station starts a new job.
+            may_switch = is_review and not self.view.filter_lost(chain(*stream.workers))
+            stream.workers, remaining_s = self._workers.place_job(
+                stream.requirements, min(stream.holders), stream.workers, may_switch
+            )
+            stream.prefill_end_time = now + remaining_s
             self._update_placement(stream)
 
     def _update_price(self, backlog_s: float, now: float) -> None:

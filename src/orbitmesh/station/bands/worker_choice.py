@@ -1,97 +1,151 @@
-"""The choice of the satellites that compute a prompt's layers."""
+"""The shape of a prompt's pipelines, and the choice of the satellites that compute their layers."""
 
-from collections.abc import Iterable
+import math
+from collections.abc import Sequence
 
 import numpy as np
 
+from orbitmesh.model import steps
 from orbitmesh.orbit.geometry import FloatArray
 from orbitmesh.placement.plan import NO_QUARTER, LanePlan
-from orbitmesh.protocol.band_messages import Workers
+from orbitmesh.protocol.band_messages import StreamRequirements, Workers
+from orbitmesh.protocol.context import NodeContext
 from orbitmesh.station.bands.fleet_view import FleetView
+from orbitmesh.station.bands.worker_search import (
+    NO_ROUTE_COST,
+    NO_WORKER,
+    STOP_DTYPE,
+    WEIGHTS_DTYPE,
+    place_stops,
+)
 
-POSITIONS_PER_PIPELINE = 300
-"""A prompt gets one more pipeline for this many positions. Each one sends its rows to all the others."""
-MAX_PIPELINE_COUNT = 4
-REACH_S = 0.03
-"""A worker this much further from the previous one costs as much as one that takes twice the time."""
-SHORT_LOAD = 48
-"""Fewer positions than this spend most of their time filling the pipeline, so they prefer near workers."""
-ORIGIN_WEIGHT = 0.25
-"""The weight of the distance from the lane, over which each row travels once, in frames of many rows."""
+POSITIONS_PER_PIPELINE = 200
+"""p pipelines compute up to p * p times this many positions. Each one sends its rows to all the others."""
+CHUNKS_PER_POSITION = 6
+"""A pipeline has about this many chunks for each position of a chunk. Larger chunks need fewer frames, and
+fill the pipeline later."""
+FRAME_COST = 0.25
+"""A frame that travels for one second longer costs as much as a prompt that ends this much later."""
+SWITCH_HOP_COUNT = 100
+"""The cost of replacing a worker, in hops. It covers the error that stale reports put into a prediction."""
+SWITCH_FACTOR = 1.4
+DISPLACEMENT_COST = 0.1
+SLOT_COUNT = 96
+SLOT_GROWTH = 1.05
+"""Each slot of the timetable is this much longer than the one before it."""
+FIRST_SLOT_POSITION_COUNT = 8
+SHARE_EXPONENT = 2
 MIN_IDLE_SHARE = 0.02
-"""What a board that decodes all the time still gives to prefill."""
+"""What the board of a full lane still gives to prefill."""
+
+
+def choose_chunk_size(context: NodeContext, position_count: float) -> int:
+    """position_count is that of one pipeline."""
+    size = context.scenario.service.prefill_chunk_size or math.sqrt(position_count / CHUNKS_PER_POSITION)
+    return min(max(round(size), 1), context.costs.frame_row_count // 2)
 
 
 class WorkerChooser:
-    """A pipeline runs at the rate of its slowest worker, so each layer takes one that would finish soon."""
+    """Plans the prompts in the order of their arrival, each in the board time that the earlier ones leave."""
 
-    def __init__(
-        self, view: FleetView, plan: LanePlan, idle_shares: FloatArray, jobs: Iterable[tuple[Workers, int]]
-    ) -> None:
-        """idle_shares is by satellite. jobs has the workers and the remaining positions of every prefill."""
+    def __init__(self, context: NodeContext, view: FleetView, plan: LanePlan) -> None:
+        assert context.group_model is not None
+        self._context = context
         self._view = view
-        self._rings = plan.layer_stage_indexes
-        self._idle_shares = np.where(
-            view.get_usable(), np.maximum(idle_shares, MIN_IDLE_SHARE), MIN_IDLE_SHARE**3
-        )
+        self._hop_s = 2 * context.group_model.get_hop_time()
+        self._rings = np.full(view.satellite_count, -1)
+        self._rings[view.members] = np.arange(view.members.shape[1])[:, None]
+        self._missing_quarters = np.full(view.satellite_count, NO_QUARTER)
+        self._missing_quarters[view.members] = view.missing_quarters
+        rings = plan.layer_stage_indexes
+        has_slices = bool((view.missing_quarters != NO_QUARTER).any())
+        # A ring's last layer needs one more stop, for its missing quarter.
+        stops = [
+            (layer, is_first)
+            for layer, ring in enumerate(rings)
+            for is_first in (True, False)
+            if is_first or (has_slices and rings[layer + 1 : layer + 2] not in ((ring,), ()))
+        ]
+        self._layers = np.array([layer for layer, _ in stops])
+        self._is_first = np.array([is_first for _, is_first in stops])
+        self._first_stops = np.flatnonzero(self._is_first)
+        self._stops = np.zeros(len(stops), STOP_DTYPE)
+        self._stops["ring"] = np.array(rings)[self._layers]
+        self._stops["adds_quarter"][1:] = np.diff(self._stops["ring"]) == 0
+        widths = FIRST_SLOT_POSITION_COUNT * self._time_position(0)[0] * SLOT_GROWTH ** np.arange(SLOT_COUNT)
+        self._edges = np.append(0.0, widths.cumsum())
         self._backlogs = np.zeros(view.satellite_count)
-        """In positions of one layer."""
-        for workers, position_count in jobs:
-            np.add.at(self._backlogs, np.array(workers)[:, ::2].ravel(), position_count / len(workers))
+        """By satellite, the board time of the jobs in the timetable."""
+        self.reset_timetable((), ())
 
-    def choose_workers(self, position_count: int, origin: int, pipeline_count: int = 0) -> Workers:
-        """origin is near the satellites to which the rows will go. A running job keeps its pipeline_count."""
-        pipeline_count = pipeline_count or min(
-            1 + position_count // POSITIONS_PER_PIPELINE, MAX_PIPELINE_COUNT
+    def reset_timetable(self, satellites: Sequence[int], start_times: Sequence[float]) -> None:
+        """Each of satellites gives one seat's share of its time to a stream, from that many seconds on."""
+        self._previous_backlogs, self._backlogs = self._backlogs, np.zeros_like(self._backlogs)
+        seat_counts = np.zeros((self._view.satellite_count, SLOT_COUNT + 1))
+        slots = np.searchsorted(self._edges[1:], start_times)
+        np.add.at(seat_counts, (np.array(satellites, np.int64), slots), 1)
+        shares = 1 - seat_counts.cumsum(axis=1)[:, :-1] / self._view.members.shape[1]
+        self._timetable = np.maximum(shares.clip(0) ** SHARE_EXPONENT, MIN_IDLE_SHARE)
+        self.idle_board_count = float(shares[self._view.get_usable() & (self._rings >= 0), 0].clip(0).sum())
+
+    def place_job(
+        self, requirements: StreamRequirements, origin: int, workers: Workers, may_switch: bool
+    ) -> tuple[Workers, float]:
+        """Choose the job's workers, or replace the slow ones among workers. Also return its remaining time.
+
+        origin is a satellite of the stream's lane.
+        """
+        finished_counts = np.zeros(len(self._stops))
+        if workers and requirements.finished_counts:
+            finished_counts = np.array(requirements.finished_counts)[self._layers]
+        count = requirements.prefill_count + int(finished_counts[-1])
+        pipeline_count = len(workers) or math.ceil(math.sqrt(count / POSITIONS_PER_PIPELINE))
+        chunk_size = choose_chunk_size(self._context, count / pipeline_count)
+        counts = (count - finished_counts) / pipeline_count
+        position_times = self._time_position(requirements.context_length - count // 2)
+        stops = self._stops.copy()
+        stops["has_started"] = finished_counts > 0
+        stops["work_s"] = counts * position_times
+        stops["chunk_s"] = np.minimum(counts, chunk_size) * position_times
+        frame_weight = FRAME_COST * count / pipeline_count / chunk_size
+        switch_s = SWITCH_HOP_COUNT * self._hop_s if may_switch else np.inf
+        weights = (self._hop_s, 1 + frame_weight, frame_weight, switch_s, SWITCH_FACTOR)
+        extra_costs = np.where(self._view.get_usable(), 0.0, NO_ROUTE_COST)
+        chosen = np.full((pipeline_count, len(stops)), NO_WORKER)
+        if workers:
+            chosen[:] = np.array(workers)[:, 2 * self._layers + ~self._is_first]
+        else:
+            # A layer's rows travel to the lane, and a cached prefix's from there too.
+            row_count = 2 * requirements.context_length - count
+            frame_count = 1 + row_count / self._context.costs.background_row_count / pipeline_count
+            origin_delays = np.minimum(self._view.get_route_delays(origin), NO_ROUTE_COST)
+            extra_costs += FRAME_COST * frame_count * origin_delays
+            extra_costs += DISPLACEMENT_COST * np.minimum(self._previous_backlogs, stops["work_s"][0])
+        remaining_s = place_stops(
+            self._timetable,
+            self._edges,
+            self._context.contact_plan.graph,
+            self._view.get_link_delays(),
+            self._rings,
+            self._missing_quarters,
+            extra_costs,
+            np.array([weights], WEIGHTS_DTYPE),
+            stops,
+            origin,
+            chosen,
         )
-        pipelines: list[list[int]] = [[] for _ in range(pipeline_count)]
-        load, origin_delays = position_count / pipeline_count, self._view.get_route_delays(origin)
-        for layer, ring in enumerate(self._rings):
-            is_first = self._rings[max(layer - 1, 0) : layer] != (ring,)
-            is_last = self._rings[layer + 1 : layer + 2] != (ring,)
-            # The first pipeline stays near the origin, and the others near the first, which needs their rows.
-            pulls = ORIGIN_WEIGHT * origin_delays
-            for workers in pipelines:
-                if is_first or self._get_quarter(workers[-1]) == NO_QUARTER:
-                    first = self._choose_worker(ring, workers[-1] if workers else origin, None, load, pulls)
-                else:
-                    first = workers[-1]
-                second, quarter = first, self._get_quarter(first)
-                if quarter != NO_QUARTER:
-                    second = self._choose_worker(ring, first, quarter, load / 8 if is_last else load, pulls)
-                workers += [first, second]
-                if workers is pipelines[0] and pipeline_count > 1:
-                    pulls = self._view.get_route_delays(second)
-        return tuple(map(tuple, pipelines))
+        np.add.at(self._backlogs, chosen, np.broadcast_to(stops["work_s"], chosen.shape))
+        firsts = chosen[:, self._first_stops]
+        successors = chosen[:, np.minimum(self._first_stops + 1, len(stops) - 1)]
+        seconds = np.where(self._missing_quarters[firsts] == NO_QUARTER, firsts, successors)
+        pipelines = np.stack([firsts, seconds], axis=-1).reshape(pipeline_count, -1).tolist()
+        return tuple(map(tuple, pipelines)), remaining_s
 
-    def replace_workers(self, workers: Workers, position_count: int) -> Workers:
-        """Replace each worker that is lost, or that a full lane has taken, by one with the same blocks."""
-        replacements: dict[int, int] = {}
-        for worker in sorted({worker for pipeline in workers for worker in pipeline}):
-            if self._idle_shares[worker] <= MIN_IDLE_SHARE:
-                quarters = set(self._view.missing_quarters.ravel().tolist()) - {self._get_quarter(worker)}
-                ring, load = self._view.coordinates[worker][1], position_count / len(workers)
-                candidate = self._choose_worker(ring, worker, min(quarters, default=None), load, 0.0)
-                if self._idle_shares[candidate] > self._idle_shares[worker]:
-                    replacements[worker] = candidate
-        return tuple(tuple(replacements.get(worker, worker) for worker in pipeline) for pipeline in workers)
-
-    def _get_quarter(self, satellite: int) -> int:
-        return int(self._view.missing_quarters[self._view.coordinates[satellite]])
-
-    def _choose_worker(
-        self, ring: int, previous: int, needed_quarter: int | None, load: float, pulls: FloatArray | float
-    ) -> int:
-        """pulls adds to each satellite's delay from previous."""
-        candidates = self._view.members[:, ring].ravel()
-        if needed_quarter is not None:
-            candidates = candidates[self._view.missing_quarters[:, ring].ravel() != needed_quarter]
-        slowdowns = (
-            (load + self._backlogs[candidates]) / self._idle_shares[candidates] / max(load, SHORT_LOAD)
-        )
-        distances = np.minimum(
-            (self._view.get_route_delays(previous) + pulls)[candidates] / REACH_S, 1 / MIN_IDLE_SHARE**2
-        )
-        worker = int(candidates[(slowdowns + distances).argmin()])
-        self._backlogs[worker] += load
-        return worker
+    def _time_position(self, position: int) -> FloatArray:
+        """Return the board time of one position at each stop. The last layer only makes its rows."""
+        costs = self._context.costs
+        experts_s = costs.shape.top_k * costs.get_duration(costs.get_expert_work(1))
+        layer_s = costs.get_duration(costs.get_attention_work(position, 1)) + experts_s
+        times = np.where(self._is_first, layer_s, experts_s / steps.QUARTER_COUNT)
+        times[-1] = costs.get_duration(costs.get_projection_work("key", "value"))
+        return times
