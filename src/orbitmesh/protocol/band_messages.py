@@ -60,11 +60,15 @@ class PrefillPlan(msgspec.Struct, frozen=True, array_like=True, gc=False):
     deadline: float
     """A prompt yields a board to those with earlier deadlines."""
     first_worker: int = -1
-    """The satellite that cuts the prompt into chunks. It stays the same in every version."""
+    """The satellite that cuts the prompt into chunks. It changes only if it is lost."""
     start_position: int = 0
     """The rows of earlier positions come from HoldRows.source."""
     earlier_workers: tuple[Group, ...] = ()
     """By layer, the workers that have been replaced, the latest first."""
+    losses: tuple[tuple[int, int], ...] = ()
+    """Each lost worker, and the version before which the chunks that were sent to it must be sent again."""
+    lost_layers: tuple[int, ...] = ()
+    """The layers that have lost all their workers, and have not reported their last chunk since."""
 
     def list_layers(self, worker: int) -> tuple[int, ...]:
         """Return the layers whose rows worker holds."""

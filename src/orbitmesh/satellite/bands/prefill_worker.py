@@ -69,6 +69,8 @@ class PrefillRun:
     report_times: dict[int, float] = field(default_factory=dict)
     """By layer, so that an earlier layer's reports do not suppress those of the last."""
     fetch_timer: Cancellable | None = None
+    sent_chunks: dict[tuple[int, int], tuple[int, PrefillChunk]] = field(default_factory=dict)
+    """By (position, task), each chunk's receiver and message. They rebuild the layer of a lost receiver."""
 
     def get_worker(self, pipeline: int, task: int) -> int:
         layer, kind = divmod(task, TASKS_PER_LAYER)
@@ -112,7 +114,7 @@ class PrefillWorker:
         if plan is None:
             return
         yield_s = MAX_YIELD_S * math.tanh(max(plan.deadline - self._environment.now, 0.0) / YIELD_SCALE_S)
-        is_new = held.run_id not in self._runs
+        was_first = held.run_id in self._runs and self._runs[held.run_id].plan.first_worker == self._node_id
         run = self._runs.setdefault(held.run_id, PrefillRun(held, plan, yield_s))
         run.plan = plan
         for chunk in list(run.chunks):
@@ -120,13 +122,22 @@ class PrefillWorker:
                 self._advance_chunk(run, chunk)
         for task in sorted({chunk.task for chunk in run.chunks}):
             self._start_next_chunk(run, task)
-        if is_new and plan.first_worker == self._node_id:
+        self._resend_lost_chunks(run)
+        if plan.first_worker == self._node_id and not was_first:
             count = len(held.request.token_ids)
             for index, position in enumerate(range(plan.start_position, count, plan.chunk_size)):
                 end_position = min(position + plan.chunk_size, count)
                 self._add_chunk(run, Chunk(index % len(plan.workers), position, end_position, 0, None))
         for message in self._take_early_messages(held.run_id):
             self._handle_message(self._node_id, message)
+
+    def _resend_lost_chunks(self, run: PrefillRun) -> None:
+        loss_versions = dict(run.plan.losses)
+        for key in sorted(run.sent_chunks):
+            receiver, message = run.sent_chunks[key]
+            if message.version < loss_versions.get(receiver, 0):
+                del run.sent_chunks[key]
+                self._handle_message(self._node_id, message)
 
     def _close_run(self, held: HeldRun) -> None:
         self._take_early_messages(held.run_id)
@@ -135,6 +146,7 @@ class PrefillWorker:
                 if activity:
                     activity.cancel()
             run.chunks.clear()
+            run.sent_chunks.clear()
             run.fetch_timer = None
 
     def _take_early_messages(self, run_id: int) -> list[PrefillChunk]:
@@ -208,7 +220,9 @@ class PrefillWorker:
                 )
                 self._network.send(run.held.station, failure)
         elif chunk.task < self._end_task:
-            states = b"" if chunk.state is None else chunk.state.tobytes()
+            if chunk.task % TASKS_PER_LAYER == ATTENTION_TASK:
+                chunk.task -= 1  # Its rows may follow a gap here, and could then not be copied.
+            states = b"" if chunk.state is None or not chunk.task else chunk.state.tobytes()
             message = PrefillChunk(
                 run.held.run_id,
                 run.plan.version,
@@ -220,7 +234,9 @@ class PrefillWorker:
                 chunk.missing_quarter,
             )
             run.seen_tasks.discard((chunk.position, chunk.task))  # A later plan may send it back.
-            self._network.send(run.get_worker(chunk.pipeline, chunk.task), message)
+            receiver = run.get_worker(chunk.pipeline, chunk.task)
+            run.sent_chunks[chunk.position, chunk.task] = (receiver, message)
+            self._network.send(receiver, message)
         run.chunks.remove(chunk)
 
     def _start_tasks(self, run: PrefillRun, chunk: Chunk) -> None:
@@ -256,9 +272,6 @@ class PrefillWorker:
                     return
                 break
             if kind == ATTENTION_TASK:
-                if layer != new_layer and rows.row_count < chunk.end_position:
-                    # A worker that this one has replaced did the ROWS_TASK.
-                    duration_s += self._get_rows_time(chunk)
                 duration_s += self._run_layer(run, result, layer)
             else:
                 duration_s, new_layer = duration_s + self._make_rows(run, result, layer), layer
@@ -311,7 +324,8 @@ class PrefillWorker:
         Only the last layer can finish a chunk before it has all the earlier rows.
         """
         now, position = self._environment.now, chunk.end_position
-        if (self._layer_count - 1 - layer) % -(-self._layer_count // REPORTING_LAYER_COUNT):
+        spacing = -(-self._layer_count // REPORTING_LAYER_COUNT)
+        if (self._layer_count - 1 - layer) % spacing and layer not in run.plan.lost_layers:
             return
         is_due = not chunk.pipeline and now >= run.report_times.get(layer, -math.inf) + REPORT_INTERVAL_S
         if is_due or position == len(run.held.request.token_ids):
@@ -337,7 +351,7 @@ class PrefillWorker:
         run.fetch_timer = None
         waiting = [chunk for chunk in run.chunks if chunk.operation is None]
         if waiting and len(waiting) == len(run.chunks):
-            chunk = min(waiting, key=lambda item: (item.task, item.position))
+            chunk = min(waiting, key=lambda item: (item.task, -item.position))
             layer = (chunk.task + 1) // TASKS_PER_LAYER
             self._held.fetch_rows(run.held, chunk.position, [layer], run.plan.list_holders(layer))
         if waiting:

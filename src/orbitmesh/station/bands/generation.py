@@ -166,9 +166,6 @@ class BandGeneration(GenerationBase):
         ):
             # The scheduler has no group without that member.
             self._stalls.expect_repaired_token(self._environment.now, self._get_token_time())
-        elif self.phase is Phase.PREFILLING and self._job:
-            if lost := self._job.find_workers(placement.lost_holders):
-                self._restart_prefill(lost)
         elif self.phase is Phase.COPYING and self._source:
             self._avoid_lost_sources(self._source, set(placement.lost_holders))
         self._advance_phase()
@@ -264,7 +261,7 @@ class BandGeneration(GenerationBase):
             self._source = job.get_source()
             self.progress.record_positions(job.run_id, job.row_count)
             self._record_progress()
-        elif self.progress.record_copy((report.step, 0), report.position):
+        elif self.progress.record_copy((report.step, job.loss_count), report.position):
             self._record_progress()
 
     def _handle_token(self, report: TokenReport) -> None:
@@ -338,10 +335,13 @@ class BandGeneration(GenerationBase):
         )
         if job is None:
             return
-        if job.row_count >= len(self.token_ids) - 1:
+        if job.is_finished:
             self._enter_phase(Phase.COPYING)
         elif workers:
-            job.replace_workers(workers)
+            self._record_failover(job.find_workers(placement.lost_holders).difference(*workers))
+            job.replace_workers(workers, placement.lost_holders)
+            if job.row_count > job.start_position:
+                self._source = job.get_source()
 
     def _create_job(self, workers: Workers, deadline: float) -> PrefillJob:
         services = self._services
@@ -361,9 +361,7 @@ class BandGeneration(GenerationBase):
 
     def _restart_prefill(self, failed_workers: Collection[int] = ()) -> None:
         """Ask for new workers, which copy the finished rows from the old ones or from the lane."""
-        if failed_workers:
-            names = self._services.context.nodes.join_names(sorted(failed_workers))
-            self._record_event("failover", f"without workers {names}")
+        self._record_failover(failed_workers)
         copied = self._holders.get_source(len(self.token_ids) - 1)
         source = self._source or copied
         holders = {}
@@ -376,6 +374,11 @@ class BandGeneration(GenerationBase):
         self._close_job()
         self._job_number += 1
         self._enter_phase(Phase.PREFILLING if self._count_missing_rows() else Phase.COPYING)
+
+    def _record_failover(self, workers: Collection[int]) -> None:
+        if workers:
+            names = self._services.context.nodes.join_names(sorted(workers))
+            self._record_event("failover", f"without workers {names}")
 
     def _restart_run(self) -> None:
         self._services.count_event("restart_total", 1)

@@ -1,6 +1,6 @@
 """One attempt to compute a stream's missing KV rows on a set of workers."""
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Collection, Iterable, Sequence
 
 from msgspec.structs import replace
 
@@ -44,12 +44,22 @@ class PrefillJob:
         """The positions that every layer has finished."""
         return self.start_position + self.finished_counts[-1]
 
+    @property
+    def is_finished(self) -> bool:
+        return self.row_count >= len(self._request.token_ids) and not self._plan.lost_layers
+
+    @property
+    def loss_count(self) -> int:
+        return len(self._plan.losses)
+
     def record_progress(self, layer: int, position: int) -> None:
         """Record that layer, and so every earlier one, has finished the positions below position."""
         count = min(position, len(self._request.token_ids)) - self.start_position
         self.finished_counts = tuple(
             max(known, count) if index <= layer else known for index, known in enumerate(self.finished_counts)
         )
+        if position >= len(self._request.token_ids):
+            self._plan = replace(self._plan, lost_layers=tuple(set(self._plan.lost_layers) - {layer}))
 
     def find_workers(self, satellites: Iterable[int]) -> set[int]:
         return {worker for pipeline in self._plan.workers for worker in pipeline}.intersection(satellites)
@@ -59,10 +69,14 @@ class PrefillJob:
         holders = {layer: self._plan.list_holders(layer) for layer in range(len(self.finished_counts))}
         return RowSource(self._owner.stream_id, self.row_count, holders)
 
-    def replace_workers(self, workers: Workers) -> None:
-        """The new workers copy the rows of the old ones, which send their waiting chunks on."""
+    def replace_workers(self, workers: Workers, lost_satellites: Collection[int]) -> None:
+        """The new workers copy the rows of the old ones, which send their waiting chunks on.
+
+        The chunks of a lost worker are sent again by the workers before it.
+        """
         plan = self._plan
-        if workers == plan.workers or len(workers) != len(plan.workers):
+        lost = set(lost_satellites).intersection(self._receivers).difference(*workers)
+        if (workers == plan.workers and not lost) or len(workers) != len(plan.workers):
             return
         earlier = list(plan.earlier_workers or [()] * len(self.finished_counts))
         receivers: list[int] = []
@@ -74,11 +88,29 @@ class PrefillJob:
                     if not index % 2:
                         earlier[index // 2] = tuple(dict.fromkeys((old, *earlier[index // 2])))
         self._plan = replace(plan, version=plan.version + 1, workers=workers, earlier_workers=tuple(earlier))
-        self._send_plan(receivers)
+        if lost:
+            self._record_losses(lost, plan.workers)
+        # An earlier chain may have ended at a lost worker.
+        self._send_plan([key for key in (*receivers, *(self._receivers if lost else ())) if key not in lost])
 
     def close(self) -> None:
         self._directory.close_run(self.run_id)
         self._send_chain(CloseRun(self.run_id, is_handover=True), self._receivers)
+
+    def _record_losses(self, lost: set[int], previous_workers: Workers) -> None:
+        plan = self._plan
+        by_layer = zip(*(pipeline[::2] for pipeline in previous_workers), strict=True)
+        lost_layers = {layer for layer, workers in enumerate(by_layer) if lost.issuperset(workers)}
+        self._receivers = {worker: None for worker in self._receivers if worker not in lost}
+        self._plan = replace(
+            plan,
+            first_worker=plan.workers[0][0] if plan.first_worker in lost else plan.first_worker,
+            earlier_workers=tuple(
+                tuple(key for key in keys if key not in lost) for keys in plan.earlier_workers
+            ),
+            losses=tuple((dict(plan.losses) | dict.fromkeys(sorted(lost), plan.version)).items()),
+            lost_layers=tuple(lost_layers.union(plan.lost_layers)),
+        )
 
     def _send_plan(self, workers: Iterable[int]) -> None:
         receivers = dict.fromkeys(workers)

@@ -282,7 +282,7 @@ class BandScheduler:
                 stream.job_number,
                 stream.lane.is_vacant,
                 stream.prefill_deadline,
-                self.view.filter_lost(chain(stream.requirements.ready_holders or (), *stream.workers)),
+                self.view.filter_lost(stream.requirements.ready_holders or stream.used_workers),
             )
 
     def _reset_timetable(self, streams: list[ScheduledStream], now: float) -> None:
@@ -321,11 +321,11 @@ class BandScheduler:
                 stream.prefill_deadline = queue.add_job(stream.requirements, now)
         for stream in sorted(streams, key=lambda item: item.prefill_deadline - item.prefill_start_time):
             # The rows of a lost worker cannot be copied, so its station starts a new job.
-            may_switch = is_review and not self.view.filter_lost(chain(*stream.workers))
             stream.workers, remaining_s = self._workers.place_job(
-                stream.requirements, min(stream.holders), stream.workers, may_switch
+                stream.requirements, min(stream.holders), stream.workers, is_review
             )
             stream.prefill_end_time = now + remaining_s
+            stream.used_workers.update(*stream.workers)
             self._update_placement(stream)
 
     def _update_price(self, backlog_s: float, now: float) -> None:

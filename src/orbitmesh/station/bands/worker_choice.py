@@ -28,8 +28,10 @@ FRAME_COST = 0.25
 """A frame that travels for one second longer costs as much as a prompt that ends this much later."""
 SWITCH_HOP_COUNT = 100
 """The cost of replacing a worker, in hops. It covers the error that stale reports put into a prediction."""
-SWITCH_FACTOR = 1.4
+SWITCH_FACTOR = 2.5
+"""Beyond that cost, a replacement must also be this many times faster."""
 DISPLACEMENT_COST = 0.1
+"""The cost of each second of board time that a new prompt may take from a longer one."""
 SLOT_COUNT = 96
 SLOT_GROWTH = 1.05
 """Each slot of the timetable is this much longer than the one before it."""
@@ -46,7 +48,7 @@ def choose_chunk_size(context: NodeContext, position_count: float) -> int:
 
 
 class WorkerChooser:
-    """Plans the prompts in the order of their arrival, each in the board time that the earlier ones leave."""
+    """Plans the prompts shortest first, each in the board time that the lanes and the earlier ones leave."""
 
     def __init__(self, context: NodeContext, view: FleetView, plan: LanePlan) -> None:
         assert context.group_model is not None

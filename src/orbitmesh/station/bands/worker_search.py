@@ -98,9 +98,11 @@ def place_stops(
     first_times, last_times = np.zeros(len(workers)), np.zeros(len(workers))
     for index in range(len(stops)):
         stop = stops[index]
-        for pipeline in range(len(workers) if stop.work_s > 0 else 0):
+        for pipeline in range(len(workers)):
             first_s, last_s = 0.0 if stop.has_started else first_times[pipeline], last_times[pipeline]
             worker, previous = workers[pipeline, index], workers[pipeline, index - 1] if index else origin
+            if worker != NO_WORKER and stop.work_s <= 0 and extra_costs[worker] < NO_ROUTE_COST:
+                continue
             best_cost, hop_s = np.inf, weight.hop_s
             if worker != NO_WORKER:
                 leave_times = _time_stop(timetable[worker], edges, stop, first_s + hop_s, last_s + hop_s)
