@@ -69,12 +69,18 @@ class PrefillRun:
     report_times: dict[int, float] = field(default_factory=dict)
     """By layer, so that an earlier layer's reports do not suppress those of the last."""
     fetch_timer: Cancellable | None = None
+    finished_layers: set[int] = field(default_factory=set)
     sent_chunks: dict[tuple[int, int], tuple[int, PrefillChunk]] = field(default_factory=dict)
     """By (position, task), each chunk's receiver and message. They rebuild the layer of a lost receiver."""
 
     def get_worker(self, pipeline: int, task: int) -> int:
         layer, kind = divmod(task, TASKS_PER_LAYER)
         return self.plan.workers[pipeline][2 * layer + (kind == QUARTER_TASK)]
+
+
+def _get_entry_task(task: int) -> int:
+    """A new worker makes a chunk's rows again. At the old one they may follow a gap, and cannot be copied."""
+    return task - 1 if task % TASKS_PER_LAYER == ATTENTION_TASK else task
 
 
 class PrefillWorker:
@@ -123,6 +129,8 @@ class PrefillWorker:
         for task in sorted({chunk.task for chunk in run.chunks}):
             self._start_next_chunk(run, task)
         self._resend_lost_chunks(run)
+        for layer in run.finished_layers.intersection((*plan.lost_layers, self._layer_count - 1)):
+            self._send_progress(run, layer, len(held.request.token_ids))  # The station lacks that report.
         if plan.first_worker == self._node_id and not was_first:
             count = len(held.request.token_ids)
             for index, position in enumerate(range(plan.start_position, count, plan.chunk_size)):
@@ -165,7 +173,7 @@ class PrefillWorker:
                 message.pipeline,
                 message.position,
                 message.end_position,
-                message.task,
+                _get_entry_task(message.task),
                 state if message.task else None,
                 message.missing_quarter,
             )
@@ -220,8 +228,6 @@ class PrefillWorker:
                 )
                 self._network.send(run.held.station, failure)
         elif chunk.task < self._end_task:
-            if chunk.task % TASKS_PER_LAYER == ATTENTION_TASK:
-                chunk.task -= 1  # Its rows may follow a gap here, and could then not be copied.
             states = b"" if chunk.state is None or not chunk.task else chunk.state.tobytes()
             message = PrefillChunk(
                 run.held.run_id,
@@ -233,7 +239,8 @@ class PrefillWorker:
                 states,
                 chunk.missing_quarter,
             )
-            run.seen_tasks.discard((chunk.position, chunk.task))  # A later plan may send it back.
+            # A later plan may send it back.
+            run.seen_tasks.discard((chunk.position, _get_entry_task(chunk.task)))
             receiver = run.get_worker(chunk.pipeline, chunk.task)
             run.sent_chunks[chunk.position, chunk.task] = (receiver, message)
             self._network.send(receiver, message)
@@ -336,6 +343,8 @@ class PrefillWorker:
                 self._send_progress(run, layer, position)
 
     def _send_progress(self, run: PrefillRun, layer: int, position: int) -> None:
+        if position == len(run.held.request.token_ids):
+            run.finished_layers.add(layer)
         row_count = position if layer == self._layer_count - 1 else 0
         step, lateness_s = steps.get_attention_step(layer), self._environment.lateness_s
         report = PrefillProgress(run.held.run_id, row_count, lateness_s, position, step)

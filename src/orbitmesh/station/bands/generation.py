@@ -205,6 +205,8 @@ class BandGeneration(GenerationBase):
         extension_s = 0.0 if self._stalls.has_token else self._services.window.host_delay_s
         if failed := self._holders.run.check_replies(extension_s, is_idle=not is_decoding):
             self._services.report_change(failed)
+        if self._job and self.phase is Phase.PREFILLING:
+            self._job.repeat_plan_if_silent(now - extension_s)
         if may_restart and self.needs_recovery(extension_s):
             self._restart_run()
         elif is_decoding and self._holders.is_settled(self._placement):
@@ -262,7 +264,9 @@ class BandGeneration(GenerationBase):
             self.progress.record_positions(job.run_id, job.row_count)
             self._record_progress()
         elif self.progress.record_copy((report.step, job.loss_count), report.position):
-            self._record_progress()
+            # No position can finish while a lost worker has no replacement.
+            if self._placement and not job.find_workers(self._placement.lost_holders):
+                self._record_progress()
 
     def _handle_token(self, report: TokenReport) -> None:
         now = self._environment.now

@@ -10,6 +10,9 @@ from orbitmesh.protocol.data_messages import CloseRun, RowSource
 from orbitmesh.station.bands.run_directory import ReplyHandler, RunDirectory, RunOwner, create_hold_request
 from orbitmesh.station.bands.worker_choice import choose_chunk_size
 
+SILENCE_TIMEOUT_S = 2.0
+"""Without a report for this long, a plan or the last report may have been lost."""
+
 
 class PrefillJob:
     """Starts after the source's rows, which the workers copy meanwhile, and replaces workers as it runs."""
@@ -32,6 +35,7 @@ class PrefillJob:
         """By layer, the positions from start_position that it is known to have finished."""
         self._directory = directory
         self._owner = owner
+        self._report_time = directory.environment.now
         chunk_size = choose_chunk_size(context, (len(token_ids) - self.start_position) / len(workers))
         self._plan = PrefillPlan(0, workers, chunk_size, deadline, workers[0][0], self.start_position)
         self._request = create_hold_request(owner, self.run_id, tuple(token_ids), source, self._plan)
@@ -54,6 +58,7 @@ class PrefillJob:
 
     def record_progress(self, layer: int, position: int) -> None:
         """Record that layer, and so every earlier one, has finished the positions below position."""
+        self._report_time = self._directory.environment.now
         count = min(position, len(self._request.token_ids)) - self.start_position
         self.finished_counts = tuple(
             max(known, count) if index <= layer else known for index, known in enumerate(self.finished_counts)
@@ -92,6 +97,11 @@ class PrefillJob:
             self._record_losses(lost, plan.workers)
         # An earlier chain may have ended at a lost worker.
         self._send_plan([key for key in (*receivers, *(self._receivers if lost else ())) if key not in lost])
+
+    def repeat_plan_if_silent(self, now: float) -> None:
+        if now > self._report_time + SILENCE_TIMEOUT_S:
+            self._report_time, self._plan = now, replace(self._plan, version=self._plan.version + 1)
+            self._send_plan(list(self._receivers))
 
     def close(self) -> None:
         self._directory.close_run(self.run_id)
