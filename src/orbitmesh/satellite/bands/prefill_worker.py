@@ -69,6 +69,8 @@ class PrefillRun:
     report_times: dict[int, float] = field(default_factory=dict)
     """By layer, so that an earlier layer's reports do not suppress those of the last."""
     fetch_timer: Cancellable | None = None
+    pending_report: tuple[int, int] | None = None
+    """The layer and position of the latest report that had to wait for rows."""
     finished_layers: set[int] = field(default_factory=set)
     sent_chunks: dict[tuple[int, int], tuple[int, PrefillChunk]] = field(default_factory=dict)
     """By (position, task), each chunk's receiver and message. They rebuild the layer of a lost receiver."""
@@ -339,6 +341,8 @@ class PrefillWorker:
             run.report_times[layer], rows = now, run.held.stream.layers[layer]
             if rows.row_count < position:
                 rows.wait_for_rows(position, partial(self._send_progress, run, layer, position))
+                run.pending_report = (layer, position)
+                self._arm_fetch(run)
             else:
                 self._send_progress(run, layer, position)
 
@@ -363,7 +367,13 @@ class PrefillWorker:
             chunk = min(waiting, key=lambda item: (item.task, -item.position))
             layer = (chunk.task + 1) // TASKS_PER_LAYER
             self._held.fetch_rows(run.held, chunk.position, [layer], run.plan.list_holders(layer))
-        if waiting:
+        if run.pending_report is not None and not run.chunks:
+            layer, position = run.pending_report
+            if run.held.stream.layers[layer].row_count < position:
+                self._held.fetch_rows(run.held, position, [layer], run.plan.list_holders(layer))
+            else:
+                run.pending_report = None
+        if waiting or run.pending_report is not None:
             self._arm_fetch(run)
 
     def _make_rows(self, run: PrefillRun, chunk: Chunk, layer: int) -> float:

@@ -151,7 +151,7 @@ class BandGeneration(GenerationBase):
             self._ready_holders,
             self._placement,
             self.request.scope,
-            self._job.finished_counts if self._job else (),
+            self._job.list_finished_counts() if self._job else (),
         )
 
     @fail_on_exception

@@ -56,6 +56,11 @@ class PrefillJob:
     def loss_count(self) -> int:
         return len(self._plan.losses)
 
+    def list_finished_counts(self) -> tuple[int, ...]:
+        """Return finished_counts for the scheduler. A lost layer before the last one starts again."""
+        *counts, last_count = self.finished_counts
+        return (*(0 if layer in self._plan.lost_layers else n for layer, n in enumerate(counts)), last_count)
+
     def record_progress(self, layer: int, position: int) -> None:
         """Record that layer, and so every earlier one, has finished the positions below position."""
         self._report_time = self._directory.environment.now

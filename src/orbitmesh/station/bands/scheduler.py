@@ -137,6 +137,8 @@ class BandScheduler:
         for stream in streams:
             if stream.next_lane:
                 self._finish_move(stream)
+            elif stream.workers and stream.job_number != stream.requirements.job_number:
+                self._leave_unreachable_lane(stream)
         for index in sorted(self._stale_homes | self._stale_groups):
             band = self._bands[index]
             if index in self._stale_homes:
@@ -231,6 +233,11 @@ class BandScheduler:
         self._bands[band].update_homes()
         self._stale_groups.add(band)
         return True
+
+    def _leave_unreachable_lane(self, stream: ScheduledStream) -> None:
+        """A prompt's workers are chosen near its lane, so a new job there would fail like the last one."""
+        if self.view.get_route_delays(stream.station)[min(stream.holders, default=0)] == np.inf:
+            self._seat_stream(stream, np.inf)
 
     def _finish_move(self, stream: ScheduledStream) -> None:
         lane, ready_holders = stream.next_lane, stream.requirements.ready_holders

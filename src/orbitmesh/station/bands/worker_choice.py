@@ -19,7 +19,7 @@ from orbitmesh.station.bands.worker_search import (
     place_stops,
 )
 
-POSITIONS_PER_PIPELINE = 200
+POSITIONS_PER_PIPELINE = 150
 """p pipelines compute up to p * p times this many positions. Each one sends its rows to all the others."""
 CHUNKS_PER_POSITION = 6
 """A pipeline has about this many chunks for each position of a chunk. Larger chunks need fewer frames, and
@@ -37,8 +37,9 @@ SLOT_GROWTH = 1.05
 """Each slot of the timetable is this much longer than the one before it."""
 FIRST_SLOT_POSITION_COUNT = 8
 SHARE_EXPONENT = 2
-MIN_IDLE_SHARE = 0.02
-"""What the board of a full lane still gives to prefill."""
+"""A free seat is soon taken, so its board time counts for less."""
+MIN_IDLE_SHARE = 1e-4
+"""The board of a full lane gives prefill almost nothing. Above 0, such boards can still be compared."""
 
 
 def choose_chunk_size(context: NodeContext, position_count: float) -> int:
@@ -99,7 +100,7 @@ class WorkerChooser:
         """
         finished_counts = np.zeros(len(self._stops))
         if workers and requirements.finished_counts:
-            finished_counts = np.array(requirements.finished_counts)[self._layers]
+            finished_counts = np.array(requirements.finished_counts)[self._layers + ~self._is_first]
         count = requirements.prefill_count + int(finished_counts[-1])
         pipeline_count = len(workers) or math.ceil(math.sqrt(count / POSITIONS_PER_PIPELINE))
         chunk_size = choose_chunk_size(self._context, count / pipeline_count)
