@@ -64,3 +64,31 @@ has one that shares its board with a lane or with several other prompts. Prompts
 
 Not tried: workers that report their queues, a chunk that picks the idlest holder of its next layer as it goes, and a seat that is taken only
 when the prefill ends. I would try them in that order.
+
+## A timetable, shortest first
+
+Real processes, `chat` at T = 0 for 200 s (the first two rows 170 s), on 7 to 10 hosts of 8 cores. Each is a single run with 1.3 to 4.2 cores of steal
+where that was recorded, and none had a wrong token. Other parts changed between the rows, so the ITL is not the gain of prefill alone.
+
+| Version | ITL p50 / p99, ms | First token p50 / p99, s | On time | Refusals and errors | p99 lateness, ms |
+| --- | --- | --- | --- | --- | --- |
+| e962347 | 536 / 660 | 13.5 / 56 | 78% | | 11 |
+| A timetable in arrival order, and slides that push a neighbor | 535 / 595 | 13.4 / 55 | 66% | 38 | 6 |
+| With a corrected count of idle boards | 540 / 1,062 | 17.7 / 86 | 69% | 2 | 72 |
+| With a free seat's share cubed | 554 / 2,108 | 41 / 97 | 17% | 343 | 344 |
+| Shortest first, one operation per task, a yield of 2.5 s, replacement at 1.4 times the speed | 556 / 1,984 | 26 / 99 | 18% | 394 | 392 |
+| Replacement at 2.5 times, and 100 positions per pipeline | 536 / 601 | 9.6 / 86 | 95% | 0 | 7 |
+| The same with a yield of 0.4 s | 536 / 617 | 12.5 / 88 | 75% | 2 | 9 |
+| That with 200 positions and three times the displacement cost | 535 / 1,016 | 14.3 / 82 | 72% | 6 | 51 |
+| A yield of 2.5 s, replay for lost workers, seven pieces, 200 positions | 522 / 578 | 9.3 / 73 | 95% | 0 | 4 |
+| The same with 100 positions | 521 / 579 | 8.8 / 67 | 99% | 2 | 3 |
+| With 200, a free seat's full share, three times the displacement cost, etcd and 8 hosts | 524 / 1,352 | 11.3 / 81 | 91% | 5 | 98 |
+
+The rows with a lateness above 50 ms say little about their settings. They do show that a late host multiplies the tail.
+
+- Arrival order was a wrong guess: a prompt of 9 positions took 8 s, and its workers were replaced 64 times.
+- In the simulator, a snapshot often cut off some polar satellites, and each prompt with a worker there started again. Hence the replay.
+- After a replacement, two pipelines could wait for each other's rows until the timeout. A chunk's new worker now makes its rows again.
+- A full lane's board counted as 2% free, which kept the small stop for a ring's last quarter on it for up to 19 s.
+
+The fix of that last cause, the repeated plan, and the present 150 positions per pipeline came after these runs, and are not measured at full size.

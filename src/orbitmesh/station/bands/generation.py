@@ -123,7 +123,7 @@ class BandGeneration(GenerationBase):
 
     def list_satellites(self) -> list[int]:
         sources = self._source.holders.values() if self._source else ()
-        workers = self._job.run.holders if self._job else ()
+        workers = self._job.list_workers() if self._job else ()
         holders = () if self.phase is Phase.WAITING else self._holders.run.holders
         return [*workers, *holders, *(satellite for satellites in sources for satellite in satellites)]
 

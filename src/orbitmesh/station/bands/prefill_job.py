@@ -71,6 +71,10 @@ class PrefillJob:
         if position >= len(self._request.token_ids):
             self._plan = replace(self._plan, lost_layers=tuple(set(self._plan.lost_layers) - {layer}))
 
+    def list_workers(self) -> list[int]:
+        """They include the replaced ones, which may still hold rows."""
+        return list(self._receivers)
+
     def find_workers(self, satellites: Iterable[int]) -> set[int]:
         return {worker for pipeline in self._plan.workers for worker in pipeline}.intersection(satellites)
 
