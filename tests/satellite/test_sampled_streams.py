@@ -13,6 +13,7 @@ from orbitmesh.protocol.data_messages import HeadResult, Partial
 from orbitmesh.satellite.bands.pass_memory import SHARE_TIMEOUT_HOP_COUNT
 from orbitmesh.station import generation
 from orbitmesh.station.lane_chooser import LaneChooser
+from orbitmesh.station.prompt_logprobs import PromptLogprobTable
 from tests.support.fault_simulation import SCHEMA
 from tests.support.mesh_client import create_token_ids, filter_messages, open_stream, record_messages
 from tests.support.mesh_cluster import (
@@ -61,6 +62,25 @@ def test_streams_equal_the_reference_across_a_kill_and_a_resume(tiny_model, layo
     assert all(len(stream.tokens) < 120 for stream in streams[1:3])
     for stream in streams:
         stream.resume(1).check_reply()
+
+
+@pytest.mark.parametrize("layout", LAYOUTS)
+def test_prompt_logprobs_equal_the_reference_despite_cached_rows_and_a_lost_report(
+    tiny_model, monkeypatch, layout
+):
+    cluster, reports = start_mesh(tiny_model, *LAYOUTS[layout]), []
+    record_report = PromptLogprobTable.record_report
+
+    def drop_second_report(table, report):
+        reports.append(report)
+        return len(reports) != 2 and record_report(table, report)
+
+    monkeypatch.setattr(PromptLogprobTable, "record_report", drop_second_report)
+    options = SamplingOptions(top_logprob_count=2, returns_prompt_logprobs=True)
+    for prompt_length in (40, 40, 230, 2, 1):
+        stream = open_stream(cluster, create_token_ids(prompt_length), 2, sampling=options)
+        stream.check_reply()
+        assert len(stream.tokens[0].prompt_logprobs) == prompt_length - 1
 
 
 @pytest.mark.parametrize("placement", ["pipeline", "spacemoe", "random"])

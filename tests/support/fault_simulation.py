@@ -37,6 +37,7 @@ SAMPLING = (
         share=0.15, temperature=1.2, top_k=50, frequency_penalty=0.5, repetition_penalty=1.3, top_logprobs=2
     ),
     Sampling(share=0.15, temperature=1, json_schema=SCHEMA),
+    Sampling(share=0.1, top_logprobs=1, echo=True),
 )
 
 

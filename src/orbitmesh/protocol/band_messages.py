@@ -65,6 +65,8 @@ class PrefillPlan(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """The rows of earlier positions come from HoldRows.source."""
     earlier_workers: tuple[Group, ...] = ()
     """By layer, the workers that have been replaced, the latest first."""
+    next_token_id: int = -1
+    """The token after HoldRows.token_ids, whose log probability the last position gives."""
     losses: tuple[tuple[int, int], ...] = ()
     """Each lost worker, and the version before which the chunks that were sent to it must be sent again."""
     lost_layers: tuple[int, ...] = ()

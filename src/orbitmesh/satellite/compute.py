@@ -111,7 +111,9 @@ class StepComputer:
         sampler, position = visit.run.sampler, visit.header.position
         if sampler is None or position >= sampler.scored_count:
             return 0.0
-        logprobs = sampler.score_prompt(self._get_block(self._block_ids[-1]), visit.state, position)
+        end = min(position + len(visit.state), sampler.scored_count)
+        token_ids = visit.run.stream.token_ids[position + 1 : end + 1].tolist()
+        logprobs = sampler.score_tokens(self._get_block(self._block_ids[-1]), visit.state, token_ids)
         visit.prompt_logprobs = logprobs
         return self._costs.get_duration(self._costs.get_head_work(1.0, len(logprobs)))
 

@@ -1,5 +1,7 @@
 """A run's sampler, with the token ids that this satellite holds."""
 
+from collections.abc import Sequence
+
 from orbitmesh.model.arithmetic import Block, FixedArray, FloatArray
 from orbitmesh.model.grammar import GrammarError
 from orbitmesh.model.kernels import HEAD_SHARD_COUNT
@@ -35,11 +37,10 @@ class RunSampler:
         except GrammarError as error:
             return StreamError("grammar_failed", f"The reply cannot continue: {error}.")
 
-    def score_prompt(self, head: Block, states: FixedArray, position: int) -> list[TokenLogprobs]:
-        """states are the final ones from position on. Raises NumericRangeError."""
-        end = min(position + len(states), self.scored_count)
+    def score_tokens(self, head: Block, states: FixedArray, token_ids: Sequence[int]) -> list[TokenLogprobs]:
+        """states are the final ones of the positions before token_ids. Raises NumericRangeError."""
         logprobs = []
-        for row, token_id in enumerate(self._stream.token_ids[position + 1 : end + 1].tolist()):
+        for row, token_id in enumerate(token_ids):
             logits = self._context.kernels.compute_logits(head, states[: row + 1], 0, HEAD_SHARD_COUNT)
             logprobs.append(self._sampler.compute_logprobs(logits, token_id))
         return logprobs

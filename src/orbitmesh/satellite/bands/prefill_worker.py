@@ -17,10 +17,11 @@ from orbitmesh.errors import NumericRangeError
 from orbitmesh.model import steps
 from orbitmesh.model.arithmetic import Block, FixedArray
 from orbitmesh.model.kernels import EXPERT_SLICE_COUNT
+from orbitmesh.model.sampling_options import TokenLogprobs
 from orbitmesh.placement.plan import NO_QUARTER
 from orbitmesh.protocol.band_messages import PrefillChunk, PrefillPlan
 from orbitmesh.protocol.context import NodeContext
-from orbitmesh.protocol.data_messages import PrefillProgress, RunFailed, RunRejected
+from orbitmesh.protocol.data_messages import PrefillProgress, PromptLogprobs, RunFailed, RunRejected
 from orbitmesh.protocol.environment import Cancellable, Environment
 from orbitmesh.protocol.streams import StreamError
 from orbitmesh.routing.network import Network
@@ -28,6 +29,7 @@ from orbitmesh.satellite.bands.held_runs import HeldRun, HeldRuns
 from orbitmesh.satellite.compute import MissingBlockError
 from orbitmesh.satellite.inventory import Inventory
 from orbitmesh.satellite.kv_cache import LayerRows
+from orbitmesh.satellite.run_sampler import RunSampler
 
 ROWS_TASK: Final = 0
 ATTENTION_TASK: Final = 1
@@ -56,6 +58,7 @@ class Chunk:
     """None before the embedding. For a QUARTER_TASK, it is followed by the sums of the other quarters."""
     missing_quarter: int = NO_QUARTER
     operation: Cancellable | None = None
+    logprobs: list[TokenLogprobs] | None = None
 
 
 @dataclass(eq=False)
@@ -63,6 +66,7 @@ class PrefillRun:
     held: HeldRun
     plan: PrefillPlan
     yield_s: float
+    end_task: int
     chunks: list[Chunk] = field(default_factory=list)
     seen_tasks: set[tuple[int, int]] = field(default_factory=set)
     """The (position, task) of each chunk that has arrived."""
@@ -105,7 +109,7 @@ class PrefillWorker:
         self._held = held
         self._layer_count: int = context.model.shape.layer_count
         self._end_task = TASKS_PER_LAYER * (self._layer_count - 1) + 1
-        """No later step reads the last layer's output for a prompt position, so it only makes its rows."""
+        """The last layer only makes its rows, unless the run needs the prompt's log probabilities."""
         self._runs: dict[int, PrefillRun] = {}
         self._early_messages: deque[PrefillChunk] = deque(maxlen=MAX_EARLY_MESSAGE_COUNT)
         """They have overtaken their PrefillPlan."""
@@ -123,7 +127,8 @@ class PrefillWorker:
             return
         yield_s = MAX_YIELD_S * math.tanh(max(plan.deadline - self._environment.now, 0.0) / YIELD_SCALE_S)
         was_first = held.run_id in self._runs and self._runs[held.run_id].plan.first_worker == self._node_id
-        run = self._runs.setdefault(held.run_id, PrefillRun(held, plan, yield_s))
+        end_task = TASKS_PER_LAYER * self._layer_count if held.request.sampling else self._end_task
+        run = self._runs.setdefault(held.run_id, PrefillRun(held, plan, yield_s, end_task))
         run.plan = plan
         for chunk in list(run.chunks):
             if run.get_worker(chunk.pipeline, chunk.task) != self._node_id:
@@ -196,7 +201,7 @@ class PrefillWorker:
         state_count = 2 if chunk.task % TASKS_PER_LAYER == QUARTER_TASK else chunk.task > 0
         return (
             0 <= chunk.position < chunk.end_position <= len(run.held.request.token_ids)
-            and 0 <= chunk.task < self._end_task
+            and 0 <= chunk.task < run.end_task
             and 0 <= chunk.pipeline < len(run.plan.workers)
             and (state_count < 2 or 0 <= chunk.missing_quarter < steps.QUARTER_COUNT)
             and len(chunk.states)
@@ -216,7 +221,7 @@ class PrefillWorker:
         if chunk.operation:
             chunk.operation.cancel()
         chunk.operation = None
-        if chunk.task < self._end_task and run.get_worker(chunk.pipeline, chunk.task) == self._node_id:
+        if chunk.task < run.end_task and run.get_worker(chunk.pipeline, chunk.task) == self._node_id:
             try:
                 # With one operation per task on the board, a prompt's backlog delays no other prompt.
                 if not any(other.operation is not None and other.task == chunk.task for other in run.chunks):
@@ -229,7 +234,7 @@ class PrefillWorker:
                     run.held.run_id, chunk.position, StreamError("numeric_overflow", str(error))
                 )
                 self._network.send(run.held.station, failure)
-        elif chunk.task < self._end_task:
+        elif chunk.task < run.end_task:
             states = b"" if chunk.state is None or not chunk.task else chunk.state.tobytes()
             message = PrefillChunk(
                 run.held.run_id,
@@ -264,7 +269,7 @@ class PrefillWorker:
             ):
                 self._wait_for_rows(run, chunk, rows)
                 return
-        while result.task < self._end_task and run.get_worker(chunk.pipeline, result.task) == self._node_id:
+        while result.task < run.end_task and run.get_worker(chunk.pipeline, result.task) == self._node_id:
             layer, kind = divmod(result.task, TASKS_PER_LAYER)
             rows = run.held.stream.layers.get(layer)
             if kind == QUARTER_TASK:
@@ -286,6 +291,8 @@ class PrefillWorker:
                 duration_s, new_layer = duration_s + self._make_rows(run, result, layer), layer
                 if has_peers:
                     break
+        if result.task == TASKS_PER_LAYER * self._layer_count:
+            duration_s += self._score_chunk(run, result)
         # The first chunk's delays add up over all layers, and the station has no other sign of progress.
         yield_s = run.yield_s if chunk.position > run.plan.start_position else 0.0
         priority = self._environment.now + yield_s + chunk.position * _POSITION_PRIORITY
@@ -307,6 +314,10 @@ class PrefillWorker:
         chunk.task, chunk.state, chunk.missing_quarter = result.task, result.state, result.missing_quarter
         self.chunk_total += 1
         run.held.activity_time = self._environment.now
+        if result.logprobs:
+            self._network.send(
+                run.held.station, PromptLogprobs(run.held.run_id, chunk.position, result.logprobs)
+            )
         if new_layer is not None:
             peers = [
                 workers[2 * new_layer]
@@ -428,6 +439,14 @@ class PrefillWorker:
         total, duration_s = self._run_quarters(chunk.state[:count], layer, quarter, quarter + 1)
         chunk.state, chunk.task = chunk.state[:count] + chunk.state[count:] + total, chunk.task + 1
         return duration_s
+
+    def _score_chunk(self, run: PrefillRun, chunk: Chunk) -> float:
+        request = run.held.request
+        assert chunk.state is not None and request.sampling is not None
+        token_ids = (*request.token_ids[1:], run.plan.next_token_id)[chunk.position : chunk.end_position]
+        sampler = RunSampler(self._context, request.sampling, run.held.stream)
+        chunk.logprobs = sampler.score_tokens(self._get_block("head"), chunk.state, token_ids)
+        return self._costs.get_duration(self._costs.get_head_work(1.0, len(token_ids)))
 
     def _run_quarters(self, state: FixedArray, layer: int, first: int, end: int) -> tuple[FixedArray, float]:
         """Return the sum of those quarters of the chosen experts, and its board time."""

@@ -19,6 +19,7 @@ from orbitmesh.protocol.band_messages import (
 from orbitmesh.protocol.context import NodeContext
 from orbitmesh.protocol.data_messages import (
     PrefillProgress,
+    PromptLogprobs,
     RowSource,
     RunFailed,
     RunRejected,
@@ -118,7 +119,7 @@ class BandGeneration(GenerationBase):
         self.key = services.environment.random.getrandbits(62)
         match = services.prefixes.find_rows(self.stream_id, self.request, self.token_ids)
         if location := RowLocation.from_match(match, services.directory.lanes):
-            self._source = location.get_source(range(services.context.model.shape.layer_count), 0)
+            self._set_source(location.get_source(range(services.context.model.shape.layer_count), 0))
         self._stalls.record_progress(self._start_time)
 
     def list_satellites(self) -> list[int]:
@@ -248,7 +249,7 @@ class BandGeneration(GenerationBase):
                 # The source lacks some of the rows after which the job has started.
                 self._source.row_count = reply.row_count
                 self._restart_prefill()
-        elif isinstance(reply, PrefillProgress):
+        elif isinstance(reply, PrefillProgress | PromptLogprobs):
             self._handle_progress(job, reply)
         self._advance_phase()
 
@@ -256,16 +257,20 @@ class BandGeneration(GenerationBase):
         if self.progress.record_copy((-1, satellite), reply.total_row_count):
             self._record_progress()
 
-    def _handle_progress(self, job: PrefillJob, report: PrefillProgress) -> None:
+    def _handle_progress(self, job: PrefillJob, report: PrefillProgress | PromptLogprobs) -> None:
         row_count = job.row_count
-        job.record_progress(report.step // 2, report.position)
+        if isinstance(report, PromptLogprobs):
+            self.prompt_logprobs.record_report(report)
+        else:
+            job.record_progress(report.step // 2, report.position)
         if job.row_count > row_count:
             self._source = job.get_source()
             self.progress.record_positions(job.run_id, job.row_count)
             self._record_progress()
-        elif self.progress.record_copy((report.step, job.loss_count), report.position):
+        elif isinstance(report, PrefillProgress):
+            is_new = self.progress.record_copy((report.step, job.loss_count), report.position)
             # No position can finish while a lost worker has no replacement.
-            if self._placement and not job.find_workers(self._placement.lost_holders):
+            if is_new and self._placement and not job.find_workers(self._placement.lost_holders):
                 self._record_progress()
 
     def _handle_token(self, report: TokenReport) -> None:
@@ -291,6 +296,7 @@ class BandGeneration(GenerationBase):
             self._stalls.expect_progress(self._environment.now)
 
     def _set_source(self, source: RowSource) -> None:
+        source.row_count = self.prompt_logprobs.limit_row_count(source.row_count)
         self._source = source if source.row_count > 0 and all(source.holders.values()) else None
 
     def _avoid_lost_sources(self, source: RowSource, lost: set[int]) -> None:

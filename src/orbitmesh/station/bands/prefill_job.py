@@ -38,6 +38,8 @@ class PrefillJob:
         self._report_time = directory.environment.now
         chunk_size = choose_chunk_size(context, (len(token_ids) - self.start_position) / len(workers))
         self._plan = PrefillPlan(0, workers, chunk_size, deadline, workers[0][0], self.start_position)
+        if not owner.prompt_logprobs.is_complete:
+            self._plan = replace(self._plan, next_token_id=owner.request.prompt_token_ids[-1])
         self._request = create_hold_request(owner, self.run_id, tuple(token_ids), source, self._plan)
         self._receivers: dict[int, None] = {}
         """Every satellite that has been sent a plan."""
@@ -46,7 +48,7 @@ class PrefillJob:
     @property
     def row_count(self) -> int:
         """The positions that every layer has finished."""
-        return self.start_position + self.finished_counts[-1]
+        return self._owner.prompt_logprobs.limit_row_count(self.start_position + self.finished_counts[-1])
 
     @property
     def is_finished(self) -> bool:

@@ -6,6 +6,7 @@ from typing import Protocol, get_args
 from orbitmesh.protocol.band_messages import HolderAbsent, HoldRows, PrefillPlan, RowsHeld
 from orbitmesh.protocol.data_messages import (
     PrefillProgress,
+    PromptLogprobs,
     RowSource,
     RunFailed,
     RunRejected,
@@ -16,8 +17,9 @@ from orbitmesh.protocol.environment import Environment
 from orbitmesh.protocol.streams import StreamRequest
 from orbitmesh.routing.network import Network
 from orbitmesh.station.lane_run import get_row_capacity
+from orbitmesh.station.prompt_logprobs import PromptLogprobTable
 
-RunReply = RowsHeld | HolderAbsent | RunRejected | RunFailed | PrefillProgress | TokenReport
+RunReply = RowsHeld | HolderAbsent | RunRejected | RunFailed | PrefillProgress | PromptLogprobs | TokenReport
 ReplyHandler = Callable[[int, RunReply], None]
 """Takes the satellite and its reply."""
 
@@ -25,6 +27,7 @@ ReplyHandler = Callable[[int, RunReply], None]
 class RunOwner(Protocol):
     stream_id: str
     request: StreamRequest
+    prompt_logprobs: PromptLogprobTable
 
     def get_sampling(self) -> RunSampling | None: ...
 
@@ -74,5 +77,5 @@ def create_hold_request(
         (),
         source,
         prefill,
-        None if prefill else owner.get_sampling(),
+        None if prefill and owner.prompt_logprobs.is_complete else owner.get_sampling(),
     )

@@ -62,16 +62,19 @@ class WorkerChooser:
         self._missing_quarters[view.members] = view.missing_quarters
         rings = plan.layer_stage_indexes
         has_slices = bool((view.missing_quarters != NO_QUARTER).any())
-        # A ring's last layer needs one more stop, for its missing quarter.
+        # A ring's last layer needs one more stop, for its missing quarter. The model's last layer needs that
+        # quarter only for the prompt's log probabilities, and can use its ring's previous stop.
+        next_rings = (*rings[1:], rings[-2] if len(rings) > 1 else None)
         stops = [
             (layer, is_first)
             for layer, ring in enumerate(rings)
             for is_first in (True, False)
-            if is_first or (has_slices and rings[layer + 1 : layer + 2] not in ((ring,), ()))
+            if is_first or (has_slices and next_rings[layer] != ring)
         ]
         self._layers = np.array([layer for layer, _ in stops])
         self._is_first = np.array([is_first for _, is_first in stops])
         self._first_stops = np.flatnonzero(self._is_first)
+        self._second_stops = np.where(self._first_stops < len(stops) - 1, self._first_stops + 1, -2)
         self._stops = np.zeros(len(stops), STOP_DTYPE)
         self._stops["ring"] = np.array(rings)[self._layers]
         self._stops["adds_quarter"][1:] = np.diff(self._stops["ring"]) == 0
@@ -139,7 +142,7 @@ class WorkerChooser:
         )
         np.add.at(self._backlogs, chosen, np.broadcast_to(stops["work_s"], chosen.shape))
         firsts = chosen[:, self._first_stops]
-        successors = chosen[:, np.minimum(self._first_stops + 1, len(stops) - 1)]
+        successors = chosen[:, self._second_stops]
         seconds = np.where(self._missing_quarters[firsts] == NO_QUARTER, firsts, successors)
         pipelines = np.stack([firsts, seconds], axis=-1).reshape(pipeline_count, -1).tolist()
         return tuple(map(tuple, pipelines)), remaining_s
@@ -150,5 +153,5 @@ class WorkerChooser:
         experts_s = costs.shape.top_k * costs.get_duration(costs.get_expert_work(1))
         layer_s = costs.get_duration(costs.get_attention_work(position, 1)) + experts_s
         times = np.where(self._is_first, layer_s, experts_s / steps.QUARTER_COUNT)
-        times[-1] = costs.get_duration(costs.get_projection_work("key", "value"))
+        times[self._first_stops[-1] :] = costs.get_duration(costs.get_projection_work("key", "value"))
         return times
