@@ -56,9 +56,15 @@ def test_sampled_chat_equals_the_reference_across_a_resume(clients, tiny_model):
     assert logprobs == [entry.logprob for entry in expected.logprobs]
 
 
-def test_bands_refuse_prompt_logprobs(clients):
-    with pytest.raises(openai.BadRequestError, match="omit echo"):
-        clients[0].post("/completions", cast_to=object, body={"prompt": "Hi", "echo": True, "logprobs": 1})
+def test_echo_gives_the_reference_logprobs_of_each_prompt(clients, tiny_model):
+    prompts = [[1, 700, 701, 702], [1, 900, 901]]
+    completion = clients[0].post(  # The package's types lack the null of a prompt's first token.
+        "/completions", cast_to=object, body={"prompt": prompts, "max_tokens": 0, "echo": True, "logprobs": 1}
+    )
+    sampling = SamplingOptions(top_logprob_count=1, returns_prompt_logprobs=True)
+    for prompt, choice in zip(prompts, completion["choices"], strict=True):
+        expected = ReferenceDecoder(tiny_model).decode(prompt, 1, False, sampling).prompt_logprobs
+        assert choice["logprobs"]["token_logprobs"] == [None, *(entry.logprob for entry in expected)]
 
 
 def test_required_call_matches_its_parameters(clients):

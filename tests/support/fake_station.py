@@ -93,7 +93,6 @@ class FakeStation:
         scenario = load_scenario("small")
         self.context = SimpleNamespace(
             scenario=scenario,
-            group_model=None,
             nodes=NodeDirectory(scenario),
             model=self.checkpoint.config,
             model_identity=self.checkpoint.identity,

@@ -167,11 +167,6 @@ class Endpoints:
         return ResultEventsResponse(response, response.count_tokens, self._context.keep_alive_interval_s)
 
     def _start_generation(self, generation: Generation, scope: str) -> CompletionResponse | BatchResponse:
-        if generation.requests[0].sampling.returns_prompt_logprobs and self._station.context.group_model:
-            message = (
-                'Bands give no log probabilities of a prompt; omit echo, or use service.layout = "lanes".'
-            )
-            raise ApiError("unsupported_value", message, "echo")
         openers: list[StreamOpener] = [
             partial(self._station.streams.create_stream, request) for request in generation.requests
         ]
