@@ -103,7 +103,9 @@ class WorkerChooser:
         """
         finished_counts = np.zeros(len(self._stops))
         if workers and requirements.finished_counts:
-            finished_counts = np.array(requirements.finished_counts)[self._layers + ~self._is_first]
+            # A second stop has the next layer's count, and the last layer's has that layer's.
+            layers = self._layers + ~self._is_first
+            finished_counts = np.array(requirements.finished_counts).take(layers, mode="clip")
         count = requirements.prefill_count + int(finished_counts[-1])
         pipeline_count = len(workers) or math.ceil(math.sqrt(count / POSITIONS_PER_PIPELINE))
         chunk_size = choose_chunk_size(self._context, count / pipeline_count)
