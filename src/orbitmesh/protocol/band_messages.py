@@ -236,6 +236,12 @@ class LinkReport(LazyMessage):
     silent_neighbors: tuple[int, ...]
 
 
+class NeighborProbe(Message):
+    """Floods the surroundings of a silent satellite, so that the link layer finds the other silent ones."""
+
+    remaining_hop_count: int
+
+
 class Placement(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """The scheduler's decision for one stream."""
 
@@ -247,8 +253,6 @@ class Placement(msgspec.Struct, frozen=True, array_like=True, gc=False):
     is_vacant: bool
     """False while another lane still computes on the groups' boards."""
     prefill_deadline: float
-    lost_holders: Group = ()
-    """Those of the ready holders and the workers that the scheduler believes to be unreachable."""
 
 
 class StreamRequirements(msgspec.Struct, array_like=True, gc=False):
@@ -289,6 +293,8 @@ class Placements(Message):
     free_seat_count: int
     backlogged_scopes: tuple[str, ...]
     """The API keys whose new prompts get none of those seats."""
+    lost_satellites: frozenset[int]
+    """Those that the scheduler believes to be silent or cut off."""
 
 
 BandMessage = (
@@ -305,6 +311,7 @@ BandMessage = (
     | PrefillChunk
     | WorkerChain
     | LinkReport
+    | NeighborProbe
     | StationRequirements
     | Placements
 )

@@ -4,7 +4,7 @@ A run is one attempt of one station to drive one stream on one lane. A pass take
 prefill chunk, through all stages of the lane.
 """
 
-from collections.abc import Iterable
+from collections.abc import Container, Iterable
 
 import msgspec
 
@@ -42,6 +42,13 @@ class RowSource(msgspec.Struct, array_like=True):
         for layer in layers:
             first = layer % max(len(self.holders[layer]), 1)
             holders[layer] = self.holders[layer][first:] + self.holders[layer][:first]
+        return RowSource(self.stream_id, self.row_count, holders)
+
+    def exclude_holders(self, satellites: Container[int]) -> "RowSource":
+        """Return this source without satellites. A layer may then have no holder."""
+        holders = {
+            layer: tuple(key for key in keys if key not in satellites) for layer, keys in self.holders.items()
+        }
         return RowSource(self.stream_id, self.row_count, holders)
 
 

@@ -9,6 +9,7 @@ from orbitmesh.satellite.bands import step
 from orbitmesh.satellite.bands.decoder import Decoder
 from orbitmesh.satellite.bands.held_runs import HeldRuns
 from orbitmesh.satellite.bands.link_reporter import LinkReporter
+from orbitmesh.satellite.bands.neighbor_probes import NeighborProbes
 from orbitmesh.satellite.bands.pass_memory import StepKernels
 from orbitmesh.satellite.bands.prefill_worker import PrefillWorker
 from orbitmesh.satellite.inventory import Inventory
@@ -25,6 +26,7 @@ class BandSatellite:
         self._decoder = Decoder(environment, context, network, inventory, self._held, self.step_kernels)
         self._worker = PrefillWorker(environment, context, network, inventory, self._held)
         LinkReporter(environment, context, network, inventory)
+        NeighborProbes(environment, context, network)
 
     def handle_frame(self, neighbor: int, frame: bytes) -> None:
         if frame and frame[0] == _SHARE_MARKER:

@@ -30,8 +30,6 @@ class ScheduledStream:
     """The lane to which the stream is copying its rows. It has a seat in both."""
     holders: set[int] = field(default_factory=set)
     workers: Workers = ()
-    used_workers: set[int] = field(default_factory=set)
-    """They include the replaced ones, whose loss the station must learn of too."""
     job_number: int = 0
     prefill_deadline: float = 0.0
     prefill_start_time: float = 0.0

@@ -95,10 +95,10 @@ class FleetView:
             self._apply_failures()
         return self._is_usable
 
-    def filter_lost(self, satellites: Iterable[int]) -> tuple[int, ...]:
-        """Return those of satellites that are silent or cut off."""
+    def get_lost(self) -> frozenset[int]:
+        """Return the satellites that are silent or cut off."""
         self.get_usable()
-        return tuple(sorted(self._lost.intersection(satellites)))
+        return frozenset(self._lost)
 
     def get_link_delays(self) -> FloatArray:
         """Return the delay of each of ContactPlan.links, with inf for those that are known to be down."""

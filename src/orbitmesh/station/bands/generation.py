@@ -3,7 +3,7 @@
 import logging
 import math
 from collections.abc import Callable, Collection, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from enum import Enum
 from itertools import chain
 
@@ -84,6 +84,8 @@ class BandServices:
     report_change: Callable[[Sequence[int]], None]
     """Has the requirements sent to the scheduler soon. Takes satellites that have failed."""
     count_event: Callable[[str, int], None]
+    lost_satellites: set[int] = field(default_factory=set)
+    """As the scheduler last reported them."""
 
 
 class BandGeneration(GenerationBase):
@@ -101,6 +103,8 @@ class BandGeneration(GenerationBase):
         self._placement: Placement | None = None
         self._source: RowSource | None = None
         """The stream's rows outside its lane's holders: a cached prefix, or the workers' output."""
+        self._failed_source: RowSource | None = None
+        """The rows that are being recomputed. The lane tries one more copy meanwhile, as they may return."""
         self._job: PrefillJob | None = None
         self._job_number = 0
         self._ready_holders: tuple[int, ...] | None = None
@@ -162,13 +166,18 @@ class BandGeneration(GenerationBase):
             self._listener.handle_admitted()
             if not self.is_stopped:
                 self._open_lane()
-        elif self.phase is Phase.DECODING and any(
-            member in placement.lost_holders for group in placement.lane.groups for member in group
-        ):
+        self._advance_phase()
+
+    @fail_on_exception
+    def handle_losses(self, satellites: Collection[int]) -> None:
+        """Stop waiting for satellites, which are new in BandServices.lost_satellites."""
+        if self._placement is None:
+            return
+        if self.phase is not Phase.DECODING:
+            self._holders.restart_copies(satellites)
+        elif any(member in satellites for group in self._placement.lane.groups for member in group):
             # The scheduler has no group without that member.
             self._stalls.expect_repaired_token(self._environment.now, self._get_token_time())
-        elif self.phase is Phase.COPYING and self._source:
-            self._avoid_lost_sources(self._source, set(placement.lost_holders))
         self._advance_phase()
 
     @fail_on_exception
@@ -270,7 +279,7 @@ class BandGeneration(GenerationBase):
         elif isinstance(report, PrefillProgress):
             is_new = self.progress.record_copy((report.step, job.loss_count), report.position)
             # No position can finish while a lost worker has no replacement.
-            if is_new and self._placement and not job.find_workers(self._placement.lost_holders):
+            if is_new and not job.find_workers(self._services.lost_satellites):
                 self._record_progress()
 
     def _handle_token(self, report: TokenReport) -> None:
@@ -297,22 +306,21 @@ class BandGeneration(GenerationBase):
 
     def _set_source(self, source: RowSource) -> None:
         source.row_count = self.prompt_logprobs.limit_row_count(source.row_count)
+        if source.row_count < len(self.token_ids) - 1:
+            source = source.exclude_holders(self._services.lost_satellites)
         self._source = source if source.row_count > 0 and all(source.holders.values()) else None
 
-    def _avoid_lost_sources(self, source: RowSource, lost: set[int]) -> None:
-        """A layer's last holder is kept, as it may return."""
-        holders = {
-            layer: tuple(key for key in keys if key not in lost) or keys
-            for layer, keys in source.holders.items()
-        }
-        if holders != source.holders:
-            source.holders = holders
-            self._holders.restart_copies(lost)
+    def _drop_failed_source(self) -> None:
+        if self._failed_source:
+            self._failed_source = None
+            self._holders.restart_copies()
 
     def _enter_phase(self, phase: Phase) -> None:
         assert phase in TRANSITIONS[self.phase], f"{self.phase} cannot become {phase}"
         self.phase, self._vacancy_deadline = phase, math.inf
         self._record_event(PHASE_NAMES[phase])
+        if phase is not Phase.PREFILLING:
+            self._drop_failed_source()
         self._holders.forget_failures()
         self._stalls.expect_progress(self._environment.now)
         self._services.report_change(())
@@ -320,7 +328,8 @@ class BandGeneration(GenerationBase):
     def _open_lane(self) -> None:
         services = self._services
         run = HolderSet(services.runs, self, is_bundled=self.phase is Phase.WAITING)
-        self._holders = LaneHolders(self._environment, run, self.stream_id, services.directory.lanes[0])
+        plan, lost = services.directory.lanes[0], services.lost_satellites
+        self._holders = LaneHolders(self._environment, run, self.stream_id, plan, lost)
         self._enter_phase(Phase.PREFILLING if self._count_missing_rows() else Phase.COPYING)
 
     def _advance_phase(self) -> None:
@@ -328,15 +337,31 @@ class BandGeneration(GenerationBase):
         placement = self._placement
         if self.is_stopped or placement is None:
             return
+        if self._failed_source:
+            self._check_failed_source(placement, self._failed_source)
         if self.phase is Phase.PREFILLING:
             self._advance_prefill(placement)
         if self.phase is Phase.COPYING and self._source:
-            self._source.row_count = self._holders.count_obtainable_rows(placement, self._source)
-            if self._count_missing_rows():
-                self._restart_prefill()
-        self._holders.update_holders(placement, self.routes.groups, self.token_ids, self._source)
+            self._check_source(placement, self._source)
+        source = self._failed_source or self._source
+        self._holders.update_holders(placement, self.routes.groups, self.token_ids, source)
         if self.phase is not Phase.PREFILLING:
             self._update_route(placement)
+
+    def _check_source(self, placement: Placement, source: RowSource) -> None:
+        """Recompute the rows that the lane cannot get from source."""
+        row_count = self._holders.count_obtainable_rows(placement, source, self._services.lost_satellites)
+        if row_count < source.row_count:
+            self._source = RowSource(source.stream_id, row_count, source.holders)
+            self._restart_prefill()
+            self._failed_source = source
+
+    def _check_failed_source(self, placement: Placement, source: RowSource) -> None:
+        if set(self._holders.list_ready(source.row_count)).issuperset(chain(*placement.lane.groups)):
+            self._source = None
+            self._restart_prefill()
+        elif self._holders.count_obtainable_rows(placement, source, ()) < source.row_count:
+            self._drop_failed_source()
 
     def _advance_prefill(self, placement: Placement) -> None:
         workers = placement.workers if placement.job_number == self._job_number else ()
@@ -348,8 +373,8 @@ class BandGeneration(GenerationBase):
         if job.is_finished:
             self._enter_phase(Phase.COPYING)
         elif workers:
-            self._record_failover(job.find_workers(placement.lost_holders).difference(*workers))
-            job.replace_workers(workers, placement.lost_holders)
+            self._record_failover(job.find_workers(self._services.lost_satellites).difference(*workers))
+            job.replace_workers(workers, self._services.lost_satellites)
             if job.row_count > job.start_position:
                 self._source = job.get_source()
 
@@ -377,10 +402,10 @@ class BandGeneration(GenerationBase):
         holders = {}
         for layer, satellites in source.holders.items():
             others = copied.holders[layer] if source.stream_id == self.stream_id else ()
-            holders[layer] = tuple(
-                key for key in dict.fromkeys(satellites + others) if key not in failed_workers
-            )
-        self._set_source(RowSource(source.stream_id, source.row_count, holders))
+            holders[layer] = tuple(dict.fromkeys(satellites + others))
+        self._set_source(
+            RowSource(source.stream_id, source.row_count, holders).exclude_holders(failed_workers)
+        )
         self._close_job()
         self._job_number += 1
         self._enter_phase(Phase.PREFILLING if self._count_missing_rows() else Phase.COPYING)
@@ -433,11 +458,11 @@ class BandGeneration(GenerationBase):
             self._record_event("lane", self._describe_lane(lane))
             self._start_decoding()
         elif self.routes.route and self.routes.route is not previous:
-            self._record_route_change(previous, self.routes.route, placement.lost_holders)
+            self._record_route_change(previous, self.routes.route)
 
-    def _record_route_change(self, previous: Route, route: Route, lost_holders: Collection[int]) -> None:
+    def _record_route_change(self, previous: Route, route: Route) -> None:
         replaced = set(chain(*previous.lane.groups)).difference(*route.lane.groups)
-        if lost := sorted(replaced.intersection(lost_holders)):
+        if lost := sorted(replaced & self._services.lost_satellites):
             self._record_event("failover", f"without {self._services.context.nodes.join_names(lost)}")
         if route.lane.lane_id != previous.lane.lane_id:
             self._services.count_event("stream_migration_total", 1)

@@ -24,6 +24,8 @@ class Holder:
     row_count: int = 0
     is_pending: bool = True
     """Whether the reply to request is outstanding, or says that a copy is in progress."""
+    is_superseded: bool = False
+    """Whether the station has stopped waiting for the copy, because another source is better."""
     failure_time: float = -math.inf
 
     @property

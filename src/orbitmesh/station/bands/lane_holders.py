@@ -18,8 +18,12 @@ RELEASE_DELAY_S = 3.0
 class LaneHolders:
     """A holder copies from an adjacent one that has more rows. Only one per ring copies from further away."""
 
-    def __init__(self, environment: Environment, run: HolderSet, stream_id: str, plan: LanePlan) -> None:
+    def __init__(
+        self, environment: Environment, run: HolderSet, stream_id: str, plan: LanePlan, lost: set[int]
+    ) -> None:
+        """lost has the satellites that the scheduler reports as lost, and is kept up to date."""
         self.run = run
+        self._lost = lost
         self._environment = environment
         self._stream_id = stream_id
         self._layers = [tuple(plan.get_attention_layers(stage)) for stage in plan.stages]
@@ -66,25 +70,32 @@ class LaneHolders:
     def forget_failures(self) -> None:
         self._first_request_number = self.run.request_number + 1
 
-    def restart_copies(self, lost: set[int]) -> None:
-        """Have update_holders request again each copy that would wait for one of lost."""
-        self.forget_failures()
+    def restart_copies(self, lost: Collection[int] | None = None) -> None:
+        """Have update_holders request again each copy that would wait for one of lost, or every copy."""
         for holder in self.run.holders.values():
-            if (source := holder.request.source) and not all(map(lost.isdisjoint, source.holders.values())):
-                holder.is_pending = False
+            sources = holder.request.source.holders.values() if holder.request.source else ()
+            if holder.is_pending and (lost is None or any(key in lost for keys in sources for key in keys)):
+                holder.is_pending, holder.is_superseded = False, True
 
-    def count_obtainable_rows(self, placement: Placement, source: RowSource) -> int:
-        """Return source.row_count, or a lower bound once a ring has shown that it cannot get those rows."""
+    def count_obtainable_rows(self, placement: Placement, source: RowSource, lost: Collection[int]) -> int:
+        """Return source.row_count, or a lower bound if a ring has shown that it cannot get those rows.
+
+        The holders in lost count as failed without an attempt.
+        """
         row_count = source.row_count
+        failed = {
+            key
+            for key, holder in self.run.holders.items()
+            if self._has_failed(holder) and holder.requested_count >= source.row_count
+        }
+        absent = failed.union(lost)
         for ring, members in enumerate(placement.lane.groups):
-            failed = {
-                key
-                for key, holder in self.run.holders.items()
-                if self._has_failed(holder) and holder.requested_count >= source.row_count
-            }
             has_failed_copy = any(key in failed and self.run.holders[key].has_replied for key in members)
-            if has_failed_copy or any(failed.issuperset(source.holders[key]) for key in self._layers[ring]):
-                row_count = max([0, *self._count_ring_rows(ring, row_count).values()])
+            if has_failed_copy or any(absent.issuperset(source.holders[key]) for key in self._layers[ring]):
+                counts = self._count_ring_rows(ring, row_count)
+                # The member has asked the holders of an earlier lane too, which a partition may separate.
+                keys = placement.holders[ring] if has_failed_copy else counts
+                row_count = max([0, *(counts.get(key, 0) for key in keys if key not in lost)])
         return row_count
 
     def update_holders(
@@ -92,7 +103,7 @@ class LaneHolders:
     ) -> None:
         """in_use has the groups that decode, if any. source has the rows that are outside these holders."""
         now, row_count = self._environment.now, len(token_ids) - 1
-        for satellite in self._mirrored.intersection(placement.lost_holders):
+        for satellite in self._mirrored & self._lost:
             self._drop_lost_holder(satellite)
         if in_use:
             self._mirrored.update(
@@ -104,9 +115,8 @@ class LaneHolders:
         for ring, satellites in enumerate(placement.holders):
             self._rings.update(dict.fromkeys(satellites, ring))
             self._use_times.update(dict.fromkeys((*satellites, *(in_use[ring] if in_use else ())), now))
-            if missing := set(satellites) - self._mirrored:
-                members = placement.lane.groups[ring]
-                sources = self._choose_sources(ring, missing, members, row_count, source, bool(in_use))
+            if not self._mirrored.issuperset(satellites):
+                sources = self._choose_sources(ring, placement, row_count, source, bool(in_use))
                 requests |= {key: (self._layers[ring], value) for key, value in sources.items()}
         self.run.request_rows(token_ids, requests)
         unused = [key for key in self.run.holders if now > self._use_times[key] + RELEASE_DELAY_S]
@@ -116,25 +126,25 @@ class LaneHolders:
     def _choose_sources(
         self,
         ring: int,
-        satellites: Collection[int],
-        members: Group,
+        placement: Placement,
         row_count: int,
         source: RowSource | None,
         is_decoding: bool,
     ) -> dict[int, RowSource]:
-        """Return the source of each of satellites that should start a copy now."""
+        """Return the source of each of the ring's holders that should start a copy now."""
+        members, neighbors = placement.lane.groups[ring], placement.holders[ring]
         layers, counts = self._layers[ring], self._count_ring_rows(ring, row_count)
         is_complete = is_decoding or (source.row_count if source else 0) >= row_count
         is_copying = any(self.run.holders[key].is_pending for key in counts)
         sources: dict[int, RowSource] = {}
         for satellite in sorted(
-            filter(self._may_request, satellites), key=lambda key: (key not in members, key)
+            filter(self._may_request, neighbors), key=lambda key: (key not in members, key)
         ):
             min_count = counts.get(satellite, -1) + 1
             if not is_complete:
                 min_count = max(min_count - 1, 0) + MIN_EARLY_COPY_COUNT
             peers = [key for key, count in counts.items() if count >= max(min_count, 1)]
-            peers.sort(key=lambda key: abs(key - satellite))
+            peers = sorted(self._omit_lost(peers), key=lambda key: abs(key - satellite))
             is_adjacent = bool(peers) and abs(peers[0] - satellite) == self._column_stride
             is_local = source is None or all(satellite in source.holders[layer] for layer in layers)
             # The first pass waits for a member, and a holder of the source has nothing to copy.
@@ -142,6 +152,10 @@ class LaneHolders:
             if (is_copying or sources) and not (is_urgent or is_adjacent):
                 continue
             outside = source.select_layers(layers) if source and source.row_count >= min_count else None
+            if outside:
+                outside.holders = {layer: self._omit_lost(keys) for layer, keys in outside.holders.items()}
+                # A partition may separate the holders of an earlier lane from this one.
+                peers = [key for key in peers if key in neighbors or key in outside.holders[layers[0]]]
             if peers and (not outside or (is_adjacent and not is_urgent) or counts[peers[0]] >= row_count):
                 holders = dict.fromkeys(layers, tuple(peers))
                 sources[satellite] = RowSource(self._stream_id, counts[peers[0]], holders)
@@ -162,22 +176,27 @@ class LaneHolders:
                 sources[satellite] = RowSource(self._stream_id, 0, {})
         return sources
 
+    def _omit_lost(self, satellites: Sequence[int]) -> Group:
+        """If all of satellites are lost they are kept, as they may return."""
+        return tuple(key for key in satellites if key not in self._lost) or tuple(satellites)
+
     def _drop_lost_holder(self, satellite: int) -> None:
         """A ring's last copy is kept, as it may return."""
         if sum(self._rings[key] == self._rings[satellite] for key in self._mirrored) < 2:
             return
         self.record_absence(satellite)
+        self.forget_failures()
         self.restart_copies({satellite})
 
     def _has_failed(self, holder: Holder) -> bool:
-        is_recent = holder.request.request_number >= self._first_request_number
+        is_recent = holder.request.request_number >= self._first_request_number and not holder.is_superseded
         return is_recent and not holder.is_pending and not holder.has_requested_rows
 
     def _may_request(self, satellite: int) -> bool:
         holder = self.run.holders.get(satellite)
         if holder and self._has_failed(holder):
             return self._environment.now >= max(holder.contact_time, holder.failure_time) + RETRY_INTERVAL_S
-        return holder is None or not holder.is_pending
+        return holder is None or not (holder.is_pending or satellite in self._mirrored)
 
     def _count_ring_rows(self, ring: int, row_count: int) -> dict[int, int]:
         return {key: self._count_rows(key, row_count) for key in self.run.holders if self._rings[key] == ring}

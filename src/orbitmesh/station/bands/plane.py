@@ -83,9 +83,16 @@ class BandPlane:
             return
         self._free_seat_count = message.free_seat_count
         self._backlogged_scopes = message.backlogged_scopes
+        lost = self._services.lost_satellites
+        new_losses = message.lost_satellites - lost
+        lost.clear()
+        lost.update(message.lost_satellites)
         for key, placement in message.placements.items():
             if (generation := self._generations.get(key)) and not generation.is_stopped:
                 generation.handle_placement(placement)
+        for generation in self._list_running() if new_losses else ():
+            if not new_losses.isdisjoint(generation.list_satellites()):
+                generation.handle_losses(new_losses)
         self._report_change(())
 
     def _report_change(self, suspects: Sequence[int]) -> None:

@@ -157,7 +157,8 @@ class BandScheduler:
 
     def create_message(self, placements: dict[int, Placement]) -> Placements:
         scopes = self._backlogged_scopes
-        return Placements(placements, 0 if scopes is None else self.free_seat_count, scopes or ())
+        seat_count = 0 if scopes is None else self.free_seat_count
+        return Placements(placements, seat_count, scopes or (), self.view.get_lost())
 
     def get_placements(self, station: int) -> dict[int, Placement]:
         """Return those that differ from what the station last said that it has."""
@@ -289,7 +290,6 @@ class BandScheduler:
                 stream.job_number,
                 stream.lane.is_vacant,
                 stream.prefill_deadline,
-                self.view.filter_lost(stream.requirements.ready_holders or stream.used_workers),
             )
 
     def _reset_timetable(self, streams: list[ScheduledStream], now: float) -> None:
@@ -332,7 +332,6 @@ class BandScheduler:
                 stream.requirements, min(stream.holders), stream.workers, is_review
             )
             stream.prefill_end_time = now + remaining_s
-            stream.used_workers.update(*stream.workers)
             self._update_placement(stream)
 
     def _update_price(self, backlog_s: float, now: float) -> None:

@@ -45,6 +45,7 @@ class SchedulerHost:
         self._start_time = self._refresh_time = self._review_time = environment.now
         self._station_times: dict[int, float] = {}
         self._sent_placements: dict[int, Placements] = {}
+        self._sent_losses: frozenset[int] = frozenset()
         self._is_scheduled = False
         network.subscribe(Placements, self._record_leader)
         network.subscribe(LinkReport, self._handle_link_report)
@@ -113,8 +114,10 @@ class SchedulerHost:
             self._review_time += review_s
             scheduler.review_band()
         scheduler.schedule(now)
+        previous_losses, self._sent_losses = self._sent_losses, scheduler.view.get_lost()
         for station in self._station_times:
             message = scheduler.create_message(scheduler.get_placements(station))
-            if message.placements and message != self._sent_placements.get(station):
+            is_new = message.placements and message != self._sent_placements.get(station)
+            if is_new or message.lost_satellites != previous_losses:
                 self._sent_placements[station] = message
                 self._network.send(station, message)
