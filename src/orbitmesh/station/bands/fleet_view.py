@@ -49,6 +49,13 @@ class FleetView:
         """Call every REFRESH_INTERVAL_S."""
         self._time = now
         self._link_delays = self._contact_plan.get_link_delays(now, 2 * REFRESH_INTERVAL_S)
+        links = [
+            link
+            for time in (now, now + REFRESH_INTERVAL_S)
+            for link in self._contact_plan.get_ground_links(time)
+        ]
+        self._gateways = np.unique(np.array([satellite for _, satellite, _ in links], np.int64))
+        """The satellites that have a link to a station before the next refresh."""
         self._ring_delays = np.append(self._link_delays, np.inf)[self._links]
         ends = zip(
             self.members[..., :-1].ravel().tolist(), self.members[..., 1:].ravel().tolist(), strict=True
@@ -121,8 +128,11 @@ class FleetView:
         is_lasting = (self.link_ends_s[band] > PLANNING_HORIZON_S) & is_usable[:-1] & is_usable[1:]
         return np.where(is_lasting, self._ring_delays[band].max(axis=0), np.inf)
 
-    def get_route_delays(self, node: int) -> FloatArray:
-        """Return the delay from a satellite or a station to each satellite, around the known failures."""
+    def get_route_delays(self, node: int, lookahead_s: float = 0.0) -> FloatArray:
+        """Return the delay from a satellite or a station to each satellite, around the known failures.
+
+        A station uses the links that it will have in lookahead_s.
+        """
         self.get_usable()
         graph, link_delays = self._contact_plan.graph, self._live_link_delays
         if node in self._lost:
@@ -132,7 +142,7 @@ class FleetView:
         roots = (
             [(node, 0.0)]
             if node < self.satellite_count
-            else self._contact_plan.get_station_links(node, self._time)
+            else self._contact_plan.get_station_links(node, self._time + lookahead_s)
         )
         satellites = np.array([satellite for satellite, _ in roots], np.int64)
         delays = np.array([delay_s for _, delay_s in roots], np.float64)
@@ -162,10 +172,10 @@ class FleetView:
         for satellite in self._lost:
             delays[graph.links[graph.offsets[satellite] : graph.offsets[satellite + 1]]] = np.inf
         self._live_link_delays, self._live_delays = delays, np.append(delays, np.inf)[self._links]
-        # Near a pole, two failed links cut a satellite off from every ring.
-        roots = self.members[..., :-1][self._live_delays < np.inf]
-        is_cut_off = search_tree(graph, delays, roots, np.zeros(len(roots)))[0] == np.inf
-        self._lost.update(np.flatnonzero(is_cut_off).tolist())
+        # Near a pole, two failures cut satellites off from every ring or station, which no report shows.
+        for roots in (self.members[..., :-1][self._live_delays < np.inf], self._gateways):
+            is_cut_off = search_tree(graph, delays, roots, np.zeros(len(roots)))[0] == np.inf
+            self._lost.update(np.flatnonzero(is_cut_off).tolist() if len(roots) else ())
         self._is_usable = np.ones(self.satellite_count, bool)
         avoided = self._lost.union(self._suspect_times, self._drained_nodes)
         self._is_usable[list(avoided.intersection(self.coordinates))] = False

@@ -19,7 +19,7 @@ from orbitmesh.protocol.band_messages import (
 )
 from orbitmesh.protocol.context import NodeContext
 from orbitmesh.station.bands.band_lanes import BandLanes, ScheduledLane, ScheduledStream
-from orbitmesh.station.bands.fleet_view import FleetView
+from orbitmesh.station.bands.fleet_view import PLANNING_HORIZON_S, FleetView
 from orbitmesh.station.bands.lane_search import ANY_HOME, PRICING_DTYPE
 from orbitmesh.station.bands.prefill_sharing import PrefillQueue, find_backlogged_scopes
 from orbitmesh.station.bands.worker_choice import WorkerChooser
@@ -27,7 +27,7 @@ from orbitmesh.station.bands.worker_choice import WorkerChooser
 STATION_COST_PER_S = 3.0
 """The cost of the route delay between a lane and its station. A long route has more changing detours."""
 NO_ROUTE_DELAY_S = 1e4
-"""A seat that the station cannot reach costs more than any other."""
+"""A seat that the station cannot reach costs more than any other, and one that it will soon lose, half."""
 COPY_COST_PER_ROW_S = 0.012
 """The cost of copying one position's rows over one second of route delay."""
 MOVE_GAIN = 12.0
@@ -137,7 +137,7 @@ class BandScheduler:
         for stream in streams:
             if stream.next_lane:
                 self._finish_move(stream)
-            elif stream.workers and stream.job_number != stream.requirements.job_number:
+            elif stream.lane and stream.requirements.ready_holders is None:
                 self._leave_unreachable_lane(stream)
         for index in sorted(self._stale_homes | self._stale_groups):
             band = self._bands[index]
@@ -198,6 +198,8 @@ class BandScheduler:
         """Give the stream its cheapest seat, as its lane or its next one, if that costs under max_cost."""
         requirements = stream.requirements
         costs = STATION_COST_PER_S * np.minimum(self.view.get_route_delays(stream.station), NO_ROUTE_DELAY_S)
+        is_leaving = self.view.get_route_delays(stream.station, PLANNING_HORIZON_S) == np.inf
+        costs += STATION_COST_PER_S * NO_ROUTE_DELAY_S / 2 * is_leaving
         anchor = (
             stream.lane.message.groups[0][0] if stream.lane and stream.lane.message else requirements.anchor
         )
@@ -236,9 +238,12 @@ class BandScheduler:
         return True
 
     def _leave_unreachable_lane(self, stream: ScheduledStream) -> None:
-        """A prompt's workers are chosen near its lane, so a new job there would fail like the last one."""
-        if self.view.get_route_delays(stream.station)[min(stream.holders, default=0)] == np.inf:
-            self._seat_stream(stream, np.inf)
+        """A lost plane parts the shell, and a station's links pass from one part to the other."""
+        if (
+            stream.holders
+            and self.view.get_route_delays(stream.station)[list(stream.holders)].min() == np.inf
+        ):
+            self._seat_stream(stream, STATION_COST_PER_S * NO_ROUTE_DELAY_S)
 
     def _finish_move(self, stream: ScheduledStream) -> None:
         lane, ready_holders = stream.next_lane, stream.requirements.ready_holders
