@@ -9,6 +9,7 @@ import pytest
 from orbitmesh.emulation.faults import Fault
 from orbitmesh.protocol.band_messages import PrefillChunk, StationRequirements
 from orbitmesh.protocol.data_messages import TokenReport
+from orbitmesh.station.bands.fleet_view import FleetView
 from orbitmesh.station.bands.lane_holders import LaneHolders
 from orbitmesh.station.bands.scheduler_host import SchedulerHost
 from tests.support.mesh_client import create_token_ids, filter_messages, open_stream
@@ -173,3 +174,15 @@ def test_exception_in_a_generation_ends_only_its_stream(tiny_model, monkeypatch)
     other_stream.check_reply()
     assert stream.error.code == "internal_error"
     cluster.wait_until(lambda: not cluster.find_leaks(), 10)
+
+
+def test_stream_decodes_over_detours_while_every_band_has_a_ring_over_a_pole(tiny_model):
+    shell = ("constellation.plane_count=4", "constellation.raan_spread_deg=20")
+    cluster = start_mesh(
+        tiny_model, None, *BANDS, *shell, "service.ring_count=3", "emulation.start_time_s=1250"
+    )
+    view = FleetView(
+        cluster.context.contact_plan, dict(enumerate(cluster.initial_plan)), frozenset(), cluster.now
+    )
+    assert view.link_ends_s.max() <= 0
+    open_stream(cluster, create_token_ids(10), 20).check_reply()

@@ -76,15 +76,19 @@ class BandLanes:
         self._members = view.members[band]
         self._mirror_count = int(pricings["mirror_count"][0])
 
-    def find_seat(self, stream: ScheduledStream, column_costs: FloatArray) -> tuple[float, int, int]:
-        """Return the least added cost, the lane's index, and a new lane's home or else ANY_HOME."""
+    def find_seat(
+        self, stream: ScheduledStream, column_costs: FloatArray, may_detour: bool
+    ) -> tuple[float, int, int]:
+        """Return the least added cost, the lane's index, and a new lane's home or else ANY_HOME.
+
+        With may_detour, a home needs no scheduled link.
+        """
         context, remaining_s = stream.describe_load(self._pricings["reference_s"][0])
         streams = np.array([(context, 1, remaining_s, ANY_HOME)], LANE_DTYPE)
         ring_count = len(self._members)
         seat_counts = [0 if lane is stream.lane else ring_count - len(lane.streams) for lane in self.lanes]
-        return lane_search.find_seat(
-            *self._get_planning_arguments(), streams, np.array(seat_counts, np.int64), column_costs
-        )
+        arguments = self._get_planning_arguments(self._model.delays[-1] if may_detour else np.inf)
+        return lane_search.find_seat(*arguments, streams, np.array(seat_counts, np.int64), column_costs)
 
     def update_homes(self) -> None:
         homes, savings = lane_search.choose_homes(*self._get_planning_arguments())
@@ -140,8 +144,11 @@ class BandLanes:
                 satellites += [ring[column] for column in islice(columns, self._mirror_count)]
         return list(dict.fromkeys(satellites))
 
-    def _get_planning_arguments(self) -> tuple[Records, FloatArray, FloatArray, FloatArray, Records]:
-        delays, link_ends_s = self._view.get_planning_delays(self._band), self._view.link_ends_s[self._band]
+    def _get_planning_arguments(
+        self, ending_delay_s: float = np.inf
+    ) -> tuple[Records, FloatArray, FloatArray, FloatArray, Records]:
+        delays = self._view.get_planning_delays(self._band, ending_delay_s)
+        link_ends_s = self._view.link_ends_s[self._band]
         return self._pricings, self._model.layer_times, delays, link_ends_s, self._describe_loads(self.lanes)
 
     def _describe_loads(self, lanes: list[ScheduledLane]) -> Records:

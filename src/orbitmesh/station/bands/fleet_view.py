@@ -122,11 +122,15 @@ class FleetView:
         delays: FloatArray = self._ring_delays[band]
         return delays
 
-    def get_planning_delays(self, band: int) -> FloatArray:
-        """Return each link's longest delay in any ring, or inf if it ends soon or a satellite is lost."""
+    def get_planning_delays(self, band: int, ending_delay_s: float = np.inf) -> FloatArray:
+        """Return each link's longest delay in any ring, or inf if a satellite is lost.
+
+        A link that ends soon, or is not scheduled, has ending_delay_s.
+        """
         is_usable = self.get_usable()[self.members[band]].all(axis=0)
-        is_lasting = (self.link_ends_s[band] > PLANNING_HORIZON_S) & is_usable[:-1] & is_usable[1:]
-        return np.where(is_lasting, self._ring_delays[band].max(axis=0), np.inf)
+        is_lasting = self.link_ends_s[band] > PLANNING_HORIZON_S
+        delays = np.where(is_lasting, self._ring_delays[band].max(axis=0), ending_delay_s)
+        return np.where(is_usable[:-1] & is_usable[1:], delays, np.inf)
 
     def get_route_delays(self, node: int, lookahead_s: float = 0.0) -> FloatArray:
         """Return the delay from a satellite or a station to each satellite, around the known failures.

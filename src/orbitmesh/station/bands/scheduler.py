@@ -209,12 +209,13 @@ class BandScheduler:
         costs[self._pinned_rows + requirements.reserved_count > self._row_limit] = np.inf
         column_costs = costs[self.view.members].max(axis=1)
         column_costs = np.maximum(column_costs[:, :-1], column_costs[:, 1:])
+        bands = [band for band in range(len(self._bands)) if band not in self._closed_bands]
+        # In a small shell, every band can have a ring over a pole. Its pairs then exchange over detours.
+        may_detour = stream.lane is None and all(
+            self.view.get_planning_delays(band).min() == np.inf for band in bands
+        )
         (cost, index, home), band = min(
-            (
-                (lanes.find_seat(stream, column_costs[band]), band)
-                for band, lanes in enumerate(self._bands)
-                if band not in self._closed_bands
-            ),
+            ((self._bands[band].find_seat(stream, column_costs[band], may_detour), band) for band in bands),
             default=((np.inf, 0, 0), 0),
         )
         if not cost < max_cost:
