@@ -33,6 +33,11 @@ a timeout. Those use whole operations. It trusts the emulator's own arithmetic, 
 One false alarm so far: a share arrived twice, a slide repeated its layer, and the repetition used the second copy. The check had forgotten
 the arrival at the first use. It now allows one use for each delivered copy.
 
+A review of that change found it as strict as the rule: every use is still bounded by the first real arrival of each piece, and no
+physical input exists earlier. The change had no test. One now fails without it, and the planted early input is caught with every frame duplicated too.
+Of eight seeds that had raised the alarm, two still did on the nearest commit before the change, and both pass with only that change added.
+The other six did not reproduce there, and all eight pass with it.
+
 ## What the audit found
 
 Simulated: `small` with 12 planes, Lumara's board, 24 sessions for 40 s, about 207,000 steps.

@@ -9,7 +9,10 @@ import pytest
 
 from orbitmesh.placement.bands.group_model import ATTENTION, EXPERTS
 from orbitmesh.placement.bands.step_timing import FRAME_COUNT, KEPT, STEP_DTYPE
+from orbitmesh.runtime import piece_rules
 from orbitmesh.runtime.deployment import Deployment, create_deployment
+from orbitmesh.runtime.impairments import Impairments
+from orbitmesh.runtime.piece_bounds import TIME
 from orbitmesh.runtime.piece_check import PhysicsViolationError
 from orbitmesh.runtime.simulator import Simulation
 from orbitmesh.satellite.bands.node import BandSatellite
@@ -18,9 +21,10 @@ from orbitmesh.satellite.bands.pass_memory import TIMES_BYTES, StepKernels
 from orbitmesh.scenario.loading import load_scenario
 from tests.support.group_steps import BAND_SETTINGS, view_bytes, view_preview
 from tests.support.mesh_client import create_token_ids, open_stream
-from tests.support.mesh_cluster import PAIR_PRICE, RELIABLE_LINKS, MeshCluster
+from tests.support.mesh_cluster import RELIABLE_LINKS, MeshCluster
 
 ERROR_S = 2e-5
+DUPLICATES = Impairments(duplication_probability=1, max_extra_delay_s=0.002)
 PassFunction = ctypes.CFUNCTYPE(ctypes.c_int64, ctypes.c_int64, ctypes.c_int64, ctypes.c_double)
 
 
@@ -59,14 +63,16 @@ def deployment(tiny_model):
 
 
 class FaultyCluster(MeshCluster):
-    def __init__(self, deployment, faults):
+    def __init__(self, deployment, faults, impairments):
         faulty = FaultyDeployment(**vars(deployment), faults=faults)
-        Simulation.__init__(self, deployment.scenario, deployment.checkpoint, deployment=faulty)
+        Simulation.__init__(
+            self, deployment.scenario, deployment.checkpoint, impairments=impairments, deployment=faulty
+        )
         self.checkpoint, self.nodes = deployment.checkpoint, deployment.context.nodes
 
 
-def run_streams(deployment, stream_count=1, **faults):
-    cluster = FaultyCluster(deployment, faults)
+def run_streams(deployment, stream_count=1, impairments=None, **faults):
+    cluster = FaultyCluster(deployment, faults, impairments)
     cluster.run_for(3)
     connections = [
         open_stream(cluster, create_token_ids(20, seed), 25, return_trace=seed % 2 == 1)
@@ -174,17 +180,30 @@ def test_planted_fault_is_caught(deployment, name, fault, message):
         run_streams(deployment, **{name: fault})
 
 
+def test_each_copy_of_a_share_allows_one_use_of_its_first_arrival():
+    """A repeated step may use a duplicate. Without one, its input counts as arriving now."""
+    checks, share = np.zeros(1, piece_rules.CHECK_DTYPE), np.ones(64, np.int64)
+    for time in (1.0, 2.0):
+        piece_rules.record_delivery(checks.ctypes.data, checks.ctypes.data, share.tobytes(), time, True)
+    arrivals = np.zeros((3, 1, 3))
+    for target in arrivals:
+        piece_rules._copy_arrivals(checks[0], share, 5.0, np.bool_(True), target)
+    assert arrivals[:, 0, TIME].tolist() == [1.0, 1.0, 5.0]
+
+
 def test_streams_that_share_boards_pass_the_check(deployment):
     cluster = run_streams(deployment, stream_count=16)
     step_count = sum(check.step_count for check in cluster.piece_checks.values())
     assert step_count >= 16 * 25 * 2 * 2 * deployment.context.model.shape.layer_count
 
 
-def test_input_that_is_used_before_it_arrived_is_caught(tiny_model):
+@pytest.mark.parametrize("impairments", [None, DUPLICATES], ids=["single", "duplicated"])
+def test_input_that_is_used_before_it_arrived_is_caught(tiny_model, impairments):
     """In a pair, so that no relay is caught first."""
-    scenario = load_scenario("small", [*BAND_SETTINGS, *RELIABLE_LINKS, f"service.spare_price={PAIR_PRICE}"])
+    scenario = load_scenario("small", [*BAND_SETTINGS, *RELIABLE_LINKS, "service.mirror_count=0"])
+    deployment = create_deployment(scenario, tiny_model, "mesh")
     with pytest.raises(PhysicsViolationError, match=r"a frame is ready .* too early"):
-        run_streams(create_deployment(scenario, tiny_model, "mesh"), function=change_arrivals(advance_frames))
+        run_streams(deployment, impairments=impairments, function=change_arrivals(advance_frames))
 
 
 def test_overlap_after_a_wrong_preview_is_caught(deployment):
