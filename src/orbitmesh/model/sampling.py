@@ -13,7 +13,13 @@ from numpy.typing import NDArray
 from orbitmesh.model.arithmetic import FloatArray
 from orbitmesh.model.config import ModelConfig
 from orbitmesh.model.grammar import GrammarError, GrammarMatcher, load_vocabulary
-from orbitmesh.model.sampling_kernels import Scores, compute_log_sum, draw_token, find_top_ids
+from orbitmesh.model.sampling_kernels import (
+    Scores,
+    compute_log_sum,
+    draw_token,
+    find_lowest_top_score,
+    find_top_ids,
+)
 from orbitmesh.model.sampling_options import SamplingOptions, TokenLogprobs
 from orbitmesh.model.tokenizer import Tokenizer
 
@@ -37,8 +43,8 @@ def needs_logits(options: SamplingOptions) -> bool:
 
 def prepare_sampling(config: ModelConfig, tokenizer: Tokenizer) -> None:
     """Compile the kernels and index the vocabulary, so that forked processes share both."""
-    options = SamplingOptions(temperature=1.0, seed=0, top_logprob_count=0)
-    Sampler(config, tokenizer, options, 1).choose_token(np.zeros(1, np.float32), np.zeros(1, np.int64))
+    options = SamplingOptions(temperature=1.0, top_k=1, seed=0, top_logprob_count=0)
+    Sampler(config, tokenizer, options, 1).choose_token(np.zeros(2, np.float32), np.zeros(1, np.int64))
     with suppress(GrammarError):  # A station refuses every grammar for such a model.
         load_vocabulary(tokenizer, config.shape.vocabulary_size)
 
@@ -70,7 +76,7 @@ class Sampler:
         if options.temperature:
             assert options.seed is not None
             if 0 < options.top_k < len(scores):
-                scores[scores < np.partition(scores, -options.top_k)[-options.top_k]] = -np.inf
+                scores[scores < find_lowest_top_score(scores, options.top_k)] = -np.inf
             temperature, top_p, min_p = map(float, (options.temperature, options.top_p, options.min_p))
             maximum, position = float(scores[token_id]), len(token_ids)
             token_id = draw_token(scores, maximum, temperature, top_p, min_p, options.seed, position)

@@ -3,6 +3,7 @@
 Probabilities are int64 fixed-point weights, so their sums do not depend on the order of the terms.
 """
 
+import heapq
 import math
 
 import numpy as np
@@ -84,6 +85,16 @@ def find_top_ids(scores: Scores, count: int) -> FixedArray:
             rank -= 1
         top_ids[rank], top_scores[rank] = token_id, scores[token_id]
     return top_ids[:count]
+
+
+@compile_kernel
+def find_lowest_top_score(scores: Scores, count: int) -> float:
+    """Return the lowest of the count highest scores. np.partition is 20 times slower if many are equal."""
+    heap = [-np.inf] * count
+    for score in scores:
+        if score > heap[0]:
+            heapq.heapreplace(heap, score)
+    return heap[0]
 
 
 @compile_kernel
