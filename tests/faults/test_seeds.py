@@ -64,7 +64,7 @@ def test_band_seeds_reach_every_rare_situation(tiny_model):
     for seed in range(3, 100):
         run = BandFaultRun(tiny_model, seed)
         with pytest.MonkeyPatch.context() as monkeypatch:
-            coverage = BandCoverage(monkeypatch, run.cluster)
+            coverage = BandCoverage(monkeypatch, run)
             if failure := run.find_failure():
                 pytest.fail(failure, pytrace=False)
         missing -= set(+coverage.counts)

@@ -20,9 +20,9 @@ SITUATIONS = frozenset(
 
 
 class BandCoverage:
-    def __init__(self, monkeypatch, cluster):
+    def __init__(self, monkeypatch, run):
         self.counts = Counter()
-        self._cluster = cluster
+        self._cluster = run.cluster
         self._groups, self._chunk_keys, self._scheduler_times = {}, set(), {}
         for owner, name, observer in (
             (GroupRepair, "regroup_pass", self._observe_regroup),
