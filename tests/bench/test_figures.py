@@ -135,3 +135,13 @@ def test_damaged_history_is_a_usage_error(tiny_model, tmp_path, modify_text, mes
     path.write_text(modify_text(path.read_text()))
     with pytest.raises(UsageError, match=message):
         read_history(path)
+
+
+def test_returning_turn_is_a_hit_if_it_recomputes_less_than_a_block(tiny_model):
+    counts = [(100, 85), (100, 84), (100, None), (None, 100)]
+    requests = [
+        create_request(tiny_model, [1], index, known_token_count=known, cached_token_count=cached)
+        for index, (known, cached) in enumerate(counts)
+    ]
+    figures = compute_figures(create_test_history(tiny_model, requests), set())
+    assert (figures["returning_hit_count"], figures["returning_turn_count"]) == (1, 2)

@@ -122,3 +122,13 @@ def test_workload_has_its_own_context_limit(tiny_model):
     requests = [connection.request for connection in connections]
     assert max(len(request.prompt_token_ids) + request.max_tokens for request in requests) == 100
     assert load_workload("chat").context_limit == 2048
+
+
+def test_conversation_continues_at_the_next_station_after_an_absence(tiny_model):
+    turns = {"prompts": ["hello"], "mean_per_conversation": 1e9, "absences": {"share": 1, "duration_s": 300}}
+    first, second = run_sessions(
+        tiny_model, serve_reply, sessions=1, duration_s=400, turns=turns | {"output_tokens": {"mean": 1}}
+    )
+    assert (second.station, second.time_s) == ((first.station + 1) % 3, pytest.approx(first.time_s + 300))
+    known_counts = (first.request.known_token_count, second.request.known_token_count)
+    assert known_counts == (None, len(first.request.prompt_token_ids))

@@ -5,7 +5,14 @@ import pytest
 
 from orbitmesh.bench.demo import choose_time_scale, create_demo_workload
 from orbitmesh.bench.fault_targets import resolve_fault, validate_fault_targets
-from orbitmesh.bench.workload import ScheduledFault, Turns, Workload, load_workload, override_workload
+from orbitmesh.bench.workload import (
+    BUNDLED_DIRECTORY,
+    ScheduledFault,
+    Turns,
+    Workload,
+    load_workload,
+    override_workload,
+)
 from orbitmesh.errors import UsageError
 from orbitmesh.scenario.loading import load_scenario
 
@@ -25,7 +32,7 @@ STATUS = {
 }
 
 
-@pytest.mark.parametrize("name", ["chat", "single", "smoke", "surge", "faults"])
+@pytest.mark.parametrize("name", sorted(path.stem for path in BUNDLED_DIRECTORY.iterdir()))
 def test_bundled_workload_applies_to_lumara(name):
     workload = load_workload(name)
     validate_fault_targets(workload, load_scenario("lumara"))
@@ -94,6 +101,32 @@ def test_unknown_fault_target_is_reported_before_the_run(fields):
     workload = Workload(sessions=1, duration_s=1, faults=[ScheduledFault(at_s=0, **fields)])
     with pytest.raises(UsageError):
         validate_fault_targets(workload, load_scenario("small"))
+
+
+def test_selectors_find_a_lane_a_stream_and_a_plane():
+    streams = [{"state": "preparing", "holders": [5]}, {"state": "decoding", "holders": [0, 9]}]
+    lanes = [[["sat-00-00", "sat-01-00"], ["sat-00-01"]], [["sat-02-00", "sat-03-00"], ["sat-02-01"]]]
+    status = {
+        "band_lanes": lanes,
+        "links": [],
+        "nodes": [{"role": "station", "state": "running", "details": {"streams": streams}}],
+    }
+
+    def select_nodes(select, seed=0):
+        fault = ScheduledFault(at_s=0, action="kill", select=select, count=2)
+        return resolve_fault(fault, load_scenario("small"), status, Random(seed)).nodes
+
+    assert select_nodes("holders") == ("sat-00-00", "sat-01-01")
+    assert select_nodes("plane") == tuple(f"sat-02-{slot:02}" for slot in range(8))
+    assert len({frozenset(select_nodes("members", seed)) for seed in range(60)}) == 6
+
+
+def test_fault_with_an_interval_is_repeated_until_the_end():
+    faults = [{"at_s": 1, "interval_s": 4}, {"at_s": 2}, {"at_s": 10}]
+    workload = Workload(
+        sessions=1, duration_s=10, faults=[item | {"action": "kill", "select": "random"} for item in faults]
+    )
+    assert [time_s for time_s, _ in workload.list_fault_times()] == [1, 2, 5, 9]
 
 
 def test_demo_scales_with_the_core_count():

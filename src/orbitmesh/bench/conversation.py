@@ -1,5 +1,6 @@
 """The content of one session's turns. It depends on the seed and the replies, not on their timing."""
 
+from itertools import takewhile
 from random import Random
 
 from orbitmesh.bench.arrivals import Arrival
@@ -24,6 +25,12 @@ class Conversation:
         """Separate, so that the sampling options change no length and no pause."""
         self._messages: list[dict[str, str]] = []
         self._topic_rank = 0
+        self._known_token_ids: list[int] | None = None
+        """During an absence, the tokens of the previous turn that have KV rows."""
+
+    @property
+    def is_absent(self) -> bool:
+        return self._known_token_ids is not None
 
     def create_request(self, request_id: int, time_s: float) -> ChatRequest:
         """Draw the next turn. The oldest turns are dropped until it fits the context limit."""
@@ -62,6 +69,10 @@ class Conversation:
         trace_share = self._workload.trace_share
         is_traced = self._random.random() < trace_share
         sampling = self._workload.draw_sampling(self._sampling_random)
+        known_count = None
+        if self._known_token_ids is not None:
+            pairs = zip(self._known_token_ids, token_ids, strict=False)
+            known_count = len(list(takewhile(lambda pair: pair[0] == pair[1], pairs)))
         return ChatRequest(
             request_id=request_id,
             messages=list(self._messages),
@@ -72,14 +83,21 @@ class Conversation:
             return_trace=is_traced or (request_id == 0 and trace_share > 0),
             sampling=sampling.create_options(self._sampling_random.getrandbits(63)) if sampling else GREEDY,
             json_schema=sampling.json_schema if sampling else None,
+            known_token_count=known_count,
         )
 
-    def finish_turn(self, reply: str) -> float:
-        """Add the reply to the history or end the conversation, and return the pause in seconds."""
-        turns = self._workload.turns
+    def finish_turn(self, reply: str, token_ids: list[int]) -> float:
+        """Add the reply to the history or end the conversation, and return the pause in seconds.
+
+        token_ids has the turn's prompt and reply.
+        """
+        turns, self._known_token_ids = self._workload.turns, None
         self._messages.append({"role": "assistant", "content": reply})
         if self._random.random() < 1 / turns.mean_per_conversation:
             self._messages.clear()
+        elif turns.absences and self._random.random() < turns.absences.share:
+            self._known_token_ids = token_ids[:-1]
+            return turns.absences.duration_s
         return turns.pause_s.draw_value(self._random)
 
     def _create_prompt(self, time_s: float) -> str:

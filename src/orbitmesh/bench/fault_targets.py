@@ -1,5 +1,6 @@
 """Resolves the selectors of a scheduled fault to the nodes and links of a running cluster."""
 
+from itertools import chain
 from random import Random
 from typing import Any
 
@@ -30,7 +31,7 @@ def resolve_fault(
     scheduled: ScheduledFault, scenario: Scenario, status: dict[str, Any], random: Random
 ) -> Fault:
     """Raise UsageError if a selector matches nothing in status, the JSON of GET /status."""
-    nodes = list(scheduled.nodes) or _select_nodes(scheduled, status, random)
+    nodes = list(scheduled.nodes) or _select_nodes(scheduled, scenario, status, random)
     links = list(scheduled.links) or _select_links(scheduled, scenario, status, random)
     if not nodes and not links:
         raise UsageError("the selector matches no running node or scheduled link")
@@ -39,9 +40,26 @@ def resolve_fault(
     )
 
 
-def _select_nodes(scheduled: ScheduledFault, status: dict[str, Any], random: Random) -> list[str]:
+def _select_nodes(
+    scheduled: ScheduledFault, scenario: Scenario, status: dict[str, Any], random: Random
+) -> list[str]:
     if scheduled.select is None:
         return []
+    if scheduled.select == "members":
+        lanes = [list(chain(*groups)) for groups in status["band_lanes"]]
+        members: list[str] = random.choice(lanes or [[]])
+        return random.sample(members, min(scheduled.count, len(members)))
+    directory = NodeDirectory(scenario)
+    if scheduled.select == "holders":
+        stations = [node["details"] for node in status["nodes"] if node["state"] == "running"]
+        streams = [stream for details in stations for stream in details.get("streams", ())]
+        holders = [stream["holders"] for stream in streams if stream["state"] == "decoding"]
+        return list(map(directory.get_name, random.choice(holders or [[]])))
+    if scheduled.select == "plane":
+        plane = (scenario.constellation.plane_count - 1) // 2
+        return [
+            directory.get_name(key) for key in directory.satellites if directory.coordinates[key][0] == plane
+        ]
     nodes = [node for node in status["nodes"] if (node["role"], node["state"]) == (scheduled.role, "running")]
     if scheduled.select == "leader":
         nodes = [node for node in nodes if node.get("leader")]

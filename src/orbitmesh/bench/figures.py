@@ -11,6 +11,7 @@ from numpy.typing import NDArray
 from orbitmesh.bench.gaps import Gaps, collect_gaps, compute_percentile
 from orbitmesh.bench.history import FaultRecord, History, RequestRecord
 from orbitmesh.scenario.nodes import NodeDirectory
+from orbitmesh.station.prefix_index import BLOCK_TOKEN_COUNT
 
 HOST_LIMIT_LATENESS_MS = 5.0
 MINUTE_S = 60.0
@@ -39,6 +40,7 @@ def compute_figures(history: History, incorrect_request_ids: set[int | None]) ->
         "offered_request_count": len(offered),
         "token_count": sum(len(request.token_ids) for request in history.requests),
         **_count_failures(history),
+        **_count_cache_hits(history),
         "worst_minute": _find_worst_entry(minutes),
         "worst_station": _find_worst_entry(stations),
         **_compute_cluster_figures(history),
@@ -101,6 +103,19 @@ def _count_failures(history: History) -> dict[str, Any]:
         "outcomes": dict(Counter(request.outcome for request in requests)),
         "connection_failures": dict(endings),
         "replayed_stream_count": sum(replay.outcome == "completed" for replay in history.replays),
+    }
+
+
+def _count_cache_hits(history: History) -> dict[str, int]:
+    """Count the completed turns after an absence, and those that recomputed less than one indexed block."""
+    recomputed_counts = [
+        request.known_token_count - request.cached_token_count
+        for request in history.requests
+        if request.known_token_count is not None and request.cached_token_count is not None
+    ]
+    return {
+        "returning_turn_count": len(recomputed_counts),
+        "returning_hit_count": sum(count < BLOCK_TOKEN_COUNT for count in recomputed_counts),
     }
 
 

@@ -54,6 +54,10 @@ class RequestRecord(msgspec.Struct, tag="request", kw_only=True):
     prompt_token_ids: tuple[int, ...]
     max_tokens: int | None
     sampling: SamplingOptions = GREEDY
+    known_token_count: int | None = None
+    """After an absence, the leading prompt tokens whose KV rows the previous turn has computed."""
+    cached_token_count: int | None = None
+    """From the usage, which only a completed stream has."""
     sent_s: float
     ended_s: float = 0.0
     outcome: Outcome = "unfinished"

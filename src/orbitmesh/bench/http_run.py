@@ -140,9 +140,9 @@ class HttpRun:
 
     async def _inject_faults(self) -> None:
         random = Random(self._workload.seed)
-        for scheduled in sorted(self._workload.faults, key=lambda fault: fault.at_s):
-            await self._transport.sleep_until(scheduled.at_s)
-            record = FaultRecord(time_s=scheduled.at_s, fault={"action": scheduled.action})
+        for time_s, scheduled in self._workload.list_fault_times():
+            await self._transport.sleep_until(time_s)
+            record = FaultRecord(time_s=time_s, fault={"action": scheduled.action})
             try:
                 status = await self._admin.request_json("/status")
                 fault = resolve_fault(scheduled, self._scenario, status, random)

@@ -41,6 +41,14 @@ class Choice(msgspec.Struct):
         return TokenLogprobs(entries[0].logprob) if entries else None
 
 
+class PromptDetails(msgspec.Struct):
+    cached_tokens: int
+
+
+class Usage(msgspec.Struct):
+    prompt_tokens_details: PromptDetails
+
+
 class Chunk(msgspec.Struct):
     id: str = ""
     choices: list[Choice] = []
@@ -48,6 +56,7 @@ class Chunk(msgspec.Struct):
     epoch: int = -1
     state_digest: str = ""
     trace: list[dict[str, Any]] | None = None
+    usage: Usage | None = None
     error: ErrorBody | None = None
 
 
@@ -83,6 +92,7 @@ class HttpTransport(HttpStations):
             "max_tokens": request.max_tokens,
             "ignore_eos": request.ignore_eos,
             "stream": True,
+            "stream_options": {"include_usage": True},
             "return_token_ids": True,
             "return_trace": request.return_trace,
             **_create_sampling_fields(request),
@@ -103,6 +113,8 @@ class HttpTransport(HttpStations):
             chunk = CHUNK_DECODER.decode(data)
             if chunk.error is not None:
                 return Ending("error", chunk.error.code or "", chunk.error.message)
+            if chunk.usage is not None:
+                listener.handle_usage(chunk.usage.prompt_tokens_details.cached_tokens)
             for choice in chunk.choices:
                 for token_id in choice.token_ids or ():
                     trace = self._convert_trace(chunk.trace)

@@ -89,6 +89,7 @@ def _format_figures(report: Report) -> dict[str, str]:
         for role, cpu_ms in report["cpu_ms_per_token_by_role"].items()
     )
     outages = [f"{outage['start_s']:.0f} to {outage['end_s']:.0f} s" for outage in report["outages"]]
+    hits = f"{report['returning_hit_count']:,} of {report['returning_turn_count']:,}"
     return {
         "p99 ITL": _format_number(report["itl_ms"]["p99"], " ms"),
         "On-time share": f"{_format_number(report['on_time_share'], '%', 100, 1)} "
@@ -97,6 +98,7 @@ def _format_figures(report: Report) -> dict[str, str]:
         "Longest stall": _format_number(report["longest_stall_ms"], " ms"),
         "First token p50 / p99 (ms)": _format_percentiles(report["time_to_first_token_ms"], "p50", "p99"),
         "Output tokens/s": _format_number(report["output_tokens_per_s"], digits=1),
+        "Cache hits after an absence": hits if report["returning_turn_count"] else "n/a",
         "Wrong tokens": f"{report['wrong_token_count']:,} of {report['token_count']:,}",
         "Refusals / resumes": f"{report['refusal_count']:,} / {report['resume_count']:,}",
         "Connection failures": failures or "none",

@@ -161,7 +161,11 @@ class SessionRunner:
             delay_s *= self._jitter_random.uniform(1, 1.5)
             self._transport.call_at(record.ended_s + delay_s, self._send_request, session, client.request)
         elif record.outcome != "unfinished":
-            pause_s = session.conversation.finish_turn(client.text)
+            pause_s = session.conversation.finish_turn(
+                client.text, [*record.prompt_token_ids, *record.token_ids]
+            )
+            if session.conversation.is_absent:
+                session = replace(session, station=(session.station + 1) % self._transport.station_count)
             self._transport.call_at(record.ended_s + pause_s, self._send_request, session, None)
         if record.stream_id is None:
             return

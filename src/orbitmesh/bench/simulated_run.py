@@ -39,7 +39,7 @@ def simulate_workload(
     random = Random(workload.seed)
 
     def inject_fault(scheduled: ScheduledFault) -> None:
-        record = FaultRecord(time_s=scheduled.at_s, fault={"action": scheduled.action})
+        record = FaultRecord(time_s=transport.get_time(), fault={"action": scheduled.action})
         try:
             fault = resolve_fault(scheduled, scenario, simulation.get_status(), random)
             record.fault = fault.model_dump(mode="json")
@@ -48,9 +48,8 @@ def simulate_workload(
             record.error = str(error)
         records.append(record)
 
-    for scheduled in workload.faults:
-        if scheduled.at_s < workload.duration_s:
-            transport.call_at(scheduled.at_s, inject_fault, scheduled)
+    for time_s, scheduled in workload.list_fault_times():
+        transport.call_at(time_s, inject_fault, scheduled)
     for second in range(math.ceil(workload.duration_s) + 1):
         time_s = min(float(second), workload.duration_s)
         simulation.run_until(transport.start_time + time_s)

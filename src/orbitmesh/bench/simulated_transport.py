@@ -68,6 +68,7 @@ class SimulatedConnection:
     def handle_finish(
         self, finish_reason: FinishReason, token_count: int, held_text: str, cached_count: int
     ) -> None:
+        self._deliver_event(self._listener.handle_usage, cached_count)
         self._deliver_event(self._listener.handle_end, Ending("done"))
 
     def handle_error(self, error: StreamError) -> None:

@@ -36,6 +36,7 @@ class StreamClient(ResumingClient):
             prompt_token_ids=request.prompt_token_ids,
             max_tokens=request.max_tokens,
             sampling=request.sampling,
+            known_token_count=request.known_token_count,
             sent_s=transport.get_time(),
         )
         self._transport = transport
@@ -64,6 +65,9 @@ class StreamClient(ResumingClient):
         record.prompt_logprobs += [entry.logprob for entry in token.prompt_logprobs or ()]
         self.text += text
         self._on_text(text)
+
+    def handle_usage(self, cached_token_count: int) -> None:
+        self.record.cached_token_count = cached_token_count
 
     def _send_request(self) -> Cancellable:
         transport, record = self._transport, self.record

@@ -22,6 +22,8 @@ class ChatRequest:
     sampling: SamplingOptions = GREEDY
     json_schema: dict[str, Any] | None = None
     """What sampling.grammar was made from. An HTTP request has this instead."""
+    known_token_count: int | None = None
+    """After an absence, the leading prompt tokens whose KV rows the previous turn has computed."""
 
 
 class ConnectionListener(Protocol):
@@ -32,6 +34,8 @@ class ConnectionListener(Protocol):
     def handle_keep_alive(self) -> None: ...
 
     def handle_token(self, stream_id: str, token: Token, text: str) -> None: ...
+
+    def handle_usage(self, cached_token_count: int) -> None: ...
 
     def handle_end(self, ending: Ending) -> None: ...
 

@@ -6,6 +6,7 @@ from random import Random
 from typing import Any, Literal, Self
 
 import msgspec
+import numpy as np
 from pydantic import BaseModel, ConfigDict, Field, ValidationError, model_validator
 
 from orbitmesh.bench.arrivals import Arrival, read_arrivals
@@ -33,11 +34,19 @@ class LogNormal(Section):
         return random.lognormvariate(math.log(self.mean) - self.sigma**2 / 2, self.sigma)
 
 
+class Absences(Section):
+    """This share of the pauses within conversations lasts duration_s, and ends at the next station."""
+
+    share: float = Field(gt=0, le=1)
+    duration_s: float = Field(gt=0)
+
+
 class Turns(Section):
     prompt_tokens: LogNormal = LogNormal(mean=70, sigma=1.2)
     output_tokens: LogNormal = LogNormal(mean=215, sigma=0.9)
     pause_s: LogNormal = LogNormal(mean=25, sigma=0.5)
     mean_per_conversation: float = Field(default=2, ge=1)
+    absences: Absences | None = None
     prompts: tuple[str, ...] = ()
     """If not empty, each turn sends one of these texts instead of a generated prompt."""
 
@@ -94,8 +103,10 @@ class ScheduledFault(Section):
     at_s: float = Field(ge=0)
     action: Literal["kill", "pause", "wipe", "isolate", "cut"]
     duration_s: float | None = Field(default=None, gt=0)
+    interval_s: float | None = Field(default=None, ge=1)
+    """If set, the fault is repeated at this interval, and its selector is resolved each time."""
     nodes: tuple[str, ...] = ()
-    select: Literal["busiest", "random", "leader"] | None = None
+    select: Literal["busiest", "random", "leader", "members", "holders", "plane"] | None = None
     role: Literal["satellite", "station", "controller", "store"] = "satellite"
     count: int = Field(default=1, ge=1)
     links: tuple[tuple[str, str], ...] = ()
@@ -111,6 +122,8 @@ class ScheduledFault(Section):
             raise ValueError(f"action = {self.action!r} needs exactly one of {', '.join(allowed_keys)}")
         if self.select == "leader" and self.role != "controller":
             raise ValueError("select = 'leader' needs role = 'controller'")
+        if self.select in ("members", "holders", "plane") and self.role != "satellite":
+            raise ValueError(f"select = {self.select!r} needs role = 'satellite'")
         return self
 
 
@@ -147,6 +160,15 @@ class Workload(Section):
         if (total := round(sum(section.share for section in self.sampling), 9)) > 1:
             raise ValueError(f"the shares of the sampling sections add up to {total}; the limit is 1")
         return self
+
+    def list_fault_times(self) -> list[tuple[float, ScheduledFault]]:
+        """Return each occurrence of a fault before duration_s, in order of time."""
+        occurrences = [
+            (time_s, fault)
+            for fault in self.faults
+            for time_s in np.arange(fault.at_s, self.duration_s, fault.interval_s or self.duration_s).tolist()
+        ]
+        return sorted(occurrences, key=lambda occurrence: occurrence[0])
 
     def draw_sampling(self, random: Random) -> Sampling | None:
         shares = [section.share for section in self.sampling]

@@ -8,7 +8,9 @@ import typer
 WorkloadOption = Annotated[
     str,
     typer.Option(
-        "--workload", metavar="NAME_OR_FILE", help="A TOML file, or chat, single, smoke, surge or faults."
+        "--workload",
+        metavar="NAME_OR_FILE",
+        help="A TOML file, or a bundled one, such as chat, smoke or faults.",
     ),
 ]
 SessionsOption = Annotated[int | None, typer.Option("--sessions", help="Override the number of sessions.")]

@@ -92,6 +92,7 @@ class GenerationBase(ABC):
             "id": self.stream_id[:STATUS_ID_LENGTH],
             "state": state,
             "lane": None if self.is_stopped else self.get_lane_id(),
+            "holders": [] if self.is_stopped else sorted(set(self.list_satellites())),
             "token_count": self._sequence.saved_length - len(self.request.prompt_token_ids),
             "longest_gap_s": round(self._stalls.get_longest_gap(now), 3),
         }
