@@ -11,6 +11,16 @@ from unittest.mock import patch
 
 from hatchling.builders.hooks.plugin.interface import BuildHookInterface
 
+MYPY_CONFIG = """
+[mypy]
+follow_imports = silent
+ignore_missing_imports = True
+
+# No compiled module calls these. Where they are installed, checking them takes minutes.
+[mypy-transformers.*,torch.*,huggingface_hub.*,scipy.*]
+follow_imports = skip
+follow_imports_for_stubs = True
+"""
 SETUP_SCRIPT = """
 from concurrent.futures import ThreadPoolExecutor
 
@@ -33,8 +43,7 @@ class ParallelBuild(build_ext):
             super().build_extensions()
 
 
-arguments = ["--follow-imports=silent", "--ignore-missing-imports", "--config-file=", *{paths!r}]
-extensions = mypycify(arguments, **{options!r})
+extensions = mypycify(["--config-file=mypy.ini", *{paths!r}], **{options!r})
 setup(name="native", packages=[], ext_modules=extensions, cmdclass={{"build_ext": ParallelBuild}})
 """
 
@@ -50,6 +59,7 @@ def compile_modules(package_directory):
         directory = Path(name)
         shutil.copytree(package_directory, directory / "orbitmesh")
         paths = [str(path.relative_to(package_directory.parent)) for path in native.list_source_paths()]
+        (directory / "mypy.ini").write_text(MYPY_CONFIG)
         script = SETUP_SCRIPT.format(paths=paths, options=native.MYPYC_OPTIONS)
         options = ["build_ext", "--build-lib", "output", "--parallel", str(os.cpu_count())]
         subprocess.run([sys.executable, "-c", script, *options], cwd=directory, check=True)
