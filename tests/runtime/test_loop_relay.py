@@ -8,7 +8,7 @@ from orbitmesh.runtime.datagrams import AddressBook, DatagramEndpoint
 from orbitmesh.runtime.deployment import create_deployment
 from orbitmesh.runtime.disks import MemoryDisk
 from orbitmesh.runtime.inbox import create_inboxes
-from orbitmesh.runtime.loop_state import SLOT_COUNT
+from orbitmesh.runtime.inbox_memory import SLOT_COUNT
 from orbitmesh.runtime.satellite_driver import SatelliteDriver, compile_wait_loop
 from orbitmesh.runtime.shared_memory import SharedMemory
 from orbitmesh.runtime.simulator import Simulation

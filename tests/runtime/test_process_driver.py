@@ -5,15 +5,14 @@ from select import POLLIN, poll, select
 
 import pytest
 
-from orbitmesh.runtime.datagram_format import FRAME_KIND
+from orbitmesh.runtime.datagram_format import FRAME_KIND, HEADER
 from orbitmesh.runtime.datagrams import AddressBook, DatagramEndpoint
 from orbitmesh.runtime.disks import DirectoryDisk, MemoryDisk
 from orbitmesh.runtime.host_clock import HostClock
-from orbitmesh.runtime.inbox import Inbox, create_inboxes
+from orbitmesh.runtime.inbox import create_inboxes
 from orbitmesh.runtime.lateness import get_percentile_ms
 from orbitmesh.runtime.satellite_driver import SatelliteDriver, compile_wait_loop
 from orbitmesh.runtime.shared_memory import SharedMemory
-from orbitmesh.runtime.system_calls import set_wake_time
 from orbitmesh.scenario.loading import load_scenario
 from tests.support.probe_nodes import create_probe_deployment
 
@@ -126,7 +125,7 @@ def is_timer_expired(inbox, timeout_s):
 def test_local_frame_wakes_its_receiver_at_its_arrival_time_only(book):
     clock = create_clock(0)
     sender, receiver = (DatagramEndpoint(node, None, book, clock) for node in range(2))
-    set_wake_time(book.inboxes[1].handles, time.monotonic() + 3600)
+    book.inboxes[1].set_wake_time(time.monotonic() + 3600)
     sender.send_payload(FRAME_KIND, 1, 1800, b"distant")
     assert not is_timer_expired(book.inboxes[1], 0.02)
     arrival_time = clock.get_time() + 0.05
@@ -141,7 +140,7 @@ def test_fragments_and_a_full_inbox_wake_the_receiver_at_once(book):
     clock = create_clock(0)
     sender, receiver = (DatagramEndpoint(node, None, book, clock) for node in range(2))
     for payloads in ([bytes(130_000)], [bytes(50_000)] * 200):
-        set_wake_time(book.inboxes[1].handles, time.monotonic() + 3600)
+        book.inboxes[1].set_wake_time(time.monotonic() + 3600)
         for payload in payloads:
             sender.send_payload(FRAME_KIND, 1, 1800, payload)
         assert is_timer_expired(book.inboxes[1], 30)
@@ -149,11 +148,10 @@ def test_fragments_and_a_full_inbox_wake_the_receiver_at_once(book):
 
 
 def test_next_sender_sets_the_timer_that_a_killed_sender_only_published():
-    wake_times = memoryview(bytearray(8)).cast("d")
-    inbox = Inbox(wake_times, 0)
-    set_wake_time(inbox.handles, time.monotonic() + 3600)
-    wake_times[0] = time.monotonic()
-    inbox.add_datagram(b"", time.monotonic() + 1800)
+    inbox = create_inboxes([0])[0]
+    inbox.set_wake_time(time.monotonic() + 3600)
+    inbox.state["wake_time"] = time.monotonic()
+    inbox.add_datagram(bytes(HEADER.size), time.monotonic() + 1800)
     assert is_timer_expired(inbox, 30)
 
 

@@ -21,7 +21,6 @@ from orbitmesh.runtime.host_clock import HostClock
 from orbitmesh.runtime.host_transport import Address, HostTransport
 from orbitmesh.runtime.host_transport import Arrival as Arrival
 from orbitmesh.runtime.inbox import Inbox
-from orbitmesh.runtime.system_calls import InboxHandles
 
 MAX_PARTIAL_PAYLOAD_COUNT: Final = 64
 HEADER_BYTES: Final = HEADER.size
@@ -77,12 +76,11 @@ class DatagramEndpoint:
         elif self._transport is not None:
             self._transport.send_payload(kind, destination, time, payload)
 
-    def get_loop_fields(self) -> dict[str, int]:
-        """Return what wait_loop needs to read this node's inbox."""
+    def delegate_inbox(self) -> dict[str, int]:
+        """Leave the reading of this node's inbox to wait_loop, and return the LoopState fields for that."""
+        self._inbox.open_slots()
         return {
-            "read_descriptor": self._inbox_descriptor,
-            "timer_descriptor": self._inbox.handles[1],
-            "wake_address": self._inbox.handles[2],
+            "inbox": self._inbox.address,
             "remote_descriptor": self._remote_descriptor,
             "buffer": get_address(self._buffer),
         }
@@ -95,9 +93,9 @@ class DatagramEndpoint:
         """As Inbox.set_wake_time, in emulated time."""
         self._inbox.set_wake_time(self._get_wake_time(time))
 
-    def get_inbox_handles(self, node: int) -> InboxHandles | None:
+    def get_inbox_address(self, node: int) -> int | None:
         inbox = self._inboxes.get(node)
-        return None if inbox is None else inbox.handles
+        return None if inbox is None else inbox.address
 
     def receive_remote_payloads(self, max_count: int) -> list[Arrival | None]:
         """Read the waiting packets from other hosts, and return the payload that each completes."""

@@ -11,15 +11,11 @@ from orbitmesh.pointers import view_memory
 from orbitmesh.runtime.datagram_format import (
     COALESCING_DELAY_S,
     HEADER_DTYPE,
-    MAX_DATAGRAM_BYTES,
     PASSIVE_FRAME_KIND,
 )
-from orbitmesh.runtime.system_calls import add_datagram
+from orbitmesh.runtime.inbox_memory import add_datagram
 
 DATAGRAM_HEADER_BYTES: Final = HEADER_DTYPE.itemsize
-SLOT_COUNT: Final = 16
-SLOT_BYTES: Final = MAX_DATAGRAM_BYTES + 64
-"""Not a multiple of the page size, so that the slots' headers use different cache sets."""
 
 
 class LoopState(ctypes.Structure):
@@ -39,9 +35,7 @@ class LoopState(ctypes.Structure):
         ("ports", c_int64),
         ("port_count", c_int64),
         # The process.
-        ("read_descriptor", c_int64),
-        ("timer_descriptor", c_int64),
-        ("wake_address", c_int64),
+        ("inbox", c_int64),
         ("remote_descriptor", c_int64),  # -1 on a single host.
         ("clock_origin", c_int64),
         ("time_scale", c_double),
@@ -49,19 +43,12 @@ class LoopState(ctypes.Structure):
         ("lateness_counts", c_int64),
         ("buffer", c_int64),
         ("armed_time", c_double),
-        # Frames stay in slots until their arrival times, so that the interpreter need not see them.
-        ("slots", c_int64),
-        ("passive_flags", c_int64),  # Bit i is set if slot i has a passive frame.
-        ("slot_times", c_double * SLOT_COUNT),  # inf for a free slot.
-        ("slot_sizes", ctypes.c_int32 * SLOT_COUNT),
     )
 
 
 _LOOP_DTYPE: Final = np.dtype(LoopState)
-_PORT_DTYPE: Final = np.dtype(
-    [(name, np.int64) for name in ("neighbor", "transmitter", "socket", "timer", "wake_address")]
-)
-"""A neighbor on this host: the address of the link's Transmitter, and the neighbor's InboxHandles."""
+_PORT_DTYPE: Final = np.dtype([(name, np.int64) for name in ("neighbor", "transmitter", "inbox")])
+"""A neighbor on this host, with the addresses of the link's Transmitter and of the neighbor's inbox."""
 
 
 @compile_inline
@@ -98,4 +85,4 @@ def send_buffer(loop: Any, port: Any, kind: int, frame_bytes: int, arrival_time:
     header.time = arrival_time
     datagram = view_memory(loop.buffer, DATAGRAM_HEADER_BYTES + frame_bytes, np.uint8)
     wake_time = np.inf if kind == PASSIVE_FRAME_KIND else get_wake_time(loop, arrival_time)
-    add_datagram((port.socket, port.timer, port.wake_address), datagram, wake_time)
+    add_datagram(port.inbox, datagram, wake_time)

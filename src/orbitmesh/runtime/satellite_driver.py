@@ -2,7 +2,6 @@
 
 import ctypes
 import math
-import mmap
 from array import array
 from typing import Any, Final
 
@@ -13,7 +12,6 @@ from orbitmesh.emulation.burst_timing import time_burst
 from orbitmesh.emulation.transmitter import compile_transmitter_functions
 from orbitmesh.model.kernels import specialize_operation
 from orbitmesh.placement.bands.step_timing import FRAME_COUNT
-from orbitmesh.pointers import get_address
 from orbitmesh.protocol.environment import Disk
 from orbitmesh.protocol.step_loan import PassLender
 from orbitmesh.routing.link_functions import compile_link_functions
@@ -21,7 +19,7 @@ from orbitmesh.routing.relay import ChannelTable
 from orbitmesh.runtime import wait_loop
 from orbitmesh.runtime.datagrams import DatagramEndpoint
 from orbitmesh.runtime.deployment import Deployment
-from orbitmesh.runtime.loop_state import SLOT_BYTES, SLOT_COUNT, LoopState
+from orbitmesh.runtime.loop_state import LoopState
 from orbitmesh.runtime.process_driver import (
     MAX_RECEIVE_BATCH,
     PAUSE_THRESHOLD_S,
@@ -68,9 +66,8 @@ class SatelliteDriver(ProcessDriver):
         self._network = node.network if isinstance(node, BandSatellite | Satellite) else None
         self._wait_for_event = compile_wait_loop(deployment)
         self._address: int = ctypes.addressof(self._state)
-        self._slots = mmap.mmap(-1, SLOT_COUNT * SLOT_BYTES, mmap.MAP_PRIVATE)
         table = self._network.delegate_deadlines() if self._network else ctypes.addressof(_EMPTY_TABLE)
-        fields = endpoint.get_loop_fields() | {
+        fields = endpoint.delegate_inbox() | {
             "node_id": node_id,
             "channel_table": table,
             "link_counts": ctypes.addressof(self.environment.links.counts),
@@ -78,8 +75,6 @@ class SatelliteDriver(ProcessDriver):
             "pause_threshold_s": PAUSE_THRESHOLD_S / self._time_scale,
             "clock_origin": shared.clock.origin_address,
             "lateness_counts": self._lateness_address,
-            "slots": get_address(self._slots),
-            "slot_times": (math.inf,) * SLOT_COUNT,
         }
         for name, value in fields.items():
             setattr(self._state, name, value)
@@ -123,8 +118,8 @@ class SatelliteDriver(ProcessDriver):
     def _add_port(self, neighbor: int) -> None:
         """Let the loop send to neighbor, if that is on this host."""
         self._port_neighbors.add(neighbor)
-        if inbox := self._endpoint.get_inbox_handles(neighbor):
-            self._ports.extend((neighbor, self.environment.links.get_transmitter(neighbor).address, *inbox))
+        if inbox := self._endpoint.get_inbox_address(neighbor):
+            self._ports.extend((neighbor, self.environment.links.get_transmitter(neighbor).address, inbox))
             self._state.ports = self._ports.buffer_info()[0]
             self._state.port_count += 1
 

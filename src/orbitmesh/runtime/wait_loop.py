@@ -15,26 +15,29 @@ from orbitmesh.model.arithmetic import compile_inline
 from orbitmesh.pointers import call_function, copy_memory, view_memory
 from orbitmesh.protocol.step_loan import CONTINUE, LOAN_HEADER_DTYPE, OUTBOX_SIZE, REJECT
 from orbitmesh.routing.relay import find_next_deadline
-from orbitmesh.runtime.datagram_format import FRAME_KIND, HEADER_DTYPE, MAX_DATAGRAM_BYTES, PASSIVE_FRAME_KIND
+from orbitmesh.runtime.datagram_format import FRAME_KIND, PASSIVE_FRAME_KIND
+from orbitmesh.runtime.inbox_memory import (
+    get_datagram_bytes,
+    get_filled_slots,
+    locate_datagram,
+    read_socket,
+    release_slots,
+    set_wake_time,
+    view_header,
+    view_inbox,
+)
 from orbitmesh.runtime.lateness import record_lateness
 from orbitmesh.runtime.loan_bursts import reserve_next_burst
 from orbitmesh.runtime.loop_relay import handle_frame, send_acknowledgements, send_early_acknowledgements
 from orbitmesh.runtime.loop_state import (
     DATAGRAM_HEADER_BYTES,
-    SLOT_BYTES,
-    SLOT_COUNT,
     find_port,
     get_wake_time,
     list_ports,
     send_buffer,
     view_loop,
 )
-from orbitmesh.runtime.system_calls import (
-    poll_descriptors,
-    read_descriptor,
-    read_monotonic_clock,
-    set_wake_time,
-)
+from orbitmesh.runtime.system_calls import poll_descriptors, read_descriptor, read_monotonic_clock
 
 TIMER_DUE: Final = 0
 """Or the lent pass must be returned. A positive result is the size of a datagram in the buffer."""
@@ -45,22 +48,21 @@ _POLLIN: Final = select.POLLIN
 
 
 @compile_inline
-def _read_inbox(loop: Any) -> int:
-    """Move waiting frames to slots. Return the size of any other datagram, which is in the buffer, or 0."""
-    while True:
-        index = loop.slot_times.argmax()
-        has_slot = loop.slot_times[index] == np.inf
-        target = loop.slots + index * SLOT_BYTES if has_slot else loop.buffer
-        size: int = read_descriptor(loop.read_descriptor, target, MAX_DATAGRAM_BYTES)
-        if size <= 0:
-            return 0
-        header = view_memory(target, 1, HEADER_DTYPE)[0]
-        is_passive = header.kind == PASSIVE_FRAME_KIND
-        if not (has_slot and (header.kind == FRAME_KIND or is_passive) and header.fragment_count == 1):
-            copy_memory(loop.buffer, target, size)
-            return size
-        loop.slot_times[index], loop.slot_sizes[index] = header.time, size
-        loop.passive_flags = loop.passive_flags & ~(1 << index) | is_passive << index
+def _find_first_frame(inbox: int) -> tuple[int, float, float]:
+    """Return the slot and arrival time of the first frame, and that of the first which is not passive.
+
+    Frames stay in their slots until then, so that the interpreter need not see them.
+    """
+    slot_bits, slot, first_slot, first_time, active_time = get_filled_slots(inbox), 0, 0, np.inf, np.inf
+    while slot_bits >> slot:
+        if slot_bits >> slot & 1:
+            header = view_header(locate_datagram(inbox, slot))
+            if header.time < first_time:
+                first_slot, first_time = slot, header.time
+            if header.kind != PASSIVE_FRAME_KIND:
+                active_time = min(active_time, header.time)
+        slot += 1
+    return first_slot, first_time, active_time
 
 
 @compile_cached
@@ -84,12 +86,12 @@ def _send_outbox(address: int) -> bool:
 @compile_inline
 def _wait_for_timer(loop: Any) -> bool:
     """Sleep, and return whether a packet from another host has ended the sleep."""
-    loop.armed_time = np.nan
+    loop.armed_time, timer = np.nan, view_inbox(loop.inbox).timer
     if loop.remote_descriptor < 0:
-        read_descriptor(loop.timer_descriptor, loop.buffer, 8)
+        read_descriptor(timer, loop.buffer, 8)
         return False
     requests = view_memory(loop.buffer, (2, 2), np.int32)  # struct pollfd
-    requests[0, 0], requests[1, 0], requests[:, 1] = loop.timer_descriptor, loop.remote_descriptor, _POLLIN
+    requests[0, 0], requests[1, 0], requests[:, 1] = timer, loop.remote_descriptor, _POLLIN
     poll_descriptors(loop.buffer, 2, -1)
     return bool(requests[1, 1] != _POLLIN)
 
@@ -104,28 +106,17 @@ def _is_burst(loop: Any, frame: int, size: int) -> bool:
 
 @compile_inline
 def _get_limit_time(loop: Any) -> float:
-    return float(min(loop.slot_times[loop.slot_times.argmin()], loop.deadline))
+    return float(min(_find_first_frame(loop.inbox)[1], loop.deadline))
 
 
 @compile_inline
-def _get_next_arrival(loop: Any) -> float:
-    """Return the first arrival time of a frame that is not passive."""
-    time = np.inf
-    for index in range(SLOT_COUNT):
-        if not loop.passive_flags >> index & 1:
-            time = min(time, loop.slot_times[index])
-    return time
-
-
-@compile_inline
-def _run_frame(address: int, index: int, time: float) -> int:
+def _run_frame(address: int, datagram: int, time: float) -> int:
     """Return the status of the loan's function, or the same for a frame of the link layer."""
     loop = view_loop(address)
-    slot = loop.slots + index * SLOT_BYTES
-    frame, size = slot + DATAGRAM_HEADER_BYTES, loop.slot_sizes[index] - DATAGRAM_HEADER_BYTES
+    frame, size = datagram + DATAGRAM_HEADER_BYTES, get_datagram_bytes(datagram) - DATAGRAM_HEADER_BYTES
     if _is_burst(loop, frame, size):
         return call_function(view_memory(loop.loan, 1, LOAN_HEADER_DTYPE)[0].function, loop.loan, frame, time)
-    if not handle_frame(address, view_memory(slot, 1, HEADER_DTYPE)[0].source, frame, size, time):
+    if not handle_frame(address, view_header(datagram).source, frame, size, time):
         return REJECT
     loop.deadline, loop.deadline_channel = find_next_deadline(loop.channel_table)
     return CONTINUE
@@ -137,7 +128,7 @@ def _run_events(address: int, timer_time: float, resume_time: float) -> int:
     loan = view_memory(loop.loan, 1, LOAN_HEADER_DTYPE)[0]
     loop.deadline, loop.deadline_channel = find_next_deadline(loop.channel_table)
     while True:
-        size = _read_inbox(loop)
+        size = read_socket(loop.inbox, loop.buffer)
         if size:
             loop.limit_time = -np.inf
             return size
@@ -145,9 +136,8 @@ def _run_events(address: int, timer_time: float, resume_time: float) -> int:
         return_time = min(timer_time, loan.deadline) if loop.loan else timer_time
         origin = view_memory(loop.clock_origin, 1, np.float64)[0]
         present = (read_monotonic_clock() - origin) / loop.time_scale
-        next_time = min(_get_next_arrival(loop), step_time, loop.deadline, return_time)
-        index = loop.slot_times.argmin()
-        frame_time = loop.slot_times[index]
+        slot, frame_time, active_time = _find_first_frame(loop.inbox)
+        next_time = min(active_time, step_time, loop.deadline, return_time)
         if min(next_time, frame_time) > present:
             wake_time = get_wake_time(loop, next_time)
             if wake_time == loop.armed_time:
@@ -158,26 +148,29 @@ def _run_events(address: int, timer_time: float, resume_time: float) -> int:
                 loop.deadline, loop.deadline_channel = find_next_deadline(loop.channel_table)
             else:
                 loop.armed_time = wake_time
-                set_wake_time((0, loop.timer_descriptor, loop.wake_address), wake_time)
+                set_wake_time(loop.inbox, wake_time)
             continue
-        event_time, loop.limit_time = min(frame_time, step_time, loop.deadline), _get_limit_time(loop)
+        loop.limit_time = min(frame_time, loop.deadline)
+        event_time, datagram = min(loop.limit_time, step_time), locate_datagram(loop.inbox, slot)
         if return_time <= event_time:
             return TIMER_DUE
         is_frame = frame_time == event_time != loop.deadline
-        is_passive = is_frame and loop.passive_flags >> index & 1 != 0
+        is_passive = is_frame and view_header(datagram).kind == PASSIVE_FRAME_KIND
         time = max(loop.time, event_time)
         if is_passive:
             event_time = min(next_time, present)  # It is not late until it delays another event.
         lateness_s = present - max(event_time, resume_time)
         is_paused, status = lateness_s > loop.pause_threshold_s, CONTINUE
         if is_frame:
-            loop.slot_times[index] = np.inf
-            status = REJECT if is_paused else _run_frame(address, index, time)
+            size = get_datagram_bytes(datagram)
+            status = REJECT if is_paused else _run_frame(address, datagram, time)
             if status == REJECT:
-                copy_memory(loop.buffer, loop.slots + index * SLOT_BYTES, loop.slot_sizes[index])
-                view_memory(loop.buffer, 1, HEADER_DTYPE)[0].time = event_time
+                copy_memory(loop.buffer, datagram, size)
+            release_slots(loop.inbox, 1 << slot)
+            if status == REJECT:
+                view_header(loop.buffer).time = event_time
                 loop.limit_time = max(_get_limit_time(loop), event_time)
-                return int(loop.slot_sizes[index])
+                return size
             if is_passive:
                 continue
         elif event_time == loop.deadline:
