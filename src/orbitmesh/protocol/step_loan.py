@@ -6,7 +6,7 @@ calls return_pass, so the satellite behaves as if it had handled each of those e
 """
 
 from collections.abc import Callable
-from typing import Any, Final, Protocol
+from typing import Any, Final
 
 import numba
 import numpy as np
@@ -52,11 +52,3 @@ def call_loan_function(address: int, burst: bytes, now: float) -> int:
     """Call the function of the loan at address with a burst of burst_bytes, or with none if it is empty."""
     function = view_memory(address, 1, LOAN_HEADER_DTYPE)[0].function
     return call_function(function, address, get_data_address(burst) if len(burst) else 0, now)
-
-
-class PassLender(Protocol):
-    def lend_pass(self) -> tuple[int, int, int] | None:
-        """Return the loan's address and the lower and the upper adjacent member, or -1 for none."""
-
-    def return_pass(self) -> None:
-        """Take the pass back. The node's clock is at the loan's last event."""

@@ -35,6 +35,9 @@ _WINDOW_SIZE: Final = channel_state.WINDOW_SIZE
 _DATA_KIND: Final = frame_format.DATA_KIND
 _NEXT_SEQUENCE: Final = -1
 
+RoutinePacketSender = Callable[[int, bytes, float], bool]
+"""Takes a channel's address, an encoded packet and the time. Returns False if it has done nothing."""
+
 
 class Channel:
     """Retransmission and silence detection, on one timer. channel_state has what every frame needs."""
@@ -60,8 +63,8 @@ class Channel:
         )
         self.address: int = ctypes.addressof(self.state)
         self.is_silent = False
-        self.has_timer = True
-        """False if the driver reads the deadlines from state, and calls handle_deadlines."""
+        self.send_routine_packet: RoutinePacketSender | None = None
+        """A driver that sets this also reads the deadlines from state, and calls handle_deadlines."""
         self._environment = environment
         self._contact_plan = context.contact_plan
         frame_bytes = GROUND_FRAME_BYTES if is_ground else context.scenario.links.max_frame_bytes
@@ -90,12 +93,21 @@ class Channel:
 
     def send_packet(self, packet: Packet, ready_time: float = -inf) -> None:
         """Send the packet now, or reserve the link for it if ready_time is given."""
+        data, send_routine_packet, now = (
+            encode_packet(packet),
+            self.send_routine_packet,
+            self._environment.now,
+        )
+        if (
+            send_routine_packet is not None
+            and ready_time <= now
+            and send_routine_packet(self.address, data, now)
+        ):
+            return
         if self.state.transmission_count >= _WINDOW_SIZE:
             self._counters.dropped_packets += 1
         else:
-            self.send_encoded_packet(
-                encode_packet(packet), packet.extra_bytes, packet.is_repeated, ready_time
-            )
+            self.send_encoded_packet(data, packet.extra_bytes, packet.is_repeated, ready_time)
 
     def send_encoded_packet(
         self, packet: bytes, extra_bytes: int, is_repeated: bool, ready_time: float = -inf
@@ -190,7 +202,7 @@ class Channel:
 
         A wake-up of the process costs far more than replacing a timer.
         """
-        if not self.has_timer:
+        if self.send_routine_packet is not None:
             return
         acknowledgement_deadline: float = self.state.acknowledgement_deadline
         retry_deadline: float = self.state.retry_deadline

@@ -44,6 +44,16 @@ def view_packet(address: int) -> Any:
     return view_memory(address, 1, PACKET_HEADER_DTYPE)[0]
 
 
+@compile_inline
+def count_copies(packet: Any) -> int:
+    return 2 if packet.flags & REPEATED_FLAG else 1
+
+
+@compile_inline
+def locate_payload(packet_address: int) -> int:
+    return int(packet_address + PACKET_HEADER_SIZE + 4 * view_packet(packet_address).failed_link_count)
+
+
 @compile_cached
 def locate_packet(frame: Any) -> int:
     """Return the packet's offset, 0 for a frame without a packet, or MALFORMED if a size is wrong."""

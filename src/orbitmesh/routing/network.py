@@ -12,7 +12,7 @@ from orbitmesh.protocol.codec import decode_message, encode_message
 from orbitmesh.protocol.context import NodeContext
 from orbitmesh.protocol.environment import Environment
 from orbitmesh.protocol.message import Bundle, LazyMessage, Message
-from orbitmesh.routing.channel import Channel
+from orbitmesh.routing.channel import Channel, RoutinePacketSender
 from orbitmesh.routing.counters import RoutingCounters
 from orbitmesh.routing.forwarder import Forwarder
 from orbitmesh.routing.frames import Packet, decode_packet
@@ -54,7 +54,7 @@ class Network:
         self._table_address: int = ctypes.addressof(self._table)
         self._relay_buffer = bytearray(1)
         self._relay_address = 0
-        self._has_timers = True
+        self._send_routine_packet: RoutinePacketSender | None = None
         self._message_handlers: dict[type[Message], list[Callable[[int, Any], None]]] = {}
         self._link_handlers: list[Callable[[int, bool], None]] = []
         self.subscribe(Bundle, self._unpack_bundle)
@@ -157,15 +157,16 @@ class Network:
             "queued_bulk_bytes": sum(link.bulk_queue.byte_count for link in self._usable_links.values()),
         }
 
-    def delegate_deadlines(self) -> int:
+    def delegate_link_layer(self, send_routine_packet: RoutinePacketSender) -> int:
         """Set no timers for the link layer, and return the address of the ChannelTable.
 
-        The driver then watches the channels' deadlines. It may send acknowledgements and relay packets
-        with the compiled functions, and calls handle_deadlines for any other deadline.
+        The driver then watches the channels' deadlines. It may accept frames, send acknowledgements and relay
+        packets with the compiled functions. It calls deliver_payload for this node's packets among those,
+        and handle_deadlines for any other deadline.
         """
-        self._has_timers = False
+        self._send_routine_packet = send_routine_packet
         for link in self._links.values():
-            link.channel.has_timer = False
+            link.channel.send_routine_packet = send_routine_packet
         return self._table_address
 
     def handle_deadlines(self) -> None:
@@ -184,14 +185,22 @@ class Network:
         if source >= self._node_count or destination >= self._node_count:
             self._counters.malformed_frames += 1
         elif destination == self._node_id:
-            self._deliver_payload(source, packet.payload)
+            self.deliver_payload(source, packet.payload)
         elif self._node_id < self._satellite_count or source == self._node_id:
             self._relay_packet(packet, frame, offset)
         else:
             self._counters.dropped_packets += 1
 
+    def deliver_payload(self, source: int, payload: bytes) -> None:
+        try:
+            message = _decode_message(payload)
+        except DECODE_ERRORS:
+            self._counters.malformed_frames += 1
+            return
+        self._dispatch_message(source, message)
+
     def handle_terrestrial(self, source: int, payload: bytes) -> None:
-        self._deliver_payload(source, payload)
+        self.deliver_payload(source, payload)
 
     def handle_link_change(self, neighbor: int, is_up: bool) -> None:
         self._get_link(neighbor).set_up(is_up)
@@ -213,7 +222,7 @@ class Network:
     def _unpack_bundle(self, source: int, bundle: Bundle) -> None:
         for destination, payload in bundle.payloads.items():
             if destination == self._node_id:
-                self._deliver_payload(source, payload)
+                self.deliver_payload(source, payload)
             else:
                 self._forwarder.forward_packet(Packet(source, destination, payload, 0, is_lazy=True))
 
@@ -225,7 +234,7 @@ class Network:
         if link is None:
             link = Link(self._environment, self._context, neighbor, self._counters, self._handle_link_state)
             self._links[neighbor] = link
-            link.channel.has_timer = self._has_timers
+            link.channel.send_routine_packet = self._send_routine_packet
             self._channels[link.channel.address] = link.channel
             self._channel_addresses.append(link.channel.address)
             self._table.channels, self._table.channel_count = self._channel_addresses.buffer_info()
@@ -244,14 +253,6 @@ class Network:
         if is_usable != was_usable:
             for handler in self._link_handlers:
                 handler(neighbor, is_usable)
-
-    def _deliver_payload(self, source: int, payload: bytes) -> None:
-        try:
-            message = _decode_message(payload)
-        except DECODE_ERRORS:
-            self._counters.malformed_frames += 1
-            return
-        self._dispatch_message(source, message)
 
     def _dispatch_message(self, source: int, message: Message) -> None:
         handlers = self._message_handlers.get(type(message))

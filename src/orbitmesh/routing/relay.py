@@ -62,6 +62,19 @@ def find_next_deadline(table: int) -> tuple[float, int]:
     return next_deadline, next_channel
 
 
+@compile_inline
+def is_own_packet(table: int, packet: Any) -> bool:
+    node = view_memory(table, 1, _TABLE_DTYPE)[0]
+    return bool(packet.destination == node.node_id and packet.source < node.node_count)
+
+
+@compile_inline
+def can_take_packet(state: Any, now: float) -> bool:
+    return bool(
+        state.is_usable and state.transmission_count < WINDOW_SIZE and now < state.timeout_expiry_time
+    )
+
+
 @compile_cached
 def choose_next_channel(table: int, frame: Any, packet_offset: int, now: float) -> int:
     """Return the address of the channel on which the frame's packet can leave now, or 0. Changes nothing."""
@@ -81,7 +94,7 @@ def choose_next_channel(table: int, frame: Any, packet_offset: int, now: float) 
     if not channel:
         return 0
     state = view_channel(channel)
-    is_free = state.is_usable and state.transmission_count < WINDOW_SIZE and now < state.timeout_expiry_time
+    is_free = can_take_packet(state, now)
     if packet.flags & BULK_FLAG:
         end_time = (
             max(now, state.idle_time) + (packet.payload_bytes + packet.extra_bytes) * state.seconds_per_byte

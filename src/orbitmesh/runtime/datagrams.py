@@ -117,6 +117,9 @@ class DatagramEndpoint:
         except BlockingIOError:
             return None
 
+    def copy_buffer(self, size: int) -> bytes:
+        return self._buffer[:size]
+
     def decode_datagram(self, size: int) -> Arrival | None:
         """Return the payload that the datagram in the buffer completes."""
         header: tuple[int, int, float, int, int, int] = _unpack_header(self._buffer)

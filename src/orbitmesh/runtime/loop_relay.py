@@ -1,7 +1,7 @@
-"""The wait loop's share of the link layer: relayed packets and acknowledgements, if their frames are routine.
+"""The wait loop's share of the link layer: packets and acknowledgements whose frames are routine.
 
 These functions only connect the compiled link layer to the compiled physics, as Network and Links do in the
-interpreter. Each either handles its event completely, or changes nothing and returns False.
+interpreter. Each either handles its event completely, or changes nothing and reports that.
 """
 
 from typing import Any, Final
@@ -16,7 +16,7 @@ from orbitmesh.emulation.transmitter import (
 )
 from orbitmesh.jit import compile_cached
 from orbitmesh.model.arithmetic import compile_inline
-from orbitmesh.pointers import view_memory
+from orbitmesh.pointers import copy_memory, get_data_address, view_memory
 from orbitmesh.routing.channel_state import (
     MAX_HEADER_BYTES,
     accept_frame,
@@ -28,15 +28,25 @@ from orbitmesh.routing.frame_format import (
     ACKNOWLEDGEMENT_KIND,
     DATA_KIND,
     MALFORMED,
-    REPEATED_FLAG,
+    count_copies,
     locate_packet,
+    locate_payload,
     view_packet,
 )
-from orbitmesh.routing.relay import choose_next_channel, find_channel, list_channels, write_relayed_packet
+from orbitmesh.routing.relay import (
+    can_take_packet,
+    choose_next_channel,
+    find_channel,
+    is_own_packet,
+    list_channels,
+    write_relayed_packet,
+)
 from orbitmesh.runtime.datagram_format import FRAME_KIND, MAX_FRAGMENT_BYTES, PASSIVE_FRAME_KIND
 from orbitmesh.runtime.loop_state import DATAGRAM_HEADER_BYTES, find_port, list_ports, send_buffer, view_loop
 from orbitmesh.scenario.costs import FRAME_HEADER_BYTES
 
+FRAME_HANDLED: Final = -1
+FRAME_REJECTED: Final = -2
 EARLY_ACKNOWLEDGEMENT_IDLE_S: Final = 0.05
 """On a link that has sent nothing for this long, a satellite that is awake acknowledges at once.
 The deadline would cost a wake-up, and the neighbor has more time to read the frame in one of its own."""
@@ -70,35 +80,79 @@ def _transmit_buffer(
     send_buffer(loop, port, kind, frame_bytes, arrival_time)
 
 
+@compile_inline
+def _find_packet_port(loop: Any, channel: int, packet: int, size: int, now: float) -> int:
+    """As _find_routine_port, for the packet at an address."""
+    header = view_packet(packet)
+    if size + MAX_HEADER_BYTES > MAX_FRAGMENT_BYTES:
+        return -1
+    return _find_routine_port(loop, channel, now, size + header.extra_bytes, count_copies(header))
+
+
 @compile_cached
-def handle_frame(address: int, neighbor: int, frame_address: int, size: int, now: float) -> bool:
-    """Handle a frame that has only acknowledgements, or a packet to relay."""
+def _transmit_packet(
+    address: int, channel: int, port_index: int, header_bytes: int, size: int, now: float
+) -> None:
+    """The loop's buffer has the frame."""
+    loop = view_loop(address)
+    data = loop.buffer + DATAGRAM_HEADER_BYTES + header_bytes
+    packet, port = view_packet(data), list_ports(loop)[port_index]
+    _transmit_buffer(
+        loop, channel, port, now, FRAME_KIND, header_bytes + size, packet.extra_bytes, count_copies(packet)
+    )
+    add_transmission(
+        channel, view_memory(data, size, np.uint8), -np.inf, view_channel(channel).idle_time, now
+    )
+
+
+@compile_cached
+def send_packet(address: int, channel: int, packet: bytes, now: float) -> bool:
+    """Send an encoded packet for the interpreter, in one call instead of one for each layer."""
+    loop, data = view_loop(address), get_data_address(packet)
+    index = _find_packet_port(loop, channel, data, len(packet), now)
+    if index < 0 or not can_take_packet(view_channel(channel), now):
+        return False
+    target = loop.buffer + DATAGRAM_HEADER_BYTES
+    header_bytes = write_header(channel, target, DATA_KIND, -1)
+    copy_memory(target + header_bytes, data, len(packet))
+    _transmit_packet(address, channel, index, header_bytes, len(packet), now)
+    return True
+
+
+@compile_cached
+def handle_frame(address: int, neighbor: int, frame_address: int, size: int, now: float) -> int:
+    """Return FRAME_HANDLED, FRAME_REJECTED or the size of a payload for this node.
+
+    That payload is then in the loop's buffer, and its sender in payload_source.
+    """
     loop, frame = view_loop(address), view_memory(frame_address, size, np.uint8)
     inbound, offset = find_channel(loop.channel_table, neighbor), locate_packet(frame)
     if offset == MALFORMED or not inbound or view_channel(inbound).is_silent:
-        return False
-    if view_counts(loop.link_counts).has_faults or size + MAX_HEADER_BYTES > MAX_FRAGMENT_BYTES:
-        return False
+        return FRAME_REJECTED
+    if view_counts(loop.link_counts).has_faults:
+        return FRAME_REJECTED
     if not offset:
         if frame[0] != ACKNOWLEDGEMENT_KIND:
-            return False  # The reply to a probe must wake its receiver.
+            return FRAME_REJECTED  # The reply to a probe must wake its receiver.
         accept_frame(inbound, frame, offset, now)
-        return True
-    outbound = choose_next_channel(loop.channel_table, frame, offset, now)
-    if not outbound:
-        return False
+        return FRAME_HANDLED
     packet = view_packet(frame_address + offset)
-    copy_count = 2 if packet.flags & REPEATED_FLAG else 1
-    index = _find_routine_port(loop, outbound, now, size + packet.extra_bytes, copy_count)
-    if index >= 0 and accept_frame(inbound, frame, offset, now):
+    if is_own_packet(loop.channel_table, packet):
+        if not accept_frame(inbound, frame, offset, now):
+            return FRAME_HANDLED
+        loop.payload_source = packet.source
+        copy_memory(loop.buffer, locate_payload(frame_address + offset), packet.payload_bytes)
+        return int(packet.payload_bytes)
+    outbound = choose_next_channel(loop.channel_table, frame, offset, now)
+    index = _find_packet_port(loop, outbound, frame_address + offset, size, now) if outbound else -1
+    if index < 0:
+        return FRAME_REJECTED
+    if accept_frame(inbound, frame, offset, now):
         target = loop.buffer + DATAGRAM_HEADER_BYTES
         header_bytes = write_header(outbound, target, DATA_KIND, -1)
         packet_bytes = write_relayed_packet(outbound, frame, offset, target + header_bytes)
-        port, frame_bytes = list_ports(loop)[index], header_bytes + packet_bytes
-        _transmit_buffer(loop, outbound, port, now, FRAME_KIND, frame_bytes, packet.extra_bytes, copy_count)
-        data = view_memory(target + header_bytes, packet_bytes, np.uint8)
-        add_transmission(outbound, data, -np.inf, view_channel(outbound).idle_time, now)
-    return index >= 0
+        _transmit_packet(address, outbound, index, header_bytes, packet_bytes, now)
+    return FRAME_HANDLED
 
 
 @compile_cached

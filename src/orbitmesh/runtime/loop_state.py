@@ -26,6 +26,7 @@ class LoopState(ctypes.Structure):
         ("limit_time", c_double),  # Of the loop's next event, which the interpreter must not run past.
         ("deadline", c_double),  # The next one of the link layer.
         ("deadline_channel", c_int64),
+        ("payload_source", c_int64),  # -1 unless the buffer has a payload for the node.
         # The node.
         ("node_id", c_int64),
         ("loan", c_int64),  # 0 unless a pass is lent.

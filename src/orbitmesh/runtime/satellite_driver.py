@@ -3,6 +3,7 @@
 import ctypes
 import math
 from array import array
+from functools import partial
 from typing import Any, Final
 
 import numba
@@ -13,10 +14,10 @@ from orbitmesh.emulation.transmitter import compile_transmitter_functions
 from orbitmesh.model.kernels import specialize_operation
 from orbitmesh.placement.bands.step_timing import FRAME_COUNT
 from orbitmesh.protocol.environment import Disk
-from orbitmesh.protocol.step_loan import PassLender
+from orbitmesh.protocol.step_loan import BYTES_TYPE
 from orbitmesh.routing.link_functions import compile_link_functions
 from orbitmesh.routing.relay import ChannelTable
-from orbitmesh.runtime import wait_loop
+from orbitmesh.runtime import loop_relay, wait_loop
 from orbitmesh.runtime.datagrams import DatagramEndpoint
 from orbitmesh.runtime.deployment import Deployment
 from orbitmesh.runtime.loop_state import LoopState
@@ -33,19 +34,26 @@ from orbitmesh.satellite.node import Satellite
 
 _DEADLINE_DUE: Final = wait_loop.DEADLINE_DUE
 _EMPTY_TABLE: Final = ChannelTable()
+_NO_LOAN: Final = (0, -1, -1)
+
+
+def _compile_packet_sender() -> Any:
+    return specialize_operation(loop_relay.send_packet, numba.int64, numba.int64, BYTES_TYPE, numba.float64)
 
 
 def compile_wait_loop(deployment: Deployment) -> Any:
     """A launcher calls this before it forks."""
     compile_lateness_recorder()
     compile_link_functions()
+    _compile_packet_sender()
     compile_transmitter_functions()
     if deployment.context.group_model is not None:
         compile_pass_function(deployment.context.model.block_dtype)
         time_burst(
             (0.0, 0.0, 0.0), 0.0, 0.0, 0, (0.0,) * FRAME_COUNT, (0.0,) * FRAME_COUNT, 1, np.empty(FRAME_COUNT)
         )
-    return specialize_operation(wait_loop.wait_for_event, numba.int64, *[numba.float64] * 4)
+    loan_type = numba.typeof(_NO_LOAN)  # type: ignore[no-untyped-call]
+    return specialize_operation(wait_loop.wait_for_event, numba.int64, loan_type, *[numba.float64] * 4)
 
 
 class SatelliteDriver(ProcessDriver):
@@ -62,11 +70,13 @@ class SatelliteDriver(ProcessDriver):
         self._port_neighbors: set[int] = set()
         super().__init__(node_id, deployment, shared, endpoint, disk)
         node = self.environment.node
-        self._lender: PassLender | None = node if isinstance(node, BandSatellite) else None
+        self._lender = node if isinstance(node, BandSatellite) else None
         self._network = node.network if isinstance(node, BandSatellite | Satellite) else None
         self._wait_for_event = compile_wait_loop(deployment)
         self._address: int = ctypes.addressof(self._state)
-        table = self._network.delegate_deadlines() if self._network else ctypes.addressof(_EMPTY_TABLE)
+        table = ctypes.addressof(_EMPTY_TABLE)
+        if self._network is not None:
+            table = self._network.delegate_link_layer(partial(_compile_packet_sender(), self._address))
         fields = endpoint.delegate_inbox() | {
             "node_id": node_id,
             "channel_table": table,
@@ -90,30 +100,37 @@ class SatelliteDriver(ProcessDriver):
 
     def run_next_events(self) -> None:
         """Wait until the interpreter has events to run, and run them."""
-        environment, is_lent, limit_time = self.environment, self._lend_pass(), -math.inf
+        environment, lender, network = self.environment, self._lender, self._network
+        loan, limit_time = None if lender is None else lender.lend_pass(), -math.inf
         for _ in range(MAX_RECEIVE_BATCH):
-            results: tuple[int, float, float, float] = self._wait_for_event(
+            results: tuple[int, int, float, float, float] = self._wait_for_event(
                 self._address,
+                _NO_LOAN if loan is None else loan,
                 self.get_next_time(),
                 environment.time,
                 self._resume_time,
                 environment.lateness_s,
             )
-            reason, time, environment.lateness_s, limit_time = results
+            reason, source, time, environment.lateness_s, limit_time = results
             environment.advance_time(time)
-            if reason > 0:
+            if source >= 0:
+                payload = self._endpoint.copy_buffer(reason)
+            elif reason > 0:
                 self._schedule_arrival(self._endpoint.decode_datagram(reason))
-            elif reason == _DEADLINE_DUE and self._network is not None:
-                environment.add_timer(self._state.deadline, self._network.handle_deadlines)
+            elif reason == _DEADLINE_DUE and network is not None:
+                environment.add_timer(self._state.deadline, network.handle_deadlines)
             if self._endpoint.has_transport:
                 for arrival in self._endpoint.receive_remote_payloads(MAX_RECEIVE_BATCH):
                     self._schedule_arrival(arrival)
             if limit_time > -math.inf:
                 break
-        if is_lent and self._lender is not None:
-            self._state.loan = 0
-            self._lender.return_pass()
-        self.run_due_timers(max(limit_time, environment.time))
+        if lender is not None and loan is not None:
+            lender.return_pass()
+        if source >= 0 and network is not None:
+            network.deliver_payload(source, payload)
+        # Reading the clock has a cost, and the loop returns again for any other timer that is due.
+        if self.get_next_time() <= environment.time or (source < 0 and self.get_next_time() <= limit_time):
+            self.run_due_timers(max(limit_time, environment.time))
 
     def _add_port(self, neighbor: int) -> None:
         """Let the loop send to neighbor, if that is on this host."""
@@ -122,10 +139,3 @@ class SatelliteDriver(ProcessDriver):
             self._ports.extend((neighbor, self.environment.links.get_transmitter(neighbor).address, inbox))
             self._state.ports = self._ports.buffer_info()[0]
             self._state.port_count += 1
-
-    def _lend_pass(self) -> bool:
-        terms = None if self._lender is None else self._lender.lend_pass()
-        if terms is None:
-            return False
-        self._state.loan, self._state.loan_neighbors = terms[0], (terms[1], terms[2])
-        return True

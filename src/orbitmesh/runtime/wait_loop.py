@@ -28,7 +28,12 @@ from orbitmesh.runtime.inbox_memory import (
 )
 from orbitmesh.runtime.lateness import record_lateness
 from orbitmesh.runtime.loan_bursts import reserve_next_burst
-from orbitmesh.runtime.loop_relay import handle_frame, send_acknowledgements, send_early_acknowledgements
+from orbitmesh.runtime.loop_relay import (
+    FRAME_REJECTED,
+    handle_frame,
+    send_acknowledgements,
+    send_early_acknowledgements,
+)
 from orbitmesh.runtime.loop_state import (
     DATAGRAM_HEADER_BYTES,
     find_port,
@@ -40,7 +45,7 @@ from orbitmesh.runtime.loop_state import (
 from orbitmesh.runtime.system_calls import poll_descriptors, read_descriptor, read_monotonic_clock
 
 TIMER_DUE: Final = 0
-"""Or the lent pass must be returned. A positive result is the size of a datagram in the buffer."""
+"""Or the lent pass must be returned. A positive result is the size of the buffer's datagram or payload."""
 REMOTE_READABLE: Final = -1
 DEADLINE_DUE: Final = -2
 """The link layer must handle its deadline in the interpreter."""
@@ -110,16 +115,19 @@ def _get_limit_time(loop: Any) -> float:
 
 
 @compile_inline
-def _run_frame(address: int, datagram: int, time: float) -> int:
-    """Return the status of the loan's function, or the same for a frame of the link layer."""
+def _run_frame(address: int, datagram: int, time: float) -> tuple[int, int]:
+    """Return the loan function's status or its equivalent, and the size of a payload for the node or 0."""
     loop = view_loop(address)
     frame, size = datagram + DATAGRAM_HEADER_BYTES, get_datagram_bytes(datagram) - DATAGRAM_HEADER_BYTES
     if _is_burst(loop, frame, size):
-        return call_function(view_memory(loop.loan, 1, LOAN_HEADER_DTYPE)[0].function, loop.loan, frame, time)
-    if not handle_frame(address, view_header(datagram).source, frame, size, time):
-        return REJECT
+        return call_function(
+            view_memory(loop.loan, 1, LOAN_HEADER_DTYPE)[0].function, loop.loan, frame, time
+        ), 0
+    result = handle_frame(address, view_header(datagram).source, frame, size, time)
+    if result == FRAME_REJECTED:
+        return REJECT, 0
     loop.deadline, loop.deadline_channel = find_next_deadline(loop.channel_table)
-    return CONTINUE
+    return CONTINUE, max(result, 0)
 
 
 @compile_inline
@@ -160,10 +168,10 @@ def _run_events(address: int, timer_time: float, resume_time: float) -> int:
         if is_passive:
             event_time = min(next_time, present)  # It is not late until it delays another event.
         lateness_s = present - max(event_time, resume_time)
-        is_paused, status = lateness_s > loop.pause_threshold_s, CONTINUE
+        is_paused, status, payload_bytes = lateness_s > loop.pause_threshold_s, CONTINUE, 0
         if is_frame:
             size = get_datagram_bytes(datagram)
-            status = REJECT if is_paused else _run_frame(address, datagram, time)
+            status, payload_bytes = (REJECT, 0) if is_paused else _run_frame(address, datagram, time)
             if status == REJECT:
                 copy_memory(loop.buffer, datagram, size)
             release_slots(loop.inbox, 1 << slot)
@@ -171,7 +179,7 @@ def _run_events(address: int, timer_time: float, resume_time: float) -> int:
                 view_header(loop.buffer).time = event_time
                 loop.limit_time = max(_get_limit_time(loop), event_time)
                 return size
-            if is_passive:
+            if is_passive and loop.payload_source < 0:
                 continue
         elif event_time == loop.deadline:
             if is_paused or not send_acknowledgements(address, loop.deadline_channel, time):
@@ -184,21 +192,28 @@ def _run_events(address: int, timer_time: float, resume_time: float) -> int:
             status = call_function(loan.function, loop.loan, 0, time)
         loop.time = time
         loop.lateness_s = record_lateness(loop.lateness_counts, loop.lateness_s, lateness_s)
-        if loop.loan and (not _send_outbox(address) or status != CONTINUE):
+        if loop.payload_source >= 0 or (loop.loan and (not _send_outbox(address) or status != CONTINUE)):
             loop.limit_time = _get_limit_time(loop)
-            return TIMER_DUE
+            return payload_bytes or TIMER_DUE
 
 
 @compile_cached
 def wait_for_event(
-    address: int, timer_time: float, time: float, resume_time: float, lateness_s: float
-) -> tuple[int, float, float, float]:
+    address: int,
+    loan: tuple[int, int, int],
+    timer_time: float,
+    time: float,
+    resume_time: float,
+    lateness_s: float,
+) -> tuple[int, int, float, float, float]:
     """Run the loop's own events before timer_time, and return when the interpreter has something to do.
 
-    Returns the reason, the node's new time and lateness_s, and the time up to which the interpreter may run.
-    That time is -inf if the interpreter only has to read datagrams, which may not have arrived yet.
+    loan is the result of lend_pass, or has the address 0. Returns the reason, payload_source, the node's new
+    time and lateness_s, and the time up to which the interpreter may run. That time is -inf if the
+    interpreter only has to read datagrams, which may not have arrived yet.
     """
     loop = view_loop(address)
-    loop.time, loop.lateness_s = time, lateness_s
+    loop.loan, loop.loan_neighbors[0], loop.loan_neighbors[1] = loan
+    loop.time, loop.lateness_s, loop.payload_source = time, lateness_s, -1
     result = _run_events(address, timer_time, resume_time)
-    return result, loop.time, loop.lateness_s, loop.limit_time
+    return result, loop.payload_source, loop.time, loop.lateness_s, loop.limit_time

@@ -28,20 +28,26 @@ MEMORY_FULL: Final = StreamError(
 class LayerRows:
     """One stream's rows in one layer. They may arrive in any order; row_count is the gapless prefix."""
 
-    __slots__ = ("_is_present", "_waiters", "address", "row_count", "rows")
+    __slots__ = ("_bytes", "_is_present", "_row_bytes", "_waiters", "address", "row_count", "rows")
 
     def __init__(self, rows: Rows) -> None:
         self.rows = rows
         self.address = get_address(rows)
         self.row_count = 0
+        self._bytes = rows.data.cast("B")
+        """A slice of this touches far less memory than one of NumPy (journal/shared-inboxes.md)."""
+        self._row_bytes: int = rows.strides[0]
         self._is_present = bytearray(len(rows) + 1)
         """Marks the rows that arrived after a gap."""
         self._waiters: dict[int, list[Callable[[], None]]] = {}
 
+    def read_rows(self, position: int, end_position: int) -> bytes:
+        return bytes(self._bytes[position * self._row_bytes : end_position * self._row_bytes])
+
     def write_rows(self, position: int, data: bytes) -> None:
-        rows = np.frombuffer(data, np.float32).reshape(-1, *self.rows.shape[1:])
-        self.rows[position : position + len(rows)] = rows
-        self.mark_present(position, len(rows))
+        start = position * self._row_bytes
+        self._bytes[start : start + len(data)] = data
+        self.mark_present(position, len(data) // self._row_bytes)
 
     def mark_present(self, position: int, count: int) -> None:
         previous_count = self.row_count
@@ -69,6 +75,8 @@ class StreamRows:
     def __init__(self, chain_root: bytes, capacity: int) -> None:
         self.chain_root = chain_root
         self.token_ids = np.full(capacity, UNKNOWN_TOKEN_ID, np.int32)
+        self.capacity: Final = capacity
+        self._ids = self.token_ids.data
         self.layers: dict[int, LayerRows] = {}
         self.reserved_count = 0
         """The rows per layer that count against the KV memory. The others are never written."""
@@ -79,12 +87,16 @@ class StreamRows:
 
     def record_tokens(self, position: int, token_ids: Sequence[int]) -> bool:
         """Return False, and record nothing, if an id differs from the one that its position has."""
-        known_ids = self.token_ids[position : position + len(token_ids)]
-        for known_id, token_id in zip(known_ids.tolist(), token_ids, strict=True):
+        for index, token_id in enumerate(token_ids):
+            known_id = self._ids[position + index]
             if known_id != token_id and known_id != UNKNOWN_TOKEN_ID:
                 return False
-        known_ids[:] = token_ids
+        for index, token_id in enumerate(token_ids):
+            self._ids[position + index] = token_id
         return True
+
+    def read_tokens(self, position: int, end_position: int) -> tuple[int, ...]:
+        return tuple(self._ids[position:end_position])
 
     def get_layer_addresses(self, layer_count: int) -> bytes:
         """Return an int64 for each layer: the address of its rows, or 0."""
@@ -101,7 +113,7 @@ class StreamRows:
 
     def get_chain_digest(self, row_count: int) -> bytes:
         """Return the identity of the first row_count rows: the model, the scope and the token ids."""
-        return hashlib.blake2b(self.token_ids[:row_count].data, key=self.chain_root, digest_size=16).digest()
+        return hashlib.blake2b(self._ids[:row_count], key=self.chain_root, digest_size=16).digest()
 
 
 class KvCache:
@@ -140,7 +152,7 @@ class KvCache:
         """Record the ids and reserve their rows, or return why the stream cannot continue here."""
         end_position = position + len(token_ids)
         if end_position > stream.reserved_count:
-            row_count = min(end_position + GROWTH_ROW_COUNT, len(stream.token_ids))
+            row_count = min(end_position + GROWTH_ROW_COUNT, stream.capacity)
             if not self._reserve_rows(stream, len(stream.layers), row_count, None):
                 return MEMORY_FULL
         return None if stream.record_tokens(position, token_ids) else TOKEN_CONFLICT

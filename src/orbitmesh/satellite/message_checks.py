@@ -36,7 +36,7 @@ class MessageChecks:
     def is_valid_stream(self, token_ids: Sequence[int], capacity: int, stream: StreamRows | None) -> bool:
         return (
             capacity <= self._max_position_count
-            and (stream is None or len(stream.token_ids) == capacity)
+            and (stream is None or stream.capacity == capacity)
             and self.are_valid_tokens(0, token_ids, capacity)
         )
 
@@ -60,7 +60,7 @@ class MessageChecks:
         return (
             len(header.token_ids) > 0
             and len(handoff.state) == state_bytes
-            and self.are_valid_tokens(first_position, token_ids, len(stream.token_ids))
+            and self.are_valid_tokens(first_position, token_ids, stream.capacity)
         )
 
     def is_valid_group_handoff(self, handoff: GroupHandoff, stream: StreamRows) -> bool:
@@ -70,17 +70,17 @@ class MessageChecks:
             and (handoff.step == 0 or handoff.step % 2 == 1)
             and len(lane.groups) == len(lane.fallbacks) == len(handoff.route.holders)
             and 0 <= lane.delay_index < DELAY_COUNT
-            and self.are_valid_tokens(handoff.position, [handoff.token_id], len(stream.token_ids))
+            and self.are_valid_tokens(handoff.position, [handoff.token_id], stream.capacity)
         )
 
     def is_valid_mirror(self, mirror: Mirror, stream: StreamRows) -> bool:
         byte_count = len(mirror.token_ids) * self.row_bytes
-        return self.are_valid_tokens(mirror.position, mirror.token_ids, len(stream.token_ids)) and all(
+        return self.are_valid_tokens(mirror.position, mirror.token_ids, stream.capacity) and all(
             layer in stream.layers and len(data) == byte_count for layer, data in mirror.rows.items()
         )
 
     def is_valid_rows_request(self, request: RowsRequest, stream: StreamRows | None) -> bool:
-        capacity = self._max_position_count if stream is None else len(stream.token_ids)
+        capacity = self._max_position_count if stream is None else stream.capacity
         return all(
             0 <= part.layer < self._layer_count
             and 0 <= part.first_row < part.end_row <= min(capacity, part.first_row + self._frame_row_count)

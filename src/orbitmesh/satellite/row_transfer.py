@@ -94,7 +94,7 @@ class RowTransfers:
             return
         for layer in origin.layers.keys() & stream.layers.keys():
             rows = origin.layers[layer]
-            stream.layers[layer].write_rows(0, rows.rows[: min(row_count, rows.row_count)].tobytes())
+            stream.layers[layer].write_rows(0, rows.read_rows(0, min(row_count, rows.row_count)))
 
     def _serve_rows(self, requester: int, request: RowsRequest) -> None:
         stream = self._cache.get_stream(request.stream_id)
@@ -121,12 +121,11 @@ class RowTransfers:
         stream = self._cache.get_stream(stream_id)
         assert stream is not None
         layer = stream.layers[part.layer]
-        positions = slice(part.first_row, min(part.end_row, layer.row_count))
-        rows = layer.rows[positions]
-        is_pending = part.digest_row_count < part.end_row
-        token_ids = tuple(stream.token_ids[positions].tolist()) if is_pending else ()
-        reply = RowsReply(part.request_id, len(rows), rows.tobytes(), token_ids)
-        is_bulk = len(rows) > MAX_PRIORITY_ROW_COUNT or len(rows) == self.chunk_row_count
+        end_row = max(min(part.end_row, layer.row_count), part.first_row)
+        row_count, is_pending = end_row - part.first_row, part.digest_row_count < part.end_row
+        token_ids = stream.read_tokens(part.first_row, end_row) if is_pending else ()
+        reply = RowsReply(part.request_id, row_count, layer.read_rows(part.first_row, end_row), token_ids)
+        is_bulk = row_count > MAX_PRIORITY_ROW_COUNT or row_count == self.chunk_row_count
         self.network.send(requester, reply, is_bulk=is_bulk)
 
     def _handle_reply(self, _holder: int, reply: RowsReply) -> None:

@@ -85,11 +85,11 @@ class HeldRuns:
         self, run: HeldRun, position: int, end_position: int, layers: Sequence[int], receivers: list[int]
     ) -> None:
         """Send those rows in as many frames as they need."""
-        token_ids = tuple(run.stream.token_ids[position:end_position].tolist())
+        token_ids = run.stream.read_tokens(position, end_position)
         batch_size = self._frame_row_count // len(token_ids)
         for start in range(0, len(layers) if receivers else 0, batch_size):
             batch = layers[start : start + batch_size]
-            rows = {layer: run.stream.layers[layer].rows[position:end_position].tobytes() for layer in batch}
+            rows = {layer: run.stream.layers[layer].read_rows(position, end_position) for layer in batch}
             for receiver in receivers:
                 self._network.send(receiver, Mirror(run.run_id, position, token_ids, rows, False, 0))
 

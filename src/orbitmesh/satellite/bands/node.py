@@ -41,9 +41,11 @@ class BandSatellite:
         self.network.handle_link_change(neighbor, is_up)
 
     def lend_pass(self) -> tuple[int, int, int] | None:
+        """Return the step loan's address and the lower and the upper adjacent member, or -1 for none."""
         return self._decoder.runner.lend_pass()
 
     def return_pass(self) -> None:
+        """Take the pass back. The node's clock is at the loan's last event."""
         self._decoder.runner.return_pass()
 
     def get_status(self) -> dict[str, Any]:

@@ -212,7 +212,7 @@ class PassMemory:
             data,
             _PASS_OFFSET,
             head_kind,
-            len(stream.token_ids),
+            stream.capacity,
             kernels.get_schedule_address(schedule, member),
             address + _ROWS_OFFSET,
             address + kernels.gates_offset,

@@ -105,6 +105,8 @@ class PassOutput:
         assert current is not None
         layers = steps.get_attention_layers(current.mirrored_step, current.step, self._layer_count)
         current.mirrored_step = current.step
+        if not layers:
+            return
         for layer in layers:
             run.held.stream.layers[layer].mark_present(current.position, 1)
         route = run.latest_route or current.handoff.route
