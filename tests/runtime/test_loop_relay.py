@@ -112,6 +112,29 @@ def test_loop_relays_at_the_simulated_times_without_the_interpreter(tiny_model, 
     assert chain.get_count(RELAY, "relayed_packets") > len(delays_s)
 
 
+def test_ends_of_a_route_leave_their_link_layer_to_the_loop(tiny_model):
+    chain, interpreted_frames = Chain(tiny_model), []
+
+    def handle_frame(neighbor, frame):
+        interpreted_frames.append(frame)
+        chain.networks[DESTINATION].handle_frame(neighbor, frame)
+
+    chain.drivers[DESTINATION].environment.node.handle_frame = handle_frame
+    source = chain.drivers[SOURCE].environment
+    transmit_frame = source.transmit_frame
+
+    def record_frame(neighbor, frame, *arguments):
+        interpreted_frames.append(frame)
+        return transmit_frame(neighbor, frame, *arguments)
+
+    source.transmit_frame = record_frame
+    for index in range(10):
+        chain.send(0.001 + index * 0.007, index)
+    chain.run_for(0.2)
+    assert list(chain.arrival_times) == list(range(10))
+    assert not any(MARKER in frame for frame in interpreted_frames)
+
+
 def test_frames_beyond_the_slots_go_through_the_interpreter(tiny_model):
     chain = Chain(tiny_model)
     for index in range(5 * SLOT_COUNT):

@@ -1,0 +1,1 @@
+# Fewer cache misses per wake-up
