@@ -60,10 +60,15 @@ def run_audit(
         list[str] | None, typer.Option("--restart-set", help="A further --set for the restart: a new epoch.")
     ] = None,
     disk_rounds: Annotated[int, typer.Option(help="Rounds of damaged disks, as the only faults.")] = 0,
+    deploy: Annotated[
+        Path | None, typer.Option(exists=True, resolve_path=True, help="A model to roll out during the run.")
+    ] = None,
     port: int = 8000,
     admin_port: int = 8080,
 ) -> None:
     """Start SCENARIO, record its clients under faults for about 5 minutes, and check the record."""
+    if deploy and restart_overrides:
+        raise typer.BadParameter("a restart with other settings ends a rollout", param_hint="--deploy")
     create_output_directory(output_directory)
 
     async def record_run() -> None:
@@ -72,7 +77,7 @@ def run_audit(
             cluster = Cluster(session, output_directory, admin_port, arguments)
             run = AuditRun(session, cluster, seed, disk_rounds)
             try:
-                await run.run_phases(sessions, restart_overrides or [])
+                await run.run_phases(sessions, restart_overrides or [], deploy)
             finally:
                 (output_directory / RECORD_NAME).write_bytes(msgspec.json.encode(run.record))
 

@@ -16,6 +16,7 @@ MAX_PREFILL_ERROR_DELAY_S = 12.0
 """10 s without progress, and 2 s for the isolation to take effect and the error to arrive."""
 MAX_LEADERLESS_S = 15.0
 MAX_RESTART_S = 10.0
+STATUS_DELAY_S = 2.0
 
 Check = Callable[[Record], Iterator[str]]
 
@@ -30,6 +31,31 @@ def check_reference_output(record: Record) -> Iterator[str]:
                 stream.expected_logprobs[token.index] if "logprobs" in stream.body else []
             ):
                 yield f"{stream.key}: the log probabilities of token {token.index} differ from the reference"
+
+
+def check_single_model(record: Record) -> Iterator[str]:
+    """All readings of a stream name one model, the one against whose reference it is checked."""
+    for stream in record.streams:
+        fingerprints = {token.fingerprint for item in stream.connections for token in item.tokens}
+        if len(fingerprints) > 1:
+            yield f"{stream.key}: it has the fingerprints {sorted(fingerprints)}"
+
+
+def check_rollout(record: Record) -> Iterator[str]:
+    """A rollout completes, new streams then get its model, and the retired model's saved tokens replay."""
+    if record.rollout_state not in (None, "complete"):
+        yield f"the rollout's state is {record.rollout_state}"
+    for stream, connection in record.iterate_connections():
+        if connection.purpose != "retired" or not stream.fingerprint:
+            continue
+        if not stream.list_connections("read"):
+            if [stream.fingerprint] != record.samples[-1].served_fingerprints:
+                yield f"{stream.key}: it began after the rollout, with the model {stream.fingerprint}"
+        elif connection.end_index < stream.count_tokens("read", "replay", "continue") or not (
+            connection.ending == "done"
+            or (connection.error.get("code") == "model_changed" and not _has_done(stream.connections))
+        ):
+            yield f"{_describe(record, stream, connection)} replayed {connection.end_index} tokens"
 
 
 def check_schema(record: Record) -> Iterator[str]:
@@ -140,7 +166,10 @@ def check_errors(record: Record) -> Iterator[str]:
     """A refusal is a 429 or 503 with Retry-After. Errors are complete, and none reports a defect."""
     for stream, connection in record.iterate_connections():
         expected_status = {"conflict": 422, "delete": 200}.get(connection.purpose)
-        if connection.ending == "status" and connection.status != expected_status:
+        if connection.error.get("code") == "model_changed":
+            if not _is_retired(record, stream, connection):
+                yield f"{_describe(record, stream, connection)} has a model that is still served"
+        elif connection.ending == "status" and connection.status != expected_status:
             if connection.status not in (429, 503) or not connection.retry_after:
                 yield f"{_describe(record, stream, connection)} is not a retryable refusal"
         elif connection.ending != "error":
@@ -181,7 +210,9 @@ def check_continuation(record: Record) -> Iterator[str]:
     """After the restart, an unfinished stream generates again."""
     for stream in record.streams:
         connections = stream.list_connections("continue")
-        if connections and not (_has_done(connections) or stream.list_new_tokens(connections[-1])):
+        if not connections or _is_retired(record, stream, connections[-1]):
+            continue
+        if not (_has_done(connections) or stream.list_new_tokens(connections[-1])):
             yield f"{stream.key}: it has no new token after {len(connections)} connections"
 
 
@@ -236,6 +267,8 @@ def check_process_exit(record: Record) -> Iterator[str]:
 
 CHECKS: list[Check] = [
     check_reference_output,
+    check_single_model,
+    check_rollout,
     check_schema,
     check_order,
     check_immutability,
@@ -259,6 +292,13 @@ CHECKS: list[Check] = [
 
 def _has_done(connections: list[Connection]) -> bool:
     return any(connection.ending == "done" for connection in connections)
+
+
+def _is_retired(record: Record, stream: Stream, connection: Connection) -> bool:
+    """Return whether the first sample after a model_changed error shows no lane of the stream's model."""
+    samples = (sample for sample in record.samples if sample.time_s > connection.ended_s + STATUS_DELAY_S)
+    served = next(samples, record.samples[-1]).served_fingerprints
+    return connection.error.get("code") == "model_changed" and stream.fingerprint not in served
 
 
 def _has_station_fault(

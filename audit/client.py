@@ -30,6 +30,7 @@ class Choice(msgspec.Struct):
 
 class Chunk(msgspec.Struct):
     choices: list[Choice] = []
+    system_fingerprint: str = ""
     sequence_number: int = -1
     epoch: int = -1
     state_digest: str = ""
@@ -110,7 +111,7 @@ class Client:
             return {"method": "DELETE", "url": f"{url}/{stream.stream_id}"}
         if connection.purpose == "conflict":
             return post | {"json": stream.body | {"max_tokens": stream.body["max_tokens"] + 1}}
-        if connection.purpose == "read" and connection.first_index == 0:
+        if connection.first_index == 0 and (connection.purpose == "read" or not stream.stream_id):
             return post | {"json": stream.body}
         position = f"&starting_after={connection.first_index - 1}" if connection.first_index else ""
         return {"method": "GET", "url": f"{url}/{stream.stream_id}?stream=true{position}"}
@@ -139,6 +140,7 @@ async def _read_events(
             for token_id in choice.token_ids:
                 fields = (chunk.sequence_number, token_id, chunk.state_digest, chunk.epoch, text)
                 logprobs = list_chunk_logprobs(choice.logprobs)
-                connection.tokens.append(Token(time.monotonic(), *fields, chunk.trace.copy(), logprobs))
+                extras = (chunk.trace.copy(), logprobs, chunk.system_fingerprint)
+                connection.tokens.append(Token(time.monotonic(), *fields, *extras))
         if should_stop(connection):
             return "disconnected"

@@ -83,7 +83,7 @@ class Cluster:
 
 async def add_reference_output(model_directory: str, streams: list[Stream]) -> None:
     """Set Stream.expected for as many tokens as any connection received."""
-    counts = [(stream, stream.count_tokens("read", "replay", "continue")) for stream in streams]
+    counts = [(stream, stream.count_tokens("read", "replay", "continue", "retired")) for stream in streams]
     counts = [(stream, count) for stream, count in counts if count]
     requests = "".join(json.dumps(create_reference_request(stream, count)) + "\n" for stream, count in counts)
     pipe = asyncio.subprocess.PIPE

@@ -18,7 +18,7 @@ def is_plain(stream: Stream) -> bool:
     """Return whether stream is traced, and was read whole in one connection and replayed in another."""
     endings = [(connection.purpose, connection.ending) for connection in stream.connections]
     is_long = len(stream.list_new_tokens(stream.connections[0])) > 3
-    return endings == [("read", "done"), ("replay", "done")] and is_long and stream.body["return_trace"]
+    return endings[:2] == [("read", "done"), ("replay", "done")] and is_long and stream.body["return_trace"]
 
 
 def is_deleted(stream: Stream) -> bool:
@@ -118,11 +118,28 @@ def start_stale_launcher(record: Record, _stream: Stream) -> None:
     record.has_started_stale = True
 
 
+def cancel_rollout(record: Record, _stream: Stream) -> None:
+    record.rollout_state = "cancelled"
+
+
+def refuse_retired_replay(_record: Record, stream: Stream) -> None:
+    stream.connections.append(Connection("retired", 0, 0, 0.0, status=410, ending="status"))
+
+
+def refuse_served_model(record: Record, stream: Stream) -> None:
+    set_samples(served_fingerprints=[stream.fingerprint])(record, stream)
+    set_connection(0, ending="error", error=ERROR | {"code": "model_changed"})(record, stream)
+
+
 ERROR = {"message": "m", "type": "t", "code": "overloaded"}
 MUTATIONS: list[tuple[checks.Check, Selector, Mutation]] = [
     (checks.check_reference_output, is_plain, set_token(0, token_id=-1)),
     (checks.check_reference_output, is_plain, set_token(1, state_digest="00")),
     (checks.check_reference_output, is_constrained, set_token(0, logprobs=[-1.0])),
+    (checks.check_single_model, is_plain, set_token(1, fingerprint="fp_other")),
+    (checks.check_rollout, is_plain, cancel_rollout),
+    (checks.check_rollout, is_plain, refuse_retired_replay),
+    (checks.check_errors, is_plain, refuse_served_model),
     (checks.check_schema, is_constrained, set_token(0, text="]")),
     (checks.check_immutability, is_plain, set_token(1, logprobs=[-1.0])),
     (checks.check_epoch_change, is_traced_and_continued, keep_first_epoch),
@@ -171,6 +188,9 @@ def find_undetected_mutations(record: Record) -> Iterator[str]:
             continue
         mutated = copy(record)
         mutated.streams = [msgspec.json.decode(msgspec.json.encode(stream), type=Stream)]
+        mutated.streams[0].connections = [
+            item for item in mutated.streams[0].connections if item.purpose != "retired"
+        ]
         violations = set(check(mutated))
         mutate(mutated, mutated.streams[0])
         if set(check(mutated)) <= violations:

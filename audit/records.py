@@ -9,9 +9,9 @@ Ending = Literal["done", "error", "status", "broken", "truncated", "silent", "di
 """done: [DONE]. error: an error event. status: a response that is no event stream. broken: a transport
 error. truncated: an event stream without a final event. silent: a timeout. disconnected: by the client."""
 
-Purpose = Literal["read", "replay", "continue", "conflict", "delete"]
+Purpose = Literal["read", "replay", "continue", "retired", "conflict", "delete"]
 """read: during the load. replay: after the restart, without satellites. continue: after that, with them.
-conflict: a POST with the stream's Idempotency-Key and another body."""
+retired: after the end of a rollout. conflict: a POST with the stream's Idempotency-Key and another body."""
 
 DiskState = Literal["current", "old", "empty", "wiped"]
 """old: a copy from an earlier round. empty: the directories without their files. wiped: no directory."""
@@ -30,6 +30,7 @@ class Token(msgspec.Struct, array_like=True):
     text: str
     trace: msgspec.Raw
     logprobs: list[float] = []
+    fingerprint: str = ""
 
 
 class Connection(msgspec.Struct):
@@ -65,6 +66,10 @@ class Stream(msgspec.Struct):
     @property
     def stream_id(self) -> str:
         return next((connection.stream_id for connection in self.connections if connection.stream_id), "")
+
+    @property
+    def fingerprint(self) -> str:
+        return next((item.tokens[0].fingerprint for item in self.connections if item.tokens), "")
 
     def list_connections(self, *purposes: Purpose) -> list[Connection]:
         return [connection for connection in self.connections if connection.purpose in purposes]
@@ -124,6 +129,8 @@ class Sample(msgspec.Struct):
     migrated_bytes: float
     lateness_p99_ms: float | None
     load_average: float
+    served_fingerprints: list[str] = []
+    """Of the models that have a lane."""
 
 
 class Record(msgspec.Struct):
@@ -136,6 +143,10 @@ class Record(msgspec.Struct):
     eos_token_id: int = 0
     has_new_deployment: bool = False
     """Whether the restart has other settings, and so commits new plans."""
+    model_sources: dict[str, str] = {}
+    """By system_fingerprint."""
+    rollout_state: str | None = None
+    """At the end of a run with a rollout."""
     streams: list[Stream] = []
     faults: list[Fault] = []
     outage: Fault | None = None

@@ -40,6 +40,7 @@ def collect_figures(record: Record) -> dict[str, object]:
         "disk rounds with a stale store": sum(item.plan.is_store_stale for item in record.disk_rounds),
         "longest recovery from a disk round, s": round(max(recovery_times_s, default=0), 1),
         "streams": len(record.streams),
+        "streams by model": dict(Counter(item.fingerprint for item in record.streams if item.fingerprint)),
         "acknowledged tokens": sum(stream.count_tokens("read") for stream in record.streams),
         "replayed tokens": sum(stream.count_tokens("replay") for stream in record.streams),
         "traced tokens": sum(stream.count_tokens("read") for stream in traced_streams),

@@ -27,6 +27,8 @@ REPLAY_CONCURRENCY = 48
 PREFILL_TOKEN_COUNT = 1500
 CONTINUED_STREAM_COUNT = 40
 CONTINUATION_TIMEOUT_S = 60.0
+ROLLOUT_TIMEOUT_S = 5730.0
+"""One orbit of `lumara`."""
 
 Job = Coroutine[Any, Any, Any]
 
@@ -57,7 +59,7 @@ class AuditRun:
             else None
         )
 
-    async def run_phases(self, session_count: int, restart_overrides: list[str]) -> None:
+    async def run_phases(self, session_count: int, restart_overrides: list[str], model: Path | None) -> None:
         record, cluster = self.record, self._cluster
         try:
             await cluster.start_launcher()
@@ -67,6 +69,8 @@ class AuditRun:
             record.eos_token_id, record.has_new_deployment = config["eos_token_id"], bool(restart_overrides)
             record.satellites_per_plane = scenario["constellation"]["satellites_per_plane"]
             self._client.station_urls = status["station_urls"]
+            if model:
+                await cluster.call_admin("/deployments", {"model": str(model)})
             await self._run_load(session_count)
             if self._disk_schedule:
                 await self._disk_schedule.damage_stopped_cluster()
@@ -77,10 +81,15 @@ class AuditRun:
             async with run_in_background([self._record_samples()]):
                 await self._replay_streams(satellites)
                 await self._continue_streams()
+                if model:
+                    await self._finish_rollout()
             await self._record_sample()
         finally:
             record.surviving_pids += await cluster.stop_launcher(signal.SIGTERM)
-        await add_reference_output(status["model"], record.streams)
+        for fingerprint, source in record.model_sources.items():
+            await add_reference_output(
+                source, [item for item in record.streams if item.fingerprint == fingerprint]
+            )
 
     async def _run_load(self, session_count: int) -> None:
         record = self.record
@@ -116,7 +125,25 @@ class AuditRun:
             known = {(plan["lane"], plan["epoch"]) for plan in self.record.plans}
             plans = await self._cluster.call_admin("/plans")
             self.record.plans += [plan for plan in plans if (plan["lane"], plan["epoch"]) not in known]
-        samples.append(Sample(time_s, leaders, stopped_nodes, *figures, os.getloadavg()[0]))
+        self.record.model_sources |= {item["system_fingerprint"]: item["source"] for item in status["models"]}
+        served = [item["system_fingerprint"] for item in status["models"] if item["lane_count"]]
+        samples.append(Sample(time_s, leaders, stopped_nodes, *figures, os.getloadavg()[0], served))
+
+    async def _finish_rollout(self) -> None:
+        """Wait for the end, start a stream, and read the earlier model's streams again."""
+        record, deadline_s = self.record, time.monotonic() + ROLLOUT_TIMEOUT_S
+        while (progress := await self._cluster.call_admin("/deployments"))["is_changing_lanes"]:
+            if time.monotonic() > deadline_s:
+                break
+            await asyncio.sleep(SAMPLE_INTERVAL_S)
+        record.rollout_state = progress["state"]
+        await asyncio.sleep(SAMPLE_INTERVAL_S)
+        prompt = self._random.choices(ORDINARY_TOKEN_IDS, k=20)
+        record.streams.append(create_stream("after-rollout", 5, False, prompt=prompt))
+        await self._client.read_stream(record.streams[-1], 0, "retired")
+        for station, stream in enumerate(record.streams):
+            if stream.fingerprint not in ("", record.streams[-1].fingerprint):
+                await self._client.send_request(stream, station, "retired")
 
     async def _replay_streams(self, satellites: list[str]) -> None:
         """Replay with every satellite isolated, because a lost token would otherwise be computed again.

@@ -36,6 +36,14 @@ def tiny_model(tiny_model_directory: Path) -> Checkpoint:
 
 
 @pytest.fixture(scope="session")
+def next_model(tmp_path_factory: pytest.TempPathFactory) -> Checkpoint:
+    """tiny_model with other weights."""
+    directory = tmp_path_factory.mktemp("next-model", numbered=False)
+    create_stand_in(directory, seed=1, layer_count=4)
+    return load_checkpoint(directory)
+
+
+@pytest.fixture(scope="session")
 def load_model(
     tiny_model: Checkpoint, tmp_path_factory: pytest.TempPathFactory
 ) -> Callable[[str], Checkpoint]:

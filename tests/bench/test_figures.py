@@ -122,7 +122,7 @@ def test_results_compare_placements_in_a_self_contained_page(tiny_model, tmp_pat
 @pytest.mark.parametrize(
     ("modify_text", "message"),
     [
-        (lambda text: text.replace('"version":3', '"version":4'), "version = 4"),
+        (lambda text: text.replace('"version":4', '"version":5'), "version = 5"),
         (lambda text: text.splitlines()[0], "footer record is missing"),
         (lambda text: text[:-20], "truncated"),
         (lambda text: text.replace('"epochs":[1,1]', '"epochs":[1]'), "2 tokens and 1 epochs"),

@@ -51,6 +51,7 @@ def create_status(nodes, contact_plan, station_url):
         "epoch": 3,
         "migrated_bytes": 500_000_000,
         "migrations": [migration],
+        "deployment": None,
         "faults": [create_fault("kill", nodes=["sat-00-05"])],
         "lateness_p99_ms": 0.4,
         "station_urls": [station_url] * len(nodes.stations),

@@ -96,6 +96,14 @@ def test_banner_leads_with_the_state_and_its_cause(dashboard, page):
     assert get_map_image(page) != initial_image
     details.update(draining_stream_count=0)
     expect(banner.last).to_have_text("drained: sat-02-03")
+    dashboard.status["deployment"] = {
+        "state": "running",
+        "model": "next",
+        "switched_lane_count": 1,
+        "lane_count": 2,
+    }
+    expect(banner.last).to_have_text("rollout running: next is on 1 of 2 lanes")
+    dashboard.status["deployment"] = None
     get_entry(dashboard.status, "station-02")["details"].update(drain_revision=2, drained_nodes=[])
     get_entry(dashboard.status, "station-00")["state"] = "killed"
     expect(banner).to_have_text(["Degraded", "station-00 Svalbard: killed", "11 of 12 stations can serve"])

@@ -15,6 +15,7 @@ from orbitmesh.protocol.streams import StreamError, StreamRequest, Token, TraceE
 from orbitmesh.scenario.loading import load_scenario
 from orbitmesh.scenario.nodes import NodeDirectory
 from orbitmesh.station.streams.reply_text import ReplyDecoder
+from tests.support.models import FirstModelOnly
 
 REPLAY_PAGE_SIZE = 100
 NOT_FOUND = StreamError("stream_not_found", "No such stream.")
@@ -99,6 +100,7 @@ class FakeStation:
         )
         self.tokenizer = self.checkpoint.tokenizer
         self.streams = self
+        self.models = FirstModelOnly(self.checkpoint.config.name)
 
     def find_unavailable_reason(self):
         return None if self.is_healthy else "the test disabled the station"
@@ -119,7 +121,7 @@ class FakeStation:
     def get_last_request(self):
         return list(self.saved_streams.values())[-1].request
 
-    def create_stream(self, request, listener):
+    def create_stream(self, request, listener, model=None):
         stream_id = f"s{len(self.saved_streams)}"
         self.saved_streams[stream_id] = FakeStream(request, self._create_reply(request))
         return self.resume_stream(stream_id, request.scope, -1, listener)

@@ -27,7 +27,7 @@ class FakeConnection(FakeHandle):
     starting_after: int | None = None
 
     def send_token(self, sequence_number: int, text: str = " the") -> None:
-        self.listener.handle_token("stream", Token(sequence_number, 7, 1, "digest"), text)
+        self.listener.handle_token("stream", Token(sequence_number, 7, 1, "digest"), text, "fp_fake")
 
 
 class FakeTransport:

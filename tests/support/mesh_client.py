@@ -80,7 +80,8 @@ class MeshConnection:
         """Wait for the end, then compare each token with the reference and with its epoch's plan."""
         self.wait_for_end()
         assert self.error is None, self.error
-        checkpoint, request = self._cluster.checkpoint, self.request
+        cluster, request = self._cluster, self.request
+        checkpoint = cluster.deployed_checkpoints[request.model] if request.model else cluster.checkpoint
         expected = ReferenceDecoder(checkpoint).decode(
             request.prompt_token_ids, request.max_tokens, True, request.sampling
         )

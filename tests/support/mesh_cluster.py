@@ -69,7 +69,12 @@ class MeshCluster(SteppedSimulation):
             deployment = replace(deployment, placement="fixed", initial_plan=plan)
         super().__init__(scenario, checkpoint, placement, seed, impairments, deployment)
         self.checkpoint = checkpoint
+        self.deployed_checkpoints: dict[str, Checkpoint] = {}
         self.nodes = self.context.nodes
+
+    def deploy_model(self, checkpoint: Checkpoint) -> None:
+        super().deploy_model(checkpoint)
+        self.deployed_checkpoints[checkpoint.identity.weights_digest] = checkpoint
 
     def sum_statuses(self, key: str, nodes: Iterable[int]) -> int:
         return sum(status.get(key, 0) for status in self.get_statuses(nodes).values())

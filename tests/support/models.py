@@ -7,6 +7,7 @@ from random import Random
 import numpy as np
 
 from orbitmesh.model.checkpoint import Checkpoint
+from orbitmesh.model.identity import FIRST_MODEL
 from orbitmesh.model.kernels import EXPERT_SLICE_COUNT, Kernels
 from orbitmesh.model.steps import get_attention_block_id, get_expert_block_id, get_router_block_id
 from orbitmesh.model.vocabulary import create_prompt
@@ -21,6 +22,24 @@ def split_range(count: int, random: Random | None) -> list[tuple[int, int]]:
     """Return up to 5 random ranges that cover range(count), or the whole range if random is None."""
     cuts = [random.randrange(count) for _ in range(random.randrange(5))] if random else []
     return list(pairwise(sorted({0, *cuts, count})))
+
+
+class FirstModelOnly:
+    """The ModelChooser of a cluster without rollouts."""
+
+    is_loaded = True
+
+    def __init__(self, name: str = "model") -> None:
+        self.find_model_name = {FIRST_MODEL: name}.get
+
+    def list_models(self) -> list[str]:
+        return [FIRST_MODEL]
+
+    def is_served(self, model: str) -> bool:
+        return model == FIRST_MODEL
+
+    def choose_model(self, request: object) -> str:
+        return FIRST_MODEL
 
 
 class ForwardPass:

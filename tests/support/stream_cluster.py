@@ -13,6 +13,7 @@ from orbitmesh.protocol.transactions import STORE_TIMEOUT_S, Transaction
 from orbitmesh.station.streams import StreamManager
 from orbitmesh.station.streams.usage_records import DAYS_PREFIX, REVISION_KEY
 from orbitmesh.store.sqlite import SqliteStore
+from tests.support.models import FirstModelOnly
 
 EOS_TOKEN_ID = 256
 IDENTITY = ModelIdentity("model", "tokenizer")
@@ -91,6 +92,7 @@ class FakeStation:
         self.digest_suffix = ""
         self.generations = []
         self.accounts = AccountTable()
+        self.models = FirstModelOnly()
         self._started_at = cluster.now
         context = SimpleNamespace(
             model_identity=identity,

@@ -51,21 +51,18 @@ class Endpoints:
         self._parser = RequestParser(station.tokenizer, context_limit, context.model.shape.vocabulary_size)
         self._next_metrics: asyncio.Task[bytes] | None = None
         self._next_metrics_time = 0.0
-        # A resume requires the same two digests, so the fingerprint never changes within a stream.
-        identity = context.model_identity
-        fingerprint = f"fp_{identity.weights_digest[:12]}{identity.tokenizer_digest[:4]}"
         self._context = ResponseContext(
             enter_node,
             self.metrics,
-            ServedModel(context.model.name, fingerprint, station.tokenizer, context.nodes),
+            self._get_served_model,
+            context.nodes,
             time_scale,
             scheduler,
             FairWorker(),
             FairPool(limits.MAX_BUFFERED_BYTES, "buffered bytes"),
             BackgroundStreams(station.streams, enter_node, self.metrics, time_scale),
         )
-        self._model = {
-            "id": context.model.name,
+        self._model_fields = {
             "object": "model",
             "created": int(time.time()),
             "owned_by": "orbitmesh",
@@ -130,13 +127,14 @@ class Endpoints:
 
     async def get_model(self, request: Request, model_id: str) -> Response:
         authenticate_request(request)
-        if model_id != self._model["id"]:
-            raise ApiError("model_not_found", f"This station serves only {self._model['id']!r}.", "model")
-        return JSONResponse(self._model)
+        if model_id not in (models := self._describe_models()):
+            names = " and ".join(map(repr, models))
+            raise ApiError("model_not_found", f"This station serves only {names}.", "model")
+        return JSONResponse(models[model_id])
 
     async def list_models(self, request: Request) -> Response:
         authenticate_request(request)
-        return JSONResponse({"object": "list", "data": [self._model]})
+        return JSONResponse({"object": "list", "data": list(self._describe_models().values())})
 
     async def tokenize_prompt(self, request: Request) -> Response:
         return await self._convert_body(request, self._parser.tokenize_body)
@@ -159,6 +157,17 @@ class Endpoints:
         await self._context.scheduler.wait_for_turn(ANONYMOUS_CLIENT)
         return Response(text, media_type=CONTENT_TYPE_PLAIN_0_0_4)
 
+    def _get_served_model(self, model: str) -> ServedModel:
+        station, context = self._station, self._station.context
+        name = station.models.find_model_name(model) or context.model.name
+        return ServedModel(
+            name, context.model_identity.get_fingerprint(model), station.tokenizer, context.nodes
+        )
+
+    def _describe_models(self) -> dict[str, dict[str, Any]]:
+        names = (self._get_served_model(model).name for model in self._station.models.list_models())
+        return {name: {"id": name, **self._model_fields} for name in names}
+
     def _add_result_events(
         self, request: Request, response: CompletionResponse | BatchResponse, is_streaming: bool
     ) -> Response:
@@ -167,8 +176,11 @@ class Endpoints:
         return ResultEventsResponse(response, response.count_tokens, self._context.keep_alive_interval_s)
 
     def _start_generation(self, generation: Generation, scope: str) -> CompletionResponse | BatchResponse:
+        # A response has one system_fingerprint, so all its choices use one model.
+        model = self._enter_node(self._station.models.choose_model, generation.requests[0])
         openers: list[StreamOpener] = [
-            partial(self._station.streams.create_stream, request) for request in generation.requests
+            partial(self._station.streams.create_stream, request, model=model)
+            for request in generation.requests
         ]
         if len(openers) > 1:
             return BatchResponse(self._context, scope, openers, generation.choices_per_prompt)

@@ -1,6 +1,7 @@
 """The HTTP responses whose size or duration depends on the request."""
 
 import asyncio
+from collections.abc import Callable
 from contextlib import ExitStack
 from dataclasses import dataclass
 from functools import cached_property, partial
@@ -20,13 +21,16 @@ from orbitmesh.api.fair_sharing import FairPool, FairWorker, LoopScheduler
 from orbitmesh.api.formatting import Formatter, ServedModel, decode_options, encode_traces
 from orbitmesh.api.metrics import StationMetrics
 from orbitmesh.api.responses_formatter import ResponsesFormatter
+from orbitmesh.scenario.nodes import NodeDirectory
 
 
 @dataclass(frozen=True)
 class ResponseContext:
     enter_node: EnterNode
     metrics: StationMetrics
-    model: ServedModel
+    get_model: Callable[[str], ServedModel]
+    """Takes StreamRequest.model."""
+    nodes: NodeDirectory
     time_scale: float
     scheduler: LoopScheduler
     worker: FairWorker
@@ -115,7 +119,9 @@ class StreamReader:
         stream_id, request = self.connection.stream
         options = decode_options(request)
         formatter_type = CompletionFormatter if options.response_fields is None else ResponsesFormatter
-        return formatter_type(stream_id, request, options, self._context.model, starting_after)
+        return formatter_type(
+            stream_id, request, options, self._context.get_model(request.model), starting_after
+        )
 
     async def create_result(self) -> dict[str, Any]:
         """Return the body of a stream that has finished, or raise the connection's error."""
@@ -137,7 +143,7 @@ class StreamReader:
         assert connection.stream is not None
         if connection.stream[1].return_trace:
             page = list(connection.deliveries)[len(connection.encoded_traces) :]
-            traces = await context.worker.run_function(self._client, encode_traces, page, context.model.nodes)
+            traces = await context.worker.run_function(self._client, encode_traces, page, context.nodes)
             if not connection.is_closed:
                 connection.replace_traces(traces)
 

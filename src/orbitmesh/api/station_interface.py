@@ -11,7 +11,9 @@ from orbitmesh.protocol.streams import StreamError, StreamListener, StreamReques
 
 
 class StreamService(Protocol):
-    def create_stream(self, request: StreamRequest, listener: StreamListener) -> Cancellable: ...
+    def create_stream(
+        self, request: StreamRequest, listener: StreamListener, model: str | None = None
+    ) -> Cancellable: ...
 
     def resume_stream(
         self, stream_id: str, scope: str, starting_after: int, listener: StreamListener
@@ -22,7 +24,18 @@ class StreamService(Protocol):
     ) -> None: ...
 
 
+class ModelService(Protocol):
+    def list_models(self) -> list[str]: ...
+
+    def find_model_name(self, model: str) -> str | None: ...
+
+    def choose_model(self, request: StreamRequest) -> str: ...
+
+
 class StationInterface(Protocol):
+    @property
+    def models(self) -> ModelService: ...
+
     @property
     def streams(self) -> StreamService: ...
 

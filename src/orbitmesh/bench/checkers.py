@@ -1,7 +1,7 @@
 """One checker per promise. Each takes a history and yields the violations that it finds."""
 
 import math
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from itertools import islice, pairwise
 from os.path import commonprefix
@@ -9,6 +9,7 @@ from os.path import commonprefix
 from orbitmesh.bench.baseline import validate_baseline
 from orbitmesh.bench.gaps import collect_gaps, compute_percentile
 from orbitmesh.bench.history import ConnectionRecord, History, RequestRecord
+from orbitmesh.bench.rollouts import get_fingerprint, load_models
 from orbitmesh.bench.traces import TraceValidator
 from orbitmesh.client.resumption import REPLAY_WINDOW_S, Outcome
 from orbitmesh.errors import UsageError
@@ -42,7 +43,13 @@ Violations = dict[str, list[Violation]]
 """By the name of the promise. A promise that was not checked has no entry."""
 
 
-def check_history(history: History, checkpoint: Checkpoint, baseline: History | None = None) -> Violations:
+def check_history(
+    history: History,
+    checkpoint: Checkpoint,
+    baseline: History | None = None,
+    others: Sequence[Checkpoint] = (),
+) -> Violations:
+    """checkpoint is the model at the start. others replace the sources of a rollout's models."""
     if (digest := checkpoint.identity.weights_digest) != history.header.model_digest:
         raise UsageError(
             f"model {checkpoint.directory} has digest {digest[:12]}, and the history was "
@@ -51,7 +58,7 @@ def check_history(history: History, checkpoint: Checkpoint, baseline: History | 
     slowdown = {} if baseline is None else {"bounded_slowdown": list(check_slowdown(history, baseline))}
     return {
         "reference_output": [
-            *check_reference_output(history, checkpoint),
+            *check_reference_output(history, checkpoint, load_models(history, [checkpoint, *others])),
             *check_text(history, checkpoint.tokenizer),
         ],
         "saved_in_order": list(check_saved_in_order(history)),
@@ -65,9 +72,31 @@ def has_current_arithmetic(history: History) -> bool:
     return history.header.arithmetic_version == ARITHMETIC_VERSION
 
 
-def check_reference_output(history: History, checkpoint: Checkpoint) -> Iterator[Violation]:
-    """Every token id, state digest and log probability equals that of single-machine decoding."""
+def check_reference_output(
+    history: History, checkpoint: Checkpoint, models: Mapping[str, Checkpoint]
+) -> Iterator[Violation]:
+    """Every stream names one model, and equals the single-machine decoding of that model."""
     requests = [request for request in history.requests if request.token_ids]
+    for fingerprint, model in models.items():
+        own_requests = [item for item in requests if get_fingerprint(item, checkpoint) == fingerprint]
+        yield from _compare_with_reference(history, model, own_requests)
+    fingerprints = {request.request_id: set(request.fingerprints) for request in history.requests}
+    for replay in history.replays:
+        fingerprints[replay.request_id].update(replay.fingerprints)
+    for request_id, values in fingerprints.items():
+        if len(values) > 1 or not values <= models.keys():
+            yield Violation(
+                request_id, f"system_fingerprint is {sorted(values)}, not one of {sorted(models)}"
+            )
+    for request in (*history.requests, *history.replays):
+        if any(connection.code == "token_conflict" for connection in request.connections):
+            yield Violation(request.request_id, "token_conflict: two computations of one token differed")
+
+
+def _compare_with_reference(
+    history: History, checkpoint: Checkpoint, requests: list[RequestRecord]
+) -> Iterator[Violation]:
+    """Compare every token id, state digest and log probability."""
     replies = decode_requests(
         checkpoint, [(item.prompt_token_ids, len(item.token_ids), True, item.sampling) for item in requests]
     )
@@ -83,9 +112,6 @@ def check_reference_output(history: History, checkpoint: Checkpoint) -> Iterator
             for name in ("logprobs", "prompt_logprobs"):
                 if getattr(request, name) != [entry.logprob for entry in getattr(reply, name) or ()]:
                     yield Violation(request.request_id, f"{name} differ from those of the reference")
-    for request in (*history.requests, *history.replays):
-        if any(connection.code == "token_conflict" for connection in request.connections):
-            yield Violation(request.request_id, "token_conflict: two computations of one token differed")
 
 
 def check_text(history: History, tokenizer: Tokenizer) -> Iterator[Violation]:

@@ -1,7 +1,7 @@
 """The client history: one JSON record per line. Times are emulated seconds since the run began."""
 
 from collections.abc import Iterable, Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import cached_property
 from pathlib import Path
 from typing import Any, Literal
@@ -15,9 +15,9 @@ from orbitmesh.model.sampling_options import GREEDY, SamplingOptions
 from orbitmesh.placement.plan import LanePlan
 from orbitmesh.scenario.settings import Scenario
 
-HISTORY_VERSION = 3
-"""Version 2 lacks sampling and log probabilities. Version 1 also lacks the other fields that have a default
-of None or empty, and arithmetic_version."""
+HISTORY_VERSION = 4
+"""Version 3 lacks fingerprints and rollouts, and version 2 also sampling and log probabilities. Version 1
+also lacks the other fields that have a default of None or empty, and arithmetic_version."""
 
 
 class Header(msgspec.Struct, tag="header", kw_only=True):
@@ -73,6 +73,8 @@ class RequestRecord(msgspec.Struct, tag="request", kw_only=True):
     """Empty unless requested, as is prompt_logprobs."""
     prompt_logprobs: list[float] = []
     text: str | None = None
+    fingerprints: list[str] = []
+    """The distinct values of the tokens' system_fingerprint."""
 
 
 class FaultRecord(msgspec.Struct, tag="fault", kw_only=True):
@@ -83,6 +85,14 @@ class FaultRecord(msgspec.Struct, tag="fault", kw_only=True):
     """Why the fault was not injected."""
 
 
+class RolloutRecord(msgspec.Struct, tag="rollout", kw_only=True):
+    time_s: float
+    model: str | None
+    """None for a cancellation."""
+    error: str | None = None
+    """Why the cluster refused the request."""
+
+
 class StatusSample(msgspec.Struct, tag="sample", kw_only=True):
     time_s: float
     epoch: int
@@ -91,6 +101,7 @@ class StatusSample(msgspec.Struct, tag="sample", kw_only=True):
     host_cpu_s_by_role: dict[str, float] = {}
     host_steal_s: float | None = None
     memory_pss_bytes: int | None
+    deployment: dict[str, Any] | None = None
 
 
 class Footer(msgspec.Struct, tag="footer", kw_only=True):
@@ -100,9 +111,11 @@ class Footer(msgspec.Struct, tag="footer", kw_only=True):
     utilizations: dict[str, float]
     """Each satellite's mean over the samples after the warm-up."""
     plans: list[LanePlan]
+    model_sources: dict[str, str] = {}
+    """The directory or Hub id of each model of the cluster, by system_fingerprint."""
 
 
-Record = Header | RequestRecord | FaultRecord | StatusSample | Footer
+Record = Header | RequestRecord | FaultRecord | RolloutRecord | StatusSample | Footer
 
 
 @dataclass(frozen=True)
@@ -113,6 +126,7 @@ class History:
     faults: list[FaultRecord]
     samples: list[StatusSample]
     footer: Footer
+    rollouts: list[RolloutRecord] = field(default_factory=list)
 
     @cached_property
     def scenario(self) -> Scenario:
@@ -137,6 +151,7 @@ def create_history(records: list[Record]) -> History:
         faults=[record for record in records if isinstance(record, FaultRecord)],
         samples=[record for record in records if isinstance(record, StatusSample)],
         footer=records[-1],
+        rollouts=[record for record in records if isinstance(record, RolloutRecord)],
     )
 
 
@@ -157,7 +172,7 @@ def encode_record(record: Record) -> bytes:
 
 
 def write_history(path: Path, history: History) -> None:
-    records: list[Record] = [history.header, *history.samples, *history.faults]
+    records: list[Record] = [history.header, *history.samples, *history.faults, *history.rollouts]
     records += [*history.requests, *history.replays, history.footer]
     with path.open("wb") as file:
         file.writelines(map(encode_record, records))

@@ -16,7 +16,7 @@ import numpy as np
 from orbitmesh.bench.admin import AdminClient
 from orbitmesh.bench.fault_targets import resolve_fault, validate_fault_targets
 from orbitmesh.bench.gaps import compute_percentile
-from orbitmesh.bench.history import FaultRecord, Record, encode_record
+from orbitmesh.bench.history import FaultRecord, Record, RolloutRecord, encode_record
 from orbitmesh.bench.http_transport import HttpTransport
 from orbitmesh.bench.progress import ProgressCallback
 from orbitmesh.bench.recorder import SAMPLE_INTERVAL_S, ClusterRecorder, SampledStatus
@@ -25,6 +25,7 @@ from orbitmesh.bench.workload import Workload
 from orbitmesh.client.http_stations import create_http_session
 from orbitmesh.errors import UsageError
 from orbitmesh.model.checkpoint import Checkpoint, load_checkpoint
+from orbitmesh.model.hub import resolve_source
 from orbitmesh.runtime.ports import raise_descriptor_limit
 from orbitmesh.scenario.nodes import NodeDirectory
 from orbitmesh.scenario.settings import Scenario
@@ -97,7 +98,8 @@ class HttpRun:
     async def run_workload(self, report_progress: ProgressCallback) -> None:
         transport, runner, workload = self._transport, self._runner, self._workload
         runner.start_sessions()
-        tasks = [asyncio.create_task(self._sample_status()), asyncio.create_task(self._inject_faults())]
+        jobs = (self._sample_status(), self._inject_faults(), self._change_rollouts())
+        tasks = list(map(asyncio.create_task, jobs))
         try:
             client_lateness_ms = await self._wait_for_end(report_progress)
         finally:
@@ -115,7 +117,9 @@ class HttpRun:
             await asyncio.sleep(TICK_INTERVAL_S)
         runner.stop_clients()
         plans = await self._admin.get_with_retries("/plans")
-        self._recorder.record_footer(ended_s, plans, status["lateness_p99_ms"], client_lateness_ms)
+        self._recorder.record_footer(
+            ended_s, plans, status["models"], status["lateness_p99_ms"], client_lateness_ms
+        )
 
     async def _wait_for_end(self, report_progress: ProgressCallback) -> float | None:
         """Return the p99 lateness of this process's own timers, which bounds the error of its timestamps."""
@@ -137,6 +141,19 @@ class HttpRun:
                 self._recorder.record_sample(status["time"] - self._orbit_time_s, status)
             except UsageError as error:
                 logger.warning("status sample %d is missing: %s", index, error)
+
+    async def _change_rollouts(self) -> None:
+        for scheduled in sorted(self._workload.rollouts, key=lambda rollout: rollout.at_s):
+            await self._transport.sleep_until(scheduled.at_s)
+            record = RolloutRecord(time_s=self._transport.get_time(), model=scheduled.model)
+            try:
+                if scheduled.model is None:
+                    await self._admin.request_json("/deployments", method="DELETE")
+                else:
+                    await self._admin.request_json("/deployments", {"model": resolve_source(scheduled.model)})
+            except UsageError as error:
+                record.error = str(error)
+            self._add_record(record)
 
     async def _inject_faults(self) -> None:
         random = Random(self._workload.seed)

@@ -51,6 +51,7 @@ class Usage(msgspec.Struct):
 
 class Chunk(msgspec.Struct):
     id: str = ""
+    system_fingerprint: str = ""
     choices: list[Choice] = []
     sequence_number: int = -1
     epoch: int = -1
@@ -120,7 +121,9 @@ class HttpTransport(HttpStations):
                     trace = self._convert_trace(chunk.trace)
                     fields = (chunk.sequence_number, token_id, chunk.epoch, chunk.state_digest, trace)
                     token = Token(*fields, logprobs=choice.get_logprobs())
-                    listener.handle_token(chunk.id, token, choice.delta.content or "")
+                    listener.handle_token(
+                        chunk.id, token, choice.delta.content or "", chunk.system_fingerprint
+                    )
             return None
 
         async def read_response(response: aiohttp.ClientResponse) -> Ending:

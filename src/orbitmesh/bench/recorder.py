@@ -32,6 +32,7 @@ class SampledStatus(TypedDict):
     host_cpu_s_by_role: NotRequired[dict[str, float]]
     host_steal_s: NotRequired[float]
     memory_pss_bytes: NotRequired[int]
+    deployment: dict[str, Any] | None
     nodes: list[SampledNode]
 
 
@@ -72,6 +73,7 @@ class ClusterRecorder:
                 host_cpu_s_by_role=status.get("host_cpu_s_by_role", {}),
                 host_steal_s=status.get("host_steal_s"),
                 memory_pss_bytes=status.get("memory_pss_bytes"),
+                deployment=status.get("deployment"),
             )
         )
         if time_s > self._workload.warmup_s:
@@ -84,6 +86,7 @@ class ClusterRecorder:
         self,
         ended_s: float,
         plans: list[dict[str, Any]],
+        models: list[dict[str, Any]],
         lateness_p99_ms: float | None = None,
         client_lateness_p99_ms: float | None = None,
     ) -> None:
@@ -95,5 +98,6 @@ class ClusterRecorder:
                 client_lateness_p99_ms=client_lateness_p99_ms,
                 utilizations={name: round(total / self._sample_count, 4) for name, total in sums.items()},
                 plans=msgspec.convert(plans, list[LanePlan]),
+                model_sources={model["system_fingerprint"]: model["source"] for model in models},
             )
         )

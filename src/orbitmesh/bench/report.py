@@ -1,5 +1,6 @@
 """Verifies a history and combines the result with its figures."""
 
+from collections.abc import Sequence
 from dataclasses import asdict
 from typing import Any
 
@@ -7,6 +8,7 @@ from orbitmesh.bench.checkers import Violation, check_history
 from orbitmesh.bench.figures import compute_figures
 from orbitmesh.bench.history import History
 from orbitmesh.bench.outages import find_outages
+from orbitmesh.bench.rollouts import summarize_rollout
 from orbitmesh.bench.verdict import Coverage, list_failures, measure_coverage
 from orbitmesh.model.checkpoint import Checkpoint
 
@@ -16,8 +18,13 @@ MAX_EXAMPLE_COUNT = 10
 Report = dict[str, Any]
 
 
-def create_report(history: History, checkpoint: Checkpoint, baseline: History | None = None) -> Report:
-    violations = check_history(history, checkpoint, baseline)
+def create_report(
+    history: History,
+    checkpoint: Checkpoint,
+    baseline: History | None = None,
+    others: Sequence[Checkpoint] = (),
+) -> Report:
+    violations = check_history(history, checkpoint, baseline, others)
     all_violations = [violation for found in violations.values() for violation in found]
     outages = find_outages(history)
     failures = list(list_failures(history, violations, outages))
@@ -46,6 +53,7 @@ def create_report(history: History, checkpoint: Checkpoint, baseline: History | 
         "traced_token_count": sum(len(request.traces) for request in history.requests),
         **compute_figures(history, {violation.request_id for violation in all_violations}),
         "outages": list(map(asdict, outages)),
+        "rollout": summarize_rollout(history),
         "promises": {
             name: _describe_promise(violations.get(name, []), coverage)
             for name, coverage in measure_coverage(history, violations, outages).items()

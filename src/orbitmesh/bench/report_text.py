@@ -80,6 +80,13 @@ def _format_percentiles(summary: dict[str, float | None], *names: str) -> str:
     return " / ".join(_format_number(summary[name]) for name in names)
 
 
+def _format_rollout(rollout: dict[str, Any]) -> str:
+    duration = _format_number(rollout["duration_s"], " s")
+    return (
+        f"{rollout['state']}, {duration}, {' + '.join(map(str, rollout['stream_counts'].values()))} streams"
+    )
+
+
 def _format_figures(report: Report) -> dict[str, str]:
     minute, station, memory = report["worst_minute"], report["worst_station"], report["memory"]
     busiest, median = report["busiest_satellite_utilization"], report["median_satellite_utilization"]
@@ -109,6 +116,7 @@ def _format_figures(report: Report) -> dict[str, str]:
         f"{_format_number(median, '%', 100)}",
         "Migrated / epochs seen": f"{_format_number(report['migrated_bytes'], ' MB', 1e-6)} / "
         f"{len(report['epochs_seen'])}",
+        **({"Rollout": _format_rollout(report["rollout"])} if report.get("rollout") else {}),
         "Emulator lateness p99": _format_number(report["lateness_p99_ms"], " ms", digits=2)
         + (" (host-limited)" if report["is_host_limited"] else ""),
         "Client lateness p99": _format_number(report["client_lateness_p99_ms"], " ms", digits=2),

@@ -5,14 +5,14 @@ from random import Random
 from typing import cast
 
 from orbitmesh.bench.fault_targets import resolve_fault, validate_fault_targets
-from orbitmesh.bench.history import FaultRecord, History, Record, create_history
+from orbitmesh.bench.history import FaultRecord, History, Record, RolloutRecord, create_history
 from orbitmesh.bench.progress import ProgressCallback
 from orbitmesh.bench.recorder import SAMPLE_INTERVAL_S, ClusterRecorder
 from orbitmesh.bench.sessions import REPLAY_TIMEOUT_S, SessionRunner
 from orbitmesh.bench.simulated_transport import SimulatedTransport
-from orbitmesh.bench.workload import ScheduledFault, Workload
+from orbitmesh.bench.workload import ScheduledFault, ScheduledRollout, Workload
 from orbitmesh.errors import UsageError
-from orbitmesh.model.checkpoint import Checkpoint
+from orbitmesh.model.checkpoint import Checkpoint, load_checkpoint
 from orbitmesh.runtime.simulator import Simulation
 from orbitmesh.station.node import Station
 
@@ -48,6 +48,20 @@ def simulate_workload(
             record.error = str(error)
         records.append(record)
 
+    def change_rollout(scheduled: ScheduledRollout) -> None:
+        record = RolloutRecord(time_s=scheduled.at_s, model=scheduled.model)
+        records.append(record)
+        try:
+            if scheduled.model is None:
+                simulation.cancel_rollout()
+            else:
+                simulation.deploy_model(load_checkpoint(scheduled.model))
+        except UsageError as error:
+            record.error = str(error)
+
+    for rollout in workload.rollouts:
+        if rollout.at_s < workload.duration_s:
+            transport.call_at(rollout.at_s, change_rollout, rollout)
     for time_s, scheduled in workload.list_fault_times():
         transport.call_at(time_s, inject_fault, scheduled)
     for second in range(math.ceil(workload.duration_s) + 1):
@@ -61,7 +75,7 @@ def simulate_workload(
     while runner.has_pending_replays() and transport.get_time() < workload.duration_s + REPLAY_TIMEOUT_S:
         simulation.run_until(simulation.now + POLL_INTERVAL_S)
     runner.stop_clients()
-    recorder.record_footer(workload.duration_s, simulation.get_plans())
+    recorder.record_footer(workload.duration_s, simulation.get_plans(), simulation.get_status()["models"])
     return create_history(records)
 
 

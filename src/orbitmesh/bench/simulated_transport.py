@@ -53,11 +53,12 @@ class SimulatedConnection:
 
     def handle_start(self, stream_id: str, request: StreamRequest) -> None:
         self._stream_id = stream_id
+        self._fingerprint = self._simulation.context.model_identity.get_fingerprint(request.model)
         self._deliver_event(self._listener.handle_start)
         self._send_keep_alive()
 
     def handle_token(self, token: Token, text: str, finish_reason: FinishReason | None) -> None:
-        self._deliver_event(self._listener.handle_token, self._stream_id, token, text)
+        self._deliver_event(self._listener.handle_token, self._stream_id, token, text, self._fingerprint)
 
     def call_when_drained(self, callback: Callable[[], None]) -> None:
         callback()

@@ -48,7 +48,7 @@ class StreamClient(ResumingClient):
         self.record.connections[-1].started_s = self._transport.get_time()
         super().handle_start()
 
-    def handle_token(self, stream_id: str, token: Token, text: str) -> None:
+    def handle_token(self, stream_id: str, token: Token, text: str, fingerprint: str) -> None:
         now, record = self._transport.get_time(), self.record
         self._record_token(now)
         self.stream_id = record.stream_id = stream_id
@@ -58,6 +58,8 @@ class StreamClient(ResumingClient):
         record.token_ids.append(token.token_id)
         record.epochs.append(token.epoch)
         record.state_digests.append(token.state_digest)
+        if fingerprint not in record.fingerprints:
+            record.fingerprints.append(fingerprint)
         if self.request.return_trace:
             record.traces.append(msgspec.Raw(msgspec.json.encode(token.trace)))
         if token.logprobs is not None:

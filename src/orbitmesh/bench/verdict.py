@@ -72,6 +72,9 @@ def list_failures(history: History, violations: Violations, outages: list[Outage
     )
     for code, count in rejection_codes.items():
         yield f"{count} requests of the workload were rejected with {code}."
+    for record in history.rollouts:
+        if record.error:
+            yield f"The rollout request at {record.time_s:.0f} s failed: {record.error}."
     oldest_s = ended_s + 2 * REPLAY_TIMEOUT_S - history.scenario.service.retention_s
     has_saved_stream = any(item.outcome == "completed" and item.sent_s > oldest_s for item in requests)
     if has_saved_stream and not any(replay.token_ids for replay in history.replays):

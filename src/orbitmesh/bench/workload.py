@@ -127,6 +127,12 @@ class ScheduledFault(Section):
         return self
 
 
+class ScheduledRollout(Section):
+    at_s: float = Field(ge=0)
+    model: str | None = None
+    """A directory or a Hub id. Without one, the running rollout is cancelled."""
+
+
 class Workload(Section):
     name: str = "custom"
     sessions: int = Field(ge=1, le=100_000)
@@ -148,6 +154,7 @@ class Workload(Section):
     """If not empty, these requests are sent once each, instead of those of the sessions and surges."""
     surges: tuple[Surge, ...] = ()
     faults: tuple[ScheduledFault, ...] = ()
+    rollouts: tuple[ScheduledRollout, ...] = ()
 
     @model_validator(mode="after")
     def check_warmup(self) -> Self:
@@ -199,6 +206,7 @@ def override_workload(
     return_trace: bool = False,
     temperature: float | None = None,
     top_p: float | None = None,
+    deployed_model: str | None = None,
 ) -> Workload:
     """Replace the keys whose argument is given. duration_s also limits ramp_s and warmup_s to half of it."""
     values = workload.model_dump()
@@ -210,6 +218,8 @@ def override_workload(
         values["sampling"] = [section]
     if duration_s is not None:
         values |= {key: min(values[key], duration_s / 2) for key in ("ramp_s", "warmup_s")}
+    if deployed_model is not None:
+        values["rollouts"] = [{"at_s": values["warmup_s"], "model": deployed_model}]
     return _validate_workload(values, workload.name)
 
 

@@ -27,6 +27,7 @@ class RunOptions:
     placements: workload_options.PlacementsOption = None
     overrides: options.SetOption = None
     model: options.ModelOption = None
+    deployed_model: workload_options.DeployOption = None
     output_directory: workload_options.OutputDirectoryOption = None
     as_json: options.JsonOption = False
 
@@ -47,7 +48,7 @@ class RunOptions:
                 raise UsageError(f"--sessions {self.sessions} has no effect with --trace; omit one of them")
             workload = apply_trace(workload, self.trace_path, self.duration_s)
         overrides = (self.sessions, self.duration_s, self.seed, self.topic_drift_s, self.return_trace)
-        return override_workload(workload, *overrides, self.temperature, self.top_p)
+        return override_workload(workload, *overrides, self.temperature, self.top_p, self.deployed_model)
 
 
 def expand_run_options(command: Callable[..., None]) -> Callable[..., None]:

@@ -39,6 +39,12 @@ TemperatureOption = Annotated[
     typer.Option("--temperature", help="Sample every request, in place of the workload's options."),
 ]
 TopPOption = Annotated[float | None, typer.Option("--top-p", help="The top_p for --temperature.")]
+DeployOption = Annotated[
+    str | None,
+    typer.Option(
+        "--deploy", metavar="DIR_OR_HUB_ID", help="Roll this model out from the end of the warm-up."
+    ),
+]
 PlacementsOption = Annotated[
     list[str] | None,
     typer.Option(

@@ -22,6 +22,8 @@ OUTAGE_TIMEOUT_S = 300.0
 """Replaces SATELLITE_TIMEOUT_S while more satellites are silent than a failure domain has. They probably
 share one cause and return together, and a repair would only move their roles onto other lanes' boards."""
 STATION_TIMEOUT_S = 15.0
+MAX_FAILED_SHARE = 0.5
+"""More silent satellites than this indicate a ground outage, which no new plan can repair."""
 PROBE_INTERVAL_S = 4.0
 POLL_INTERVAL_S = 2.0
 MAX_POLL_COUNT = 128
@@ -48,6 +50,10 @@ class Fleet:
         topology = Topology(context.scenario, context.contact_plan)
         self._domains, self._domain_size = topology.failure_domains, topology.failure_domain_size
         self._outage_time = -math.inf
+
+    @property
+    def is_outage(self) -> bool:
+        return len(self.failed_satellites) > MAX_FAILED_SHARE * len(self._poll_times)
 
     def record_satellite_report(self, report: SatelliteReport) -> None:
         self._satellite_times[report.satellite] = self.time

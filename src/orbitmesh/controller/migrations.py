@@ -9,7 +9,7 @@ from typing import Any
 
 from orbitmesh.controller.fleet import Fleet
 from orbitmesh.placement.plan import LanePlan
-from orbitmesh.protocol.lane_records import LaneRecord, Phase
+from orbitmesh.protocol.lane_records import ROLLOUT_PHASES, LaneRecord, Phase
 from orbitmesh.scenario.nodes import NodeDirectory
 
 PHASE_TIMEOUTS_S: dict[Phase, float] = {
@@ -31,6 +31,8 @@ class Migration:
     """When this controller first saw the record's phase, in Fleet.time."""
     awaited_nodes: list[int] = field(default_factory=list)
     missing_bytes: int = 0
+    ready_time: float = math.inf
+    """Since when awaited_nodes has been empty."""
 
 
 class MigrationTracker:
@@ -66,6 +68,10 @@ class MigrationTracker:
         records = (self._advance_migration(migration) for migration in self._migrations.values())
         return [record for record in records if record]
 
+    def get_ready_duration(self, lane: int) -> float:
+        """Return for how long the lane's phase has awaited no node, or a negative number."""
+        return self._fleet.time - self._migrations[lane].ready_time
+
     def get_status(self) -> list[dict[str, Any]]:
         return [self._describe_migration(migration) for migration in self._migrations.values()]
 
@@ -75,11 +81,16 @@ class MigrationTracker:
     def _advance_migration(self, migration: Migration) -> LaneRecord | None:
         record = migration.record
         plan, other_plan = record.plan, record.other_plan or record.plan
-        if record.phase in ("draining", "retiring"):
-            previous_plan = plan if record.phase == "draining" else other_plan
+        if record.phase in ("draining", "emptying", "retiring"):
+            previous_plan = other_plan if record.phase == "retiring" else plan
             migration.awaited_nodes = self._fleet.get_stations_using(previous_plan, record.revision)
         else:
             self._poll_unready_satellites(migration, other_plan)
+        migration.ready_time = (
+            math.inf if migration.awaited_nodes else min(migration.ready_time, self._fleet.time)
+        )
+        if record.phase in ROLLOUT_PHASES:
+            return None  # RolloutDriver advances these.
         if not migration.awaited_nodes:
             match record.phase:
                 case "preparing":

@@ -8,12 +8,14 @@ from orbitmesh.controller.fleet import Fleet
 from orbitmesh.controller.lease import Lease
 from orbitmesh.controller.migrations import MigrationTracker
 from orbitmesh.controller.record_store import RecordStore
+from orbitmesh.controller.rollout import RolloutDriver
 from orbitmesh.controller.scheduler import MigrationScheduler
 from orbitmesh.placement.plan import LanePlan, Plan
 from orbitmesh.protocol.context import NodeContext
 from orbitmesh.protocol.control_messages import SatelliteReport, StationReport
 from orbitmesh.protocol.environment import Environment
 from orbitmesh.routing.network import Network
+from orbitmesh.station.model_loads import ModelLoadTable
 
 TICK_INTERVAL_S = 1.0
 
@@ -37,6 +39,8 @@ class Controller:
         self._scheduler = MigrationScheduler(context, self._fleet, self._activations)
         keys = get_deployment_keys(initial_plan, context, placement)
         self._store = RecordStore(environment, keys, initial_plan, self._tracker.observe_records)
+        loads = ModelLoadTable(environment, network)
+        self._rollout = RolloutDriver(self._fleet, self._tracker, loads, self._store.assign_epoch)
         self._network.subscribe(SatelliteReport, self._handle_satellite_report)
         self._network.subscribe(StationReport, self._fleet.record_station_report)
         environment.call_at(environment.now + TICK_INTERVAL_S, self._run_tick)
@@ -51,6 +55,7 @@ class Controller:
             "leader": is_leader,
             "epoch": max((record.plan.epoch for record in self._store.records.values()), default=0),
             "migrations": self._tracker.get_status() if is_leader else [],
+            "rollout_waiting_reason": self._rollout.waiting_reason if is_leader else None,
             "abandoned_migrations": self._tracker.get_abandoned_status(),
             "failed_satellites": [
                 self._nodes.get_name(node) for node in sorted(self._fleet.failed_satellites)
@@ -70,9 +75,15 @@ class Controller:
         self._activations.decay_counts(TICK_INTERVAL_S)
         token = self._lease.get_token()
         if token and self._store.prepare_write(token):
-            records = self._tracker.advance_migrations() + self._scheduler.start_migrations(
-                self._store.records, self._tracker.abandon_times, now, self._store.assign_epoch
-            )
+            store = self._store
+            store.poll_requests()
+            records = self._tracker.advance_migrations()
+            records += self._rollout.advance_rollout(store.rollout, store.records, store.drained_nodes)
+            # A repair could put blocks of two models on one satellite.
+            if not store.rollout.list_pending_lanes(store.records.values()):
+                records += self._scheduler.start_migrations(
+                    store.records, self._tracker.abandon_times, now, store.assign_epoch
+                )
             if records:
-                self._store.write_records(records)
+                store.write_records(records)
         self._fleet.send_polls()

@@ -7,6 +7,7 @@ import msgspec
 
 from orbitmesh.controller.lease import OWNER_KEY
 from orbitmesh.placement.plan import LanePlan, Plan
+from orbitmesh.protocol.drains import decode_drain_record
 from orbitmesh.protocol.environment import Environment
 from orbitmesh.protocol.lane_records import (
     DEPLOYMENT_KEY,
@@ -17,6 +18,7 @@ from orbitmesh.protocol.lane_records import (
     encode_first_plan,
     verify_values,
 )
+from orbitmesh.protocol.rollouts import ROLLOUT_KEY, Rollout, decode_rollout, select_rollout
 from orbitmesh.protocol.transactions import Transaction, TransactionResult
 
 RELOAD_INTERVAL_S = 60.0
@@ -43,6 +45,8 @@ class RecordStore:
         self._initial_plan = initial_plan
         self._handle_change = handle_change
         self.records: dict[int, LaneRecord] = {}
+        self.rollout = Rollout()
+        self.drained_nodes: frozenset[int] = frozenset()
         self._conditions: dict[str, bytes | None] = {}
         """The values that the store had at the last read or write. Empty when a reload is needed."""
         self._last_epoch = 0
@@ -57,10 +61,17 @@ class RecordStore:
             return True
         self._is_busy = True
         self._environment.request_store(
-            [Transaction(read_prefixes=(DEPLOYMENT_KEY, LAST_EPOCH_KEY, self._keys.prefix))],
+            [Transaction(read_prefixes=(DEPLOYMENT_KEY, LAST_EPOCH_KEY, ROLLOUT_KEY, self._keys.prefix))],
             lambda results: self._handle_read(token, results),
         )
         return False
+
+    def poll_requests(self) -> None:
+        """Read the operator's rollout and drains, which launchers write."""
+        self._environment.request_store(
+            [Transaction(read_prefixes=(ROLLOUT_KEY, self._keys.drains_key))],
+            lambda results: self._apply_requests(verify_values(results[0].values)[0] if results else {}),
+        )
 
     def assign_epoch(self, plan: LanePlan) -> LanePlan:
         """Return plan with a new epoch number, which the next write allocates in the store."""
@@ -69,6 +80,12 @@ class RecordStore:
 
     def write_records(self, records: Sequence[LaneRecord]) -> None:
         self._write_values(self._encode_records(records, _get_revisions(self.records)), self._handle_write)
+
+    def _apply_requests(self, payloads: Mapping[str, bytes]) -> None:
+        if ROLLOUT_KEY in payloads:
+            self.rollout = select_rollout(decode_rollout(payloads[ROLLOUT_KEY]), self._keys.deployment)
+        if self._keys.drains_key in payloads:
+            self.drained_nodes = decode_drain_record(payloads[self._keys.drains_key]).nodes
 
     def _encode_records(
         self, records: Sequence[LaneRecord], revisions: Mapping[int, int]
@@ -93,6 +110,7 @@ class RecordStore:
         self._conditions[OWNER_KEY] = token
         self._reload_time = self._environment.now + RELOAD_INTERVAL_S
         payloads, damaged_keys = verify_values(values)
+        self._apply_requests(payloads)
         records = self._keys.decode_records(payloads)
         epochs = [plan.epoch for item in records.values() for plan in (item.plan, item.other_plan) if plan]
         self._last_epoch = max(self._last_epoch, int(payloads.get(LAST_EPOCH_KEY, 0)), *epochs)
@@ -119,6 +137,8 @@ class RecordStore:
             writes[DEPLOYMENT_KEY] = keys.deployment.encode()
         if keys.drains_key in damaged_keys:
             writes[keys.drains_key] = b""
+        if ROLLOUT_KEY in damaged_keys:
+            writes[ROLLOUT_KEY] = msgspec.msgpack.encode(self.rollout)
         new_records = [
             LaneRecord(lane)
             for lane in plan

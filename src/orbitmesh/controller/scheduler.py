@@ -21,8 +21,6 @@ MAX_MIGRATION_COUNT = 8
 """A retiring lane does not count, because it transfers nothing."""
 MAX_CLOSED_LANE_COUNT = 2
 MIN_LANES_PER_CLOSED_LANE = 8
-MAX_FAILED_SHARE = 0.5
-"""More silent satellites than this indicate a ground outage, which no new plan can repair."""
 
 
 class MigrationScheduler:
@@ -64,8 +62,7 @@ class MigrationScheduler:
         """Yield the explicit proposals, then the planner's. records may change between items."""
         yield from list(self._proposals.values())
         context, fleet = self._context, self._fleet
-        failed_share = len(fleet.failed_satellites) / len(context.nodes.satellites)
-        if failed_share > MAX_FAILED_SHARE:
+        if fleet.is_outage:
             return
         due_lanes = sorted(
             (interval_s, self._revision_times.get(lane, 0.0), lane)

@@ -52,6 +52,7 @@ class ClusterView:
         streams = collect_streams(status, plans, self._nodes)
         return {
             **{key: status[key] for key in _SUMMARY_KEYS},
+            "deployment": status["deployment"],
             "instance_id": self._instance_id,
             "service": get_service_state(status, self._labels, scraped_count),
             "latitudes": latitudes.round(2).tolist(),

@@ -2,8 +2,10 @@
 
 import hashlib
 from collections.abc import Iterable
+from copy import copy
 
 import numpy as np
+from numpy.typing import NDArray
 
 from orbitmesh.model.arithmetic import Block
 
@@ -27,7 +29,6 @@ class BlockCatalog:
         np.concatenate(list(blocks.values()), out=self.weights)
         self.weights.flags.writeable = False
         self._blocks = dict(zip(self.block_ids, np.split(self.weights, self.offsets[1:-1]), strict=True))
-        self._digests = {name: hashlib.sha256(block.data).hexdigest() for name, block in self._blocks.items()}
 
     def __contains__(self, block_id: str) -> bool:
         return block_id in self._blocks
@@ -35,6 +36,17 @@ class BlockCatalog:
     def add_blocks(self, named_blocks: Iterable[tuple[str, Block]]) -> None:
         """Add blocks that are derived from weights. Satellites hold and verify them like the others."""
         self._blocks.update(named_blocks)
+
+    def view_bytes(self, data: NDArray[np.uint8]) -> "BlockCatalog":
+        """Return a catalog of this layout whose blocks are views of data, in the order of list_block_ids."""
+        catalog = copy(self)
+        catalog.weights = data[: self.weights.nbytes].view(self.weights.dtype)
+        parts = np.split(data, np.cumsum([block.nbytes for block in self._blocks.values()]))
+        catalog._blocks = {
+            name: part.view(block.dtype)
+            for (name, block), part in zip(self._blocks.items(), parts, strict=False)
+        }
+        return catalog
 
     def list_block_ids(self) -> list[str]:
         """Return block_ids and the ids of the added blocks."""
@@ -45,7 +57,7 @@ class BlockCatalog:
 
     def get_digest(self, block_id: str) -> str:
         """Return the SHA-256 of the block's bytes, in hex."""
-        return self._digests[block_id]
+        return hashlib.sha256(self._blocks[block_id].data).hexdigest()
 
     def get_size(self, block_id: str) -> int:
         return self._blocks[block_id].nbytes

@@ -46,9 +46,6 @@ class Checkpoint:
     def get_block_data(self, block_id: str) -> bytes:
         return self.catalog.get_block(block_id).tobytes()
 
-    def read_block_range(self, block_id: str, start: int, end: int) -> bytes:
-        return self.catalog.get_block(block_id).view("uint8")[start:end].tobytes()
-
 
 def load_checkpoint(directory_or_hub_id: str | Path | None) -> Checkpoint:
     """Load and validate a checkpoint. None selects the stand-in with seed 0."""

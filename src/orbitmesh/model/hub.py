@@ -17,6 +17,12 @@ _UNAVAILABLE_STATUSES = (HTTPStatus.UNAUTHORIZED, HTTPStatus.FORBIDDEN, HTTPStat
 _ID_ADVICE = "give a checkpoint directory or a Hugging Face id such as owner/name"
 
 
+def resolve_source(directory_or_hub_id: str) -> str:
+    """Return a form that names the same model in any working directory."""
+    path = Path(directory_or_hub_id)
+    return str(path.absolute()) if path.is_dir() else directory_or_hub_id
+
+
 def fetch_config_files(directory_or_hub_id: str | Path) -> Path:
     with disable_progress_bars():
         return _fetch_files(directory_or_hub_id, CONFIG_FILE_NAMES)

@@ -18,6 +18,9 @@ from orbitmesh.model.files import read_json_object
 from orbitmesh.model.source_weights import read_embedding, read_head, read_layer
 from orbitmesh.model.tensors import TensorReader
 
+FIRST_MODEL = ""
+"""The model id of the model with which a cluster was started. Any other model's id is its weights_digest."""
+
 _SERIALIZATION_VERSION = 1
 _INTERLEAVED_ROW_COUNT = 16
 _MISSING_TEMPLATE = "{{ raise_exception('the model has no chat template; use /v1/completions') }}"
@@ -30,6 +33,16 @@ class ModelIdentity:
     tokenizer_digest: str
     tokenizer_definition: str = field(default="", repr=False)
     """The text of tokenizer.json, with which streams of format 1 are decoded."""
+
+    def get_model_id(self, weights_digest: str) -> str:
+        """Return the id of weights_digest in a cluster that was started with this model."""
+        return FIRST_MODEL if weights_digest == self.weights_digest else weights_digest
+
+    def get_weights_digest(self, model: str) -> str:
+        return model or self.weights_digest
+
+    def get_fingerprint(self, model: str = FIRST_MODEL) -> str:
+        return f"fp_{self.get_weights_digest(model)[:12]}{self.tokenizer_digest[:4]}"
 
 
 def compute_identity(directory: Path, reader: TensorReader, config: ModelConfig) -> ModelIdentity:

@@ -1,7 +1,7 @@
 """Plan types: which satellite holds which block and runs which step."""
 
 import hashlib
-from collections.abc import Iterator, Set
+from collections.abc import Iterable, Iterator, Set
 from functools import cached_property
 from itertools import pairwise
 from typing import Literal
@@ -9,6 +9,7 @@ from typing import Literal
 import msgspec
 
 from orbitmesh.model import steps
+from orbitmesh.model.identity import FIRST_MODEL
 
 FIRST_EPOCH = 1
 """The epoch of the planner's plans, with which the satellites' disks are preloaded."""
@@ -68,6 +69,8 @@ class LanePlan(msgspec.Struct, frozen=True, dict=True):
     """The typical delay between the members of a stage."""
     home: HomeLayout | None = None
     """Set only while a failed satellite's roles are on other satellites, or experts are on interim hosts."""
+    model: str = FIRST_MODEL
+    """The id of the model whose blocks the plan assigns."""
 
     @cached_property
     def digest(self) -> bytes:
@@ -177,3 +180,13 @@ class LanePlan(msgspec.Struct, frozen=True, dict=True):
 
 Plan = tuple[LanePlan, ...]
 """The plans of all lanes, indexed by lane. Lanes commit separately, so their epochs may differ."""
+
+
+def find_sharing_lanes(plans: Iterable[LanePlan], first: LanePlan) -> list[LanePlan]:
+    """Return first, and the plans of its model that keep blocks on its satellites, transitively."""
+    group, others = [first], [plan for plan in plans if plan.model == first.model and plan.lane != first.lane]
+    for member in group:
+        shared = [plan for plan in others if member.satellite_blocks.keys() & plan.satellite_blocks.keys()]
+        group += shared
+        others = [plan for plan in others if plan not in shared]
+    return group

@@ -6,6 +6,7 @@ lane, which decode, or on the workers of a prefill.
 
 import msgspec
 
+from orbitmesh.model.identity import FIRST_MODEL
 from orbitmesh.model.kernels import HEAD_SHARD_COUNT
 from orbitmesh.protocol.data_messages import CloseRun, RowSource, RunSampling, count_reserved_rows
 from orbitmesh.protocol.message import LazyMessage, Message
@@ -101,6 +102,7 @@ class HoldRows(LazyMessage):
     source: RowSource | None
     prefill: PrefillPlan | None
     sampling: RunSampling | None = None
+    model: str = FIRST_MODEL
 
 
 class RowsHeld(LazyMessage):
@@ -273,6 +275,7 @@ class StreamRequirements(msgspec.Struct, array_like=True, gc=False):
     scope: str
     finished_counts: tuple[int, ...] = ()
     """By layer, the positions that the present workers have finished."""
+    model: str = FIRST_MODEL
 
     @property
     def reserved_count(self) -> int:

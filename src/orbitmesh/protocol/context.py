@@ -7,6 +7,7 @@ from orbitmesh.model.blocks import BlockCatalog
 from orbitmesh.model.config import ModelConfig
 from orbitmesh.model.identity import ModelIdentity
 from orbitmesh.model.kernels import Kernels
+from orbitmesh.model.library import ModelLibrary
 from orbitmesh.model.tokenizer import Tokenizer
 from orbitmesh.orbit.contact_plan import ContactPlan
 from orbitmesh.placement.bands.group_model import GroupModel
@@ -25,6 +26,8 @@ class NodeContext:
     model_digest: str
     model_identity: ModelIdentity
     catalog: BlockCatalog
+    """The first model's, as are the two digests and previews. All models have its block sizes."""
+    models: ModelLibrary
     kernels: Kernels
     tokenizer: Tokenizer
     """Satellites need it for the masks of grammars."""

@@ -2,6 +2,7 @@
 
 import msgspec
 
+from orbitmesh.model.identity import FIRST_MODEL
 from orbitmesh.placement.plan import LanePlan
 from orbitmesh.protocol.message import LazyMessage, Message
 from orbitmesh.scenario.costs import CostModel
@@ -46,6 +47,10 @@ class AssignmentUpdate(Message):
     assignments: tuple[LaneAssignment, ...]
     block_holders: dict[str, tuple[int, ...]]
     """The satellites that hold each unlocated block, nearest first."""
+    model: str = FIRST_MODEL
+    """The model to which block_holders refers."""
+    pending_holders: frozenset[int] = frozenset()
+    """Those of the holders that are switching to that model too, and may get a block only later."""
 
 
 class PollSatellites(Message):
@@ -82,10 +87,18 @@ class StationReport(Message):
     has_uplink: bool
 
 
+class ModelLoads(Message):
+    """From a station to the others and to the controllers, during a rollout."""
+
+    stream_counts: dict[str, int]
+    """By model."""
+
+
 class ChunkRequest(Message):
     block_id: str
     chunk_count: int
     chunk_indexes: tuple[int, ...]
+    model: str = FIRST_MODEL
 
 
 class BlockChunk(Message):
@@ -93,6 +106,7 @@ class BlockChunk(Message):
     chunk_count: int
     chunk_index: int
     data: bytes
+    model: str = FIRST_MODEL
 
     def get_extra_bytes(self, costs: CostModel) -> int:
         full_bytes = -(-int(costs.get_block_bytes(self.block_id)) // self.chunk_count)
@@ -111,6 +125,7 @@ ControlMessage = (
     | ReadinessRequest
     | ReadinessReply
     | StationReport
+    | ModelLoads
     | ChunkRequest
     | BlockChunk
     | BlockUnavailable

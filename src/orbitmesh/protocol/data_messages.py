@@ -8,6 +8,7 @@ from collections.abc import Container, Iterable
 
 import msgspec
 
+from orbitmesh.model.identity import FIRST_MODEL
 from orbitmesh.model.sampling_options import SamplingOptions, TokenLogprobs
 from orbitmesh.protocol.message import LazyMessage, Message
 from orbitmesh.protocol.streams import StreamError, Token, TraceEntry
@@ -100,6 +101,7 @@ class OpenRun(LazyMessage):
     is_urgent: bool = False
     """Whether those passes recompute a decoding stream's last rows, and so have decode priority."""
     sampling: RunSampling | None = None
+    model: str = FIRST_MODEL
 
 
 class RunOpened(LazyMessage):

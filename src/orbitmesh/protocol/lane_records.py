@@ -16,9 +16,13 @@ DEPLOYMENT_KEY = CONTROL_PREFIX + "deployment"
 LAST_EPOCH_KEY = CONTROL_PREFIX + "last-epoch"
 """The highest epoch number that any deployment has allocated, in decimal."""
 
-Phase = Literal["serving", "preparing", "retiring", "draining", "replacing", "restoring"]
+Phase = Literal[
+    "serving", "preparing", "retiring", "draining", "replacing", "restoring", "emptying", "switching"
+]
 CLOSED_PHASES = ("draining", "replacing", "restoring")
-"""The phases in which stations move streams off the lane."""
+"""The phases of a migration in which stations move streams off the lane."""
+ROLLOUT_PHASES = ("emptying", "switching")
+"""Like draining and replacing, for a change of model."""
 
 
 class LaneRecord(msgspec.Struct, frozen=True, dict=True):
@@ -26,16 +30,18 @@ class LaneRecord(msgspec.Struct, frozen=True, dict=True):
     """The committed plan."""
     phase: Phase = "serving"
     other_plan: LanePlan | None = None
-    """The previous plan while retiring. The next plan while preparing, draining or replacing."""
+    """The previous plan while retiring. Otherwise the next plan, if there is one."""
     revision: int = 0
     """Increases with each write to any lane of the deployment."""
 
     @cached_property
     def live_plans(self) -> tuple[LanePlan, ...]:
         """The plans whose blocks satellites must hold in this phase, the most urgent first."""
-        if self.other_plan is None or self.phase == "draining":
+        if self.other_plan is None or self.phase in ("draining", "emptying"):
             return (self.plan,)
-        return (self.other_plan,) if self.phase == "replacing" else (self.plan, self.other_plan)
+        return (
+            (self.other_plan,) if self.phase in ("replacing", "switching") else (self.plan, self.other_plan)
+        )
 
 
 class DeploymentKeys:

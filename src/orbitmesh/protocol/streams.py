@@ -5,6 +5,7 @@ from typing import Literal, Protocol
 
 import msgspec
 
+from orbitmesh.model.identity import FIRST_MODEL
 from orbitmesh.model.sampling_options import GREEDY, SamplingOptions, TokenLogprobs
 
 FinishReason = Literal["stop", "length", "cancelled"]
@@ -54,6 +55,8 @@ class StreamRequest(msgspec.Struct, frozen=True, kw_only=True):
     cache_salt: str = ""
     """A digest of the request's cache_salt, if it has one."""
     sampling: SamplingOptions = GREEDY
+    model: str = FIRST_MODEL
+    """The id of the stream's model, which the station sets when it creates or reads the stream."""
 
     @property
     def cache_scope(self) -> str:
@@ -66,6 +69,7 @@ ErrorCode = Literal[
     "rate_limit_exceeded",
     "insufficient_quota",
     "invalid_api_key",
+    "not_ready",
     "no_lane_available",
     "generation_stalled",
     "context_lost",

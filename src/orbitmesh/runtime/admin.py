@@ -23,6 +23,7 @@ from orbitmesh.runtime.cluster import Cluster
 from orbitmesh.runtime.cluster_metrics import ClusterCollector
 from orbitmesh.runtime.drains import DrainRequest, Drains
 from orbitmesh.runtime.explanation import explain_stream, parse_id_prefix
+from orbitmesh.runtime.host_rollouts import DeploymentRequest, HostRollouts
 from orbitmesh.runtime.service_report import measure_service
 from orbitmesh.runtime.shared_timelines import TIMELINES_PER_STATION
 from orbitmesh.runtime.usage_report import create_usage_report
@@ -62,7 +63,9 @@ def create_json_response(body: Any) -> Response:
     return Response(msgspec.json.encode(body), media_type="application/json")
 
 
-def create_admin_app(cluster: Cluster, drains: Drains, api_key: str | None) -> FastAPI:
+def create_admin_app(
+    cluster: Cluster, drains: Drains, rollouts: HostRollouts, api_key: str | None
+) -> FastAPI:
     app = FastAPI(openapi_url=None, dependencies=[Depends(check_request_origin)])
     scenario = cluster.deployment.scenario
 
@@ -140,6 +143,17 @@ def create_admin_app(cluster: Cluster, drains: Drains, api_key: str | None) -> F
         except TimeoutError as error:
             raise HTTPException(504, str(error)) from error
 
+    @app.api_route("/deployments", methods=["GET", "POST", "DELETE"])
+    async def handle_deployments(request: Request) -> Response:
+        try:
+            if request.method == "POST":
+                await rollouts.deploy_model(await read_model(request, DeploymentRequest))
+            elif request.method == "DELETE":
+                await rollouts.cancel_rollout()
+        except StoreUnavailableError as error:
+            raise HTTPException(503, f"the store is unavailable: {error}") from error
+        return create_json_response(cluster.get_status()["deployment"])
+
     @app.exception_handler(UsageError)
     async def handle_usage_error(_request: Request, error: UsageError) -> Response:
         return JSONResponse({"detail": str(error)}, 400)
@@ -157,9 +171,15 @@ def create_admin_app(cluster: Cluster, drains: Drains, api_key: str | None) -> F
 
 
 async def serve_admin_api(
-    cluster: Cluster, drains: Drains, listening_socket: socket.socket, api_key: str | None
+    cluster: Cluster,
+    drains: Drains,
+    rollouts: HostRollouts,
+    listening_socket: socket.socket,
+    api_key: str | None,
 ) -> None:
     """Serve until canceled."""
     await serve_app(
-        create_admin_app(cluster, drains, api_key), listening_socket, limit_concurrency=MAX_CONNECTION_COUNT
+        create_admin_app(cluster, drains, rollouts, api_key),
+        listening_socket,
+        limit_concurrency=MAX_CONNECTION_COUNT,
     )

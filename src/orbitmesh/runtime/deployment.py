@@ -5,8 +5,10 @@ from dataclasses import dataclass, replace
 from orbitmesh.controller.bootstrap import create_bootstrap_transactions
 from orbitmesh.controller.node import Controller
 from orbitmesh.emulation.failure_draw import FailureDraw
+from orbitmesh.model.arithmetic import FloatArray
 from orbitmesh.model.checkpoint import Checkpoint
 from orbitmesh.model.kernels import Kernels
+from orbitmesh.model.library import ModelLibrary, check_compatibility
 from orbitmesh.model.packing import pack_quarters
 from orbitmesh.model.preview import derive_previews
 from orbitmesh.model.profile import measure_activations
@@ -55,6 +57,16 @@ class Deployment:
     def create_bootstrap_transactions(self) -> list[Transaction]:
         return create_bootstrap_transactions(self.initial_plan, self.context, self.placement)
 
+    def add_model(self, checkpoint: Checkpoint) -> str:
+        """Give this host's nodes the blocks of another model, and return its id. Raises UsageError."""
+        check_compatibility(self.checkpoint, checkpoint)
+        model = self.checkpoint.identity.get_model_id(checkpoint.identity.weights_digest)
+        if not self.context.models.has_model(model):
+            if self.context.group_model:
+                _derive_band_blocks(checkpoint)
+            self.context.models.add_catalog(model, checkpoint.catalog)
+        return model
+
     def get_digest(self) -> str:
         return get_preload_digest(self.initial_plan, self.checkpoint).hex()
 
@@ -77,6 +89,7 @@ def create_deployment(
         model_digest=checkpoint.digest,
         model_identity=checkpoint.identity,
         catalog=checkpoint.catalog,
+        models=ModelLibrary(checkpoint.catalog),
         kernels=Kernels(checkpoint.config),
         tokenizer=checkpoint.tokenizer,
     )
@@ -85,18 +98,22 @@ def create_deployment(
     activations = measure_activations(checkpoint)
     initial_plan = create_plan(placement, node_scenario, context.contact_plan, context.costs, activations)
     if initial_plan[0].decode_mode == "band":
-        context = _prepare_bands(context, initial_plan)
+        context = _prepare_bands(context, initial_plan, _derive_band_blocks(checkpoint))
     return Deployment(scenario, checkpoint, placement, context, initial_plan, failure_draw)
 
 
-def _prepare_bands(context: NodeContext, plan: Plan) -> NodeContext:
+def _derive_band_blocks(checkpoint: Checkpoint) -> FloatArray:
+    """Add the quarters and the previews to the catalog, and return the previews."""
+    catalog = checkpoint.catalog
+    catalog.add_blocks(pack_quarters(catalog.get_block, checkpoint.config.shape))
+    previews = derive_previews(catalog, checkpoint.config)
+    catalog.add_blocks((get_preview_block_id(layer), item.ravel()) for layer, item in enumerate(previews))
+    return previews
+
+
+def _prepare_bands(context: NodeContext, plan: Plan, previews: FloatArray) -> NodeContext:
     """Derive and compile what the nodes of bands share, so that none of them does it by itself."""
-    context.catalog.add_blocks(pack_quarters(context.catalog.get_block, context.model.shape))
     group_model = create_group_model(plan, context.scenario, context.contact_plan, context.costs)
-    previews = derive_previews(context.catalog, context.model)
-    context.catalog.add_blocks(
-        (get_preview_block_id(layer), item.ravel()) for layer, item in enumerate(previews)
-    )
     context = replace(context, group_model=group_model, previews=previews)
     StepKernels(context)
     compile_searches(group_model)

@@ -7,22 +7,26 @@ import signal
 import socket
 import time
 from collections.abc import Callable
+from dataclasses import replace
 
 from orbitmesh import IS_COMPILED
+from orbitmesh.controller.bootstrap import get_deployment_keys
 from orbitmesh.errors import UsageError
 from orbitmesh.model.checkpoint import load_checkpoint
 from orbitmesh.runtime.admin import serve_admin_api
 from orbitmesh.runtime.api_keys import HostKeys
 from orbitmesh.runtime.capacity import check_disk, check_memory
 from orbitmesh.runtime.cluster import Cluster
-from orbitmesh.runtime.deployment import create_deployment
+from orbitmesh.runtime.deployment import Deployment, create_deployment
 from orbitmesh.runtime.disk_errors import DiskErrors, convert_full_disk_error
 from orbitmesh.runtime.drains import Drains
 from orbitmesh.runtime.heap import freeze_heap
+from orbitmesh.runtime.host_rollouts import HostRollouts
 from orbitmesh.runtime.host_store import HostStore
 from orbitmesh.runtime.layout import Layout, create_layout
 from orbitmesh.runtime.local_host import LocalHost
 from orbitmesh.runtime.logs import configure_logging
+from orbitmesh.runtime.model_files import ModelFiles
 from orbitmesh.runtime.node_programs import START_POLL_INTERVAL_S, NodePrograms
 from orbitmesh.runtime.options import LaunchOptions
 from orbitmesh.runtime.ports import HostPorts
@@ -48,6 +52,7 @@ def run_launcher(scenario: Scenario, options: LaunchOptions) -> None:
     state = StateDirectory(options.state_directory)
     store = state.choose_store(options.store, is_single_host=options.cluster_file is None)
     deployment = create_deployment(scenario, load_checkpoint(options.model), options.placement)
+    deployment = _open_model_files(deployment, state)
     nodes = deployment.context.nodes
     layout = create_layout(scenario, deployment.initial_plan, options, store)
     with convert_full_disk_error(options.state_directory):
@@ -70,6 +75,20 @@ def run_launcher(scenario: Scenario, options: LaunchOptions) -> None:
         asyncio.run(Launcher(programs, layout, local_host, keys).run_until_signal())
     finally:
         local_host.stop_nodes()
+
+
+def _open_model_files(deployment: Deployment, state: StateDirectory) -> Deployment:
+    """Return deployment with the models of the state directory's rollouts."""
+    keys = get_deployment_keys(deployment.initial_plan, deployment.context, deployment.placement)
+    if state.manifest.rollout_deployment not in ("", keys.deployment):
+        logger.warning(
+            "the model, scenario or placement differs from that of the last rollout; serving %s on all lanes",
+            deployment.checkpoint.config.name,
+        )
+        state.manifest.preloaded_digest = state.manifest.rollout_deployment = ""
+    files = ModelFiles(deployment.context.catalog, state.get_model_directory())
+    files.delete_damaged_files()
+    return replace(deployment, context=replace(deployment.context, models=files))
 
 
 async def wait_until(
@@ -100,15 +119,19 @@ class Launcher:
             asyncio.get_running_loop().add_signal_handler(signal_number, signals.put_nowait, signal_number)
         store = self._programs.store.create_client()
         drains = Drains(self._cluster, self._layout, store)
+        rollouts = HostRollouts(self._cluster, self._programs.state, store, self._layout.local_host.name)
         ports = self._programs.ports
         api_key = self._cluster.keys.dashboard_key
         coroutines = [
             self._local_host.send_commands(),
             self._local_host.watch_supervisor(),
             self._cluster.exchange.exchange_states(self._programs.store.create_report_route),
-            serve_admin_api(self._cluster, drains, socket.create_server(ports.admin_address), api_key),
+            serve_admin_api(
+                self._cluster, drains, rollouts, socket.create_server(ports.admin_address), api_key
+            ),
             self._start_cluster(drains),
             self._follow_store(store),
+            rollouts.follow_record(),
             self._cluster.keys.watch_file(),
             self._sample_counters(),
             self._adjust_priorities(),

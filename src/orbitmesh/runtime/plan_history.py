@@ -6,7 +6,8 @@ import msgspec
 
 from orbitmesh.controller.bootstrap import get_deployment_keys
 from orbitmesh.placement.plan import LanePlan
-from orbitmesh.protocol.lane_records import verify_values
+from orbitmesh.protocol.lane_records import LaneRecord, verify_values
+from orbitmesh.protocol.rollouts import ROLLOUT_KEY, Rollout, decode_rollout, select_rollout
 from orbitmesh.protocol.transactions import Transaction, TransactionResult
 from orbitmesh.runtime.deployment import Deployment
 
@@ -16,21 +17,29 @@ MAX_SUPERSEDED_PLAN_COUNT = 8192
 class PlanHistory:
     def __init__(self, deployment: Deployment) -> None:
         self.keys = get_deployment_keys(deployment.initial_plan, deployment.context, deployment.placement)
+        self.records: dict[int, LaneRecord] = {}
+        self.rollout = Rollout()
+        self.foreign_deployment = ""
+        """The deployment to which the stored rollout belongs, if that is another one."""
         self._values: dict[str, bytes] = {}
         self._current_plans: dict[int, LanePlan] = {}
         self._superseded_plans: dict[tuple[int, int], msgspec.Raw] = {}
         """Entries of GET /plans by lane and epoch. A decoded plan takes about ten times the memory."""
 
+    @property
+    def rollout_value(self) -> bytes | None:
+        return self._values.get(ROLLOUT_KEY)
+
     def create_revision_transaction(self) -> Transaction:
-        return Transaction(read_prefixes=(self.keys.revisions_key,))
+        return Transaction(read_prefixes=(self.keys.revisions_key, ROLLOUT_KEY))
 
     def is_stale(self, result: TransactionResult) -> bool:
         """Take the result of the revision transaction, and return whether the plans must be read."""
-        key = self.keys.revisions_key
-        return not self._current_plans or result.values.get(key) != self._values.get(key)
+        keys = (self.keys.revisions_key, ROLLOUT_KEY)
+        return not self._current_plans or any(result.values.get(key) != self._values.get(key) for key in keys)
 
     def create_read_transaction(self) -> Transaction:
-        return Transaction(read_prefixes=(self.keys.prefix,))
+        return Transaction(read_prefixes=(self.keys.prefix, ROLLOUT_KEY))
 
     def add_plans(self, result: TransactionResult) -> list[LanePlan]:
         """Take the result of the read transaction, and return the plans that have become current."""
@@ -38,7 +47,13 @@ class PlanHistory:
         new_plans = []
         changes = {key: value for key, value in result.values.items() if value != previous_values.get(key)}
         for key, value in verify_values(changes)[0].items():
-            for record in self.keys.decode_records({key: value}).values():
+            if key == ROLLOUT_KEY:
+                stored = decode_rollout(value)
+                self.rollout = select_rollout(stored, self.keys.deployment)
+                self.foreign_deployment = "" if self.rollout == stored else stored.deployment
+            for lane, record in self.keys.decode_records({key: value}).items():
+                if record.revision >= self.records.get(lane, record).revision:
+                    self.records[lane] = record
                 if record.phase == "retiring" and record.other_plan:
                     self._add_plan(record.other_plan)
                 if self._add_plan(record.plan):

@@ -14,6 +14,7 @@ from orbitmesh.errors import UsageError
 from orbitmesh.model.checkpoint import Checkpoint
 from orbitmesh.placement.plan import FIRST_EPOCH
 from orbitmesh.protocol.environment import Node
+from orbitmesh.protocol.rollouts import Rollout
 from orbitmesh.protocol.transactions import StoreCallback, Transaction
 from orbitmesh.runtime.deployment import Deployment, create_deployment
 from orbitmesh.runtime.disks import MemoryDisk
@@ -21,6 +22,7 @@ from orbitmesh.runtime.event_loop import EventLoop, PassBorrower
 from orbitmesh.runtime.impairments import Impairments
 from orbitmesh.runtime.piece_check import PieceCheck
 from orbitmesh.runtime.plan_history import PlanHistory
+from orbitmesh.runtime.rollouts import create_rollout_transaction, start_rollout, stop_rollout
 from orbitmesh.runtime.status import NodeStatus, StatusBuilder
 from orbitmesh.satellite.bands.node import BandSatellite
 from orbitmesh.scenario.settings import Scenario
@@ -140,6 +142,15 @@ class Simulation:
         if math.isfinite(record.end_time):
             self.call_at(record.end_time, self._end_fault, record)
 
+    def deploy_model(self, checkpoint: Checkpoint) -> None:
+        """Like POST /deployments. Raises UsageError."""
+        self._deployment.add_model(checkpoint)
+        source = str(checkpoint.directory.absolute())
+        self._write_rollout(start_rollout(self._deployment, self._plans, checkpoint, source))
+
+    def cancel_rollout(self) -> None:
+        self._write_rollout(stop_rollout(self._plans))
+
     def get_status(self) -> dict[str, Any]:
         statuses = {node: self._get_node_status(node) for node in range(self._store_id + 1)}
         return self._status_builder.create_status(self.now, statuses)
@@ -167,6 +178,11 @@ class Simulation:
             self._read_plans()
         if self._incarnations[source] == incarnation:
             self.call_node(source, callback, results)
+
+    def _write_rollout(self, rollout: Rollout) -> None:
+        self.store.execute([create_rollout_transaction(self._plans, rollout)])
+        self.timeline.append((self.now, f"the rollout's intent is {rollout.intent}"))
+        self._read_plans()
 
     def _read_plans(self) -> None:
         (result,) = self.store.execute([self._plans.create_read_transaction()])

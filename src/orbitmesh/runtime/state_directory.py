@@ -43,6 +43,8 @@ class Manifest(msgspec.Struct):
     """The first etcd port on a single host. etcd records its ports, so they cannot change between starts."""
     store: str = ""
     """The --store of the last start that reached its store. Version 1 did not record it."""
+    rollout_deployment: str = ""
+    """The deployment in which a rollout may have replaced the preloaded blocks."""
 
 
 class StoreAccess(msgspec.Struct):
@@ -128,6 +130,9 @@ class StateDirectory:
 
     def get_shared_block_directory(self) -> Path:
         return self._path / "blocks"
+
+    def get_model_directory(self) -> Path:
+        return self._path / "models"
 
     def get_tls_directory(self) -> Path:
         return self._path / "tls"

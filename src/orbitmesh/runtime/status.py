@@ -9,6 +9,7 @@ from orbitmesh.emulation.faults import ActiveFaults, FaultRecord, NodeState
 from orbitmesh.emulation.node_report import NodeReport
 from orbitmesh.runtime.deployment import Deployment
 from orbitmesh.runtime.plan_history import PlanHistory
+from orbitmesh.runtime.rollouts import describe_rollout
 
 
 class NodeStatus(msgspec.Struct, frozen=True):
@@ -53,7 +54,7 @@ class StatusBuilder:
             "band_lanes": self._describe_band_lanes(entries),
             "dead_satellites": [self._nodes.get_name(node) for node in sorted(self._nodes.dead_satellites)],
             "excluded_satellites": [item.model_dump() for item in ephemeris.excluded] if ephemeris else [],
-            "model": str(self._deployment.checkpoint.directory),
+            **describe_rollout(self._deployment, self._plans, leader),
             "time_scale": scenario.emulation.time_scale,
             "epoch": self._plans.get_latest_epoch(),
             "migrated_bytes": self._migrated_bytes,

@@ -1,13 +1,13 @@
 """The receiving side of block transfers: one block at a time, in paced and windowed chunks."""
 
 import math
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 from itertools import islice
 from typing import Any
 
 from orbitmesh.protocol.context import NodeContext
-from orbitmesh.protocol.control_messages import BlockChunk, BlockUnavailable, ChunkRequest
+from orbitmesh.protocol.control_messages import AssignmentUpdate, BlockChunk, BlockUnavailable, ChunkRequest
 from orbitmesh.protocol.environment import Cancellable, Environment
 from orbitmesh.routing.network import Network
 from orbitmesh.satellite.block_store import BlockStore
@@ -22,6 +22,8 @@ REQUEST_CHUNK_COUNT = 4
 LINK_SHARE = 0.4
 """The share of one link's rate that a satellite requests at most."""
 CHUNK_TIMEOUT_S = 1.0
+PENDING_RETRY_INTERVAL_S = 0.25
+"""A holder that is itself waiting for a block is asked again after this time."""
 
 
 @dataclass
@@ -61,6 +63,7 @@ class BlockFetcher:
         self._chunk_bytes = max(1, frame_bytes - CHUNK_METADATA_BYTES)
         self._missing_block_ids: list[str] = []
         self._sources: dict[str, list[int]] = {}
+        self._pending_holders: set[int] = set()
         self._transfer: Transfer | None = None
         self._timer: Cancellable | None = None
         self._next_request_time = -math.inf
@@ -77,9 +80,18 @@ class BlockFetcher:
             self._transfer = None
         self._advance_transfer()
 
-    def add_sources(self, block_holders: Mapping[str, Sequence[int]], station: int) -> None:
-        """Learn the holders of blocks, nearest first. station is the last resort for each of them."""
-        for block_id, holders in block_holders.items():
+    def forget_sources(self) -> None:
+        """Abandon all transfers, because the store has switched its model."""
+        self._pending_holders.clear()
+        self.set_missing_blocks(())
+
+    def add_sources(self, update: AssignmentUpdate, station: int) -> None:
+        """Learn the holders of blocks. station is the last resort for each of them."""
+        if update.model != self._store.model:
+            return
+        self._pending_holders.difference_update(*update.block_holders.values())
+        self._pending_holders.update(update.pending_holders)
+        for block_id, holders in update.block_holders.items():
             if block_id in self._sources and not self._sources[block_id]:
                 self._sources[block_id] = [*holders, station]
         self._advance_transfer()
@@ -149,7 +161,9 @@ class BlockFetcher:
         costs = self._context.costs
         byte_count = len(indexes) * costs.get_block_bytes(transfer.block_id) // transfer.chunk_count
         self._next_request_time = self._environment.now + costs.get_transmission_time(byte_count) / LINK_SHARE
-        self._network.send(source, ChunkRequest(transfer.block_id, transfer.chunk_count, indexes))
+        self._network.send(
+            source, ChunkRequest(transfer.block_id, transfer.chunk_count, indexes, self._store.model)
+        )
 
     def _handle_chunk(self, source: int, chunk: BlockChunk) -> None:
         if chunk.block_id not in self._context.catalog or not 0 <= chunk.chunk_index < chunk.chunk_count:
@@ -157,7 +171,8 @@ class BlockFetcher:
             return
         self._fetched_bytes += len(chunk.data) + chunk.get_extra_bytes(self._context.costs)
         transfer = self._transfer
-        if transfer is None or (transfer.block_id, transfer.chunk_count) != (
+        if transfer is None or (self._store.model, transfer.block_id, transfer.chunk_count) != (
+            chunk.model,
             chunk.block_id,
             chunk.chunk_count,
         ):
@@ -182,8 +197,15 @@ class BlockFetcher:
             self._remove_sources(transfer.senders, [transfer.block_id])
 
     def _handle_unavailable(self, source: int, message: BlockUnavailable) -> None:
-        if message.block_id in self._sources:
-            self._remove_sources({source}, [message.block_id])
+        transfer = self._transfer
+        if source not in self._pending_holders:
+            if message.block_id in self._sources:
+                self._remove_sources({source}, [message.block_id])
+        elif transfer and (transfer.block_id, transfer.source) == (message.block_id, source):
+            transfer.pending_indexes.clear()
+            transfer.has_progressed = True
+            self._next_request_time = self._environment.now + PENDING_RETRY_INTERVAL_S
+            self._advance_transfer()
 
     def _handle_timeout(self, transfer: Transfer, source: int) -> None:
         """Request the lost chunks again. A source that sent nothing is dropped for all blocks."""

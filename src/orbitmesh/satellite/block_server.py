@@ -2,7 +2,6 @@
 
 from collections.abc import Callable
 
-from orbitmesh.model.blocks import BlockCatalog
 from orbitmesh.protocol.context import NodeContext
 from orbitmesh.protocol.control_messages import BlockChunk, BlockUnavailable, ChunkRequest
 from orbitmesh.routing.network import Network
@@ -13,16 +12,18 @@ class BlockServer:
     def __init__(
         self,
         network: Network,
-        catalog: BlockCatalog,
         context: NodeContext,
-        read_block_range: Callable[[str, int, int], bytes | None],
+        read_block_range: Callable[[str, str, int, int], bytes | None],
     ) -> None:
+        """read_block_range takes the model, the block id, the start and the end."""
         self._network = network
-        self._catalog = catalog
+        self._catalog = context.catalog
         self._costs = context.costs
         self._max_chunk_bytes = context.scenario.links.max_frame_bytes - CHUNK_METADATA_BYTES
         self._read_block_range = read_block_range
         self.sent_chunk_count = 0
+        self.sent_bytes = 0
+        """At full size."""
         network.subscribe(ChunkRequest, self._handle_request)
 
     def _is_valid_request(self, request: ChunkRequest) -> bool:
@@ -41,10 +42,11 @@ class BlockServer:
         for index in request.chunk_indexes:
             start = index * size // request.chunk_count
             end = (index + 1) * size // request.chunk_count
-            data = self._read_block_range(request.block_id, start, end)
+            data = self._read_block_range(request.model, request.block_id, start, end)
             if data is None:
                 self._network.send(source, BlockUnavailable(request.block_id))
                 return
-            chunk = BlockChunk(request.block_id, request.chunk_count, index, data)
+            chunk = BlockChunk(request.block_id, request.chunk_count, index, data, request.model)
             self._network.send(source, chunk, is_bulk=True)
             self.sent_chunk_count += 1
+            self.sent_bytes += len(data) + chunk.get_extra_bytes(self._costs)

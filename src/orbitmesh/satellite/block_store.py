@@ -5,6 +5,8 @@ from typing import Any
 
 from numpy.typing import NDArray
 
+from orbitmesh.model.blocks import BlockCatalog
+from orbitmesh.model.identity import FIRST_MODEL
 from orbitmesh.protocol.context import NodeContext
 from orbitmesh.protocol.environment import Disk
 
@@ -14,12 +16,19 @@ BLOCK_FILE_PREFIX = "block-v1-"
 class BlockStore:
     def __init__(self, disk: Disk, context: NodeContext) -> None:
         self._disk = disk
-        self._catalog = context.catalog
+        self.model = FIRST_MODEL
+        """The one model whose blocks this store holds."""
+        self.catalog: BlockCatalog | None = context.catalog
+        """None until the host has loaded model."""
         self._costs = context.costs
         self.blocks: dict[str, NDArray[Any]] = {}
         self.used_bytes = 0
         """The full size of blocks."""
         self.corrupt_block_count = 0
+
+    def switch_model(self, model: str, catalog: BlockCatalog | None) -> None:
+        self.retain_blocks(())
+        self.model, self.catalog = model, catalog
 
     def load_blocks(self, block_ids: Collection[str]) -> None:
         """Load those of block_ids whose files are intact and fit, and delete every other block file."""
@@ -30,7 +39,8 @@ class BlockStore:
                     self._disk.delete_file(name)
 
     def has_capacity(self, block_id: str) -> bool:
-        return self.used_bytes + self._costs.get_block_bytes(block_id) <= self._costs.weight_capacity_bytes
+        byte_count = self.used_bytes + self._costs.get_block_bytes(block_id)
+        return self.catalog is not None and byte_count <= self._costs.weight_capacity_bytes
 
     def add_block(self, block_id: str, data: bytes) -> bool:
         """Keep the block if it fits and the digest of data is right. Return whether it is kept."""
@@ -46,8 +56,8 @@ class BlockStore:
             self.used_bytes -= self._costs.get_block_bytes(block_id)
             self._disk.delete_file(BLOCK_FILE_PREFIX + block_id)
 
-    def read_block_range(self, block_id: str, start: int, end: int) -> bytes | None:
-        if block_id not in self.blocks:
+    def read_block_range(self, model: str, block_id: str, start: int, end: int) -> bytes | None:
+        if model != self.model or block_id not in self.blocks:
             return None
         data = self._disk.read_file_range(BLOCK_FILE_PREFIX + block_id, start, end)
         return data if len(data) == end - start else None  # A full disk has dropped the file.
@@ -56,9 +66,9 @@ class BlockStore:
         return self._disk.read_file(BLOCK_FILE_PREFIX + block_id) or b""
 
     def _admit_block(self, block_id: str, data: bytes) -> bool:
-        if not self.has_capacity(block_id):
+        if self.catalog is None or not self.has_capacity(block_id):
             return False
-        block = self._catalog.load_block(block_id, data)
+        block = self.catalog.load_block(block_id, data)
         if block is None:
             self.corrupt_block_count += 1
             return False

@@ -43,7 +43,11 @@ class ExpertServer:
         layer, experts, node_id = request.layer, request.experts, self._environment.node_id
         plan = self._inventory.get_plan(request.lane, request.epoch, request.plan_digest)
         rejection = ExpertReply(request.request_id, experts, 0, b"", [])
-        if plan is None or any(node_id not in plan.get_replicas(layer, expert) for expert in experts):
+        if (
+            plan is None
+            or plan.model != self._inventory.model
+            or any(node_id not in plan.get_replicas(layer, expert) for expert in experts)
+        ):
             self._network.send(member, rejection)
             return
         row_count = len(request.gates)

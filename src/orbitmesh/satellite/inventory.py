@@ -1,8 +1,10 @@
 """The plans that name a satellite, and the blocks that they assign to it."""
 
 import hashlib
+from collections.abc import Callable
 from typing import Any, Final
 
+from orbitmesh.model.blocks import BlockCatalog
 from orbitmesh.model.checkpoint import Checkpoint
 from orbitmesh.placement.plan import LanePlan, Plan
 from orbitmesh.protocol.context import NodeContext
@@ -38,7 +40,7 @@ class Inventory:
         self._context = context
         self._network = network
         self._store = BlockStore(environment.disk, context)
-        self._server = BlockServer(network, context.catalog, context, self._store.read_block_range)
+        self._server = BlockServer(network, context, self._store.read_block_range)
         self._fetcher = BlockFetcher(environment, context, network, self._store, self._update_missing_blocks)
         self._reporter = Reporter(environment, context, network, self._create_report)
         self._activations = ActivationCounter()
@@ -50,9 +52,20 @@ class Inventory:
         self._assigned_blocks: dict[bytes, list[str]] = {}
         self._missing_bytes: dict[bytes, int] = {}
         self._plan_miss_count = 0
+        self.switch_handlers: list[Callable[[], None]] = []
+        """Called after each change of model or catalog."""
         network.subscribe(AssignmentUpdate, self._handle_update)
         network.subscribe(ReadinessRequest, self._report_readiness)
         self._load_disk()
+
+    @property
+    def model(self) -> str:
+        """The one model that this satellite may compute, and whose KV rows it may hold."""
+        return self._store.model
+
+    @property
+    def catalog(self) -> BlockCatalog | None:
+        return self._store.catalog
 
     def get_plan(self, lane: int, epoch: int, digest: bytes) -> LanePlan | None:
         """Return the plan if this satellite has it. Otherwise ask a station for an update and return None."""
@@ -73,6 +86,7 @@ class Inventory:
     def get_status(self) -> dict[str, Any]:
         return {
             "epochs": sorted([plan.lane, plan.epoch] for plan in self._plans.values()),
+            "model": self.model,
             "block_count": len(self._store.blocks),
             "weight_bytes": self._store.used_bytes,
             "corrupt_block_count": self._store.corrupt_block_count,
@@ -89,7 +103,7 @@ class Inventory:
             is_ready = self.is_ready(plan)
         else:
             # A backup host holds its experts for its own lanes.
-            is_ready = not any(self._missing_bytes.values())
+            is_ready = plan.model == self.model and not any(self._missing_bytes.values())
         self._network.send(station, ReadinessReply(request.plan_digest, is_ready))
 
     def _load_disk(self) -> None:
@@ -110,32 +124,52 @@ class Inventory:
             previous = self._assignments.get(assignment.lane)
             if previous is None or assignment.revision >= previous.revision:
                 self._assignments[assignment.lane] = assignment
+        previous_model = self.model
         self._store.retain_blocks(self._index_plans())
+        if self.model != previous_model:
+            self._environment.disk.delete_file(PRELOAD_FILE)
         if update.assignments:
             write_manifest(self._environment.disk, self._context.model_digest, self._plans.values())
-        self._fetcher.add_sources(update.block_holders, station)
+        self._fetcher.add_sources(update, station)
         self._update_missing_blocks()
 
     def _index_plans(self) -> set[str]:
-        """Rebuild the indexes by plan digest, and return the ids of all assigned blocks."""
+        """Rebuild the indexes by plan digest, adopt the plans' model, and return its assigned block ids."""
         self._plans = {plan.digest: plan for lane in self._assignments.values() for plan in lane.plans}
         self._assigned_blocks = {
             digest: _list_blocks(plan, self._environment.node_id) for digest, plan in self._plans.items()
         }
-        return {block_id for block_ids in self._assigned_blocks.values() for block_id in block_ids}
+        plans = [plan for plan in self._plans.values() if self._assigned_blocks[plan.digest]]
+        # Lanes that share this satellite switch together, but their records may arrive separately.
+        self._switch_model(max(plans, key=lambda plan: plan.epoch).model if plans else self.model)
+        return {
+            key for plan in plans if plan.model == self.model for key in self._assigned_blocks[plan.digest]
+        }
+
+    def _switch_model(self, model: str) -> None:
+        catalog = self._context.models.find_catalog(model)
+        if model != self.model or catalog is not self.catalog:
+            self._store.switch_model(model, catalog)
+            self._fetcher.forget_sources()
+            for handler in self.switch_handlers:
+                handler()
 
     def _update_missing_blocks(self) -> None:
         all_missing: dict[str, None] = {}
         self._missing_bytes = {}
         for digest, block_ids in self._assigned_blocks.items():
-            missing = [block_id for block_id in block_ids if block_id not in self._store.blocks]
+            is_held_model = self._plans[digest].model == self.model
+            missing = [key for key in block_ids if not (is_held_model and key in self._store.blocks)]
             self._missing_bytes[digest] = sum(map(self._context.costs.get_block_bytes, missing))
-            all_missing.update(dict.fromkeys(missing))
+            all_missing.update(dict.fromkeys(missing if is_held_model else ()))
         self._fetcher.set_missing_blocks(list(all_missing))
         if self._fetcher.get_unlocated_blocks():
             self._reporter.request_update()
 
     def _create_report(self, is_reply_expected: bool) -> SatelliteReport:
+        if self.catalog is None:  # The host may have loaded the model by now.
+            self._switch_model(self.model)
+            self._update_missing_blocks()
         lanes = {
             lane: HeldLane(
                 assignment.revision,

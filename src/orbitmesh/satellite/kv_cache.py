@@ -133,7 +133,9 @@ class KvCache:
         """
         stream, capacity = self._streams.get(request.stream_id), request.row_capacity
         if stream is None:
-            root = hashlib.sha256(f"{self._context.model_digest}/{request.scope}".encode()).digest()
+            root = hashlib.sha256(
+                f"{request.model or self._context.model_digest}/{request.scope}".encode()
+            ).digest()
             stream = StreamRows(root, capacity)
         new_layers = [layer for layer in layers if layer not in stream.layers]
         row_count = max(count_reserved_rows(len(request.token_ids), capacity), stream.reserved_count)

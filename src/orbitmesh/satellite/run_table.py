@@ -1,6 +1,7 @@
 """The runs that stations have opened on this satellite."""
 
 from functools import partial
+from math import inf
 
 from orbitmesh.protocol.data_messages import CloseRun, Credit, OpenRun, Presence, RunOpened, RunRejected
 from orbitmesh.satellite.executor import Executor
@@ -28,6 +29,7 @@ class RunTable:
         network.subscribe(Credit, self._handle_credit)
         network.subscribe(CloseRun, self._handle_close)
         self._leases = RunLeases(environment, services.context, network, self._cache, self._close_idle_runs)
+        services.inventory.switch_handlers.append(self._drop_runs)
 
     def get_status(self) -> dict[str, int]:
         return {
@@ -67,7 +69,9 @@ class RunTable:
     def _create_run(self, station: int, request: OpenRun) -> Run | None:
         credit, node_id, now = request.credit, self._environment.node_id, self._environment.now
         plan = self._inventory.get_plan(request.lane, credit.epoch, credit.plan_digest)
-        if plan is None or node_id not in plan.stage_indexes or not self._inventory.is_ready(plan):
+        if plan is None or plan.model != request.model:
+            return None
+        if node_id not in plan.stage_indexes or not self._inventory.is_ready(plan):
             return None
         stage = plan.stages[plan.stage_indexes[node_id]]
         layers = plan.get_attention_layers(stage)
@@ -138,6 +142,12 @@ class RunTable:
         self._executor.drop_visits(run)
         is_spare = run.member_index != run.run_id % len(run.stage.members)
         self._leases.release_stream(run.stream, is_handover, is_spare)
+
+    def _drop_runs(self) -> None:
+        """The runs and rows belong to the previous model."""
+        for run in list(self._runs.values()):
+            self._close_run(run)
+        self._cache.expire_streams(inf)
 
     def _close_idle_runs(self) -> None:
         for run in list(self._runs.values()):

@@ -157,7 +157,10 @@ class Generation(GenerationBase):
         run = self._run
         if run and self._is_decoding and not self._migration:
             plan = self._services.directory.lanes[run.plan.lane]
-            if plan.epoch != run.plan.epoch and plan.stages == run.plan.stages:
+            if plan.epoch != run.plan.epoch and (plan.stages, plan.model) == (
+                run.plan.stages,
+                run.plan.model,
+            ):
                 run.switch_epoch(plan)
                 self._record_event("epoch", f"epoch {plan.epoch}")
 
@@ -249,7 +252,7 @@ class Generation(GenerationBase):
         return RowLocation(self.stream_id, plan, len(self.token_ids) - 1)
 
     def _get_demand(self) -> Demand:
-        return Demand(len(self.token_ids), get_row_capacity(self.request), self._location)
+        return Demand(len(self.token_ids), get_row_capacity(self.request), self._location, self.request.model)
 
     def _get_end_position(self) -> int:
         if self._is_prefill_only:
@@ -258,8 +261,8 @@ class Generation(GenerationBase):
 
     def _open_run(self, lane: int | None = None) -> None:
         self._open_time = self._repair_time = self._environment.now
-        demand = self._get_demand()
-        if lane is None or lane in self._services.directory.draining_lanes:
+        demand, directory = self._get_demand(), self._services.directory
+        if lane is None or lane in directory.draining_lanes or directory.lanes[lane].model != demand.model:
             choice = self._services.chooser.choose_lane(demand)
             if choice is None:
                 return

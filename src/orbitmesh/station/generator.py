@@ -4,7 +4,7 @@ from collections import Counter, deque
 from collections.abc import Sequence
 from typing import Any
 
-from orbitmesh.model.checkpoint import Checkpoint
+from orbitmesh.placement.plan import LanePlan
 from orbitmesh.protocol.accounts import AccountTable
 from orbitmesh.protocol.context import NodeContext
 from orbitmesh.protocol.environment import Environment
@@ -18,6 +18,7 @@ from orbitmesh.station.generation import Generation
 from orbitmesh.station.generation_base import GenerationBase
 from orbitmesh.station.lane_health import LaneHealth
 from orbitmesh.station.lane_plane import LanePlane
+from orbitmesh.station.model_chooser import ModelChooser
 from orbitmesh.station.plan_directory import PlanDirectory
 from orbitmesh.station.prefix_index import PrefixIndex
 from orbitmesh.station.timeline import TimelineRecorder
@@ -30,6 +31,7 @@ HOST_OVERLOAD_MESSAGE = "The satellites' hosts are short of CPU. Retry later."
 DRAIN_GRACE_PERIOD_S = 30.0
 """A drained station's streams may finish within this time, because not every client resumes."""
 DRAINED_ERROR = StreamError("no_lane_available", "This station is drained. Retry or resume at another one.")
+NO_MODEL_ERROR = StreamError("no_lane_available", "No lane serves the stream's model now. Retry or resume.")
 
 
 class Generator:
@@ -38,7 +40,6 @@ class Generator:
         environment: Environment,
         context: NodeContext,
         network: Network,
-        checkpoint: Checkpoint,
         accounts: AccountTable,
     ) -> None:
         self._environment = environment
@@ -46,7 +47,10 @@ class Generator:
         self._network = network
         self._window = CongestionWindow(environment, network)
         self._prefixes = PrefixIndex(environment, context, network)
-        self._directory = PlanDirectory(environment, context, network, checkpoint, self)
+        self._directory = PlanDirectory(environment, context, network, self)
+        self.models = ModelChooser(
+            environment, context, network, self._directory, self._prefixes, self._count_model_streams
+        )
         self.health = LaneHealth(environment, context, network, self._directory)
         self._plane: BandPlane | LanePlane | None = None
         self.changed_recorders: deque[TimelineRecorder] = deque(maxlen=MAX_CHANGED_RECORDER_COUNT)
@@ -82,7 +86,9 @@ class Generator:
         return generation
 
     def get_epochs_in_use(self) -> set[tuple[int, int]]:
-        return self._plane.get_epochs_in_use() if self._plane else set()
+        epochs = self._plane.get_epochs_in_use() if self._plane else set()
+        lanes = (self._directory.lanes[lane] for lane in self._directory.rollout_phases)
+        return epochs.union((plan.lane, plan.epoch) for plan in lanes if self._is_lane_needed(plan))
 
     def get_status(self) -> dict[str, Any]:
         statuses = [
@@ -100,6 +106,18 @@ class Generator:
             **self._directory.get_status(),
         }
 
+    def _is_lane_needed(self, plan: LanePlan) -> bool:
+        """Return whether a stream depends on the lane's satellites, or has no other lane of its model."""
+        is_last = plan.lane not in self._directory.draining_lanes
+        return any(
+            is_last or not plan.satellite_blocks.keys().isdisjoint(generation.list_satellites())
+            for generation in self._running
+            if generation.request.model == plan.model and not generation.is_stopped
+        )
+
+    def _count_model_streams(self) -> Counter[str]:
+        return Counter(item.request.model for item in self._running if not item.is_stopped)
+
     def _count_draining_streams(self) -> int:
         drained = self._directory.drained_nodes
         return sum(
@@ -115,6 +133,9 @@ class Generator:
         plane = self._plane
         if self.is_drained:
             generation.fail(DRAINED_ERROR)
+            return True
+        if plane and not self.models.has_open_lane(generation.request.model):
+            generation.fail(NO_MODEL_ERROR)
             return True
         if plane and generation.refuse_if_oversized(plane.max_row_count):
             return True
@@ -161,6 +182,8 @@ class Generator:
             should_shed = self._window.should_shed(running_count)
             if self._environment.now > self._last_service_time + DRAIN_GRACE_PERIOD_S:
                 generation.fail(DRAINED_ERROR)
+            elif not self.models.is_served(generation.request.model):
+                generation.fail(NO_MODEL_ERROR)
             elif should_shed and generation.needs_recovery(self._window.host_delay_s):
                 # A new run would open on every member, and copy or recompute rows, and so add load.
                 generation.fail(StreamError("overloaded", HOST_OVERLOAD_MESSAGE))

@@ -5,6 +5,7 @@ from dataclasses import dataclass
 import numpy as np
 from numpy.typing import NDArray
 
+from orbitmesh.model.identity import FIRST_MODEL
 from orbitmesh.placement.lane_shape import MAX_BOARD_SHARE
 from orbitmesh.protocol.context import NodeContext
 from orbitmesh.protocol.data_messages import count_reserved_rows
@@ -68,6 +69,7 @@ class Demand:
     """The length of the context."""
     row_capacity: int
     location: RowLocation | None
+    model: str = FIRST_MODEL
 
     @property
     def prefill_count(self) -> int:
@@ -130,10 +132,11 @@ class LaneChooser:
         """Return whether a stream would be served well, without harming the running ones."""
         is_usable = self._get_usable_lanes(demand)
         stream_limits = self._get_stream_limits()
-        slot_count = stream_limits.sum()
+        has_model = self.outlook.get_model_mask(demand.model)
+        slot_count = stream_limits[has_model].sum()
         free_count = (stream_limits - self.loads.total[:, STREAMS])[is_usable].sum()
-        promised_count = self.loads.total[:, PREFILL_ONLY_STREAMS].sum()
-        own_count = self.loads.own[:, [STREAMS, PREFILL_ONLY_STREAMS]].sum()
+        promised_count = self.loads.total[has_model, PREFILL_ONLY_STREAMS].sum()
+        own_count = self.loads.own[has_model][:, [STREAMS, PREFILL_ONLY_STREAMS]].sum()
         may_use_reserve = is_resume or own_count < slot_count / self._station_count
         if free_count - promised_count <= (0 if may_use_reserve else STATION_RESERVE * slot_count):
             return False
@@ -222,6 +225,7 @@ class LaneChooser:
         is_usable: NDArray[np.bool_] = (
             self.loads.total[:, RESERVED_ROWS] + row_count <= self.outlook.row_capacity
         )
+        is_usable &= self.outlook.get_model_mask(demand.model)
         is_usable[list(self._draining_lanes)] = False
         is_healthy = is_usable & (self._failed_until <= self._environment.now)
         return is_healthy if is_healthy.any() else is_usable

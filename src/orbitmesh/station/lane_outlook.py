@@ -52,6 +52,9 @@ class LaneOutlook:
         self.route_delay = np.zeros(lane_count)
         self.refresh_lanes(lane_count)
 
+    def get_model_mask(self, model: str) -> NDArray[np.bool_]:
+        return np.array([self._plans[lane].model == model for lane in range(len(self._plans))])
+
     def refresh_lanes(self, lane_count: int = REFRESH_LANE_COUNT) -> None:
         for _ in range(min(lane_count, len(self._plans))):
             self._refresh_lane(self._plans[self._next_lane])

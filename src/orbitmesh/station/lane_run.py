@@ -274,6 +274,7 @@ class LaneRun:
                     location.get_source(layers, index) if location else None,
                     position,
                     sampling=self._sampling,
+                    model=request.model,
                 )
         return requests
 

@@ -21,7 +21,8 @@ class Station:
         self.handle_terrestrial = network.handle_terrestrial
         self.handle_link_change = network.handle_link_change
         self._environment = environment
-        self._generator = Generator(environment, context, network, checkpoint, self.accounts)
+        self._generator = Generator(environment, context, network, self.accounts)
+        self.models = self._generator.models
         self.changed_recorders = self._generator.changed_recorders
         self.streams = StreamManager(environment, context, self.tokenizer, self._generator, self.accounts)
 

@@ -2,7 +2,6 @@
 
 from typing import Any, Protocol
 
-from orbitmesh.model.checkpoint import Checkpoint
 from orbitmesh.placement.plan import FIRST_EPOCH, LanePlan
 from orbitmesh.protocol.context import NodeContext
 from orbitmesh.protocol.control_messages import StationReport
@@ -11,10 +10,13 @@ from orbitmesh.protocol.environment import Environment
 from orbitmesh.protocol.lane_records import (
     CLOSED_PHASES,
     DEPLOYMENT_KEY,
+    ROLLOUT_PHASES,
     DeploymentKeys,
     LaneRecord,
+    Phase,
     verify_values,
 )
+from orbitmesh.protocol.rollouts import ROLLOUT_KEY, Rollout, decode_rollout, select_rollout
 from orbitmesh.protocol.transactions import Transaction, TransactionResult
 from orbitmesh.routing.network import Network
 from orbitmesh.satellite.block_server import BlockServer
@@ -38,24 +40,28 @@ class PlanDirectory:
         environment: Environment,
         context: NodeContext,
         network: Network,
-        checkpoint: Checkpoint,
         usage: EpochUsage,
     ) -> None:
         self._environment = environment
         self._controllers = context.nodes.controllers
+        self._models = context.models
         self._network = network
         self._usage = usage
         self.lanes: dict[int, LanePlan] = {}
         """The committed plans. Empty until they are read from the store."""
         self.draining_lanes: set[int] = set()
-        """The lanes that a migration has closed, or that cannot avoid the drained satellites."""
+        """The lanes that a migration or a rollout has closed, or that cannot avoid the drained satellites."""
         self.drained_nodes: frozenset[int] = frozenset()
+        self.rollout = Rollout()
+        self.is_rollout_pending = False
+        """Whether some lane does not serve the rollout's target yet."""
+        self.rollout_phases: dict[int, Phase] = {}
+        """By lane, for those that are emptying or switching."""
         self._drains = DrainRecord()
-        self._closed_lanes: set[int] = set()
+        self._records: dict[int, LaneRecord] = {}
         self._gateway = SatelliteGateway(environment, context, network)
-        self._server = BlockServer(network, checkpoint.catalog, context, checkpoint.read_block_range)
+        self._server = BlockServer(network, context, self._read_block_range)
         self._keys: DeploymentKeys | None = None
-        self._revisions: dict[int, int] = {}
         self._applied_revision = 0
         self._is_reading = False
         self._damaged_keys: list[str] = []
@@ -65,7 +71,9 @@ class PlanDirectory:
         """Check the store for changes now, unless a check is in progress."""
         if not self._is_reading:
             keys = self._keys if self.lanes else None
-            self._read_prefixes([keys.revisions_key, keys.drains_key] if keys else [DEPLOYMENT_KEY])
+            self._read_prefixes(
+                [keys.revisions_key, keys.drains_key, ROLLOUT_KEY] if keys else [DEPLOYMENT_KEY]
+            )
 
     def get_status(self) -> dict[str, Any]:
         return {
@@ -76,7 +84,12 @@ class PlanDirectory:
             "drained_nodes": sorted(self.drained_nodes),
             "damaged_plan_keys": self._damaged_keys,
             "sent_chunk_count": self._server.sent_chunk_count,
+            "uplinked_bytes": self._server.sent_bytes,
         }
+
+    def _read_block_range(self, model: str, block_id: str, start: int, end: int) -> bytes | None:
+        catalog = self._models.find_catalog(model)
+        return None if catalog is None else catalog.get_block(block_id).view("uint8")[start:end].tobytes()
 
     def _poll_store(self) -> None:
         self._environment.call_at(self._environment.now + POLL_INTERVAL_S, self._poll_store)
@@ -100,19 +113,28 @@ class PlanDirectory:
             return  # The leading controller replaces them.
         if DEPLOYMENT_KEY in values:
             self._keys = DeploymentKeys(values[DEPLOYMENT_KEY].decode())
-            self._read_prefixes([self._keys.prefix])
+            self._read_prefixes([self._keys.prefix, ROLLOUT_KEY])
         elif self._keys:
-            is_first_read = not self.lanes
-            for record in self._keys.decode_records(values).values():
+            is_first_read, previous = not self.lanes, (self._drains, self.rollout)
+            records = self._keys.decode_records(values)
+            for record in records.values():
                 self._apply_record(record)
             if self._keys.drains_key in values:
-                self._apply_drains(decode_drain_record(values[self._keys.drains_key]))
+                self._drains = decode_drain_record(values[self._keys.drains_key])
+            if ROLLOUT_KEY in values:
+                self.rollout = select_rollout(decode_rollout(values[ROLLOUT_KEY]), self._keys.deployment)
+            if records or (self._drains, self.rollout) != previous:
+                self._update_lane_states()
             if is_first_read and any(plan.epoch > FIRST_EPOCH for plan in self.lanes.values()):
                 self._gateway.announce_plans()
             self._read_changed_lanes(self._keys, self._keys.decode_revisions(values))
 
     def _read_changed_lanes(self, keys: DeploymentKeys, revisions: dict[int, int]) -> None:
-        lanes = [lane for lane, revision in revisions.items() if revision > self._revisions.get(lane, 0)]
+        lanes = [
+            lane
+            for lane, revision in revisions.items()
+            if lane not in self._records or revision > self._records[lane].revision
+        ]
         if len(lanes) > MAX_LANE_READ_COUNT:
             self._read_prefixes([keys.prefix])
         elif lanes:
@@ -122,25 +144,28 @@ class PlanDirectory:
 
     def _apply_record(self, record: LaneRecord) -> None:
         lane = record.plan.lane
-        self._revisions[lane] = record.revision
+        self._records[lane] = record
         if lane not in self.lanes or self.lanes[lane].epoch != record.plan.epoch:
             self.lanes[lane] = record.plan
-        if record.phase in CLOSED_PHASES:
-            self._closed_lanes.add(lane)
-        else:
-            self._closed_lanes.discard(lane)
-        self._update_draining_state(lane)
         self._gateway.set_record(record)
 
-    def _apply_drains(self, drains: DrainRecord) -> None:
-        if drains != self._drains:
-            self._drains, self.drained_nodes = drains, drains.nodes
-            for lane in self.lanes:
-                self._update_draining_state(lane)
-
-    def _update_draining_state(self, lane: int) -> None:
-        is_drained = self.drained_nodes and not self.lanes[lane].can_serve_without(self.drained_nodes)
-        if is_drained or lane in self._closed_lanes:
-            self.draining_lanes.add(lane)
-        else:
-            self.draining_lanes.discard(lane)
+    def _update_lane_states(self) -> None:
+        """A model's last lane stays open while it empties, because its streams have no other."""
+        records, drained = self._records, self._drains.nodes
+        self.drained_nodes = drained
+        self.is_rollout_pending = bool(self.rollout.list_pending_lanes(records.values()))
+        self.rollout_phases = {
+            lane: item.phase for lane, item in records.items() if item.phase in ROLLOUT_PHASES
+        }
+        self.draining_lanes.clear()
+        self.draining_lanes.update(
+            lane
+            for lane, record in records.items()
+            if record.phase in (*CLOSED_PHASES, "switching")
+            or (drained and not record.plan.can_serve_without(drained))
+        )
+        closed_lanes = self.draining_lanes.union(self.rollout_phases)
+        open_models = {plan.model for lane, plan in self.lanes.items() if lane not in closed_lanes}
+        self.draining_lanes.update(
+            lane for lane in self.rollout_phases if self.lanes[lane].model in open_models
+        )

@@ -6,11 +6,12 @@ after it has checked their model, scope and token ids.
 
 import hashlib
 from collections import OrderedDict
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 from typing import NamedTuple
 
 import numpy as np
+from msgspec.structs import replace
 
 from orbitmesh.protocol.context import NodeContext
 from orbitmesh.protocol.data_messages import CachedPrefixes, ExpireRows, StreamLocation
@@ -38,7 +39,7 @@ class _Entry:
 
 class _PrefixHasher:
     def __init__(self, request: StreamRequest, token_ids: Sequence[int]) -> None:
-        key = hashlib.sha256(request.cache_scope.encode()).digest()
+        key = hashlib.sha256(f"{request.model}/{request.cache_scope}".encode()).digest()
         self._hash = hashlib.blake2b(key=key, digest_size=DIGEST_BYTES)
         self._token_ids = np.array(token_ids, "<i4")
         self._row_count = 0
@@ -106,6 +107,17 @@ class PrefixIndex:
         row_count, digest = matches[-1]
         latest = next(reversed(self._entries_by_digest[digest].values())).prefixes.location
         return PrefixMatch(self._locations.get(latest.stream_id, latest), row_count)
+
+    def find_model(self, request: StreamRequest, models: Iterable[str]) -> str | None:
+        """Return the one of models that has a longer cached prefix of the prompt than all the others."""
+        row_counts = {
+            model: max(
+                self._list_matches(replace(request, model=model), request.prompt_token_ids), default=(0,)
+            )[0]
+            for model in models
+        }
+        longest = [model for model, count in row_counts.items() if count == max(row_counts.values())]
+        return longest[0] if len(longest) == 1 else None
 
     def _list_matches(self, request: StreamRequest, token_ids: Sequence[int]) -> list[tuple[int, int]]:
         """Return the row count and the digest of each indexed prefix in the last block that has one."""

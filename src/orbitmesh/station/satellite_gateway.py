@@ -5,6 +5,7 @@ from collections.abc import Iterator, Mapping, Sequence
 import numpy as np
 from scipy.sparse.csgraph import dijkstra
 
+from orbitmesh.model.identity import FIRST_MODEL
 from orbitmesh.protocol.context import NodeContext
 from orbitmesh.protocol.control_messages import (
     AssignmentUpdate,
@@ -64,8 +65,10 @@ class SatelliteGateway:
             return
         assignments = tuple(self._iterate_corrections(satellite, report.lanes))
         if assignments or report.unlocated_block_ids or report.is_reply_expected:
-            holders = self._find_holders(satellite, report.unlocated_block_ids)
-            self._network.send(satellite, AssignmentUpdate(assignments, holders))
+            model = self._get_model(satellite)
+            holders = self._find_holders(satellite, model, report.unlocated_block_ids)
+            pending = frozenset(filter(self._is_switching, set().union(*holders.values())))
+            self._network.send(satellite, AssignmentUpdate(assignments, holders, model, pending))
 
     def _iterate_corrections(
         self, satellite: int, held_lanes: Mapping[int, HeldLane]
@@ -81,8 +84,14 @@ class SatelliteGateway:
                 if {plan.digest for plan in plans} != {plan.digest for plan in held.plans}:
                     yield LaneAssignment(lane, record.revision, plans)
 
-    def _find_holders(self, satellite: int, block_ids: Sequence[str]) -> dict[str, tuple[int, ...]]:
-        """Return the nearest other satellites to which a committed plan assigns each block."""
+    def _find_holders(
+        self, satellite: int, model: str, block_ids: Sequence[str]
+    ) -> dict[str, tuple[int, ...]]:
+        """Return the nearest other satellites to which a committed plan of model assigns each block.
+
+        A switching satellite counts too if its id is lower. The blocks then pass along its lane without a
+        cycle, and only the first satellite gets a block from elsewhere.
+        """
         holders: dict[str, tuple[int, ...]] = dict.fromkeys(block_ids, ())
         if not holders:
             return holders
@@ -90,7 +99,7 @@ class SatelliteGateway:
         delays = dijkstra(graph, directed=False, indices=[satellite])[0]
         remaining = set(block_ids)
         for candidate in np.argsort(delays, kind="stable")[1:].tolist():
-            for block_id in remaining & self._get_committed_blocks(candidate):
+            for block_id in remaining & self._get_held_blocks(candidate, model, candidate < satellite):
                 holders[block_id] += (candidate,)
                 if len(holders[block_id]) == HOLDER_COUNT:
                     remaining.remove(block_id)
@@ -98,8 +107,24 @@ class SatelliteGateway:
                 break
         return holders
 
-    def _get_committed_blocks(self, satellite: int) -> set[str]:
+    def _get_held_blocks(self, satellite: int, model: str, may_be_pending: bool) -> set[str]:
         block_ids: set[str] = set()
-        for lane in self._satellite_lanes[satellite]:
-            block_ids.update(self._records[lane].plan.satellite_blocks.get(satellite, ()))
+        for record in self._list_records(satellite):
+            plan = record.live_plans[0] if record.phase == "switching" else record.plan
+            if plan.model == model and (may_be_pending or record.phase != "switching"):
+                block_ids.update(plan.satellite_blocks.get(satellite, ()))
         return block_ids
+
+    def _list_records(self, satellite: int) -> list[LaneRecord]:
+        """Return the records of the lanes that keep blocks on satellite."""
+        records = (self._records[lane] for lane in self._satellite_lanes[satellite])
+        return [
+            item for item in records if any(satellite in plan.satellite_blocks for plan in item.live_plans)
+        ]
+
+    def _get_model(self, satellite: int) -> str:
+        plans = [plan for record in self._list_records(satellite) for plan in record.live_plans]
+        return max(plans, key=lambda plan: plan.epoch).model if plans else FIRST_MODEL
+
+    def _is_switching(self, satellite: int) -> bool:
+        return any(record.phase == "switching" for record in self._list_records(satellite))

@@ -69,6 +69,8 @@ def create_summary(status: dict[str, Any]) -> list[tuple[str, str]]:
         ("host", f"{status['host_cpu_cores']:.1f} cores, p99 lateness {status['lateness_p99_ms']:.2f} ms"),
         ("stations", join_names(status["station_urls"])),
     ]
+    if status["deployment"]:
+        rows.append(("rollout", describe_deployment(status["deployment"])))
     if drained_count := max(len(node["details"].get("drained_nodes", ())) for node in nodes):
         rows.append(("drained", f"{drained_count} nodes, which GET /drains lists"))
     if status.get("api_keys_error"):
@@ -89,6 +91,16 @@ def create_summary(status: dict[str, Any]) -> list[tuple[str, str]]:
         end = "with no end" if fault["end_time"] is None else f"until {fault['end_time']:.1f} s"
         rows.append(("fault", f"{describe_fault(fault)} {end}"))
     return rows
+
+
+def describe_deployment(progress: dict[str, Any]) -> str:
+    text = (
+        f"{progress['state']}: {progress['model']} is on {progress['switched_lane_count']} of "
+        f"{progress['lane_count']} lanes"
+    )
+    if progress["is_changing_lanes"] and progress["state"] != "running":
+        text += f", returning to {progress['previous_model']}"
+    return "; ".join(filter(None, (text, progress["waiting_reason"], progress["error"])))
 
 
 def describe_fault(fault: dict[str, Any]) -> str:

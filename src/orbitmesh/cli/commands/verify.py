@@ -25,9 +25,13 @@ def verify_history(
             help="The same run with links.failure_probability=0, for the 1.5x promise.",
         ),
     ] = None,
-    model: Annotated[
-        str | None,
-        typer.Option("--model", metavar="DIR_OR_HUB_ID", help="Default: the directory in the history."),
+    models: Annotated[
+        list[str] | None,
+        typer.Option(
+            "--model",
+            metavar="DIR_OR_HUB_ID",
+            help="The model at the start; repeat it for those of a rollout. Default: those in the history.",
+        ),
     ] = None,
     as_json: options.JsonOption = False,
 ) -> None:
@@ -39,7 +43,8 @@ def verify_history(
 
     history = read_history(history_path)
     baseline = read_history(baseline_path) if baseline_path else None
-    report = create_report(history, load_checkpoint(model or history.header.model_directory), baseline)
+    first, *others = map(load_checkpoint, models or [history.header.model_directory])
+    report = create_report(history, first, baseline, others)
     if as_json:
         print(json.dumps(report, indent=2))
     else:

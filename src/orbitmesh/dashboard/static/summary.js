@@ -18,10 +18,17 @@ function describeDrains(cluster) {
   return [streamCount ? `draining ${names}: ${formatCount(streamCount, "stream")} left` : `drained: ${names}`];
 }
 
+function describeRollout({ hasBands, state: { deployment } }) {
+  if (!deployment) return [];
+  const { state, model, switched_lane_count: switchedCount, lane_count: laneCount } = deployment;
+  const progress = `${model} is on ${switchedCount} of ${formatCount(laneCount, hasBands ? "band" : "lane")}`;
+  return [[`rollout ${state}: ${progress}`, deployment.waiting_reason, deployment.error].filter(Boolean).join("; ")];
+}
+
 export function renderServiceState(cluster) {
   const { layout, state: { service } } = cluster;
   const summary = `${service.serving_station_count} of ${layout.stations.length} stations can serve`;
-  renderBanner(service.level, [...service.causes, summary, ...describeDrains(cluster)]);
+  renderBanner(service.level, [...service.causes, summary, ...describeDrains(cluster), ...describeRollout(cluster)]);
 }
 
 export function renderConnectionError(message) {

@@ -227,7 +227,7 @@ class Decoder:
         if missing_count > MAX_MISSING_ROW_COUNT:
             return False
         try:
-            state = handoff.state or self._output.embed_token(handoff.token_id)
+            state = handoff.state or self._output.embed_token(held, handoff.token_id)
         except NumericRangeError as error:
             self._queue.fail_run(run, error)
             return True

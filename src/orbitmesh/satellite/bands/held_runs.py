@@ -2,11 +2,13 @@
 
 from collections.abc import Callable, Iterable, Sequence
 from functools import partial
+from math import inf
 from typing import Final
 
 from msgspec.structs import replace
 
 from orbitmesh.model import steps
+from orbitmesh.model.blocks import BlockCatalog
 from orbitmesh.protocol.band_messages import (
     HolderAbsent,
     HoldRows,
@@ -27,10 +29,14 @@ from orbitmesh.satellite.run_lease import COPY_REPORT_INTERVAL_S, RUN_LEASE_S, R
 
 
 class HeldRun:
-    def __init__(self, station: int, request: HoldRows, stream: StreamRows, now: float) -> None:
+    def __init__(
+        self, station: int, request: HoldRows, stream: StreamRows, catalog: BlockCatalog, now: float
+    ) -> None:
         self.run_id: Final = request.run_id
         self.station: Final = station
         self.stream: Final = stream
+        self.catalog: Final = catalog
+        """That of request.model."""
         self.request = request
         self.activity_time = now
         self.report_time = now
@@ -64,6 +70,7 @@ class HeldRuns:
         self._cache = KvCache(context)
         self._transfers = RowTransfers(environment, context, network, self._cache)
         self._leases = RunLeases(environment, context, network, self._cache, self._close_idle_runs)
+        inventory.switch_handlers.append(self._drop_runs)
         network.subscribe(HoldRows, self._handle_request)
         network.subscribe(WorkerChain, self._handle_chain)
         network.subscribe(CloseRun, self._handle_close)
@@ -128,7 +135,9 @@ class HeldRuns:
 
     def _open_run(self, station: int, request: HoldRows) -> HeldRun | None:
         """Start the run, or apply a later request to it."""
-        block_ids = map(steps.get_attention_block_id, request.layers)
+        block_ids, catalog = map(steps.get_attention_block_id, request.layers), self._inventory.catalog
+        if catalog is None or request.model != self._inventory.model:
+            return None
         if not self._inventory.get_ready_plans() or any(
             self._inventory.get_block(key) is None for key in block_ids
         ):
@@ -139,7 +148,9 @@ class HeldRuns:
         run = self.runs.get(request.run_id)
         new_layers = [layer for layer in request.layers if run is None or layer not in run.request.layers]
         if run is None:
-            run = self.runs[request.run_id] = HeldRun(station, request, stream, self._environment.now)
+            run = self.runs[request.run_id] = HeldRun(
+                station, request, stream, catalog, self._environment.now
+            )
         else:
             self._cache.release_stream(stream, 0.0)
             run.request = request
@@ -226,6 +237,12 @@ class HeldRuns:
         for handler in self.close_handlers:
             handler(run)
         self._leases.release_stream(run.stream, is_handover)
+
+    def _drop_runs(self) -> None:
+        """The runs and rows belong to the previous model."""
+        for run in list(self.runs.values()):
+            self._close_run(run, is_handover=False)
+        self._cache.expire_streams(inf)
 
     def _close_idle_runs(self) -> None:
         for run in list(self.runs.values()):

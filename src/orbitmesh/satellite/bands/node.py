@@ -27,6 +27,8 @@ class BandSatellite:
         self._worker = PrefillWorker(environment, context, network, inventory, self._held)
         LinkReporter(environment, context, network, inventory)
         NeighborProbes(environment, context, network)
+        inventory.switch_handlers.append(self._follow_model)
+        self._follow_model()
 
     def handle_frame(self, neighbor: int, frame: bytes) -> None:
         if frame and frame[0] == _SHARE_MARKER:
@@ -57,3 +59,7 @@ class BandSatellite:
             "pass_count": self._decoder.pass_count + self._worker.chunk_count,
             "prefill_pass_total": self._worker.chunk_total,
         }
+
+    def _follow_model(self) -> None:
+        if (catalog := self.inventory.catalog) is not None:
+            self.step_kernels.set_catalog(catalog)

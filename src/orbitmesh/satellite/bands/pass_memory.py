@@ -8,7 +8,9 @@ from typing import Any, Final
 import numpy as np
 
 from orbitmesh.model.arithmetic import FixedArray, FloatArray
+from orbitmesh.model.blocks import BlockCatalog
 from orbitmesh.model.kernels import specialize_operation
+from orbitmesh.model.steps import get_preview_block_id
 from orbitmesh.placement.bands.group_model import MemberSchedule
 from orbitmesh.placement.bands.step_timing import FRAME_COUNT, PIECE_COUNT
 from orbitmesh.pointers import get_address
@@ -142,10 +144,13 @@ class StepKernels:
             layer_count=self.layer_count,
             parameters=context.kernels.parameters,
             frequencies=context.kernels.frequencies,
-            weights=context.catalog.weights,
-            offsets=context.catalog.offsets,
-            previews=context.previews,
         )
+        self.set_catalog(context.catalog)
+
+    def set_catalog(self, catalog: BlockCatalog) -> None:
+        """Have later passes read the blocks of catalog, whose previews are adjacent in memory."""
+        previews = catalog.get_block(get_preview_block_id(0))
+        self.set_fields(weights=catalog.weights, offsets=catalog.offsets, previews=previews)
 
     def get_field(self, name: str) -> Any:
         return np.frombuffer(self.record, pass_function.PASS_DTYPE)[name].item()

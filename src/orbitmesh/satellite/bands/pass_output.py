@@ -92,12 +92,12 @@ class PassOutput:
         if held.request.sampling is None:
             return DecodeRun(held, None)
         sampler = RunSampler(self._context, held.request.sampling, held.stream)
-        return DecodeRun(held, SampledHead(self._context, self._node_id, sampler))
+        return DecodeRun(
+            held, SampledHead(self._context, held.catalog.get_block("head"), self._node_id, sampler)
+        )
 
-    def embed_token(self, token_id: int) -> bytes:
-        return self._context.kernels.embed_tokens(
-            self._context.catalog.get_block("embedding"), [token_id]
-        ).tobytes()
+    def embed_token(self, held: HeldRun, token_id: int) -> bytes:
+        return self._context.kernels.embed_tokens(held.catalog.get_block("embedding"), [token_id]).tobytes()
 
     def publish_rows(self, run: DecodeRun) -> None:
         """Mark the rows of the attention steps joined since the last call, and mirror them outward."""
@@ -172,7 +172,7 @@ class PassOutput:
             return run.sampled_head.compute_missing_logits(current)
         context = self._context
         logit, token_id = context.kernels.run_head(
-            context.catalog.get_block("head"),
+            run.held.catalog.get_block("head"),
             current.memory.get_state_array(),
             FIRST_RING_SHARD_COUNT,
             HEAD_SHARD_COUNT,

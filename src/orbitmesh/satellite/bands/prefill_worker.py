@@ -456,10 +456,12 @@ class PrefillWorker:
             kernels.allocate_partial(len(state)),
             costs.get_duration(costs.get_router_work(len(state))),
         )
+        catalog = self._inventory.catalog
+        assert catalog is not None
         row_counts: list[int] = (gates > 0).sum(axis=0).tolist()
         for expert, row_count in enumerate(row_counts):
             if row_count:
-                block = self._context.catalog.get_block(steps.get_expert_block_id(layer, expert))
+                block = catalog.get_block(steps.get_expert_block_id(layer, expert))
                 kernels.run_expert(block, normalized, gates, expert, first * size, end * size, total)
                 duration_s += costs.get_duration(
                     costs.get_expert_work(row_count, (end - first) / steps.QUARTER_COUNT)

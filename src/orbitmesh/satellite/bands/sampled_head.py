@@ -10,6 +10,7 @@ from typing import Final
 
 import numpy as np
 
+from orbitmesh.model.arithmetic import Block
 from orbitmesh.model.kernels import HEAD_SHARD_COUNT
 from orbitmesh.model.sampling import TokenChoice
 from orbitmesh.placement.bands.group_model import FIRST_HEAD, LAST_HEAD
@@ -25,8 +26,9 @@ Shard = tuple[int, memoryview]
 
 
 class SampledHead:
-    def __init__(self, context: NodeContext, node_id: int, sampler: RunSampler) -> None:
+    def __init__(self, context: NodeContext, head: Block, node_id: int, sampler: RunSampler) -> None:
         self._context = context
+        self._head = head
         self._node_id = node_id
         self._sampler = sampler
         size = context.model.shape.vocabulary_size
@@ -89,7 +91,7 @@ class SampledHead:
         for _, items in groupby(enumerate(shards), lambda item: item[1] - item[0]):
             consecutive = [shard for _, shard in items]
             first, end = consecutive[0], consecutive[-1] + 1
-            logits = context.kernels.compute_logits(context.catalog.get_block("head"), state, first, end)
+            logits = context.kernels.compute_logits(self._head, state, first, end)
             message = HeadLogits(
                 current.run_id, current.position, current.epoch, first, end, logits.tobytes()
             )

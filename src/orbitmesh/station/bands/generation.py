@@ -157,6 +157,7 @@ class BandGeneration(GenerationBase):
             self._placement,
             self.request.scope,
             self._job.list_finished_counts() if self._job else (),
+            self.request.model,
         )
 
     @fail_on_exception
@@ -440,6 +441,7 @@ class BandGeneration(GenerationBase):
         plans = self._services.directory.lanes
         has_rows = all(member in ready for group in lane.groups for member in group)
         has_rows = has_rows and plans[lane.band].has_groups(lane.groups)
+        has_rows = has_rows and plans[lane.band].model == self.request.model
         if previous is None:
             if has_rows:
                 self._vacancy_deadline = min(self._vacancy_deadline, now + VACANCY_TIMEOUT_S)

@@ -78,4 +78,5 @@ def create_hold_request(
         source,
         prefill,
         None if prefill and owner.prompt_logprobs.is_complete else owner.get_sampling(),
+        stream.model,
     )

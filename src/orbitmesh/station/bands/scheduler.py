@@ -54,6 +54,7 @@ class BandScheduler:
         model, service = context.group_model, context.scenario.service
         self.view = FleetView(context.contact_plan, plans, context.nodes.dead_satellites, now)
         self._context = context
+        self._plans = plans
         self._plan = plans[0]
         self._closed_bands = closed_bands
         self._random = random
@@ -72,7 +73,7 @@ class BandScheduler:
         """By band, the lanes that the last call of schedule left on a failed link."""
         self._worker_review_time = -math.inf
         self._next_band = 0
-        self._workers = WorkerChooser(context, self.view, self._plan)
+        self._workers = WorkerChooser(context, self.view, self._plan, self._list_closed_bands)
         self._position_s = get_chunk_time(context.costs, 1)
         self._price_time = now
         self.free_seat_count = 0
@@ -113,8 +114,8 @@ class BandScheduler:
         band = self._bands[self._next_band]
         band.update_homes()
         self._stale_groups.add(self._next_band)
-        is_closed = self._next_band in self._closed_bands
         for lane in sorted(band.lanes, key=lambda lane: -lane.saving / len(lane.streams)):
+            is_closed = not all(self._can_serve(lane.band, item.requirements.model) for item in lane.streams)
             saving = np.inf if is_closed else lane.saving / len(lane.streams)
             leaving = [stream for stream in lane.streams if stream.next_lane is None and saving > MOVE_GAIN]
             if sum(self._seat_stream(stream, saving - MOVE_GAIN) for stream in leaving) and not is_closed:
@@ -169,6 +170,12 @@ class BandScheduler:
             if stream.placement and stream.placement != stream.requirements.placement
         }
 
+    def _can_serve(self, band: int, model: str) -> bool:
+        return band not in self._closed_bands and self._plans[band].model == model
+
+    def _list_closed_bands(self, model: str) -> list[int]:
+        return [band for band in self._plans if not self._can_serve(band, model)]
+
     def _adopt_stream(self, station: int, requirements: StreamRequirements) -> ScheduledStream:
         """Continue with the lane and the workers that an earlier scheduler chose, if the lane has a seat."""
         stream, placement = ScheduledStream(station, requirements), requirements.placement
@@ -209,7 +216,7 @@ class BandScheduler:
         costs[self._pinned_rows + requirements.reserved_count > self._row_limit] = np.inf
         column_costs = costs[self.view.members].max(axis=1)
         column_costs = np.maximum(column_costs[:, :-1], column_costs[:, 1:])
-        bands = [band for band in range(len(self._bands)) if band not in self._closed_bands]
+        bands = [band for band in range(len(self._bands)) if self._can_serve(band, requirements.model)]
         # In a small shell, every band can have a ring over a pole. Its pairs then exchange over detours.
         may_detour = stream.lane is None and all(
             self.view.get_planning_delays(band).min() == np.inf for band in bands

@@ -1,7 +1,7 @@
 """The shape of a prompt's pipelines, and the choice of the satellites that compute their layers."""
 
 import math
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 
 import numpy as np
 
@@ -51,10 +51,18 @@ def choose_chunk_size(context: NodeContext, position_count: float) -> int:
 class WorkerChooser:
     """Plans the prompts shortest first, each in the board time that the lanes and the earlier ones leave."""
 
-    def __init__(self, context: NodeContext, view: FleetView, plan: LanePlan) -> None:
+    def __init__(
+        self,
+        context: NodeContext,
+        view: FleetView,
+        plan: LanePlan,
+        list_closed_bands: Callable[[str], list[int]],
+    ) -> None:
+        """list_closed_bands returns the bands that cannot compute a model."""
         assert context.group_model is not None
         self._context = context
         self._view = view
+        self._list_closed_bands = list_closed_bands
         self._hop_s = 2 * context.group_model.get_hop_time()
         self._rings = np.full(view.satellite_count, -1)
         self._rings[view.members] = np.arange(view.members.shape[1])[:, None]
@@ -119,6 +127,7 @@ class WorkerChooser:
         switch_s = SWITCH_HOP_COUNT * self._hop_s if may_switch else np.inf
         weights = (self._hop_s, 1 + frame_weight, frame_weight, switch_s, SWITCH_FACTOR)
         extra_costs = np.where(self._view.get_usable(), 0.0, NO_ROUTE_COST)
+        extra_costs[self._view.members[self._list_closed_bands(requirements.model)]] = NO_ROUTE_COST**2
         chosen = np.full((pipeline_count, len(stops)), NO_WORKER)
         if workers:
             chosen[:] = np.array(workers)[:, 2 * self._layers + ~self._is_first]

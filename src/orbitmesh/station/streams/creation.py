@@ -38,7 +38,7 @@ class StreamCreation:
         self._registry = registry
         self._connection = connection
         self._record = StreamRecord(
-            model_digest=services.identity.weights_digest,
+            model_digest=services.identity.get_weights_digest(request.model),
             tokenizer_digest=services.identity.tokenizer_digest,
             request=request,
         )

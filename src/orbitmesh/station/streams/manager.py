@@ -57,8 +57,15 @@ class StreamManager:
     def is_store_reachable(self) -> bool:
         return self._committer.is_store_reachable
 
-    def create_stream(self, request: StreamRequest, listener: StreamListener) -> Cancellable:
-        """Start a stream, or replay the one that has the same Idempotency-Key. Cancel to disconnect."""
+    def create_stream(
+        self, request: StreamRequest, listener: StreamListener, model: str | None = None
+    ) -> Cancellable:
+        """Start a stream, or replay the one that has the same Idempotency-Key. Cancel to disconnect.
+
+        model defaults to the station's choice.
+        """
+        models = self._services.generator.models
+        request = replace(request, model=models.choose_model(request) if model is None else model)
         connection = StreamConnection(listener, starting_after=-1)
         if request.sampling.temperature and request.sampling.seed is None:
             seed = self._services.environment.random.getrandbits(63)

@@ -3,6 +3,8 @@
 from collections.abc import Callable
 from typing import Protocol
 
+from msgspec.structs import replace
+
 from orbitmesh.protocol.streams import StreamError
 from orbitmesh.protocol.transactions import TransactionResult
 from orbitmesh.station.streams.active_stream import ActiveStream
@@ -13,6 +15,10 @@ from orbitmesh.station.streams.records import FORMAT_VERSION, StreamRecord
 from orbitmesh.station.streams.services import StreamServices
 
 _MODEL_CHANGED = StreamError("model_changed", "The stream was created with another model or tokenizer.")
+_MODEL_RETIRED = StreamError(
+    "model_changed", "The stream is unfinished, and a rollout has retired its model."
+)
+_MODELS_UNKNOWN = StreamError("not_ready", "This station has not read its models from the store. Retry.")
 _IDEMPOTENCY_CONFLICT = StreamError(
     "idempotency_conflict", "The Idempotency-Key was already used with another request body."
 )
@@ -74,7 +80,7 @@ class Replay:
     def _handle_page(self, result: TransactionResult) -> None:
         if self._connection.is_closed:
             return
-        record = self._record or self._entries.decode_record(result.values)
+        record = self._record or self._decode_record(result.values)
         if record is None or record.request.scope != self._scope:
             self.fail(STREAM_NOT_FOUND)
         elif error := self._check_record(record):
@@ -90,15 +96,21 @@ class Replay:
         else:
             self.fail(STREAM_NOT_FOUND)
 
+    def _decode_record(self, values: dict[str, bytes]) -> StreamRecord | None:
+        """The saved model id is that of the deployment that created the stream."""
+        if (record := self._entries.decode_record(values)) is None:
+            return None
+        model = self._services.identity.get_model_id(record.model_digest)
+        return replace(record, request=replace(record.request, model=model))
+
     def _check_record(self, record: StreamRecord) -> StreamError | None:
         if self._body_digest not in (None, record.request.body_digest):
             return _IDEMPOTENCY_CONFLICT
-        identity = self._services.identity
-        if (record.model_digest, record.tokenizer_digest) != (
-            identity.weights_digest,
-            identity.tokenizer_digest,
-        ):
+        if record.tokenizer_digest != self._services.identity.tokenizer_digest:
             return _MODEL_CHANGED
+        models = self._services.generator.models
+        if models.find_model_name(record.request.model) is None:
+            return _MODEL_CHANGED if models.is_loaded else _MODELS_UNKNOWN
         return None
 
     def _handle_migration(self, error: StreamError | None) -> None:
@@ -117,13 +129,20 @@ class Replay:
             self.fail(StreamError("invalid_position", message))
             return
         last = page.tokens[-1] if page.tokens else None
+        is_finished = page.is_cancelled or (last and last.finish_reason)
+        is_retired = not (is_finished or self._services.generator.models.is_served(record.request.model))
+        if is_retired and self._get_first_number() + len(page.tokens) <= connection.next_number:
+            self.fail(_MODEL_RETIRED)
+            return
         # A repeated POST of a stream without tokens starts on admission, so that it can still be refused.
         if self._body_digest is None or last or page.is_cancelled:
             connection.send_start(stream_id, record.request)
         connection.send_tokens(page.tokens, self._get_first_number(), None)
         if page.has_more:
             connection.call_when_drained(self.read_page)
-        elif page.is_cancelled or (last and last.finish_reason):
+        elif is_finished:
             connection.send_finish(last)
+        elif is_retired:
+            self.fail(_MODEL_RETIRED)
         elif not connection.is_closed:
             self._registry.get_active_stream(stream_id, record).add_connection(connection)

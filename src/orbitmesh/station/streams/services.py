@@ -26,7 +26,23 @@ class GenerationHandle(Protocol):
     def stop(self) -> None: ...
 
 
+class ServedModels(Protocol):
+    """See ModelChooser."""
+
+    @property
+    def is_loaded(self) -> bool: ...
+
+    def is_served(self, model: str) -> bool: ...
+
+    def find_model_name(self, model: str) -> str | None: ...
+
+    def choose_model(self, request: StreamRequest) -> str: ...
+
+
 class TokenGenerator(Protocol):
+    @property
+    def models(self) -> ServedModels: ...
+
     def start_generation(
         self,
         stream_id: str,

@@ -1,0 +1,127 @@
+"""A launcher's part in rollouts: the operator's requests, and the loading of the models on its host."""
+
+import asyncio
+import logging
+from collections.abc import Callable
+
+import msgspec
+from pydantic import BaseModel, ConfigDict, Field
+
+from orbitmesh.errors import UsageError
+from orbitmesh.model.checkpoint import Checkpoint, load_checkpoint
+from orbitmesh.model.hub import resolve_source
+from orbitmesh.protocol.lane_records import DeploymentKeys
+from orbitmesh.protocol.rollouts import Rollout
+from orbitmesh.runtime.cluster import Cluster
+from orbitmesh.runtime.model_files import ModelFiles
+from orbitmesh.runtime.rollouts import (
+    create_rollout_transaction,
+    is_rollout_pending,
+    start_rollout,
+    stop_rollout,
+)
+from orbitmesh.runtime.state_directory import StateDirectory
+from orbitmesh.store.interface import StoreClient, StoreUnavailableError
+
+logger = logging.getLogger(__name__)
+
+POLL_INTERVAL_S = 0.5
+RETRY_INTERVAL_S = 15.0
+
+
+class DeploymentRequest(BaseModel):
+    """The body of POST /deployments."""
+
+    model_config = ConfigDict(frozen=True, extra="forbid", strict=True)
+    model: str = Field(min_length=1, max_length=1024, pattern=r"^[^\x00]*$")
+
+
+class HostRollouts:
+    """Methods raise UsageError for a bad request, and StoreUnavailableError."""
+
+    def __init__(self, cluster: Cluster, state: StateDirectory, store: StoreClient, host_name: str) -> None:
+        assert isinstance(cluster.deployment.context.models, ModelFiles)
+        self._files = cluster.deployment.context.models
+        self._deployment = cluster.deployment
+        self._plans = cluster.plans
+        self._state = state
+        self._store = store
+        self._host_name = host_name
+        self._lock = asyncio.Lock()
+        """Held while the model files may differ from the record."""
+
+    async def deploy_model(self, request: DeploymentRequest) -> None:
+        async with self._lock:
+            checkpoint, source = await asyncio.to_thread(self._load_model, request.model)
+            await self._update_record(
+                lambda: start_rollout(self._deployment, self._plans, checkpoint, source)
+            )
+
+    async def cancel_rollout(self) -> None:
+        await self._update_record(lambda: stop_rollout(self._plans))
+
+    async def follow_record(self) -> None:
+        """Load the models that another host's request, or an earlier start, has put in the record."""
+        while True:
+            await asyncio.sleep(POLL_INTERVAL_S)
+            try:
+                if self._plans.records:
+                    await self._discard_foreign_rollout()
+                    await self._load_missing_models()
+            except (UsageError, StoreUnavailableError, OSError) as error:
+                logger.error("cannot follow the rollout: %s", error)
+                await asyncio.sleep(RETRY_INTERVAL_S)
+
+    async def _discard_foreign_rollout(self) -> None:
+        """The other deployment then starts from its own --model again, as the satellites' disks will."""
+        if deployment := self._plans.foreign_deployment:
+            transaction = create_rollout_transaction(self._plans, self._plans.rollout)
+            prefixes = (DeploymentKeys(deployment).prefix,)
+            await self._store.execute([msgspec.structs.replace(transaction, delete_prefixes=prefixes)])
+
+    async def _load_missing_models(self) -> None:
+        async with self._lock:
+            rollout, manifest = self._plans.rollout, self._state.manifest
+            if rollout.deployment and manifest.rollout_deployment != rollout.deployment:
+                manifest.rollout_deployment = rollout.deployment
+                self._state.save_manifest()
+            models = [rollout.target_model]
+            if is_rollout_pending(self._plans):
+                models += [plan.model for plan in self._plans.get_current_plans()]
+            self._files.retain_models([rollout.model, rollout.previous_model])
+            for model in dict.fromkeys(models):
+                if not self._files.has_model(model):
+                    await self._load_recorded_model(rollout, model)
+
+    async def _load_recorded_model(self, rollout: Rollout, model: str) -> None:
+        source = rollout.models[model].source
+        try:
+            await asyncio.to_thread(self._load_model, source)
+            if not self._files.has_model(model):
+                raise UsageError(f"model {source} has other weights than when it was deployed; restore them")
+        except UsageError as error:
+            message = f"host {self._host_name!r}: {error}"
+            if model == rollout.model and is_rollout_pending(self._plans):
+                await self._update_record(lambda: stop_rollout(self._plans, message))
+            raise
+
+    def _load_model(self, source: str) -> tuple[Checkpoint, str]:
+        """Also return the source by which other hosts find the model."""
+        try:
+            checkpoint = load_checkpoint(source)
+            self._deployment.add_model(checkpoint)
+            return checkpoint, resolve_source(source)
+        except OSError as error:
+            raise UsageError(f"model {source}: {error}; check it and the state directory's space") from error
+
+    async def _update_record(self, create_rollout: Callable[[], Rollout]) -> None:
+        is_written = False
+        while True:
+            self._plans.add_plans((await self._store.execute([self._plans.create_read_transaction()]))[0])
+            if is_written:
+                return
+            if not self._plans.records:
+                raise UsageError("the cluster is still starting; wait for its 'ready' line")
+            await self._discard_foreign_rollout()
+            transaction = create_rollout_transaction(self._plans, create_rollout())
+            is_written = (await self._store.execute([transaction]))[0].succeeded
