@@ -73,6 +73,18 @@ def test_band_seeds_reach_every_rare_situation(tiny_model):
     pytest.fail(f"no seed reaches {sorted(missing)}")
 
 
+def test_lane_seeds_decode_on_groups_of_one_and_two(tiny_model):
+    """Only fixed lanes have a group of one."""
+    sizes = set()
+    for seed in range(24):
+        run = FaultRun(tiny_model, seed)
+        run_sizes = {len(stage.members) for lane in run.cluster.initial_plan for stage in lane.stages}
+        if len(run_sizes) == 1 and run_sizes - sizes:
+            assert run.find_failure() is None
+            sizes |= run_sizes if any(request.token_ids for request in run.history.requests) else set()
+    assert sizes >= {1, 2}
+
+
 @pytest.mark.skipif(not get_build_directory().exists(), reason="the compiled modules are not built")
 def test_promises_hold_on_compiled_bands():
     """Compiled modules check their annotations at run time, on paths that only faults take."""

@@ -2,19 +2,30 @@
 
 from collections import Counter
 
-from orbitmesh.protocol.band_messages import GroupHandoff, Placements, PrefillChunk
+from orbitmesh.protocol.band_messages import (
+    GroupHandoff,
+    HoldRows,
+    Placements,
+    PrefillChunk,
+    RoutedShare,
+    WorkerChain,
+)
 from orbitmesh.routing.network import Network
 from orbitmesh.satellite.bands.group_repair import GroupRepair
 from orbitmesh.satellite.bands.held_runs import HeldRuns
+from orbitmesh.satellite.bands.pass_output import PassOutput
 from orbitmesh.satellite.kv_cache import MEMORY_FULL, KvCache
+from orbitmesh.station.bands.generation import BandGeneration
 from orbitmesh.station.bands.scheduler_host import HEARTBEAT_INTERVAL_S
 
 SITUATIONS = frozenset(
     {
-        *("change within a stage", "slide", "fork", "stale mirror", "full KV memory"),
+        *("group of 2", "group of 3", "change within a stage", "slide", "fork", "share over a detour"),
+        *("stale mirror", "full KV memory", "change of lane", "change of epoch"),
+        *(f"{kind} stream {event}" for kind in ("sampled", "constrained") for event in ("slides", "resumes")),
         *("third member joins", "third member leaves", "third member dies"),
         *("lost scheduler", "two schedulers"),
-        *("killed worker", "paused worker", "duplicated chunk"),
+        *("killed worker", "paused worker", "duplicated chunk", "replaced worker", "two pipelines"),
     }
 )
 
@@ -26,6 +37,8 @@ class BandCoverage:
         self._groups, self._chunk_keys, self._scheduler_times = {}, set(), {}
         for owner, name, observer in (
             (GroupRepair, "regroup_pass", self._observe_regroup),
+            (PassOutput, "take_next_pass", self._observe_next_pass),
+            (BandGeneration, "_start_decoding", self._observe_first_pass),
             (HeldRuns, "fetch_rows", self._observe_fetch),
             (KvCache, "acquire_stream", self._observe_acquisition),
             (KvCache, "record_tokens", self._observe_growth),
@@ -43,11 +56,27 @@ class BandCoverage:
         if run.handoff.route is route:
             old, new = current.group, route.lane.groups[current.ring]
             self.counts["change within a stage"] += run.handoff.step > current.handoff.step + 1
-            self.counts["slide"] += len(old) == len(new) == 2 and route.attempt > 0
+            if len(old) == len(new) == 2 and route.attempt > 0:
+                sampling = run.held.request.sampling
+                self.counts.update(["slide", f"{get_stream_kind(sampling and sampling.options)} stream slides"])
             self.counts["third member joins"] += len(old) < len(new)
             if len(old) > len(new):
                 is_dead = any(self._get_state(node) == "killed" for node in set(old) - set(new))
                 self.counts["third member dies" if is_dead else "third member leaves"] += 1
+
+    def _observe_next_pass(self, call, _output, run):
+        if handoff := call():
+            old, new = run.handoff.route, handoff.route
+            self.counts.update(f"group of {len(group)}" for group in old.lane.groups)
+            self.counts["change of lane"] += old.lane.lane_id != new.lane.lane_id
+            self.counts["change of epoch"] += old.lane.band == new.lane.band and old.epoch != new.epoch
+        return handoff
+
+    def _observe_first_pass(self, call, generation):
+        """A resume is a run that starts after the stream's first token, at the same or another station."""
+        kind = get_stream_kind(generation.request.sampling)
+        self.counts[f"{kind} stream resumes"] += generation.has_output
+        call()
 
     def _observe_fetch(self, call, _held, run, *_):
         self.counts["stale mirror"] += run.request.prefill is None and run.row_copy is None
@@ -68,6 +97,11 @@ class BandCoverage:
             self.counts["fork"] += self._groups.setdefault(key, route.lane.groups) != route.lane.groups
         elif isinstance(message, PrefillChunk) and (state := self._get_state(destination)) != "running":
             self.counts[f"{state} worker"] += 1
+        elif isinstance(message, RoutedShare):
+            self.counts["share over a detour"] += not network.is_link_usable(destination)
+        elif isinstance(message, WorkerChain) and isinstance(message.request, HoldRows):
+            self.counts["replaced worker"] += any(message.request.prefill.earlier_workers)
+            self.counts["two pipelines"] += len(message.request.prefill.workers) > 1
         elif isinstance(message, Placements) and message.placements:
             self._record_scheduler(network._environment.node_id)
         return call()
@@ -87,6 +121,12 @@ class BandCoverage:
             self.counts["duplicated chunk"] += key in self._chunk_keys
             self._chunk_keys.add(key)
         call()
+
+
+def get_stream_kind(sampling):
+    if sampling and sampling.grammar:
+        return "constrained"
+    return "sampled" if sampling and sampling.temperature else "greedy"
 
 
 def wrap_method(method, observer):
