@@ -21,8 +21,8 @@ COMPILED_MODULES = {
     "model": "kernels steps",
     "orbit": "contact_plan imported_links satellite_links sgp4_links",
     "routing": "bulk_queue channel counters forwarder frames link link_functions network routes",
-    "runtime": "datagrams ground_driver host_clock host_transport impairments inbox event_loop "
-    "piece_check process_driver satellite_driver",
+    "runtime": "calendar_queue datagrams ground_driver host_clock host_transport impairments inbox "
+    "event_loop piece_check process_driver satellite_driver",
     "satellite": "activations board compute decode_queue executor expert_server expert_step forwarding "
     "inventory kv_cache message_checks partners remote_experts row_transfer runner sharded_runner sharding "
     "solo_runner state turns",

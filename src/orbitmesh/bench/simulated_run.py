@@ -1,6 +1,9 @@
 """Runs a workload against a simulation, in virtual time."""
 
+import gc
 import math
+from collections.abc import Iterator
+from contextlib import contextmanager
 from random import Random
 from typing import cast
 
@@ -18,8 +21,21 @@ from orbitmesh.station.node import Station
 
 READY_TIMEOUT_S = 30.0
 POLL_INTERVAL_S = 0.1
+GC_ALLOCATION_COUNT = 200_000
 
 
+@contextmanager
+def _collect_garbage_rarely() -> Iterator[None]:
+    """A collection traverses the timers and packets of all nodes, which reference counting frees anyway."""
+    thresholds = gc.get_threshold()
+    gc.set_threshold(GC_ALLOCATION_COUNT)
+    try:
+        yield
+    finally:
+        gc.set_threshold(*thresholds)
+
+
+@_collect_garbage_rarely()
 def simulate_workload(
     simulation: Simulation,
     checkpoint: Checkpoint,

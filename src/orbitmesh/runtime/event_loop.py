@@ -14,6 +14,7 @@ from orbitmesh.model.kernels import specialize_operation
 from orbitmesh.pointers import get_address
 from orbitmesh.protocol import step_loan
 from orbitmesh.runtime import loan_bursts
+from orbitmesh.runtime.calendar_queue import CalendarQueue
 from orbitmesh.runtime.impairments import Impairments
 from orbitmesh.runtime.piece_check import PieceCheck
 from orbitmesh.satellite.bands import step
@@ -29,7 +30,7 @@ _REJECT: Final = step_loan.REJECT
 class EventLoop:
     def __init__(self, node_count: int, start_time: float, random: Random) -> None:
         self.now = start_time
-        self.timers: Final = TimerQueue()
+        self.timers: Final[TimerQueue] = CalendarQueue()
         self.impairments: Impairments | None = None
         self.environments: Final[list[EmulatedEnvironment | None]] = [None] * node_count
         """By node id, or None while the node is killed."""

@@ -59,13 +59,15 @@ class StepCost:
             self.unit_count, self.input_s = HEAD_SHARD_COUNT, get_duration(costs.get_head_work())
             self.router_s = self.sum_bytes = 0.0
 
-    def list_block_ids(self, unit_mask: int) -> list[str]:
-        block_ids = self.block_ids.copy()
-        for block_id in self.quarter_block_ids:
-            if unit_mask % (1 << _QUARTER_SIZE):
-                block_ids.append(block_id)
-            unit_mask >>= _QUARTER_SIZE
-        return block_ids
+
+@lru_cache(maxsize=4096)
+def list_block_ids(cost: StepCost, unit_mask: int) -> list[str]:
+    block_ids = cost.block_ids.copy()
+    for block_id in cost.quarter_block_ids:
+        if unit_mask % (1 << _QUARTER_SIZE):
+            block_ids.append(block_id)
+        unit_mask >>= _QUARTER_SIZE
+    return block_ids
 
 
 @lru_cache(maxsize=1)

@@ -25,6 +25,7 @@ from orbitmesh.satellite.bands.node import BandSatellite
 from orbitmesh.satellite.bands.pass_memory import HEADER_BYTES
 
 TOLERANCE: Final = piece_bounds.TOLERANCE
+_list_block_ids: Final = piece_bounds.list_block_ids
 _NO_STEP: Final = 1 << 30
 _STATE: Final = struct.Struct("qd2qdq")
 """The fields of CHECK_DTYPE from violation to is_held."""
@@ -117,7 +118,7 @@ class PieceCheck:
             raise self._create_error(template.format(amount=amount, milliseconds=f"{amount * 1e3:.4f} ms"))
         for step in range(first_step, end_step):
             unit_mask, self._unit_masks[step] = self._unit_masks[step], 0
-            for block_id in self._step_costs[step].list_block_ids(unit_mask) if unit_mask else ():
+            for block_id in _list_block_ids(self._step_costs[step], unit_mask) if unit_mask else ():
                 if self._get_block(block_id) is None:
                     raise self._create_error(
                         f"step {step} reads {block_id}, which the satellite does not hold"
