@@ -73,16 +73,17 @@ def test_band_seeds_reach_every_rare_situation(tiny_model):
     pytest.fail(f"no seed reaches {sorted(missing)}")
 
 
-def test_lane_seeds_decode_on_groups_of_one_and_two(tiny_model):
-    """Only fixed lanes have a group of one."""
-    sizes = set()
+def test_lane_seeds_decode_in_every_mode(tiny_model):
+    """Only fixed lanes have groups of one: in alternate and primary mode, one member computes a pass."""
+    missing = {"sharded", "alternate", "primary"}
     for seed in range(24):
         run = FaultRun(tiny_model, seed)
-        run_sizes = {len(stage.members) for lane in run.cluster.initial_plan for stage in lane.stages}
-        if len(run_sizes) == 1 and run_sizes - sizes:
+        if (mode := run.cluster.initial_plan[0].decode_mode) in missing:
             assert run.find_failure() is None
-            sizes |= run_sizes if any(request.token_ids for request in run.history.requests) else set()
-    assert sizes >= {1, 2}
+            missing -= {mode for request in run.history.requests if request.token_ids}
+        if not missing:
+            return
+    pytest.fail(f"no seed decodes in {sorted(missing)}")
 
 
 @pytest.mark.skipif(not get_build_directory().exists(), reason="the compiled modules are not built")
