@@ -18,6 +18,7 @@ from orbitmesh.placement.bands.group_model import (
 )
 from orbitmesh.placement.bands.units import FIRST_CLASS_MEMBERS, assign_units, list_unit_counts
 from orbitmesh.satellite.bands.pass_memory import StepKernels
+from orbitmesh.scenario.costs import PIECE_OVERHEAD_S
 from tests.support.group_steps import LastPosition, StepGroup, create_band_context, create_member_kernels
 
 MISSING_QUARTERS = ([0, 3], [3, 0], [0, 3, 0], [3, 0, 3])
@@ -153,3 +154,17 @@ def test_share_with_other_piece_sizes_counts_as_one_piece(tiny_model, context):
         end_times.append(group.run_step(2, EXPERTS, last.rows[0])[0])
     step = schedules[0].steps[EXPERTS]
     assert end_times[0] < step["shares"].sum() * (step["input_s"] + step["output_s"]) < end_times[1]
+
+
+def test_share_with_more_pieces_than_the_own_is_charged_their_overheads(tiny_model):
+    context = create_band_context(tiny_model, "service.piece_count=1")
+    last, kernels, end_times = LastPosition(tiny_model, 1), StepKernels(context), []
+    for piece_count in (1, 7):
+        schedules = list_schedules(context, [0, 3])
+        steps = schedules[1].steps.copy()
+        steps["fractions"][ATTENTION] = [0] * (7 - piece_count) + [1 / piece_count] * piece_count
+        schedules[1] = type(schedules[1])(steps, schedules[1].transfers, schedules[1].expected_masks)
+        group = StepGroup([kernels] * 2, schedules, last.position, last.state)
+        group.run_step(1, ATTENTION, last.rows[0])
+        end_times.append(group.run_step(2, EXPERTS, last.rows[0])[0])
+    assert end_times[1] - end_times[0] == pytest.approx(6 * PIECE_OVERHEAD_S)

@@ -42,11 +42,14 @@ from orbitmesh.placement.bands.step_timing import (
     Steps,
     schedule_step,
 )
+from orbitmesh.scenario.costs import PIECE_OVERHEAD_S
 
 MARKER, RUN_ID, POSITION, EPOCH, STEP, UNIT_MASK, AUTHOR, RELAYED_AUTHOR, TOKEN_ID, LOGIT, PIECE_LAYOUT = (
     range(11)
 )
 """PIECE_LAYOUT is the last piece's fraction in fixed point, which identifies the sizes of all pieces."""
+MIXED_LAYOUT: Final = -1
+"""The state's PIECE_LAYOUT after a join of a share with other pieces than the member's own."""
 HEADER_WORD_COUNT: Final = 11
 SHARE_MARKER: Final = 0xC1
 """MessagePack never uses this byte, so it tells a share from the link layer's frames."""
@@ -148,6 +151,9 @@ def join_step(
             _copy_groups(_get_row(model, share), share[UNIT_MASK], rows[state[POSITION]])
         for piece in range(PIECE_COUNT):
             input_times[piece] = max(input_times[piece], _get_arrival_time(share, 1 + piece, state))
+    for index in range(len(shares)):
+        if shares[index, PIECE_LAYOUT] != state[PIECE_LAYOUT]:
+            state[PIECE_LAYOUT] = MIXED_LAYOUT
 
 
 @compile_kernel
@@ -279,6 +285,10 @@ def run_step(
     """
     model, step = parameters[0], steps[kind]
     state, layer = slots[STATE_SLOT], (step_number - 1) // 2
+    if state[PIECE_LAYOUT] == MIXED_LAYOUT:
+        # The input's piece count is unknown, so the step is charged the overheads of the highest.
+        input_time = _get_times(state)[:PIECE_COUNT].max()
+        free_time = max(free_time, input_time) + (PIECE_COUNT - 1) * PIECE_OVERHEAD_S
     state[STEP], state[PIECE_LAYOUT] = step_number, int(step.fractions[PIECE_COUNT - 1] * FIXED_POINT_SCALE)
     for portion in range(PORTION_COUNT):
         for index in range(len(state)):
