@@ -31,6 +31,15 @@ def test_running_prompts_spread_over_the_boards_that_return(tiny_model):
     assert len(collect_workers(REPORT_LIFETIME_S)) > len(kept)
 
 
+def test_workers_stop_a_prompt_that_their_station_has_forgotten(tiny_model):
+    cluster = start_mesh(tiny_model, None, *BANDS)
+    stream, satellites = open_stream(cluster, create_token_ids(600), 1), cluster.nodes.satellites
+    cluster.wait_until(lambda: cluster.sum_statuses("prefill_pass_total", satellites) > 20, 5)
+    cluster.inject("kill", [stream.station], 0.1)
+    cluster.run_for(2.5)
+    assert not cluster.sum_statuses("pass_count", satellites)
+
+
 def test_worker_that_returns_to_a_layer_copies_the_newer_rows(tiny_model, monkeypatch):
     cluster = start_mesh(tiny_model, None, *BANDS)
     start_time, original_workers, place_job = cluster.now, [], WorkerChooser.place_job

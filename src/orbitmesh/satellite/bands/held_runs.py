@@ -112,7 +112,7 @@ class HeldRuns:
         if workers := chain.next_workers:
             self._network.send(workers[0], replace(chain, next_workers=workers[1:]))
         if isinstance(chain.request, CloseRun):
-            self._handle_close(chain.station, chain.request)
+            self._apply_close(chain.request)
         else:
             self._handle_request(chain.station, chain.request)
 
@@ -225,7 +225,14 @@ class HeldRuns:
         if run is not None and run.request.prefill is None:
             self._network.send(run.station, HolderAbsent(run.run_id, sender))
 
-    def _handle_close(self, _station: int, request: CloseRun) -> None:
+    def _handle_close(self, station: int, request: CloseRun) -> None:
+        """A station closes one worker only if it has forgotten the run, and so the other workers."""
+        run = self.runs.get(request.run_id)
+        pipelines = run.request.prefill.workers if run and run.request.prefill else ()
+        workers = dict.fromkeys([worker for pipeline in pipelines for worker in pipeline])
+        self._handle_chain(station, WorkerChain(station, request, tuple(workers)))
+
+    def _apply_close(self, request: CloseRun) -> None:
         self._leases.record_close(request)
         run = self.runs.get(request.run_id)
         if run and run.request.request_number <= request.request_number:

@@ -5,6 +5,7 @@ from typing import Protocol, get_args
 
 from orbitmesh.protocol.band_messages import HolderAbsent, HoldRows, PrefillPlan, RowsHeld
 from orbitmesh.protocol.data_messages import (
+    CloseRun,
     PrefillProgress,
     PromptLogprobs,
     RowSource,
@@ -54,6 +55,9 @@ class RunDirectory:
     def _handle_reply(self, satellite: int, reply: RunReply) -> None:
         if handler := self._handlers.get(reply.run_id):
             handler(satellite, reply)
+        elif isinstance(reply, PrefillProgress):
+            # The job's CloseRun was lost. Its progress renews its lease, so it would finish the prompt.
+            self.network.send(satellite, CloseRun(reply.run_id, is_handover=True))
 
 
 def create_hold_request(
