@@ -43,6 +43,10 @@ On commit 63d45a5, compiled, 304 seeds ran from seed 0 on, and all passed. The g
 | Link in a group of three | The member that reports tokens still waited for its candidate when the hub's next pass replaced its own. The report was lost, and the station restarted the run: 0.69 s | Every member keeps the report, and sends it before it requests a share or regroups |
 | Two kills, groups of three | The scheduler had no group without the dead hub at 0.55 s, and the station waited for its stall timeout until 0.82 s: 2.04 s | Such a placement leaves the run one more token time |
 | Two kills, groups of three | After a partial reply, a copy asked a dead holder before one that had replied in this run, and waited 1 s: 2.18 s | Holders that have replied come first |
+| Seed 512 | In a shell of four planes, both bands had a ring over a pole for minutes, and every stream was refused | If no band has a scheduled link, a stream gets a seat whose pairs exchange over detours |
+| Seed 1 | With the last layer alone in its ring, the scheduler raised an `IndexError` | That layer's second stop takes the layer's own progress |
+| Seeds 10148, 10162 | After a regroup, a member with 4 pieces joined a share of 7, and charged 0.03 ms too little | A share with another layout is charged the overheads of 7 pieces |
+| Seed 10261 | A paused worker missed its `CloseRun`, and so did the workers after it. They computed the whole prompt for nobody, for 34 s | A station answers the progress of an unknown run with `CloseRun`, which that worker passes on |
 
 ## What was tried and dropped
 

@@ -58,9 +58,8 @@ class BandCoverage:
             self.counts["change within a stage"] += run.handoff.step > current.handoff.step + 1
             if len(old) == len(new) == 2 and route.attempt > 0:
                 sampling = run.held.request.sampling
-                self.counts.update(
-                    ["slide", f"{get_stream_kind(sampling and sampling.options)} stream slides"]
-                )
+                kind = get_stream_kind(sampling and sampling.options)
+                self.counts.update(["slide", f"{kind} stream slides"])
             self.counts["third member joins"] += len(old) < len(new)
             if len(old) > len(new):
                 is_dead = any(self._get_state(node) == "killed" for node in set(old) - set(new))
