@@ -62,3 +62,13 @@ def test_promises_hold_on_rings_along_the_planes(tiny_model):
     overrides = (*STRIP_SHELL[1:], "service.ring_direction=along_planes")
     if failure := BandFaultRun(tiny_model, 102, overrides).find_failure():
         pytest.fail(failure, pytrace=False)
+
+
+@pytest.mark.parametrize(("lost_plane", "expected_planes"), [(1, {2, 3}), (2, {0, 1})])
+def test_fixed_lanes_are_repaired_within_one_side_of_a_lost_plane(tiny_model, lost_plane, expected_planes):
+    """The stations' links are too slow to supply a block before a migration's timeout."""
+    cluster = start_mesh(tiny_model, None, *STRIP_SHELL, "service.stage_count=4", "ground.rate_mbit_s=2")
+    assert all(len({key // PLANE_SIZE for key in lane.stage_indexes}) == 4 for lane in cluster.initial_plan)
+    cluster.inject("kill", list_plane(lost_plane))
+    cluster.run_for(110)
+    assert check_new_streams(cluster, 6) == expected_planes

@@ -36,7 +36,11 @@ class Tiling:
         self._orders: dict[bytes, IntArray] = {}
 
     def get_chain(self, lane: int) -> IntArray:
-        """Return the lane's satellite ids [pair, member] in chain order."""
+        """Return the lane's satellite ids [pair, member] in chain order.
+
+        Where lanes span the whole shell, every second one starts at the opposite point of its cycle. Both
+        sides of a lost plane then have every layer, and repair the lanes without the stations' slow links.
+        """
         unused_row_count = self._grid.pair_count % self._lane_length // self._band_width
         start = lane * self._lane_length + lane * unused_row_count // self.lane_count * self._band_width
         pairs = self._pairs[start : start + self._lane_length]
@@ -44,7 +48,8 @@ class Tiling:
         shape_key = distances.tobytes()
         if shape_key not in self._orders:
             self._orders[shape_key] = find_short_cycle(distances)
-        return pairs[self._orders[shape_key]]
+        is_rotated = lane % 2 and self._band_width == self._grid.column_count > 1
+        return pairs[np.roll(self._orders[shape_key], len(pairs) // 2 if is_rotated else 0)]
 
 
 def find_short_cycle(distances: FloatArray) -> IntArray:
