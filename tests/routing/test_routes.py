@@ -169,6 +169,14 @@ def test_route_trees_are_cached_and_expire_at_different_times(mesh):
     assert len(expiry_steps) == 4
 
 
+def test_routes_avoid_the_satellites_that_are_dead_from_the_start(mesh):
+    def get_route(dead_satellites):
+        return RouteTable(0, mesh.plan, dead_satellites).get_tree(0, (1, 32), ()).get_route(4)
+
+    assert get_route(()) == (1, 2, 3, 4)
+    assert get_route({1, 3})[-1] == 4 and {1, 3}.isdisjoint(get_route({1, 3}))
+
+
 def test_packet_returns_to_its_station_from_a_gateway_that_is_cut_off(mesh):
     mesh.send(STATION, 20)
     mesh.run_for(1)

@@ -1,5 +1,6 @@
 """Shortest routes from one node over the contact plan."""
 
+from collections.abc import Iterable
 from functools import lru_cache
 from math import floor, inf
 from typing import Final
@@ -102,11 +103,12 @@ class RouteTree:
 class RouteTable:
     """Route trees, cached by time bucket, first hops and failed links."""
 
-    def __init__(self, source: int, contact_plan: ContactPlan) -> None:
+    def __init__(self, source: int, contact_plan: ContactPlan, dead_satellites: Iterable[int] = ()) -> None:
+        self._dead_links = np.flatnonzero(np.isin(contact_plan.links, list(dead_satellites)).any(axis=1))
         self._source = source
         self._contact_plan = contact_plan
         self._bucket_offset_s = get_node_phase(source) * BUCKET_S
-        self._get_link_delays = lru_cache(2)(contact_plan.get_link_delays)
+        self._get_link_delays = lru_cache(2)(self._compute_link_delays)
         self._expiry_time = -inf
         self._get_cached_tree = lru_cache(CACHED_TREE_COUNT)(self._create_tree)
 
@@ -118,6 +120,11 @@ class RouteTable:
             self._expiry_time = start_time + BUCKET_S
             self._get_cached_tree.cache_clear()
         return self._get_cached_tree(start_time, HORIZON_FACTOR * bucket_s, first_hops, failed_links)
+
+    def _compute_link_delays(self, start_time: float, horizon_s: float) -> FloatArray:
+        delays = self._contact_plan.get_link_delays(start_time, horizon_s).copy()
+        delays[self._dead_links] = inf
+        return delays
 
     def _create_tree(
         self, start_time: float, horizon_s: float, first_hops: tuple[int, ...], failed_links: tuple[int, ...]

@@ -176,6 +176,9 @@ class BandGeneration(GenerationBase):
             return
         if self.phase is not Phase.DECODING:
             self._holders.restart_copies(satellites)
+        elif any(map(self._services.lost_satellites.issuperset, self.routes.groups)):
+            # No member is left to slide.
+            self._stalls.expect_repaired_token(self._environment.now, 0.0)
         elif any(member in satellites for group in self._placement.lane.groups for member in group):
             # The scheduler has no group without that member.
             self._stalls.expect_repaired_token(self._environment.now, self._get_token_time())

@@ -306,10 +306,16 @@ class BandScheduler:
             )
 
     def _reset_timetable(self, streams: list[ScheduledStream], now: float) -> None:
-        """A stream needs its lane's boards from the end of its prefill."""
+        """A stream needs its lane's boards from the end of its prefill.
+
+        A resume needs them only once it decodes. Resumes arrive together, and their seats would crowd their
+        workers onto the few boards outside all lanes.
+        """
         satellites: list[int] = []
         start_times: list[float] = []
         for stream in streams:
+            if stream.requirements.is_resume and stream.requirements.prefill_count:
+                continue
             start_s = stream.prefill_end_time - now if stream.requirements.prefill_count else 0.0
             for group in stream.placement.lane.groups if stream.placement else ():
                 satellites += group
