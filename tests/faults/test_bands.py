@@ -7,7 +7,7 @@ from statistics import median
 import pytest
 
 from orbitmesh.emulation.faults import Fault
-from orbitmesh.protocol.band_messages import PrefillChunk, StationRequirements
+from orbitmesh.protocol.band_messages import NeighborProbe, PrefillChunk, StationRequirements
 from orbitmesh.protocol.data_messages import TokenReport
 from orbitmesh.station.bands.fleet_view import FleetView
 from orbitmesh.station.bands.lane_holders import LaneHolders
@@ -86,6 +86,24 @@ def test_long_context_gets_an_error_and_resumes(tiny_model):
     stream.wait_for_end()
     assert stream.error.code == "generation_stalled" and stream.end_time - stream.times[-1] < 10
     stream.resume(1).check_reply()
+
+
+def test_rows_that_return_during_their_rebuild_are_used(tiny_model):
+    cluster, stream = start_stream(tiny_model, "board.gflops=2.5", prompt_length=250, max_tokens=30)
+    chunk_count = cluster.sum_statuses("prefill_pass_total", cluster.nodes.satellites)
+    cluster.inject("pause", list_holders(cluster), 4)
+    stream.check_reply()
+    assert cluster.sum_statuses("prefill_pass_total", cluster.nodes.satellites) > chunk_count
+
+
+def test_one_message_reveals_a_whole_lost_region(tiny_model):
+    cluster = start_mesh(tiny_model, None, *SLICED_BANDS)
+    region = {plane * PLANE_SIZE + slot for plane in range(2, 7) for slot in (0, 1)}
+    cluster.inject("kill", region)
+    neighbor = min(region) - PLANE_SIZE
+    cluster.call_node(neighbor, cluster.get_node(neighbor).network.send, min(region), NeighborProbe(0))
+    cluster.run_for(1.5)
+    assert cluster.get_node(cluster.nodes.stations[0])._generator._plane._services.lost_satellites == region
 
 
 def test_restarted_mirror_is_refilled(tiny_model):
