@@ -77,3 +77,17 @@ On commit 63d45a5, compiled, 304 seeds ran from seed 0 on, and all passed. The g
   timeout, about 55 ms.
 - A lane at a band's edge has three holders per ring, so the loss of the hub leaves it no pair. Its three new members
   then each copy all rows over the same long route: 0.8 s for 456 positions. The two-kill test has little margin there.
+
+## The cost of a seed
+
+CPU time on a busy host. A band seed took about 18 s under pytest, which runs from source. `tests/support/run_seeds.py` runs the compiled modules,
+forks each seed from a process that has loaded the Numba functions, and collects no garbage: 7.8 to 8.8 s over about 800 seeds, and 4.8 s on fixed lanes.
+Compiling alone gave only about 1.4 times, on six seeds.
+
+In 20 seeds, planning and starting the cluster took 12%, bursts 13%, handoffs 8%, and no other kind of event more than 5%. The reference decoder takes about 4%.
+Sharing plans between seeds was not built: the seeds draw 108 different group models, so it would pay only after hundreds of seeds on one host.
+`np.partition` took 0.9 ms for each top-k token, so a heap finds that threshold now.
+
+Of the seeds 0 to 39, at least 3 reach each of the 24 situations in `band_coverage.py`. The rarest are a fork and full KV memory (3), a third member's death (4)
+and a lost scheduler (5). Bands have no group of one, which the lanes' seeds cover in `alternate` and `primary` mode.
+A few seeds deliver no token in their 30 s, such as 6 and 7, which have long prompts on the slowest board.

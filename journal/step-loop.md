@@ -57,3 +57,16 @@ to spare small hosts. It never fired in a run whose busiest station waited for a
 At first the order of a pass's steps was written twice, in `GroupPass` and in the loan's function, and the simulator took no loans. So the fault seeds did not
 cover the code that ran most steps on real processes. Now the pass's record is its loan, and the decoder, the wait loop and the simulator call `pass_function.py`.
 A test shows that tokens have the same times with and without loans.
+
+## The simulator's cost
+
+Simulated, compiled, on a host that other work kept busy: `lumara` with 80 `chat` sessions for 40 s, both versions at the same time, one run each.
+
+| Version | CPU time after the start | Of that, garbage collection |
+| --- | --- | --- |
+| One heap of all timers, the default collector | 113.7 s | 4.2 s |
+| A calendar queue of 0.5 ms buckets, and a collection per 200,000 allocations | 101.3 s | 0.2 s |
+
+Every token had the same arrival time in both. In a profile of the ramp with 400 sessions, the heap's sifting had taken 8% and the collector 9%.
+What remains is flat, and mostly waits for memory. While 37 streams decode, bursts take 34% (the step's arithmetic, its timing and the
+piece check), row copies with their relays about 17%, and nothing else more than 5%. The goal of 12 minutes for the main job was not measured again.
