@@ -227,6 +227,8 @@ class WorkerChain(LazyMessage):
     station: int
     request: HoldRows | CloseRun
     next_workers: Group
+    start_time: float
+    """Distinguishes a repeated chain from a duplicate, which the network makes and no worker forwards."""
 
 
 class LinkReport(LazyMessage):

@@ -27,6 +27,8 @@ from orbitmesh.satellite.message_checks import MessageChecks
 from orbitmesh.satellite.row_transfer import RowCopy, RowTransfers
 from orbitmesh.satellite.run_lease import COPY_REPORT_INTERVAL_S, RUN_LEASE_S, RunLeases
 
+MAX_SEEN_CHAIN_COUNT: Final = 256
+
 
 class HeldRun:
     def __init__(
@@ -67,6 +69,7 @@ class HeldRuns:
         self._network = network
         self._inventory = inventory
         self._frame_row_count: int = context.costs.frame_row_count
+        self._seen_chains: dict[tuple[int, int, float, int], None] = {}
         self._cache = KvCache(context)
         self._transfers = RowTransfers(environment, context, network, self._cache)
         self._leases = RunLeases(environment, context, network, self._cache, self._close_idle_runs)
@@ -109,7 +112,15 @@ class HeldRuns:
             run.row_copy = self._copy_rows(run, source)
 
     def _handle_chain(self, _sender: int, chain: WorkerChain) -> None:
-        if workers := chain.next_workers:
+        """Each leg can duplicate a chain, so forwarded duplicates would grow exponentially along it."""
+        workers = chain.next_workers
+        key = (chain.request.run_id, chain.request.request_number, chain.start_time, len(workers))
+        if key in self._seen_chains:
+            return
+        self._seen_chains[key] = None
+        if len(self._seen_chains) > MAX_SEEN_CHAIN_COUNT:
+            del self._seen_chains[next(iter(self._seen_chains))]
+        if workers:
             self._network.send(workers[0], replace(chain, next_workers=workers[1:]))
         if isinstance(chain.request, CloseRun):
             self._apply_close(chain.request)
@@ -230,7 +241,7 @@ class HeldRuns:
         run = self.runs.get(request.run_id)
         pipelines = run.request.prefill.workers if run and run.request.prefill else ()
         workers = dict.fromkeys([worker for pipeline in pipelines for worker in pipeline])
-        self._handle_chain(station, WorkerChain(station, request, tuple(workers)))
+        self._handle_chain(station, WorkerChain(station, request, tuple(workers), self._environment.now))
 
     def _apply_close(self, request: CloseRun) -> None:
         self._leases.record_close(request)

@@ -141,5 +141,6 @@ class PrefillJob:
 
     def _send_chain(self, request: HoldRows | CloseRun, workers: Iterable[int]) -> None:
         first, *others = workers
-        chain = WorkerChain(self._directory.environment.node_id, request, tuple(others))
+        environment = self._directory.environment
+        chain = WorkerChain(environment.node_id, request, tuple(others), environment.now)
         self._directory.network.send(first, chain)
