@@ -23,6 +23,8 @@ from orbitmesh.satellite.message_checks import MessageChecks
 CHUNK_BYTES: Final = 480 * 1024
 """The largest full size of one reply. A slow link takes fewer rows."""
 WINDOW_SIZE: Final = 12
+"""The outstanding chunks of a copy, beside those that fill its route."""
+MAX_WINDOW_SIZE: Final = 64
 LATE_WINDOW_SIZE: Final = 1
 """The window on a saturated host, where relayed chunks would take the CPU from tokens."""
 IDLE_TIMEOUT_S: Final = 1.0
@@ -53,6 +55,9 @@ class RowTransfers:
         self.chunk_row_count = min(
             max(1, CHUNK_BYTES // context.costs.kv_row_bytes), context.costs.background_row_count
         )
+        self._chunk_s: float = context.costs.get_transmission_time(
+            self.chunk_row_count * context.costs.kv_row_bytes
+        )
         self.copies: dict[int, RowCopy] = {}
         self.copied_row_count = 0
         self.timeout_times: dict[int, float] = {}
@@ -79,6 +84,13 @@ class RowTransfers:
             for first_row in range(max(start_row, stream.layers[layer].row_count), end_row, size)
         )
         return RowCopy(self, stream, source, chunks, handle_progress) if chunks else None
+
+    def get_window_size(self, holder: int) -> int:
+        """Return the number of outstanding chunks with which a copy from holder uses a link's whole rate."""
+        if self.environment.lateness_s > MAX_LATENESS_S:
+            return LATE_WINDOW_SIZE
+        round_trip_s = 2 * self.network.get_route_delay(holder)
+        return int(min(WINDOW_SIZE + round_trip_s / self._chunk_s, MAX_WINDOW_SIZE))
 
     def get_holder_rank(self, holder: int) -> float:
         """Return a sort key that is equal for responsive holders, and highest for the latest timeout."""
@@ -209,9 +221,10 @@ class RowCopy:
     def _send_requests(self) -> None:
         environment = self._transfers.environment
         ranges: defaultdict[int, list[RowRange]] = defaultdict(list)
-        window_size = LATE_WINDOW_SIZE if environment.lateness_s > MAX_LATENESS_S else WINDOW_SIZE
+        window_size = self._transfers.get_window_size(self._chunks[0].holders[0]) if self._chunks else 0
         free_count = window_size - len(self._requests)
-        for _ in range(min(free_count, len(self._chunks)) if 2 * free_count >= window_size else 0):
+        is_batch_due = 2 * free_count >= min(window_size, WINDOW_SIZE)
+        for _ in range(min(free_count, len(self._chunks)) if is_batch_due else 0):
             chunk = self._chunks.popleft()
             chunk.holders = tuple(sorted(chunk.holders, key=self._transfers.get_holder_rank))
             request_id = environment.random.getrandbits(62)

@@ -129,6 +129,11 @@ class BandLanes:
             if not has_pair[:, max(lane.home - reach, 0) : lane.home + reach + 1].any(axis=1).all()
         ]
 
+    def has_linked_pairs(self, lane: ScheduledLane) -> bool:
+        """Return whether each ring has a working link in the lane's window."""
+        first, end = max(lane.home - self._mirror_count, 0), lane.home + self._mirror_count + 1
+        return bool((self._view.get_live_delays(self._band)[:, first:end] < np.inf).any(axis=1).all())
+
     def list_window(self, lane: ScheduledLane) -> list[int]:
         """Return the lane's members, then its home and the nearest usable satellites on each side of that.
 

@@ -255,7 +255,18 @@ class BandScheduler:
 
     def _finish_move(self, stream: ScheduledStream) -> None:
         lane, ready_holders = stream.next_lane, stream.requirements.ready_holders
-        assert lane is not None
+        assert lane is not None and stream.lane is not None
+        band = stream.lane.band
+        if (
+            ready_holders is None
+            and band not in self._closed_bands
+            and self._bands[band].has_linked_pairs(stream.lane)
+        ):
+            # The run has restarted, and its rows are nearer to the present lane.
+            self._leave_lane(stream, lane)
+            stream.next_lane = None
+            self._stale_groups.add(band)
+            return
         members = {member for group in lane.message.groups for member in group} if lane.message else None
         if ready_holders is None or (members and lane.is_vacant and members.issubset(ready_holders)):
             self._leave_lane(stream, stream.lane)
