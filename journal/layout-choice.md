@@ -113,6 +113,17 @@ Repairs first kept the members in plane 0, which the lost plane cuts off, and ch
 and the lanes are now planned into planes 2 and 3. But each lane then lacks 5 to 7 GB after the 120 s that a migration may take. Half of the model must come from the
 stations, and probably their chunks are lost on routes through the dead plane, which no node remembers between packets.
 
+The cause was simpler: every lane had its first half in planes 0 and 1, so the surviving planes lacked it. Every second lane now starts at the opposite point of its cycle.
+**Simulated**, `strip` serves again 60 to 70 s after the loss of plane 1, after 26 GB of copies with no timeout. Bands as its default would serve throughout, but are slower at capacity:
+
+| Healthy `strip`, simulated once each | ITL p50 / p99, ms | First token p50 / p99, s | Tokens/s | On time | Refusals |
+| --- | --- | --- | --- | --- | --- |
+| 49 sessions, 200 s: lanes | 636 / 742 | 7.1 / 27 | 58.1 | 100% | 0 |
+| Alternating lanes | 637 / 730 | 7.6 / 25 | 58.6 | 100% | 0 |
+| Bands | 606 / 645 | 5.3 / 33 | 61.6 | 100% | 0 |
+| 52 sessions, 260 s, seed 1: lanes | 630 / 762 | 8.3 / 42 | 62.2 | 96% | 0 |
+| Bands | 607 / 659 | 12.0 / 76 | 62.1 | 81% | 11 |
+
 ## The model against the simulator
 
 `tests/bands/test_token_time.py` checks contexts from 100 to 2,000 within 5%, on a model of 4 layers. At 4,000, reached by decoding, the model is 0.4% above the simulator

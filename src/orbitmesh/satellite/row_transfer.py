@@ -25,11 +25,12 @@ CHUNK_BYTES: Final = 480 * 1024
 WINDOW_SIZE: Final = 12
 """The outstanding chunks of a copy, beside those that fill its route."""
 MAX_WINDOW_SIZE: Final = 64
+"""Four copies over one link then fit its bulk queue."""
 LATE_WINDOW_SIZE: Final = 1
 """The window on a saturated host, where relayed chunks would take the CPU from tokens."""
 IDLE_TIMEOUT_S: Final = 1.0
 MAX_IDLE_TIMEOUT_S: Final = 4.0
-"""A reply after its timeout shows congestion, and doubles the copy's timeout up to this."""
+"""Replies after a timeout show congestion, and double that timeout once, up to this."""
 MAX_TIMEOUT_COUNT: Final = 3
 UNRESPONSIVE_S: Final = 10.0
 """A holder that let a request time out is asked last for this time."""
@@ -170,7 +171,7 @@ class RowCopy:
         self._requests: dict[int, Chunk] = {}
         self._overdue_requests: dict[int, Chunk] = {}
         """Their chunks are requested again, but a late reply is still used."""
-        self._timeout_s = IDLE_TIMEOUT_S
+        self._timeout_s = self._expired_timeout_s = IDLE_TIMEOUT_S
         self._timeout_count = 0
         self._timer: Cancellable | None = None
         self._send_requests()
@@ -202,13 +203,14 @@ class RowCopy:
             self._handle_progress(False)
         first_missing_row = chunk.first_row + reply.row_count
         if is_late:
-            self._timeout_s = min(2 * self._timeout_s, MAX_IDLE_TIMEOUT_S)
+            self._timeout_s = min(2 * self._expired_timeout_s, MAX_IDLE_TIMEOUT_S)
         elif first_missing_row < chunk.end_row and len(chunk.holders) > 1:
             self._chunks.appendleft(Chunk(chunk.layer, first_missing_row, chunk.end_row, chunk.holders[1:]))
         self._send_requests()
 
     def _handle_timeout(self) -> None:
         self._timeout_count += 1
+        self._expired_timeout_s = self._timeout_s
         for chunk in self._requests.values():
             self._transfers.timeout_times[chunk.holders[0]] = self._transfers.environment.now
         self._chunks.extendleft(self._requests.values())

@@ -158,22 +158,26 @@ class LaneHolders:
                 peers = [key for key in peers if key in neighbors or key in outside.holders[layers[0]]]
             if peers and (not outside or (is_adjacent and not is_urgent) or counts[peers[0]] >= row_count):
                 holders = dict.fromkeys(layers, tuple(peers))
-                sources[satellite] = RowSource(self._stream_id, counts[peers[0]], holders)
+                chosen = RowSource(self._stream_id, counts[peers[0]], holders)
+                is_local = is_local or peers[0] in neighbors
             elif outside:
+                chosen = outside
                 if peers and outside.stream_id == self._stream_id:
                     # Peers have replied in this run. The source's other holders may have failed.
-                    outside.holders = {
+                    chosen.holders = {
                         layer: tuple(dict.fromkeys((*peers, *keys)))
                         for layer, keys in outside.holders.items()
                     }
-                if sources and outside.stream_id == self._stream_id and not is_local:
-                    # The rows take the long route once, and each frame is passed on as it arrives.
-                    first = next(iter(sources))
-                    outside.holders = {layer: (first, *keys) for layer, keys in outside.holders.items()}
-                    outside.may_wait = True
-                sources[satellite] = outside
             elif min_count == 0 and not row_count:
-                sources[satellite] = RowSource(self._stream_id, 0, {})
+                chosen = RowSource(self._stream_id, 0, {})
+            else:
+                continue
+            if sources and chosen.stream_id == self._stream_id and not is_local:
+                # The rows take the long route once, and each frame is passed on as it arrives.
+                first = next(iter(sources))
+                chosen.holders = {layer: (first, *keys) for layer, keys in chosen.holders.items()}
+                chosen.may_wait = True
+            sources[satellite] = chosen
         return sources
 
     def _omit_lost(self, satellites: Sequence[int]) -> Group:

@@ -30,6 +30,8 @@ NO_ROUTE_DELAY_S = 1e4
 """A seat that the station cannot reach costs more than any other, and one that it will soon lose, half."""
 COPY_COST_PER_ROW_S = 0.012
 """The cost of copying one position's rows over one second of route delay."""
+RECOVERY_COST_PER_S = 200.0
+"""The cost of the route delay from a lost lane, whose streams have no token until their rows are copied."""
 MOVE_GAIN = 12.0
 """A stream moves to another lane, which costs it one long gap, only to save this cost."""
 PRICED_BACKLOG_S = 0.5
@@ -130,10 +132,12 @@ class BandScheduler:
             key=lambda item: (seat_counts[item.requirements.scope], not item.requirements.is_resume),
         )
         is_full = not all(self._seat_stream(stream, np.inf) for stream in waiting)
-        lost_lanes = [self._bands[index].list_lost_lanes() for index in sorted(self._stale_homes)]
-        for lane in chain(*lost_lanes, *self._detoured_lanes.values()):
+        lost_lanes = [
+            lane for index in sorted(self._stale_homes) for lane in self._bands[index].list_lost_lanes()
+        ]
+        for lane in chain(lost_lanes, *self._detoured_lanes.values()):
             for stream in [item for item in lane.streams if item.next_lane is None]:
-                self._seat_stream(stream, np.inf)
+                self._seat_stream(stream, np.inf, RECOVERY_COST_PER_S * (lane in lost_lanes))
         self._detoured_lanes.clear()
         for stream in streams:
             if stream.next_lane:
@@ -201,7 +205,7 @@ class BandScheduler:
             self._stale_homes.add(lane.band)
         return stream
 
-    def _seat_stream(self, stream: ScheduledStream, max_cost: float) -> bool:
+    def _seat_stream(self, stream: ScheduledStream, max_cost: float, delay_cost: float = 0.0) -> bool:
         """Give the stream its cheapest seat, as its lane or its next one, if that costs under max_cost."""
         requirements = stream.requirements
         costs = STATION_COST_PER_S * np.minimum(self.view.get_route_delays(stream.station), NO_ROUTE_DELAY_S)
@@ -212,7 +216,8 @@ class BandScheduler:
         )
         if anchor in self.view.coordinates:
             row_count = requirements.context_length - requirements.prefill_count
-            costs += COPY_COST_PER_ROW_S * row_count * np.minimum(self.view.get_route_delays(anchor), 1.0)
+            delay_cost += COPY_COST_PER_ROW_S * row_count
+            costs += delay_cost * np.minimum(self.view.get_route_delays(anchor), 1.0)
         costs[self._pinned_rows + requirements.reserved_count > self._row_limit] = np.inf
         column_costs = costs[self.view.members].max(axis=1)
         column_costs = np.maximum(column_costs[:, :-1], column_costs[:, 1:])
