@@ -47,6 +47,7 @@ On commit 63d45a5, compiled, 304 seeds ran from seed 0 on, and all passed. The g
 | Seed 1 | With the last layer alone in its ring, the scheduler raised an `IndexError` | That layer's second stop takes the layer's own progress |
 | Seeds 10148, 10162 | After a regroup, a member with 4 pieces joined a share of 7, and charged 0.03 ms too little | A share with another layout is charged the overheads of 7 pieces |
 | Seed 10261 | A paused worker missed its `CloseRun`, and so did the workers after it. They computed the whole prompt for nobody, for 34 s | A station answers the progress of an unknown run with `CloseRun`, which that worker passes on |
+| Seeds 4227, 6380 | After one timeout per holder, wiped satellites fetched all their weights over one ground link: in seed 4227 until about 145 s | After a block from a station, a satellite that has dropped a source requests the holders again: until under 69 s |
 
 ## What was tried and dropped
 

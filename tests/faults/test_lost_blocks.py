@@ -2,9 +2,9 @@
 
 import pytest
 
-from orbitmesh.protocol.control_messages import ReadinessRequest
-from tests.support.mesh_client import create_token_ids, open_stream
-from tests.support.mesh_cluster import RELIABLE_LINKS, MeshCluster
+from orbitmesh.protocol.control_messages import ChunkRequest, ReadinessRequest
+from tests.support.mesh_client import create_token_ids, filter_messages, open_stream
+from tests.support.mesh_cluster import BANDS, RELIABLE_LINKS, MeshCluster, start_mesh
 
 HEALTH_TIMEOUT_S = 10
 EVIDENCE_LIFETIME_S = 7
@@ -93,3 +93,17 @@ def test_idle_stations_ask_only_one_pair_in_each_ring(tiny_model):
     cluster.run_for(HEALTH_TIMEOUT_S)
     assert count_healthy_stations(cluster) == 3
     assert len(requests) == 3 * 2 * len(cluster.initial_plan[0].stages)
+
+
+def test_wiped_satellite_leaves_the_ground_link_when_its_holders_answer_again(tiny_model, monkeypatch):
+    cluster, sources = start_mesh(tiny_model, None, *BANDS), []
+
+    def drop_requests_until_a_station_is_asked(_network, destination, message):
+        if not isinstance(message, ChunkRequest):
+            return True
+        sources.append(cluster.nodes.get_role(destination))
+        return "station" in sources
+
+    filter_messages(monkeypatch, drop_requests_until_a_station_is_asked)
+    cluster.inject("wipe", [8], 0.1)
+    cluster.wait_until(lambda: "station" in sources and sources[-1] == "satellite", 20)

@@ -69,6 +69,8 @@ class BlockFetcher:
         self._next_request_time = -math.inf
         self._fetched_bytes = 0
         self._timeout_count = 0
+        self._has_dropped_source = False
+        """Whether a timeout has removed a source since the holders were last requested."""
         network.subscribe(BlockChunk, self._handle_chunk)
         network.subscribe(BlockUnavailable, self._handle_unavailable)
 
@@ -191,6 +193,10 @@ class BlockFetcher:
         self._transfer = None
         data = b"".join(data for _, data in sorted(transfer.chunks.items()))
         if self._store.add_block(transfer.block_id, data):
+            if self._has_dropped_source and transfer.source in self._context.nodes.stations:
+                # A ground link is slow and shared, so request the holders again. They may have returned.
+                self._has_dropped_source = False
+                self._sources = {block_id: [] for block_id in self._sources}
             self._handle_change()
             self._advance_transfer()
         else:
@@ -215,6 +221,7 @@ class BlockFetcher:
             transfer.has_progressed = False
             self._advance_transfer()
         else:
+            self._has_dropped_source = True
             self._remove_sources({source}, self._missing_block_ids)
 
     def _remove_sources(self, sources: set[int], block_ids: Sequence[str]) -> None:
