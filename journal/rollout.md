@@ -41,3 +41,34 @@ waits for that balance. The last lane cannot move its streams, and waits for the
 Wrong guess: that emptying takes a few seconds, as the moves do. It takes 35 to 60 s under `chat`, because a prompt's finished rows stay on their
 workers until its prefill ends, and most long prompts have some worker in any band.
 
+## Moving streams, or letting them end
+
+Simulated under `chat` on the first 9 planes of `lumara` (16 bands of 18 satellites, 109 sessions, one seed), for the 40 s after a band closes.
+Each run started with the given number of bands already switched. A long gap is over 650 ms, and a window has about 5,700 gaps.
+
+| Bands switched | Move at once: p99 ITL, long gaps | No move in the window |
+| --- | --- | --- |
+| No rollout | 588 ms, 52 | |
+| 0 | 1,064 ms, 120 | 566 ms, 36 |
+| 1 | 886 ms, 103 | 574 ms, 48 |
+| 8 | 917 ms, 104 | 586 ms, 49 |
+| 13 | 1,050 ms, 125 | Not run |
+| 14 (26 s) | 1,270 ms, 121 | Not run |
+
+A band has about 7 streams there, so each move costs about ten long gaps, probably in the lanes that shift for it. Never moving would make each band wait
+for its longest stream, several minutes. The delay is 90 s, which is calculated to keep a rollout of `lumara` within an orbit: about 2,100 s of
+switching, 1,500 s of emptying, and up to 1,100 s for the last stream.
+
+The runs with 13 and 14 bands had 2 and 1 refusals, and the latter a stall. They already had more long gaps before their band closed. On 9 planes a whole band
+can be over a pole, which a model with one or two bands cannot avoid. A ring of 33 planes always has usable links.
+
+## Checks
+
+`python -m audit run small --deploy` passed on real processes with fixed lanes and with bands (10 sessions, smaller charged dimensions). Its rollout
+spans the fault schedule, the kill of the launcher and the restart.
+
+## Still open
+
+- No whole rollout under `chat` has been measured, so the ratio of p99 ITL is unknown. One attempt on real processes (33 planes of 12, 133 sessions) was host-limited, with
+  a p99 lateness of 130 ms on a shared machine, and had 38 refusals. The transfers added up to about 5 cores there.
+- The prefill backlog that stops admission is that of the whole fleet, and not of each model.

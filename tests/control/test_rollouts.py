@@ -14,6 +14,8 @@ from orbitmesh.model.sampling_options import SamplingOptions
 from orbitmesh.placement.plan import find_sharing_lanes
 from orbitmesh.protocol.band_messages import HoldRows
 from orbitmesh.protocol.data_messages import OpenRun
+from orbitmesh.station import plan_directory
+from tests.control.test_drains import set_drained_nodes
 from tests.support.mesh_client import MeshConnection, create_token_ids, open_stream, record_messages
 from tests.support.mesh_cluster import SLICED_BANDS, MeshCluster, create_lane, start_mesh
 
@@ -119,7 +121,8 @@ def test_retired_model_replays_its_streams_and_continues_none(tiny_model, next_m
 
 
 @LAYOUTS
-def test_last_lane_waits_for_a_stream_that_loses_its_station(tiny_model, next_model, overrides):
+def test_last_lane_waits_for_a_stream_that_loses_its_station(tiny_model, next_model, overrides, monkeypatch):
+    monkeypatch.setattr(plan_directory, "MOVE_DELAY_S", 0.0)
     cluster = start_mesh(tiny_model, None, *overrides)
     stream = open_stream(cluster, create_token_ids(5), 2000, return_trace=False)
     stream.wait_for_tokens(1)
@@ -176,6 +179,21 @@ def test_rollout_survives(tiny_model, next_model, overrides, victims):
     stream.check_reply()
     cluster.run_for(30)
     assert list_held_models(cluster) == {next_model.identity.weights_digest}
+
+
+def test_band_moves_only_the_streams_that_outlast_the_delay(tiny_model, next_model):
+    cluster = start_mesh(tiny_model, None, *BANDS)
+    others = [member for plan in cluster.initial_plan[1:] for member in plan.stage_indexes]
+    set_drained_nodes(cluster, others)
+    stream = open_stream(cluster, create_token_ids(5), 2000, return_trace=False)
+    stream.wait_for_tokens(1)
+    set_drained_nodes(cluster, (), revision=2)
+    cluster.deploy_model(next_model)
+    cluster.run_for(plan_directory.MOVE_DELAY_S - 5)
+    assert [item["phase"] for item in cluster.get_status()["migrations"]] == ["emptying"]
+    run_until(cluster, lambda _: cluster.get_status()["migrations"][0]["phase"] == "switching", 30)
+    assert stream.end_time is None
+    assert stream.get_max_gap() < 1
 
 
 def test_second_rollout_returns_to_the_first_model(tiny_model, next_model):

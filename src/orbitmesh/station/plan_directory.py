@@ -23,6 +23,8 @@ from orbitmesh.satellite.block_server import BlockServer
 from orbitmesh.station.satellite_gateway import SatelliteGateway
 
 POLL_INTERVAL_S = 0.5
+MOVE_DELAY_S = 90.0
+"""The streams of an emptying band may end there for this long, because a move delays other streams too."""
 MAX_LANE_READ_COUNT = 32
 """With more changed lanes than this, one read of all lanes replaces a read of each."""
 
@@ -57,6 +59,7 @@ class PlanDirectory:
         """Whether some lane does not serve the rollout's target yet."""
         self.rollout_phases: dict[int, Phase] = {}
         """By lane, for those that are emptying or switching."""
+        self._emptying_times: dict[int, float] = {}
         self._drains = DrainRecord()
         self._records: dict[int, LaneRecord] = {}
         self._gateway = SatelliteGateway(environment, context, network)
@@ -74,6 +77,11 @@ class PlanDirectory:
             self._read_prefixes(
                 [keys.revisions_key, keys.drains_key, ROLLOUT_KEY] if keys else [DEPLOYMENT_KEY]
             )
+
+    def is_move_delayed(self, lane: int) -> bool:
+        """Return whether lane is emptying, and its streams should not move yet."""
+        start_time = self._emptying_times.get(lane)
+        return start_time is not None and self._environment.now < start_time + MOVE_DELAY_S
 
     def get_status(self) -> dict[str, Any]:
         return {
@@ -164,6 +172,10 @@ class PlanDirectory:
             if record.phase in (*CLOSED_PHASES, "switching")
             or (drained and not record.plan.can_serve_without(drained))
         )
+        self._emptying_times = {
+            lane: self._emptying_times.get(lane, self._environment.now)
+            for lane in self.rollout_phases.keys() - self.draining_lanes
+        }
         closed_lanes = self.draining_lanes.union(self.rollout_phases)
         open_models = {plan.model for lane, plan in self.lanes.items() if lane not in closed_lanes}
         self.draining_lanes.update(

@@ -2,7 +2,7 @@
 
 import math
 from collections import Counter
-from collections.abc import Container, Mapping
+from collections.abc import Callable, Container, Mapping
 from itertools import chain
 from random import Random
 
@@ -110,7 +110,7 @@ class BandScheduler:
                 self._pinned_rows[list(known.holders)] += added_count
             known.requirements = requirements
 
-    def review_band(self) -> None:
+    def review_band(self, is_move_delayed: Callable[[int], bool]) -> None:
         """Have the next call of schedule rearrange the next band in turn, and move streams off a bad lane."""
         self._next_band = (self._next_band + 1) % len(self._bands)
         band = self._bands[self._next_band]
@@ -118,6 +118,7 @@ class BandScheduler:
         self._stale_groups.add(self._next_band)
         for lane in sorted(band.lanes, key=lambda lane: -lane.saving / len(lane.streams)):
             is_closed = not all(self._can_serve(lane.band, item.requirements.model) for item in lane.streams)
+            is_closed = is_closed and not is_move_delayed(lane.band)
             saving = np.inf if is_closed else lane.saving / len(lane.streams)
             leaving = [stream for stream in lane.streams if stream.next_lane is None and saving > MOVE_GAIN]
             if sum(self._seat_stream(stream, saving - MOVE_GAIN) for stream in leaving) and not is_closed:

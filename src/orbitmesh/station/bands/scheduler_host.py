@@ -112,7 +112,7 @@ class SchedulerHost:
         self._review_time = max(self._review_time, now - REVIEW_INTERVAL_S)
         while self._review_time + review_s <= now:
             self._review_time += review_s
-            scheduler.review_band()
+            scheduler.review_band(self._directory.is_move_delayed)
         scheduler.schedule(now)
         previous_losses, self._sent_losses = self._sent_losses, scheduler.view.get_lost()
         for station in self._station_times:
