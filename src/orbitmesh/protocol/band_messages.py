@@ -58,8 +58,8 @@ class PrefillPlan(msgspec.Struct, frozen=True, array_like=True, gc=False):
     version: int
     workers: Workers
     chunk_size: int
-    deadline: float
-    """A prompt yields a board to those with earlier deadlines."""
+    slack_s: float
+    """From the job's start to its deadline. A prompt yields a board to those with less."""
     first_worker: int = -1
     """The satellite that cuts the prompt into chunks. It changes only if it is lost."""
     start_position: int = 0

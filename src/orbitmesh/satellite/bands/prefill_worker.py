@@ -58,6 +58,8 @@ class Chunk:
     """None before the embedding. For a QUARTER_TASK, it is followed by the sums of the other quarters."""
     missing_quarter: int = NO_QUARTER
     operation: Cancellable | None = None
+    start_time: float = math.inf
+    """When its first operation on this worker was submitted. Its later ones keep that priority."""
     logprobs: list[TokenLogprobs] | None = None
 
 
@@ -65,7 +67,6 @@ class Chunk:
 class PrefillRun:
     held: HeldRun
     plan: PrefillPlan
-    yield_s: float
     end_task: int
     chunks: list[Chunk] = field(default_factory=list)
     seen_tasks: set[tuple[int, int]] = field(default_factory=set)
@@ -125,10 +126,9 @@ class PrefillWorker:
         plan = held.request.prefill
         if plan is None:
             return
-        yield_s = MAX_YIELD_S * math.tanh(max(plan.deadline - self._environment.now, 0.0) / YIELD_SCALE_S)
         was_first = held.run_id in self._runs and self._runs[held.run_id].plan.first_worker == self._node_id
         end_task = TASKS_PER_LAYER * self._layer_count if held.request.sampling else self._end_task
-        run = self._runs.setdefault(held.run_id, PrefillRun(held, plan, yield_s, end_task))
+        run = self._runs.setdefault(held.run_id, PrefillRun(held, plan, end_task))
         run.plan = plan
         for chunk in list(run.chunks):
             if run.get_worker(chunk.pipeline, chunk.task) != self._node_id:
@@ -294,8 +294,10 @@ class PrefillWorker:
         if result.task == TASKS_PER_LAYER * self._layer_count:
             duration_s += self._score_chunk(run, result)
         # The first chunk's delays add up over all layers, and the station has no other sign of progress.
-        yield_s = run.yield_s if chunk.position > run.plan.start_position else 0.0
-        priority = self._environment.now + yield_s + chunk.position * _POSITION_PRIORITY
+        slack_s = run.plan.slack_s if chunk.position > run.plan.start_position else 0.0
+        chunk.start_time = min(chunk.start_time, self._environment.now)
+        yield_s = MAX_YIELD_S * math.tanh(slack_s / YIELD_SCALE_S)
+        priority = chunk.start_time + yield_s + chunk.position * _POSITION_PRIORITY
         work = (duration_s * self._context.scenario.board.gflops * 1e9, 0.0)
         chunk.operation = self._environment.run_operation(
             work, priority, self._finish_tasks, run, chunk, result, new_layer
@@ -339,15 +341,19 @@ class PrefillWorker:
             self._advance_chunk(run, min(waiting, key=lambda chunk: chunk.position))
 
     def _report_chunk(self, run: PrefillRun, chunk: Chunk, layer: int) -> None:
-        """Some layers report their first chunk, their last, and one in each interval.
+        """Some layers report their first chunk, their last, and one in each interval. So does a slow layer.
 
         Only the last layer can finish a chunk before it has all the earlier rows.
         """
         now, position = self._environment.now, chunk.end_position
         spacing = -(-self._layer_count // REPORTING_LAYER_COUNT)
-        if (self._layer_count - 1 - layer) % spacing and layer not in run.plan.lost_layers:
+        is_reporting = not (self._layer_count - 1 - layer) % spacing or layer in run.plan.lost_layers
+        is_slow = now > chunk.start_time + REPORT_INTERVAL_S
+        if not (is_reporting or is_slow):
             return
-        is_due = not chunk.pipeline and now >= run.report_times.get(layer, -math.inf) + REPORT_INTERVAL_S
+        is_due = (is_slow or not chunk.pipeline) and (
+            now >= run.report_times.get(layer, -math.inf) + REPORT_INTERVAL_S
+        )
         if is_due or position == len(run.held.request.token_ids):
             run.report_times[layer], rows = now, run.held.stream.layers[layer]
             if rows.row_count < position:

@@ -37,7 +37,8 @@ class PrefillJob:
         self._owner = owner
         self._report_time = directory.environment.now
         chunk_size = choose_chunk_size(context, (len(token_ids) - self.start_position) / len(workers))
-        self._plan = PrefillPlan(0, workers, chunk_size, deadline, workers[0][0], self.start_position)
+        slack_s = max(deadline - directory.environment.now, 0.0)
+        self._plan = PrefillPlan(0, workers, chunk_size, slack_s, workers[0][0], self.start_position)
         if not owner.prompt_logprobs.is_complete:
             self._plan = replace(self._plan, next_token_id=owner.request.prompt_token_ids[-1])
         self._request = create_hold_request(owner, self.run_id, tuple(token_ids), source, self._plan)
