@@ -65,7 +65,9 @@ class FakeEnvironment:
 
     def reserve_frame(self, neighbor, frame, extra_bytes, ready_time):
         self.call_at(ready_time, self.transmit_frame, neighbor, frame, extra_bytes)
-        return ready_time
+        is_ground = max(self.node_id, neighbor) in self.mesh.nodes.stations
+        byte_count = FRAME_HEADER_BYTES + len(frame) + extra_bytes
+        return ready_time + self.mesh.costs.get_transmission_time(byte_count, is_ground)
 
     def send_terrestrial(self, destination, payload):
         self.mesh.call_at(

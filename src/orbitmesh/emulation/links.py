@@ -43,7 +43,9 @@ class Links:
         self.faults = LinkFaults()
         self.counts: Any = LinkCounts(lossless_count=-1)
         self._counts_address: int = ctypes.addressof(self.counts)
-        self._get_cached_delay, self._queue_frame, self._send_routine_frame = compile_transmitter_functions()
+        self._get_cached_delay, self._queue_frame, self._reserve_link, self._send_routine_frame = (
+            compile_transmitter_functions()
+        )
         self._end_times = np.empty(MAX_BURST_FRAME_COUNT)
         self._node_id = node_id
         self._clock = clock
@@ -100,11 +102,11 @@ class Links:
     def reserve_frame(self, neighbor: int, frame: bytes, extra_bytes: int, ready_time: float) -> float:
         """Like transmit_frame, but start at the node's time ready_time or later."""
         transmitter = self.get_transmitter(neighbor)
-        idle_time: float = max(transmitter.idle_time, transmitter.reserved_end_time)
-        start_time = max(max(idle_time, self._clock.time), ready_time - self._clock.skew_s)
-        end_time: float = start_time + self._count_bytes(frame, extra_bytes) * transmitter.seconds_per_byte
-        transmitter.idle_time = idle_time
-        transmitter.reserved_start_time, transmitter.reserved_end_time = start_time, end_time
+        ready_time = max(self._clock.time, ready_time - self._clock.skew_s)
+        start_time: float = self._reserve_link(
+            transmitter.address, ready_time, self._count_bytes(frame, extra_bytes)
+        )
+        end_time: float = transmitter.reserved_end_time
         arrival_time = self._draw_arrival_time(neighbor, transmitter, start_time, end_time)
         if arrival_time < math.inf:
             self._deliver_frame(self._node_id, neighbor, arrival_time, frame)

@@ -96,6 +96,17 @@ def queue_frame(transmitter: int, now: float, byte_count: int) -> float:
     return start_time
 
 
+@compile_cached
+def reserve_link(transmitter: int, ready_time: float, byte_count: int) -> float:
+    """Make a frame the reserved one, after all others and not before ready_time. Return its start time."""
+    link = view_transmitter(transmitter)
+    link.idle_time = max(link.idle_time, link.reserved_end_time)
+    start_time: float = max(link.idle_time, ready_time)
+    link.reserved_start_time = start_time
+    link.reserved_end_time = start_time + byte_count * link.seconds_per_byte
+    return start_time
+
+
 @compile_inline
 def is_routine_frame(counts: int, transmitter: int, now: float, byte_count: int, copy_count: int) -> bool:
     """If this is True, it is also True for a smaller byte_count."""
@@ -121,12 +132,23 @@ def send_routine_frame(counts: int, transmitter: int, now: float, byte_count: in
     return arrival_time
 
 
+@compile_inline
+def reserve_routine_frame(counts: int, transmitter: int, ready_time: float, byte_count: int) -> float:
+    """Charge a frame that is routine at ready_time, and return its arrival time."""
+    link, node = view_transmitter(transmitter), view_counts(counts)
+    node.lossless_count -= 1
+    node.frame_count += 1
+    reserve_link(transmitter, ready_time, byte_count)
+    return float(link.reserved_end_time + get_link_delay(link, link.reserved_end_time))
+
+
 @cache
-def compile_transmitter_functions() -> tuple[Any, Any, Any]:
-    """Return the interpreter's entry points of get_cached_delay, queue_frame and send_routine_frame."""
+def compile_transmitter_functions() -> tuple[Any, Any, Any, Any]:
+    """Return the interpreter's entry points."""
     integer, time = numba.int64, numba.float64
     return (
         specialize_operation(get_cached_delay, integer, time),
         specialize_operation(queue_frame, integer, time, integer),
+        specialize_operation(reserve_link, integer, time, integer),
         specialize_operation(send_routine_frame, integer, integer, time, integer, integer),
     )

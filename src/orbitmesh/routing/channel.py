@@ -7,7 +7,7 @@ from typing import Any, Final
 
 from orbitmesh.protocol.context import NodeContext
 from orbitmesh.protocol.environment import MAX_LATENESS_S, Cancellable, Environment
-from orbitmesh.routing import channel_state, frame_format
+from orbitmesh.routing import channel_state, frame_format, relay
 from orbitmesh.routing.counters import RoutingCounters
 from orbitmesh.routing.frames import Packet, decode_packet, encode_packet
 from orbitmesh.routing.link_functions import compile_link_functions
@@ -33,6 +33,7 @@ LATENESS_FACTOR: Final = 4
 """On a saturated host, acknowledgements are expected this many times the node's own lateness later."""
 _WINDOW_SIZE: Final = channel_state.WINDOW_SIZE
 _DATA_KIND: Final = frame_format.DATA_KIND
+_BULK_GAP_BYTES: Final = relay.BULK_GAP_BYTES
 _NEXT_SEQUENCE: Final = -1
 
 RoutinePacketSender = Callable[[int, bytes, float], bool]
@@ -87,7 +88,7 @@ class Channel:
 
     @property
     def idle_time(self) -> float:
-        """The time at which the last queued frame has left, not counting a reserved one."""
+        """The time at which the last queued frame has left, not counting one with a ready_time."""
         idle_time: float = self.state.idle_time
         return idle_time
 
@@ -107,23 +108,23 @@ class Channel:
         if self.state.transmission_count >= _WINDOW_SIZE:
             self._counters.dropped_packets += 1
         else:
-            self.send_encoded_packet(data, packet.extra_bytes, packet.is_repeated, ready_time)
+            self.send_encoded_packet(packet, data, ready_time)
 
-    def send_encoded_packet(
-        self, packet: bytes, extra_bytes: int, is_repeated: bool, ready_time: float = -inf
-    ) -> None:
-        """The window must have room."""
-        now = self._environment.now
+    def send_encoded_packet(self, packet: Packet, data: bytes, ready_time: float = -inf) -> None:
+        """data is the packet as it leaves. The window must have room."""
+        now, state = self._environment.now, self.state
         if now >= self._timeout_expiry_time:
             self._update_timeout(now)
-        if ready_time > now:
-            if ready_time > self.state.acknowledgement_deadline:
+        if packet.is_bulk:
+            start_time = max(now, state.idle_time) + _BULK_GAP_BYTES * state.seconds_per_byte
+            state.idle_time = end_time = self._reserve_frame(data, packet.extra_bytes, start_time)
+        elif ready_time > now:
+            if ready_time > state.acknowledgement_deadline:
                 self._transmit_frame(frame_format.ACKNOWLEDGEMENT_KIND)
-            frame = self._create_header(_DATA_KIND, _NEXT_SEQUENCE) + packet
-            end_time = self._reserve_link(self._neighbor, frame, extra_bytes, ready_time)
+            end_time = self._reserve_frame(data, packet.extra_bytes, ready_time)
         else:
-            end_time = self._transmit_frame(_DATA_KIND, packet, extra_bytes, 1 + is_repeated)
-        self._functions.add_transmission(self.address, packet, ready_time, end_time, now)
+            end_time = self._transmit_frame(_DATA_KIND, data, packet.extra_bytes, 1 + packet.is_repeated)
+        self._functions.add_transmission(self.address, data, ready_time, end_time, now)
         self._update_timer()
 
     def receive_frame(self, frame: bytes, packet_offset: int) -> bool:
@@ -184,6 +185,10 @@ class Channel:
         size: int = self._functions.write_header(self.address, self._header_address, kind, sequence)
         return self._header.raw[:size]
 
+    def _reserve_frame(self, packet: bytes, extra_bytes: int, ready_time: float) -> float:
+        frame = self._create_header(_DATA_KIND, _NEXT_SEQUENCE) + packet
+        return self._reserve_link(self._neighbor, frame, extra_bytes, ready_time)
+
     def _transmit_frame(
         self,
         kind: int,
@@ -194,7 +199,7 @@ class Channel:
     ) -> float:
         frame = self._create_header(kind, sequence) + packet
         idle_time = self._environment.transmit_frame(self._neighbor, frame, extra_bytes, copy_count)
-        self.state.idle_time = idle_time
+        self.state.idle_time = max(self.idle_time, idle_time)
         return idle_time
 
     def _update_timer(self) -> None:

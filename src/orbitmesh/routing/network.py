@@ -217,7 +217,7 @@ class Network:
             self._relay_address = get_address(self._relay_buffer)
         size: int = self._functions.write_relayed_packet(channel, frame, offset, self._relay_address)
         data = bytes(self._relay_buffer[:size])
-        self._channels[channel].send_encoded_packet(data, packet.extra_bytes, packet.is_repeated)
+        self._channels[channel].send_encoded_packet(packet, data)
 
     def _unpack_bundle(self, source: int, bundle: Bundle) -> None:
         for destination, payload in bundle.payloads.items():

@@ -10,6 +10,7 @@ import numpy as np
 
 from orbitmesh.emulation.transmitter import (
     is_routine_frame,
+    reserve_routine_frame,
     send_routine_frame,
     view_counts,
     view_transmitter,
@@ -26,6 +27,7 @@ from orbitmesh.routing.channel_state import (
 )
 from orbitmesh.routing.frame_format import (
     ACKNOWLEDGEMENT_KIND,
+    BULK_FLAG,
     DATA_KIND,
     MALFORMED,
     count_copies,
@@ -34,6 +36,7 @@ from orbitmesh.routing.frame_format import (
     view_packet,
 )
 from orbitmesh.routing.relay import (
+    BULK_GAP_BYTES,
     can_take_packet,
     choose_next_channel,
     find_channel,
@@ -76,8 +79,15 @@ def _transmit_buffer(
 ) -> None:
     byte_count = FRAME_HEADER_BYTES + frame_bytes + extra_bytes
     arrival_time = send_routine_frame(loop.link_counts, port.transmitter, now, byte_count, copy_count)
-    view_channel(channel).idle_time = view_transmitter(port.transmitter).idle_time
+    state = view_channel(channel)
+    state.idle_time = max(state.idle_time, view_transmitter(port.transmitter).idle_time)
     send_buffer(loop, port, kind, frame_bytes, arrival_time)
+
+
+@compile_inline
+def _get_ready_time(state: Any, packet: Any, now: float) -> float:
+    gap_s = BULK_GAP_BYTES * state.seconds_per_byte
+    return float(max(now, state.idle_time) + gap_s) if packet.flags & BULK_FLAG else now
 
 
 @compile_inline
@@ -86,7 +96,8 @@ def _find_packet_port(loop: Any, channel: int, packet: int, size: int, now: floa
     header = view_packet(packet)
     if size + MAX_HEADER_BYTES > MAX_FRAGMENT_BYTES:
         return -1
-    return _find_routine_port(loop, channel, now, size + header.extra_bytes, count_copies(header))
+    ready_time = _get_ready_time(view_channel(channel), header, now)
+    return _find_routine_port(loop, channel, ready_time, size + header.extra_bytes, count_copies(header))
 
 
 @compile_cached
@@ -97,12 +108,19 @@ def _transmit_packet(
     loop = view_loop(address)
     data = loop.buffer + DATAGRAM_HEADER_BYTES + header_bytes
     packet, port = view_packet(data), list_ports(loop)[port_index]
-    _transmit_buffer(
-        loop, channel, port, now, FRAME_KIND, header_bytes + size, packet.extra_bytes, count_copies(packet)
-    )
-    add_transmission(
-        channel, view_memory(data, size, np.uint8), -np.inf, view_channel(channel).idle_time, now
-    )
+    state, link, frame_bytes = view_channel(channel), view_transmitter(port.transmitter), header_bytes + size
+    if packet.flags & BULK_FLAG:
+        byte_count = FRAME_HEADER_BYTES + frame_bytes + packet.extra_bytes
+        ready_time = _get_ready_time(state, packet, now)
+        arrival_time = reserve_routine_frame(loop.link_counts, port.transmitter, ready_time, byte_count)
+        end_time = state.idle_time = link.reserved_end_time
+        send_buffer(loop, port, FRAME_KIND, frame_bytes, arrival_time)
+    else:
+        _transmit_buffer(
+            loop, channel, port, now, FRAME_KIND, frame_bytes, packet.extra_bytes, count_copies(packet)
+        )
+        end_time = link.idle_time
+    add_transmission(channel, view_memory(data, size, np.uint8), -np.inf, end_time, now)
 
 
 @compile_cached
