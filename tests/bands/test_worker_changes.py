@@ -25,7 +25,7 @@ def test_running_prompts_spread_over_the_boards_that_return(tiny_model):
         scheduler.view.refresh_links(now)
         scheduler.schedule(now)
         placements = scheduler.get_placements(station).values()
-        return {worker for placement in placements for worker in placement.workers[0]}
+        return set().union(*(pipeline for placement in placements for pipeline in placement.workers))
 
     assert collect_workers(0.0) == kept
     assert len(collect_workers(REPORT_LIFETIME_S)) > len(kept)
