@@ -23,6 +23,10 @@ class BulkQueue:
         self._packets: deque[Packet] = deque()
         self._has_timer = False
 
+    @property
+    def packet_count(self) -> int:
+        return len(self._packets)
+
     def add_packet(self, packet: Packet) -> None:
         if len(self._packets) >= MAX_QUEUED_PACKETS:
             self._counters.dropped_packets += 1

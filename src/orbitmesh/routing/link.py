@@ -10,6 +10,7 @@ from orbitmesh.routing.bulk_queue import BulkQueue
 from orbitmesh.routing.channel import Channel
 from orbitmesh.routing.counters import RoutingCounters
 from orbitmesh.routing.frames import Packet
+from orbitmesh.routing.relay import BULK_GAP_BYTES
 
 CLOSING_MARGIN_S: Final = 0.1
 """No new packet enters a link this long before its scheduled end, so those in flight are acknowledged."""
@@ -55,7 +56,8 @@ class Link:
     def has_volume(self, byte_count: int) -> bool:
         """Return whether byte_count bytes leave, after the bulk queue, before the contact closes."""
         start_time = max(self._environment.now, self.channel.idle_time)
-        queued_bytes = self.bulk_queue.byte_count + byte_count
+        gap_bytes = BULK_GAP_BYTES * (self.bulk_queue.packet_count + 1)
+        queued_bytes = self.bulk_queue.byte_count + byte_count + gap_bytes
         duration_s = self._context.costs.get_transmission_time(queued_bytes, self._is_ground)
         return start_time + duration_s <= self._get_contact_end() - CLOSING_MARGIN_S
 

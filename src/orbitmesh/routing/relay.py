@@ -99,9 +99,8 @@ def choose_next_channel(table: int, frame: Any, packet_offset: int, now: float) 
     state = view_channel(channel)
     is_free = can_take_packet(state, now)
     if packet.flags & BULK_FLAG:
-        end_time = (
-            max(now, state.idle_time) + (packet.payload_bytes + packet.extra_bytes) * state.seconds_per_byte
-        )
+        byte_count = BULK_GAP_BYTES + packet.payload_bytes + packet.extra_bytes
+        end_time = max(now, state.idle_time) + byte_count * state.seconds_per_byte
         is_idle = state.idle_time <= now + MAX_BULK_BACKLOG_S and not state.queued_bulk_bytes
         is_free = is_free and is_idle and end_time <= state.closing_time
     return channel if is_free else 0
