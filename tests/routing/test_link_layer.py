@@ -164,6 +164,16 @@ def test_token_frames_wait_for_at_most_one_bulk_frame(mesh):
     assert times[99] < 100 * (bulk_frame_s + mesh.costs.get_transmission_time(BULK_GAP_BYTES)) + delay_s
 
 
+def test_small_frame_overtakes_a_bulk_frame_on_their_common_route(mesh):
+    destination = A + 8
+    mesh.send(A, destination, 1, row_count=16, is_bulk=True)
+    mesh.run_for(0.001)
+    mesh.send(A, destination, 2)
+    mesh.run_for(1)
+    times = {request_id: time for time, _, _, request_id in mesh.deliveries}
+    assert times[1] - times[2] > 6 * mesh.costs.get_transmission_time(16 * 16_384)
+
+
 def test_queues_are_bounded(mesh):
     for _ in range(WINDOW_SIZE + 5):
         mesh.send(A, B)
