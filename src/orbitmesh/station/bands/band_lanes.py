@@ -16,6 +16,8 @@ LOOKAHEAD_TOKEN_COUNT = 50
 """A lane is arranged for the context that it will have after this many tokens."""
 MAX_LOOKAHEAD_S = 200.0
 """A request's max_tokens may be far above its reply's length."""
+BLOCKED_SEAT_COST = 100.0
+"""For a stream that has its rows, the cost of a seat with a failed link or on the boards of another lane."""
 
 Span = tuple[int, int]
 """A group's first and end column."""
@@ -86,7 +88,9 @@ class BandLanes:
         context, remaining_s = stream.describe_load(self._pricings["reference_s"][0])
         streams = np.array([(context, 1, remaining_s, ANY_HOME)], LANE_DTYPE)
         ring_count = len(self._members)
-        seat_counts = [0 if lane is stream.lane else ring_count - len(lane.streams) for lane in self.lanes]
+        seat_counts = [0 if stream in lane.streams else ring_count - len(lane.streams) for lane in self.lanes]
+        if not stream.requirements.prefill_count:
+            column_costs = column_costs + BLOCKED_SEAT_COST * self._find_blocked_homes(seat_counts)
         arguments = self._get_planning_arguments(self._model.delays[-1] if may_detour else np.inf)
         return lane_search.find_seat(*arguments, streams, np.array(seat_counts, np.int64), column_costs)
 
@@ -112,11 +116,18 @@ class BandLanes:
     def list_detoured_lanes(self) -> list[ScheduledLane]:
         """Return the decoding lanes for which update_groups has found no working link in some ring."""
         delays = self._view.get_live_delays(self._band).tolist()
+        return [lane for lane in self.lanes if _has_detour(lane, delays) and lane.list_decoding_streams()]
+
+    def list_blocked_streams(self) -> list[ScheduledStream]:
+        """Return the streams that have their rows, and cannot start on the lane that they wait for."""
+        delays = self._view.get_live_delays(self._band).tolist()
         return [
-            lane
+            stream
             for lane in self.lanes
-            if any(np.inf in delays[ring][first : end - 1] for ring, (first, end) in enumerate(lane.spans))
-            and lane.list_decoding_streams()
+            if not lane.is_vacant or _has_detour(lane, delays)
+            for stream in lane.streams
+            if not stream.requirements.prefill_count
+            and (stream.next_lane is lane or stream.requirements.ready_holders is None)
         ]
 
     def list_lost_lanes(self) -> list[ScheduledLane]:
@@ -148,6 +159,17 @@ class BandLanes:
                 columns = filter(flags.item, takewhile(is_connected.item, side))
                 satellites += [ring[column] for column in islice(columns, self._mirror_count)]
         return list(dict.fromkeys(satellites))
+
+    def _find_blocked_homes(self, seat_counts: list[int]) -> np.ndarray:
+        """Return whether a stream would have to wait at each home. seat_counts has each lane's free seats."""
+        delays = self._view.get_live_delays(self._band)
+        is_blocked: np.ndarray = np.isinf(delays).any(axis=0)
+        for lane in self.lanes:
+            for first, end in lane.spans:
+                is_blocked[max(first - 1, 0) : end] = True
+        for lane, seat_count in zip(self.lanes, seat_counts, strict=True):
+            is_blocked[lane.home] = not (seat_count and lane.is_vacant) or _has_detour(lane, delays.tolist())
+        return is_blocked
 
     def _get_planning_arguments(
         self, ending_delay_s: float = np.inf
@@ -233,6 +255,10 @@ def compile_searches(model: GroupModel) -> None:
     lane_search.choose_groups(
         *arguments[:2], np.ones((1, 1)), lanes, np.ones((1, 1, 2), bool), np.array([[[0, 2]]])
     )
+
+
+def _has_detour(lane: ScheduledLane, delays: list[list[float]]) -> bool:
+    return any(np.inf in delays[ring][first : end - 1] for ring, (first, end) in enumerate(lane.spans))
 
 
 def _is_overlapping(lower: ScheduledLane, upper: ScheduledLane) -> bool:

@@ -18,7 +18,7 @@ from orbitmesh.protocol.band_messages import (
     StreamRequirements,
 )
 from orbitmesh.protocol.context import NodeContext
-from orbitmesh.station.bands.band_lanes import BandLanes, ScheduledLane, ScheduledStream
+from orbitmesh.station.bands.band_lanes import BLOCKED_SEAT_COST, BandLanes, ScheduledLane, ScheduledStream
 from orbitmesh.station.bands.fleet_view import PLANNING_HORIZON_S, FleetView
 from orbitmesh.station.bands.lane_search import ANY_HOME, PRICING_DTYPE
 from orbitmesh.station.bands.prefill_sharing import PrefillQueue, find_backlogged_scopes
@@ -73,6 +73,8 @@ class BandScheduler:
         self._stale_groups: set[int] = set()
         self._detoured_lanes: dict[int, list[ScheduledLane]] = {}
         """By band, the lanes that the last call of schedule left on a failed link."""
+        self._blocked_streams: set[ScheduledStream] = set()
+        """The streams that it left without a lane to start on."""
         self._worker_review_time = -math.inf
         self._next_band = 0
         self._workers = WorkerChooser(context, self.view, self._plan, self._list_closed_bands)
@@ -140,6 +142,10 @@ class BandScheduler:
             for stream in [item for item in lane.streams if item.next_lane is None]:
                 self._seat_stream(stream, np.inf, RECOVERY_COST_PER_S * (lane in lost_lanes))
         self._detoured_lanes.clear()
+        for stream in filter(self._blocked_streams.__contains__, streams):
+            if stream.next_lane or stream.requirements.ready_holders is None:
+                self._seat_stream(stream, BLOCKED_SEAT_COST)
+        self._blocked_streams.clear()
         for stream in streams:
             if stream.next_lane:
                 self._finish_move(stream)
@@ -154,6 +160,7 @@ class BandScheduler:
                 for stream in lane.streams:
                     self._update_holders(stream)
             self._detoured_lanes[index] = band.list_detoured_lanes()
+            self._blocked_streams.update(band.list_blocked_streams())
         self._stale_homes, self._stale_groups = set(), set()
         self._update_workers([stream for stream in streams if stream.lane], now)
         position_s = self._position_s / max(self._workers.idle_board_count, 1.0)
@@ -241,12 +248,14 @@ class BandScheduler:
                     self._random.getrandbits(31), band, home, [(home, home + 2)] * self._ring_count
                 ),
             )
-        lanes[index].streams.append(stream)
+        lane = lanes[index]
+        lane.streams.append(stream)
         if stream.lane and requirements.ready_holders is not None:
-            stream.next_lane = lanes[index]
+            previous, stream.next_lane = stream.next_lane, lane
         else:
-            self._leave_lane(stream, stream.lane)
-            stream.lane = next(lane for lane in lanes if stream in lane.streams)
+            self._leave_lane(stream, stream.next_lane)
+            previous, stream.lane, stream.next_lane = stream.lane, lane, None
+        self._leave_lane(stream, previous)
         self._bands[band].update_homes()
         self._stale_groups.add(band)
         return True
