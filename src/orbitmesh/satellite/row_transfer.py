@@ -20,8 +20,9 @@ from orbitmesh.routing.network import Network
 from orbitmesh.satellite.kv_cache import KvCache, StreamRows
 from orbitmesh.satellite.message_checks import MessageChecks
 
-CHUNK_BYTES: Final = 480 * 1024
-"""The largest full size of one reply. A slow link takes fewer rows."""
+CHUNK_BYTES: Final = 304 * 1024
+"""The largest full size of one reply. At 1 Gbit/s it has left a pair's link before a step's next piece is
+ready. A slow link takes fewer rows."""
 WINDOW_SIZE: Final = 12
 """The outstanding chunks of a copy, beside those that fill its route."""
 MAX_WINDOW_SIZE: Final = 64
