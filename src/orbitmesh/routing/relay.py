@@ -19,7 +19,7 @@ MAX_FAILED_LINKS: Final = 48
 MAX_BULK_BACKLOG_S: Final = 0.0005
 """A relayed bulk packet skips the bulk queue if the link is idle within this time. Consecutive bulk frames
 arrive back to back, so without it one small frame between them would queue all that follow."""
-BULK_GAP_BYTES: Final = 8192
+BULK_GAP_BYTES: Final = 1024
 """A link stays free for the time of this size before each bulk frame. A small frame that arrives right after
 the bulk frame then overtakes it. Without the gap, it would wait for the same frame at every hop."""
 
