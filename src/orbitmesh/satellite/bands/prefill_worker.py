@@ -74,8 +74,6 @@ class PrefillRun:
     report_times: dict[int, float] = field(default_factory=dict)
     """By layer, so that an earlier layer's reports do not suppress those of the last."""
     fetch_timer: Cancellable | None = None
-    pending_report: tuple[int, int] | None = None
-    """The layer and position of the latest report that had to wait for rows."""
     finished_layers: set[int] = field(default_factory=set)
     sent_chunks: dict[tuple[int, int], tuple[int, PrefillChunk]] = field(default_factory=dict)
     """By (position, task), each chunk's receiver and message. They rebuild the layer of a lost receiver."""
@@ -109,8 +107,9 @@ class PrefillWorker:
         self._inventory = inventory
         self._held = held
         self._layer_count: int = context.model.shape.layer_count
-        self._end_task = TASKS_PER_LAYER * (self._layer_count - 1) + 1
-        """The last layer only makes its rows, unless the run needs the prompt's log probabilities."""
+        self._end_task = TASKS_PER_LAYER * (self._layer_count - 1) + QUARTER_TASK
+        """Unless the run needs the prompt's log probabilities, the last layer's attention has no work. A
+        chunk still waits there for the earlier rows, because rows that follow a gap cannot be copied."""
         self._runs: dict[int, PrefillRun] = {}
         self._early_messages: deque[PrefillChunk] = deque(maxlen=MAX_EARLY_MESSAGE_COUNT)
         """They have overtaken their PrefillPlan."""
@@ -285,7 +284,9 @@ class PrefillWorker:
                     self._wait_for_rows(run, chunk, rows)
                     return
                 break
-            if kind == ATTENTION_TASK:
+            if kind == ATTENTION_TASK and result.task + 1 == run.end_task:
+                result.task += 1
+            elif kind == ATTENTION_TASK:
                 duration_s += self._run_layer(run, result, layer)
             else:
                 duration_s, new_layer = duration_s + self._make_rows(run, result, layer), layer
@@ -331,7 +332,7 @@ class PrefillWorker:
                 chunk.position, chunk.end_position - chunk.position
             )
         for task in finished_tasks:
-            if task % TASKS_PER_LAYER == ATTENTION_TASK or task == self._end_task - 1:
+            if task % TASKS_PER_LAYER == ATTENTION_TASK:
                 self._report_chunk(run, chunk, task // TASKS_PER_LAYER)
         self._advance_chunk(run, chunk)
         self._start_next_chunk(run, finished_tasks.start)
@@ -341,10 +342,7 @@ class PrefillWorker:
             self._advance_chunk(run, min(waiting, key=lambda chunk: chunk.position))
 
     def _report_chunk(self, run: PrefillRun, chunk: Chunk, layer: int) -> None:
-        """Some layers report their first chunk, their last, and one in each interval. So does a slow layer.
-
-        Only the last layer can finish a chunk before it has all the earlier rows.
-        """
+        """Some layers, and slow ones, report their first chunk, their last, and one in each interval."""
         now, position = self._environment.now, chunk.end_position
         spacing = -(-self._layer_count // REPORTING_LAYER_COUNT)
         is_reporting = not (self._layer_count - 1 - layer) % spacing or layer in run.plan.lost_layers
@@ -355,13 +353,8 @@ class PrefillWorker:
             now >= run.report_times.get(layer, -math.inf) + REPORT_INTERVAL_S
         )
         if is_due or position == len(run.held.request.token_ids):
-            run.report_times[layer], rows = now, run.held.stream.layers[layer]
-            if rows.row_count < position:
-                rows.wait_for_rows(position, partial(self._send_progress, run, layer, position))
-                run.pending_report = (layer, position)
-                self._arm_fetch(run)
-            else:
-                self._send_progress(run, layer, position)
+            run.report_times[layer] = now
+            self._send_progress(run, layer, position)
 
     def _send_progress(self, run: PrefillRun, layer: int, position: int) -> None:
         if position == len(run.held.request.token_ids):
@@ -384,13 +377,7 @@ class PrefillWorker:
             chunk = min(waiting, key=lambda item: (item.task, -item.position))
             layer = (chunk.task + 1) // TASKS_PER_LAYER
             self._held.fetch_rows(run.held, chunk.position, [layer], run.plan.list_holders(layer))
-        if run.pending_report is not None and not run.chunks:
-            layer, position = run.pending_report
-            if run.held.stream.layers[layer].row_count < position:
-                self._held.fetch_rows(run.held, position, [layer], run.plan.list_holders(layer))
-            else:
-                run.pending_report = None
-        if waiting or run.pending_report is not None:
+        if waiting:
             self._arm_fetch(run)
 
     def _make_rows(self, run: PrefillRun, chunk: Chunk, layer: int) -> float:
