@@ -51,7 +51,29 @@ and gains 1 ms at 400 sessions and 8 ms (511 to 503) at 50.
 For 2 to 3% of the tokens, the way to the station took over 20 ms longer than for the previous one (simulated). A report that waits for a bulk frame of 3.9 ms
 arrives right after it, and so waits again at every hop of their common route. Delaying each bulk frame by 0.1 ms in a shorter trial cut that share from 2.3% to 1.0%.
 A gap of 8 KiB before each bulk frame changed the p99 from 564 to 559 ms with one seed, and from 576 to 579 with another (two bands, snapshots of 4 s).
-That does not decide it, and the gap is not in the product. It needs runs at full size.
+That did not decide it, because two bands have short routes.
+
+On all of `lumara` it is the largest cause. In a simulated `chat`, three quarters of the slowest 1.5% were single late tokens of lanes that nothing had changed.
+So I recorded when each token left its satellite. Simulated with 170 sessions, 7,000 gaps each in the first four rows and 11,400 in the last two, one seed:
+
+| Option | p99 between departures, ms | p99 of the change in the way down, ms | p99 at the station, ms | Kept |
+| --- | --- | --- | --- | --- |
+| No gap | 531 | 35 | 548 | No |
+| A gap of 8 KiB before each bulk frame | 530 | 17 | 534 | As 1 KiB |
+| And both ends of the group report the token | 527 | 15 | 533 | No: twice the relays, and their routes soon merge |
+| The gap, and ten times the cost for a lane far from its station | 534 | 14 | 536 | No |
+| The gap, in a longer run | 530 | 15 | 533 | |
+| And copies in frames of 304 KiB instead of 480 | 525 | 13 | 527 | Yes |
+
+A new stream's rows cross the links of the neighboring lanes on their way to its mirrors. A frame of 3.9 ms that starts after one step's last piece is still on
+the link when the next step's first piece is ready, in every layer. One of 2.5 ms is not. The copy's window doubled, as the smaller frames slowed it.
+
+The gap of 8 KiB broke a test at 5 Mbit/s, where it is 13 ms and a third of a frame: a decode timed out, and its copy took 7 s. A report needs only a few hundred bytes.
+
+## Seats that are blocked
+
+A stream on a detour moved to the cheapest seat by the contact plan, which could have a failed link too, or lie on boards that another lane had slid onto. It then
+waited for the next snapshot, in one case for 18 s at 880 ms per token. A stream that has its rows now counts such a seat as expensive, and leaves one that becomes blocked.
 
 ## The simulator's speed
 
