@@ -163,7 +163,7 @@ class BandLanes:
     def _find_blocked_homes(self, seat_counts: list[int]) -> np.ndarray:
         """Return whether a stream would have to wait at each home. seat_counts has each lane's free seats."""
         delays = self._view.get_live_delays(self._band)
-        is_blocked: np.ndarray = np.isinf(delays).any(axis=0)
+        is_blocked: np.ndarray = delays.max(axis=0) == np.inf
         for lane in self.lanes:
             for first, end in lane.spans:
                 is_blocked[max(first - 1, 0) : end] = True
