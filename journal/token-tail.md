@@ -66,7 +66,7 @@ So I recorded when each token left its satellite. Simulated with 170 sessions, 7
 | And copies in frames of 304 KiB instead of 480 | 525 | 13 | 527 | Yes |
 
 A new stream's rows cross the links of the neighboring lanes on their way to its mirrors. A frame of 3.9 ms that starts after one step's last piece is still on
-the link when the next step's first piece is ready, in every layer. One of 2.5 ms is not. The copy's window doubled, as the smaller frames slowed it.
+the link when the next step's first piece is ready, in every layer. One of 2.5 ms is not.
 
 The gap of 8 KiB broke a test at 5 Mbit/s, where it is 13 ms and a third of a frame: a decode timed out, and its copy took 7 s. A report needs only a few hundred bytes.
 
