@@ -66,5 +66,5 @@ of the whole fleet (calculated). The timetable gave each resume's seat its board
 | That, with shortest first | 63 |
 | That, with chunks of half the size, which doubles the frames | 50 |
 
-The audit then passed, with 11 unfinished streams. The margin for 19 is small. New prompts keep their seats in the timetable, because
+The audit then passed twice (**real processes**), with 11 and 17 unfinished streams. The margin for 19 is small. New prompts keep their seats in the timetable, because
 leaving them out was not measured.
