@@ -8,8 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from orbitmesh.model.arithmetic import Block
-
-CACHE_LINE_BYTES = 64
+from orbitmesh.pointers import CACHE_LINE_BYTES
 
 
 class BlockCatalog:

@@ -28,10 +28,14 @@ from orbitmesh.model.arithmetic import (
     pad_to_tiles,
 )
 from orbitmesh.model.simd import LANE_COUNT, broadcast_scalar, load_lanes, load_vector, store_vector
+from orbitmesh.pointers import allocate_stack, view_memory
 
 EXPERT_SLICE_COUNT: Final = 16
 """Each slice is rounded to fixed point by itself, so this number is part of the arithmetic."""
 HEAD_SHARD_COUNT: Final = 16
+MAX_STACK_SCORE_COUNT: Final = 4096
+"""Temporary arrays are on the stack, because malloc misses the caches in a process that has just woken up.
+The scores of a longer context could overflow it."""
 
 Parameters = NDArray[Any]
 PARAMETER_DTYPE = np.dtype(
@@ -175,13 +179,13 @@ def project_groups(
     rows: FloatArray,
     first_group: int,
     end_group: int,
-) -> FloatArray:
-    """Write the groups' keys and values to rows[position], and return each group's query, key and value."""
+    projected: FloatArray,
+) -> None:
+    """Write the groups' queries, keys and values to projected, and the last two also to rows[position]."""
     model = parameters[0]
     query_width = model.query_size // model.group_count
     group_width = query_width + 2 * model.head_size
-    inputs = np.empty(model.hidden_size, np.float32)
-    projected = np.empty(count_projected_columns(model), np.float32)
+    inputs = view_memory(allocate_stack(4 * model.hidden_size), model.hidden_size, np.float32)
     scale = apply_gains(block, state_row, model.norm_epsilon, inputs)
     multiply_columns(block, inputs, scale, first_group * group_width, end_group * group_width, projected)
     if model.has_input_bias or model.has_head_norms:
@@ -190,7 +194,6 @@ def project_groups(
     for group in range(first_group, end_group):
         for index in range(2 * model.head_size):
             rows[position, index, group] = projected[group * group_width + query_width + index]
-    return projected
 
 
 @compile_kernel
@@ -203,17 +206,23 @@ def attend_groups(
     rows: FloatArray,
     first_group: int,
     end_group: int,
-) -> FloatArray:
-    """Write the groups' part of rows[position], and return the heads' outputs, valid for those groups."""
+    attended: FloatArray,
+) -> None:
+    """Write the groups' part of rows[position], and their heads' outputs to attended [query_size]."""
     model = parameters[0]
     head_size, query_width = model.head_size, model.query_size // model.group_count
     group_width = query_width + 2 * head_size
-    projected = project_groups(
-        parameters, frequencies, block, state_row, position, rows, first_group, end_group
+    column_count, score_shape = count_projected_columns(model), (position + 1, LANE_COUNT)
+    projected = view_memory(allocate_stack(4 * column_count), column_count, np.float32)
+    project_groups(
+        parameters, frequencies, block, state_row, position, rows, first_group, end_group, projected
     )
-    attended = np.empty(model.query_size, np.float32)
-    head = np.zeros((head_size, LANE_COUNT), np.float32)
-    scores = np.empty((position + 1, LANE_COUNT), np.float32)
+    head = view_memory(allocate_stack(4 * head_size * LANE_COUNT), (head_size, LANE_COUNT), np.float32)
+    head[:] = 0
+    if position < MAX_STACK_SCORE_COUNT:
+        scores = view_memory(allocate_stack(4 * (position + 1) * LANE_COUNT), score_shape, np.float32)
+    else:
+        scores = np.empty(score_shape, np.float32)
     for group in range(first_group, end_group, LANE_COUNT):
         lane_count = min(LANE_COUNT, end_group - group)
         for column in range(0, query_width, head_size):
@@ -224,7 +233,6 @@ def attend_groups(
             for index in range(head_size):
                 for lane in range(lane_count):
                     attended[(group + lane) * query_width + column + index] = head[index, lane]
-    return attended
 
 
 @compile_inline
@@ -261,9 +269,18 @@ def write_rows(
     model = parameters[0]
     check_attention_arguments(model, state, position, rows)
     zero: Any = np.int64(0)  # With a literal, Numba would compile project_groups a second time.
+    projected = np.empty(count_projected_columns(model), np.float32)
     for row in range(len(state)):
         project_groups(
-            parameters, frequencies, block, state[row], position + row, rows, zero, model.group_count
+            parameters,
+            frequencies,
+            block,
+            state[row],
+            position + row,
+            rows,
+            zero,
+            model.group_count,
+            projected,
         )
 
 
@@ -283,9 +300,10 @@ def run_attention(
     check_attention_arguments(model, state, position, rows)
     if not 0 <= first_group <= end_group <= model.group_count:
         raise ValueError("the range first_group:end_group does not match the model")
+    attended = view_memory(allocate_stack(4 * model.query_size), model.query_size, np.float32)
     for row in range(len(state)):
-        attended = attend_groups(
-            parameters, frequencies, block, state[row], position + row, rows, first_group, end_group
+        attend_groups(
+            parameters, frequencies, block, state[row], position + row, rows, first_group, end_group, attended
         )
         for group in range(first_group, end_group):
             is_valid &= add_group_output(model, block, attended, group, partial[row])
@@ -304,9 +322,10 @@ def run_router(
     model = parameters[0]
     if state.shape[1] != model.hidden_size:
         raise ValueError("the width of state does not match the model")
-    logits = np.empty(pad_to_tiles(model.expert_count), np.float32)
+    logit_count, chosen_count = pad_to_tiles(model.expert_count), model.top_k - model.shared_expert_count
+    logits = view_memory(allocate_stack(4 * logit_count), logit_count, np.float32)
     routed_count = model.expert_count - model.shared_expert_count
-    chosen = np.empty(model.top_k - model.shared_expert_count, np.int64)
+    chosen = view_memory(allocate_stack(8 * chosen_count), chosen_count, np.int64)
     for row in range(len(state)):
         inputs = normalized[row, : model.hidden_size]
         scale = normalized[row, -1] = apply_gains(block, state[row], model.norm_epsilon, inputs)
@@ -358,7 +377,7 @@ def run_expert(
         raise ValueError("the range first_slice:end_slice exceeds EXPERT_SLICE_COUNT")
     matrix_size = hidden_size * model.expert_size
     first_column, end_column = first_slice * slice_size, end_slice * slice_size
-    activations = np.empty(model.expert_size, np.float32)
+    activations = view_memory(allocate_stack(4 * model.expert_size), model.expert_size, np.float32)
     for row in range(len(gates)):
         if gates[row, expert] > 0:
             inputs, norm_scale = normalized[row, :hidden_size], normalized[row, -1]
@@ -386,7 +405,7 @@ def compute_logits(
         raise ValueError("the range first_shard:end_shard is empty or exceeds HEAD_SHARD_COUNT")
     first_id = model.vocabulary_size * first_shard // HEAD_SHARD_COUNT
     end_id = model.vocabulary_size * end_shard // HEAD_SHARD_COUNT
-    inputs = np.empty(model.hidden_size, np.float32)
+    inputs = view_memory(allocate_stack(4 * model.hidden_size), model.hidden_size, np.float32)
     logits = np.empty(pad_to_tiles(model.vocabulary_size), np.float32)
     scale = apply_gains(block, state[-1], model.norm_epsilon, inputs)
     multiply_columns(block, inputs, scale, first_id, end_id, logits)

@@ -11,7 +11,7 @@ import numpy as np
 
 from orbitmesh.jit import compile_cached
 from orbitmesh.model.arithmetic import compile_inline
-from orbitmesh.pointers import copy_memory, get_data_address, view_memory
+from orbitmesh.pointers import CACHE_LINE_BYTES, copy_memory, get_data_address, view_memory
 from orbitmesh.runtime.atomics import fetch_and, fetch_or, load_atomic
 from orbitmesh.runtime.datagram_format import FRAME_KIND, HEADER_DTYPE, MAX_DATAGRAM_BYTES, PASSIVE_FRAME_KIND
 from orbitmesh.runtime.system_calls import arm_timer, read_descriptor, write_descriptor
@@ -23,10 +23,9 @@ SLOT_COUNT: Final = 31
 """The flags have two bits for each slot and one for the socket."""
 _ALL_SLOTS: Final = (1 << SLOT_COUNT) - 1
 _SOCKET_FLAG: Final = 1 << 2 * SLOT_COUNT
-_CACHE_LINE_BYTES: Final = 64
-_SLOT_BYTES: Final = MAX_DATAGRAM_BYTES + _CACHE_LINE_BYTES
+_SLOT_BYTES: Final = MAX_DATAGRAM_BYTES + CACHE_LINE_BYTES
 """Not a multiple of the page size, so that the slots' headers use different cache sets."""
-INBOX_BYTES: Final = _CACHE_LINE_BYTES + SLOT_COUNT * _SLOT_BYTES
+INBOX_BYTES: Final = CACHE_LINE_BYTES + SLOT_COUNT * _SLOT_BYTES
 """Senders take the lowest free slot, so few of these pages ever use memory."""
 INBOX_DTYPE: Final = np.dtype(
     [
@@ -51,7 +50,7 @@ def view_inbox(inbox: int) -> Any:
 @compile_inline
 def locate_datagram(inbox: int, slot: int) -> int:
     """Return the address of the slot's datagram, which follows its size."""
-    return inbox + _CACHE_LINE_BYTES + slot * _SLOT_BYTES + 8
+    return inbox + CACHE_LINE_BYTES + slot * _SLOT_BYTES + 8
 
 
 @compile_inline

@@ -24,10 +24,14 @@ Histogram = NDArray[np.int64]
 
 
 @compile_cached
+def find_lateness_bin(lateness_s: float) -> int:
+    return min(int(BINS_PER_OCTAVE * math.log2(1.0 + max(lateness_s, 0.0) / LATENESS_UNIT_S)), BIN_COUNT - 1)
+
+
+@compile_cached
 def record_lateness(histogram_address: int, average_s: float, lateness_s: float) -> float:
     """Count an event, and return the new moving average."""
-    index = int(BINS_PER_OCTAVE * math.log2(1.0 + max(lateness_s, 0.0) / LATENESS_UNIT_S))
-    view_memory(histogram_address, BIN_COUNT, np.int64)[min(index, BIN_COUNT - 1)] += 1
+    view_memory(histogram_address, BIN_COUNT, np.int64)[find_lateness_bin(lateness_s)] += 1
     return average_s + LATENESS_WEIGHT * (min(lateness_s, MAX_LATENESS_SAMPLE_S) - average_s)
 
 

@@ -16,6 +16,7 @@ from orbitmesh.runtime.datagram_format import (
 from orbitmesh.runtime.inbox_memory import add_datagram
 
 DATAGRAM_HEADER_BYTES: Final = HEADER_DTYPE.itemsize
+MAX_PREFETCH_COUNT: Final = 32
 
 
 class LoopState(ctypes.Structure):
@@ -44,6 +45,8 @@ class LoopState(ctypes.Structure):
         ("lateness_counts", c_int64),
         ("buffer", c_int64),
         ("armed_time", c_double),
+        ("prefetch_count", c_int64),
+        ("prefetch_addresses", c_int64 * MAX_PREFETCH_COUNT),
     )
 
 

@@ -6,7 +6,7 @@ import numpy as np
 from numba import types
 
 from orbitmesh.jit import compile_cached
-from orbitmesh.pointers import allocate_stack_words, view_memory
+from orbitmesh.pointers import allocate_stack, view_memory
 
 _CLOCK_MONOTONIC: Final = 1
 _TFD_TIMER_ABSTIME: Final = 1
@@ -23,7 +23,7 @@ _set_timer: Final = _declare(
 
 @compile_cached
 def read_monotonic_clock() -> float:
-    address = allocate_stack_words()
+    address = allocate_stack(16)
     _get_clock(_CLOCK_MONOTONIC, address)
     time = view_memory(address, 2, np.int64)
     return float(time[0] + time[1] * 1e-9)
@@ -31,7 +31,7 @@ def read_monotonic_clock() -> float:
 
 @compile_cached
 def arm_timer(descriptor: int, wake_time: float) -> None:
-    address = allocate_stack_words()
+    address = allocate_stack(32)
     setting = view_memory(address, 4, np.int64)
     setting[0] = setting[1] = 0
     # A value of 0 would disarm the timer.

@@ -12,7 +12,7 @@ import numpy as np
 from orbitmesh.emulation.transmitter import view_counts
 from orbitmesh.jit import compile_cached
 from orbitmesh.model.arithmetic import compile_inline
-from orbitmesh.pointers import call_function, copy_memory, view_memory
+from orbitmesh.pointers import allocate_stack, call_function, copy_memory, view_memory
 from orbitmesh.protocol.step_loan import CONTINUE, LOAN_HEADER_DTYPE, OUTBOX_SIZE, REJECT
 from orbitmesh.routing.relay import find_next_deadline
 from orbitmesh.runtime.datagram_format import FRAME_KIND, PASSIVE_FRAME_KIND
@@ -28,6 +28,7 @@ from orbitmesh.runtime.inbox_memory import (
 )
 from orbitmesh.runtime.lateness import record_lateness
 from orbitmesh.runtime.loan_bursts import reserve_next_burst
+from orbitmesh.runtime.loop_prefetch import prefetch_addresses, record_addresses
 from orbitmesh.runtime.loop_relay import (
     FRAME_REJECTED,
     handle_frame,
@@ -92,12 +93,13 @@ def _send_outbox(address: int) -> bool:
 def _wait_for_timer(loop: Any) -> bool:
     """Sleep, and return whether a packet from another host has ended the sleep."""
     loop.armed_time, timer = np.nan, view_inbox(loop.inbox).timer
+    memory = allocate_stack(16)
     if loop.remote_descriptor < 0:
-        read_descriptor(timer, loop.buffer, 8)
+        read_descriptor(timer, memory, 8)
         return False
-    requests = view_memory(loop.buffer, (2, 2), np.int32)  # struct pollfd
+    requests = view_memory(memory, (2, 2), np.int32)  # struct pollfd
     requests[0, 0], requests[1, 0], requests[:, 1] = timer, loop.remote_descriptor, _POLLIN
-    poll_descriptors(loop.buffer, 2, -1)
+    poll_descriptors(memory, 2, -1)
     return bool(requests[1, 1] != _POLLIN)
 
 
@@ -149,7 +151,10 @@ def _run_events(address: int, timer_time: float, resume_time: float) -> int:
         if min(next_time, frame_time) > present:
             wake_time = get_wake_time(loop, next_time)
             if wake_time == loop.armed_time:
-                if _wait_for_timer(loop):
+                record_addresses(loop)
+                is_remote_readable = _wait_for_timer(loop)
+                prefetch_addresses(loop)
+                if is_remote_readable:
                     loop.limit_time = -np.inf
                     return REMOTE_READABLE
             elif loop.deadline < np.inf and send_early_acknowledgements(address, loop.time):

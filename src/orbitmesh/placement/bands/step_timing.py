@@ -16,6 +16,7 @@ from numpy.typing import NDArray
 
 from orbitmesh.jit import compile_cached
 from orbitmesh.orbit.geometry import FloatArray
+from orbitmesh.pointers import allocate_stack, view_memory
 from orbitmesh.scenario.costs import PIECE_OVERHEAD_S
 
 SHARED: Final = 0
@@ -61,7 +62,8 @@ def schedule_step(
 
     The board always works on the first portion for which a piece of the input has arrived and is unprocessed.
     """
-    time, backlog_s = free_time, np.zeros(PORTION_COUNT)
+    time, backlog_s = free_time, view_memory(allocate_stack(8 * PORTION_COUNT), PORTION_COUNT, np.float64)
+    backlog_s[:] = 0
     for piece in range(PIECE_COUNT):
         idle_s = max(input_times[piece] - time, 0.0) if input_fractions[piece] else 0.0
         time += idle_s + (PIECE_OVERHEAD_S if input_fractions[piece] and backlog_s.any() else 0.0)

@@ -13,7 +13,7 @@ from orbitmesh.model.operations import PARAMETER_DTYPE
 from orbitmesh.model.simd import view_as_readonly
 from orbitmesh.placement.bands.group_model import ATTENTION, EXPERTS
 from orbitmesh.placement.bands.step_timing import FRAME_COUNT, STEP_DTYPE
-from orbitmesh.pointers import view_memory
+from orbitmesh.pointers import prefetch_line, prefetch_range, view_memory
 from orbitmesh.protocol.step_loan import CONTINUE, LOAN_HEADER_FIELDS, OUTBOX_SIZE, REJECT, STOP
 from orbitmesh.satellite.bands.step import (
     RELAY_SLOT,
@@ -38,6 +38,7 @@ SCHEDULE_DTYPE: Final = np.dtype(
         ("transfers", np.int64, (KIND_COUNT, MAX_TRANSFER_COUNT, 3)),  # Portion or -1, side, relayed mask.
     ]
 )
+_SCHEDULE_BYTES: Final = SCHEDULE_DTYPE.itemsize
 PASS_DTYPE: Final = np.dtype(
     [
         *LOAN_HEADER_FIELDS,
@@ -194,6 +195,16 @@ def _start_step(record: Any, schedule: Any, weights: Block, now: float) -> bool:
     return True
 
 
+@compile_inline
+def _prefetch_pass(record: Any) -> None:
+    """A process that has just woken up would otherwise miss the caches for each of these in turn."""
+    for address in (record.parameters, record.frequencies, record.offsets, record.layer_rows, record.gates):
+        prefetch_line(address)
+    prefetch_range(record.schedule, _SCHEDULE_BYTES)
+    prefetch_range(record.slots, SLOT_COUNT * (record.burst_bytes + 8 * FRAME_COUNT))
+    prefetch_range(record.inbox, record.burst_bytes)
+
+
 @compile_kernel
 def _advance_pass(record: Any, weights: Block, burst: int, now: float) -> int:
     schedule, kind = view_memory(record.schedule, 1, SCHEDULE_DTYPE)[0], _get_kind(record)
@@ -221,6 +232,7 @@ def _advance_pass(record: Any, weights: Block, burst: int, now: float) -> int:
 @compile_inline
 def _advance_typed_pass(address: int, burst: int, now: float, dtype: Any) -> int:
     record = view_pass(address)
+    _prefetch_pass(record)
     block_count = record.layer_count * (2 + view_model(record).expert_count) + 2
     weight_count = view_memory(record.offsets, block_count + 1, np.int64)[block_count]
     weights = view_as_readonly(view_memory(record.weights, weight_count, dtype))

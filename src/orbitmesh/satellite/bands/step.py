@@ -42,6 +42,7 @@ from orbitmesh.placement.bands.step_timing import (
     Steps,
     schedule_step,
 )
+from orbitmesh.pointers import allocate_stack, view_memory
 from orbitmesh.scenario.costs import PIECE_OVERHEAD_S
 
 MARKER, RUN_ID, POSITION, EPOCH, STEP, UNIT_MASK, AUTHOR, RELAYED_AUTHOR, TOKEN_ID, LOGIT, PIECE_LAYOUT = (
@@ -73,6 +74,13 @@ def _get_sum(model: Any, slot: FixedArray) -> FixedArray:
 
 
 @compile_inline
+def _get_sum_matrix(model: Any, slot: FixedArray) -> FixedArray:
+    """Return the sum as [1, hidden_size]. Numba's reshape would call a C library."""
+    matrix: FixedArray = view_memory(_get_sum(model, slot).ctypes.data, (1, model.hidden_size), np.int64)
+    return matrix
+
+
+@compile_inline
 def _get_preview(model: Any, slot: FixedArray) -> FloatArray:
     return slot[HEADER_WORD_COUNT + model.hidden_size :].view(np.float32)[: model.expert_count]
 
@@ -80,8 +88,10 @@ def _get_preview(model: Any, slot: FixedArray) -> FloatArray:
 @compile_inline
 def _get_row(model: Any, slot: FixedArray) -> FloatArray:
     start = HEADER_WORD_COUNT + model.hidden_size + (model.expert_count + 1) // 2
-    words = slot[start : start + model.head_size * model.group_count]
-    return words.view(np.float32).reshape(2 * model.head_size, model.group_count)
+    row: FloatArray = view_memory(
+        slot[start:].ctypes.data, (2 * model.head_size, model.group_count), np.float32
+    )
+    return row
 
 
 @compile_inline
@@ -194,12 +204,13 @@ def _compute_attention(
         for expert in range(len(preview)):
             preview[expert] += np.float32(state[index] / FIXED_POINT_SCALE) * previews[index, expert]
     width = model.query_size // model.group_count
+    attended = view_memory(allocate_stack(4 * model.query_size), model.query_size, np.float32)
     for first in range(model.group_count):
         if step.portions[first] < 0 or (first and step.portions[first - 1] >= 0):
             continue
         end = _find_range_end(step, first, False)
-        attended = attend_groups(
-            parameters, frequencies, block, view_as_readonly(state), position, rows, first, end
+        attend_groups(
+            parameters, frequencies, block, view_as_readonly(state), position, rows, first, end, attended
         )
         for group in range(first, end):
             slot = slots[step.portions[group]]
@@ -224,8 +235,8 @@ def _compute_experts(
 ) -> bool:
     """offsets starts with the router's. After a wrong preview, the step starts with its whole input."""
     model = parameters[0]
-    state = view_as_readonly(_get_sum(model, slots[STATE_SLOT]).reshape(1, -1))
-    inputs = np.empty((1, model.hidden_size + 1), np.float32)
+    state = view_as_readonly(_get_sum_matrix(model, slots[STATE_SLOT]))
+    inputs = view_memory(allocate_stack(4 * (model.hidden_size + 1)), (1, model.hidden_size + 1), np.float32)
     is_valid = run_router(parameters, weights[offsets[0] :], state, inputs, gates)
     preview, lowest_chosen, highest_other = _get_preview(model, slots[STATE_SLOT]), np.inf, -np.inf
     for expert in range(model.expert_count if is_valid else 0):
@@ -243,7 +254,7 @@ def _compute_experts(
                         expert,
                         first,
                         _find_range_end(step, first, True),
-                        _get_sum(model, slots[portion]).reshape(1, -1),
+                        _get_sum_matrix(model, slots[portion]),
                     )
         else:
             highest_other = max(highest_other, preview[expert])
@@ -255,7 +266,7 @@ def _compute_experts(
 
 @compile_inline
 def _compute_head(parameters: Parameters, block: Block, step: Any, slots: FixedArray) -> bool:
-    state = view_as_readonly(_get_sum(parameters[0], slots[STATE_SLOT]).reshape(1, -1))
+    state = view_as_readonly(_get_sum_matrix(parameters[0], slots[STATE_SLOT]))
     first = 0
     while step.portions[first] < 0:
         first += 1
@@ -308,7 +319,7 @@ def run_step(
     else:
         is_valid = _compute_head(parameters, block, step, slots)
     input_fractions = steps[ATTENTION if kind == EXPERTS else EXPERTS].fractions[:]
-    ready_times = np.empty((KEPT, FRAME_COUNT))
+    ready_times = view_memory(allocate_stack(8 * KEPT * FRAME_COUNT), (KEPT, FRAME_COUNT), np.float64)
     end_time = schedule_step(
         step, state[POSITION], free_time, _get_times(state), input_fractions, ready_times
     )
