@@ -11,8 +11,6 @@ FAULT_NOTICE_KIND: Final = 2
 PASSIVE_FRAME_KIND: Final = 3
 """A frame with only acknowledgements, which wakes no satellite. It has no effect before the receiver's next
 event, which is its retransmission timeout at the latest, and it is handled before that event."""
-COALESCING_DELAY_S: Final = 0.0007
-"""Real time by which a wake-up is postponed, so that nearby events share it. It counts as lateness."""
 MAX_FRAGMENT_BYTES: Final = 60_000
 MAX_DATAGRAM_BYTES: Final = 65_536
 HEADER_DTYPE: Final = np.dtype(

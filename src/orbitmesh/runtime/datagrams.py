@@ -11,7 +11,6 @@ from typing import Final
 
 from orbitmesh.pointers import get_address
 from orbitmesh.runtime.datagram_format import (
-    COALESCING_DELAY_S,
     FAULT_NOTICE_KIND,
     HEADER,
     MAX_DATAGRAM_BYTES,
@@ -70,7 +69,7 @@ class DatagramEndpoint:
         inbox = self._inboxes.get(destination)
         if inbox is not None and len(payload) <= MAX_FRAGMENT_BYTES:
             header = _pack_header(kind, self._node_id, time, 0, 0, 1)
-            inbox.add_datagram(header + payload, self._get_wake_time(time))
+            inbox.add_datagram(header + payload, self._clock.get_monotonic_time(time))
         elif inbox is not None:
             self._send_fragments(kind, inbox, time, payload)
         elif self._transport is not None:
@@ -91,7 +90,7 @@ class DatagramEndpoint:
 
     def set_wake_time(self, time: float) -> None:
         """As Inbox.set_wake_time, in emulated time."""
-        self._inbox.set_wake_time(self._get_wake_time(time))
+        self._inbox.set_wake_time(self._clock.get_monotonic_time(time))
 
     def get_inbox_address(self, node: int) -> int | None:
         inbox = self._inboxes.get(node)
@@ -142,9 +141,6 @@ class DatagramEndpoint:
             with contextlib.suppress(BlockingIOError):
                 while True:
                     receiver.recv(1)
-
-    def _get_wake_time(self, time: float) -> float:
-        return self._clock.get_monotonic_time(time) + COALESCING_DELAY_S
 
     def _send_fragments(self, kind: int, inbox: Inbox, time: float, payload: bytes) -> None:
         self._payload_number = (self._payload_number + 1) % 2**32

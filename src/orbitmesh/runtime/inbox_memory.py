@@ -16,6 +16,9 @@ from orbitmesh.runtime.atomics import fetch_and, fetch_or, load_atomic
 from orbitmesh.runtime.datagram_format import FRAME_KIND, HEADER_DTYPE, MAX_DATAGRAM_BYTES, PASSIVE_FRAME_KIND
 from orbitmesh.runtime.system_calls import arm_timer, read_descriptor, write_descriptor
 
+WAKE_INTERVAL_S: Final = 2.0**-10
+"""Wake times are rounded up to a multiple of this, which counts as lateness. Nearby events of one process
+then share a wake-up, and those of all processes a timer interrupt. A power of two is rounded exactly."""
 STALE_WAKE_TIME_S: Final = 0.05
 """A sender sets the timer again to a wake time this much earlier than its own, in case the process that
 published that time was stopped before it set the timer."""
@@ -95,13 +98,18 @@ def read_socket(inbox: int, target: int) -> int:
     return size
 
 
+@compile_inline
+def round_wake_time(time: float) -> float:
+    return float(np.ceil(time / WAKE_INTERVAL_S) * WAKE_INTERVAL_S)
+
+
 @compile_cached
 def set_wake_time(inbox: int, wake_time: float) -> None:
     """Make the timer readable from wake_time, and not before.
 
     This overwrites the times of earlier datagrams, so the node must read its inbox afterwards.
     """
-    view_inbox(inbox).wake_time = wake_time
+    wake_time = view_inbox(inbox).wake_time = round_wake_time(wake_time)
     arm_timer(view_inbox(inbox).timer, wake_time)
 
 
@@ -130,7 +138,7 @@ def add_datagram(inbox: int, datagram: bytes, wake_time: float) -> None:
     if not is_queued:
         is_queued = write_descriptor(state.writer, address, len(datagram)) >= 0
         fetch_or(inbox, _SOCKET_FLAG)
-    wake_time, published_time = max(wake_time, 0.0) if is_queued else 0.0, state.wake_time
+    wake_time, published_time = round_wake_time(max(wake_time, 0.0)) if is_queued else 0.0, state.wake_time
     if wake_time < published_time:
         set_wake_time(inbox, wake_time)
     elif 0.0 <= published_time < wake_time - STALE_WAKE_TIME_S < np.inf:

@@ -9,11 +9,10 @@ import numpy as np
 from orbitmesh.model.arithmetic import compile_inline
 from orbitmesh.pointers import view_memory
 from orbitmesh.runtime.datagram_format import (
-    COALESCING_DELAY_S,
     HEADER_DTYPE,
     PASSIVE_FRAME_KIND,
 )
-from orbitmesh.runtime.inbox_memory import add_datagram
+from orbitmesh.runtime.inbox_memory import add_datagram, round_wake_time
 
 DATAGRAM_HEADER_BYTES: Final = HEADER_DTYPE.itemsize
 MAX_PREFETCH_COUNT: Final = 32
@@ -78,7 +77,7 @@ def find_port(loop: Any, neighbor: int) -> int:
 @compile_inline
 def get_wake_time(loop: Any, time: float) -> float:
     origin = view_memory(loop.clock_origin, 1, np.float64)[0]
-    return float(origin + time * loop.time_scale + COALESCING_DELAY_S)
+    return round_wake_time(origin + time * loop.time_scale)
 
 
 @compile_inline
