@@ -1,5 +1,6 @@
 """The Environment of both drivers: a clock, a board, links and the terrestrial network."""
 
+from collections.abc import Callable
 from random import Random
 from typing import Protocol
 
@@ -31,6 +32,10 @@ class Driver(Protocol):
     ) -> None: ...
 
     def get_wall_time(self, clock: NodeClock) -> float: ...
+
+
+def _send_no_shares(_loan: int, _lower: int, _upper: int, _now: float) -> int:
+    return 0
 
 
 class EmulatedEnvironment(NodeClock):
@@ -67,6 +72,8 @@ class EmulatedEnvironment(NodeClock):
         self.charge_board = self._board.charge
         self.release_board = self._board.release
         self.reserve_burst = self.links.reserve_burst
+        self.send_loan_shares: Callable[[int, int, int, float], int] = _send_no_shares
+        """A driver with a compiled loop replaces this."""
         self.get_utilization = self._board.get_utilization
         self.transmit_frame = self.links.transmit_frame
         self.reserve_frame = self.links.reserve_frame

@@ -51,6 +51,11 @@ class Environment(Protocol):
 
     It is 0.0 in the simulator, unless a test sets it.
     """
+    send_loan_shares: Callable[[int, int, int, float], int]
+    """A cheaper reserve_burst for a step loan's outbox. Returns how many shares it has sent, which may be 0.
+
+    It takes the loan's address, the lower and the upper adjacent member or -1 for an unusable link, and now.
+    """
 
     @property
     def wall_time(self) -> float:

@@ -38,6 +38,8 @@ class Link:
         self._handle_change = handle_change
         self._is_ground = max(neighbor, environment.node_id) in context.nodes.stations
         self._is_closing = False
+        self._closing_time = -inf
+        """A lower bound, from the last look at the schedule."""
         self._schedule_timer: Cancellable | None = None
 
     @property
@@ -59,7 +61,8 @@ class Link:
         gap_bytes = BULK_GAP_BYTES * (self.bulk_queue.packet_count + 1)
         queued_bytes = self.bulk_queue.byte_count + byte_count + gap_bytes
         duration_s = self._context.costs.get_transmission_time(queued_bytes, self._is_ground)
-        return start_time + duration_s <= self._get_contact_end() - CLOSING_MARGIN_S
+        end_time: float = start_time + duration_s
+        return end_time <= self._closing_time or end_time <= self._get_contact_end() - CLOSING_MARGIN_S
 
     def _get_contact_end(self) -> float:
         environment = self._environment
@@ -71,7 +74,7 @@ class Link:
         # A link that is up outside its schedule means that this node's clock is wrong. It stays usable.
         # The factor 2 keeps rounding from rescheduling this check for the current instant.
         self._is_closing = now < end_time <= now + 2 * CLOSING_MARGIN_S
-        self.channel.state.closing_time = end_time - CLOSING_MARGIN_S
+        self.channel.state.closing_time = self._closing_time = end_time - CLOSING_MARGIN_S
         if end_time < inf:
             is_open = end_time > now and not self._is_closing
             check_time = end_time - CLOSING_MARGIN_S if is_open else now + SCHEDULE_RECHECK_S

@@ -41,11 +41,16 @@ def _compile_packet_sender() -> Any:
     return specialize_operation(loop_relay.send_packet, numba.int64, numba.int64, BYTES_TYPE, numba.float64)
 
 
+def _compile_share_sender() -> Any:
+    return specialize_operation(wait_loop.send_loan_shares, *[numba.int64] * 4, numba.float64)
+
+
 def compile_wait_loop(deployment: Deployment) -> Any:
     """A launcher calls this before it forks."""
     compile_lateness_recorder()
     compile_link_functions()
     _compile_packet_sender()
+    _compile_share_sender()
     compile_transmitter_functions()
     if deployment.context.group_model is not None:
         compile_pass_function(deployment.context.model.block_dtype)
@@ -74,6 +79,7 @@ class SatelliteDriver(ProcessDriver):
         self._network = node.network if isinstance(node, BandSatellite | Satellite) else None
         self._wait_for_event = compile_wait_loop(deployment)
         self._address: int = ctypes.addressof(self._state)
+        self.environment.send_loan_shares = partial(_compile_share_sender(), self._address)
         table = ctypes.addressof(_EMPTY_TABLE)
         if self._network is not None:
             table = self._network.delegate_link_layer(partial(_compile_packet_sender(), self._address))

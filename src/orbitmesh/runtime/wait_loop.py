@@ -89,6 +89,16 @@ def _send_outbox(address: int) -> bool:
     return True
 
 
+@compile_cached
+def send_loan_shares(address: int, loan: int, lower: int, upper: int, now: float) -> int:
+    """Implements Environment.send_loan_shares."""
+    loop, header = view_loop(address), view_memory(loan, 1, LOAN_HEADER_DTYPE)[0]
+    loop.loan, loop.loan_neighbors[0], loop.loan_neighbors[1], loop.time = loan, lower, upper, now
+    sent_count = header.sent_count
+    _send_outbox(address)
+    return int(header.sent_count - sent_count)
+
+
 @compile_inline
 def _wait_for_timer(loop: Any) -> bool:
     """Sleep, and return whether a packet from another host has ended the sleep."""

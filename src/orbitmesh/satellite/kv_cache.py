@@ -109,7 +109,8 @@ class StreamRows:
 
     def count_known_tokens(self, limit: int) -> int:
         """Return the number of leading positions, up to limit, whose token ids are known."""
-        return int(np.append(self.token_ids[:limit] == UNKNOWN_TOKEN_ID, True).argmax())
+        token_ids = self.read_tokens(0, limit)
+        return token_ids.index(UNKNOWN_TOKEN_ID) if UNKNOWN_TOKEN_ID in token_ids else len(token_ids)
 
     def get_chain_digest(self, row_count: int) -> bytes:
         """Return the identity of the first row_count rows: the model, the scope and the token ids."""

@@ -249,6 +249,14 @@ class PassMemory:
         self.step, self.is_step_started, self.has_overflowed = values[6], values[7] != 0, values[8] != 0
         self._received_flags = values[9]
 
+    @property
+    def has_unsent_shares(self) -> bool:
+        return self._sent_count < self._written_count
+
+    def count_sent_shares(self, count: int) -> None:
+        """The driver has already counted them in the record."""
+        self._sent_count += count
+
     def take_unsent_shares(self) -> list[Share]:
         shares = [self._read_share(number) for number in range(self._sent_count, self._written_count)]
         if shares:
@@ -293,8 +301,9 @@ class PassMemory:
         return gates.reshape(kernels.layer_count, 1, -1).copy()
 
     def list_chosen_experts(self, layer: int) -> list[int]:
-        experts: list[int] = np.flatnonzero(self.copy_gates()[layer]).tolist()
-        return experts
+        count = self._kernels.expert_count
+        gates = struct.unpack_from(f"{count}f", self._data, self._kernels.gates_offset + layer * count * 4)
+        return [expert for expert in range(count) if gates[expert]]
 
     def _read_share(self, number: int) -> Share:
         data, index = self._data, number % _OUTBOX_SIZE

@@ -451,8 +451,7 @@ class PrefillWorker:
         )
         catalog = self._inventory.catalog
         assert catalog is not None
-        row_counts: list[int] = (gates > 0).sum(axis=0).tolist()
-        for expert, row_count in enumerate(row_counts):
+        for expert, row_count in enumerate(kernels.count_expert_rows(gates)):
             if row_count:
                 block = catalog.get_block(steps.get_expert_block_id(layer, expert))
                 kernels.run_expert(block, normalized, gates, expert, first * size, end * size, total)

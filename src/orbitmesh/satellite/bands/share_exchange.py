@@ -35,6 +35,14 @@ class ShareExchange:
 
     def send_shares(self, memory: PassMemory) -> None:
         """Send the new shares as bursts, or as messages where the link is unusable."""
+        if not memory.has_unsent_shares:
+            return
+        environment, network, (lower, upper) = self._environment, self._network, memory.neighbors
+        lower, upper = (
+            lower if network.is_link_usable(lower) else -1,
+            upper if network.is_link_usable(upper) else -1,
+        )
+        memory.count_sent_shares(environment.send_loan_shares(memory.address, lower, upper, environment.now))
         for share in memory.take_unsent_shares():
             receiver, payload, ready_times, byte_counts = share
             if self._network.is_link_usable(receiver):
