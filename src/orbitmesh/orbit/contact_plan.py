@@ -1,13 +1,14 @@
 """The scheduled links that every node knows in advance. t is seconds into the orbit."""
 
 import math
+from collections.abc import Callable
 from typing import Final
 
 import numpy as np
 from scipy.sparse import csr_array
 
 from orbitmesh.orbit.geometry import FloatArray, WalkerGeometry
-from orbitmesh.orbit.ground_links import GroundLinks
+from orbitmesh.orbit.ground_links import AssignGroup, GroundLinks
 from orbitmesh.orbit.imported_links import ImportedGroundLinks, ImportedLinks
 from orbitmesh.orbit.link_graph import create_link_graph
 from orbitmesh.orbit.satellite_links import SatelliteLinks, WalkerLinks
@@ -36,6 +37,11 @@ class ContactPlan:
             {} for _ in range(nodes.stations.start, nodes.stores.stop)
         ]
         """By node and neighbor, the row of `links`."""
+
+    def add_antenna_cache(self, create_cache: Callable[[AssignGroup], AssignGroup]) -> None:
+        """As GroundLinks.add_cache. Imported contacts need none."""
+        if isinstance(self._ground_links, GroundLinks):
+            self._ground_links.add_cache(create_cache)
 
     def get_neighbors(self, satellite: int) -> tuple[int, ...]:
         """Return the satellites to which satellite can ever have a link."""

@@ -6,6 +6,7 @@ intervals, and the groups alternate, so one keeps its links while the other hand
 """
 
 import math
+from collections.abc import Callable
 from functools import lru_cache
 
 import numpy as np
@@ -13,6 +14,9 @@ import numpy as np
 from orbitmesh.orbit.geometry import EARTH_RADIUS_KM, FloatArray, Geometry
 from orbitmesh.orbit.interval_links import CACHED_INTERVAL_COUNT, HANDOVER_INTERVAL_S, IntervalLinks
 from orbitmesh.scenario.settings import Scenario
+
+Assignment = list[list[int]]
+AssignGroup = Callable[[int], Assignment]
 
 
 class GroundLinks(IntervalLinks):
@@ -26,6 +30,10 @@ class GroundLinks(IntervalLinks):
         self._min_elevation_rad = math.radians(scenario.ground.min_elevation_deg)
         self._get_assignment = lru_cache(CACHED_INTERVAL_COUNT)(self._assign_group)
         self._get_adjacency = lru_cache(CACHED_INTERVAL_COUNT)(self._create_adjacency)
+
+    def add_cache(self, create_cache: Callable[[AssignGroup], AssignGroup]) -> None:
+        """Put create_cache's wrapper between this process's cache and the computation of an assignment."""
+        self._get_assignment = lru_cache(CACHED_INTERVAL_COUNT)(create_cache(self._assign_group))
 
     def get_delay(self, station: int, satellite: int, t: float) -> float:
         return self._geometry.get_ground_delay(station - self._first_station, satellite, t)
@@ -43,7 +51,7 @@ class GroundLinks(IntervalLinks):
                 adjacency[satellite] = (*adjacency.get(satellite, ()), station)
         return adjacency
 
-    def _assign_group(self, interval: int) -> list[list[int]]:
+    def _assign_group(self, interval: int) -> Assignment:
         """Return, by station index, the satellites of the group that serves interval and the next one."""
         is_second_group = interval % 2
         group_size = (self._antenna_count + 1 - is_second_group) // 2

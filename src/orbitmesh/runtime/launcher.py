@@ -8,11 +8,13 @@ import socket
 import time
 from collections.abc import Callable
 from dataclasses import replace
+from functools import partial
 
 from orbitmesh import IS_COMPILED
 from orbitmesh.controller.bootstrap import get_deployment_keys
 from orbitmesh.errors import UsageError
 from orbitmesh.model.checkpoint import load_checkpoint
+from orbitmesh.orbit.ground_links import Assignment
 from orbitmesh.runtime.admin import serve_admin_api
 from orbitmesh.runtime.api_keys import HostKeys
 from orbitmesh.runtime.capacity import check_disk, check_memory
@@ -32,7 +34,7 @@ from orbitmesh.runtime.options import LaunchOptions
 from orbitmesh.runtime.ports import HostPorts
 from orbitmesh.runtime.priorities import SatellitePriority
 from orbitmesh.runtime.satellite_driver import compile_wait_loop
-from orbitmesh.runtime.shared_memory import SharedMemory
+from orbitmesh.runtime.shared_memory import SharedMemory, create_shared_cache
 from orbitmesh.runtime.shared_timelines import SharedTimelines
 from orbitmesh.runtime.state_directory import StateDirectory
 from orbitmesh.runtime.status import NodeStatus
@@ -62,6 +64,7 @@ def run_launcher(scenario: Scenario, options: LaunchOptions) -> None:
     if state.manifest.preloaded_digest != layout.get_preload_digest(deployment.get_digest()):
         check_disk(deployment, options.state_directory)
     shared = SharedMemory(scenario, nodes.stores.stop)
+    deployment.context.contact_plan.add_antenna_cache(partial(create_shared_cache, Assignment))
     keys = HostKeys(options, layout.cluster_key, shared.accounts)
     disk_errors = DiskErrors(options.state_directory)
     timelines = SharedTimelines(nodes.stations)

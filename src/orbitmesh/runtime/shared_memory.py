@@ -3,7 +3,8 @@
 import mmap
 import struct
 import zlib
-from typing import Generic, TypeVar
+from collections.abc import Callable
+from typing import Any, Generic, TypeVar
 
 import msgspec
 import numpy as np
@@ -19,6 +20,7 @@ SLOT_BYTES = 256 * 1024
 """Only the pages that a value touches use memory."""
 SLOT_HEADER = struct.Struct("<II")
 """(length, CRC-32)"""
+CACHE_SLOT_COUNT = 64
 Value = TypeVar("Value")
 
 
@@ -51,6 +53,23 @@ class SharedSlots(Generic[Value]):
         if (value := self.decode_value(slot)) is not None:
             self._last_values[slot] = value
         return self._last_values.get(slot)
+
+
+def create_shared_cache(value_type: Any, function: Callable[[int], Value]) -> Callable[[int], Value]:
+    """Return the pure function with a cache of recent results that all processes forked later share.
+
+    Concurrent writers of a slot at worst invalidate its checksum, and the result is then computed again.
+    """
+    slots: SharedSlots[tuple[int, Value]] = SharedSlots(CACHE_SLOT_COUNT, tuple[int, value_type])
+
+    def get_result(key: int) -> Value:
+        entry = slots.decode_value(key % CACHE_SLOT_COUNT)
+        if entry is None or entry[0] != key:
+            entry = (key, function(key))
+            slots.write_value(key % CACHE_SLOT_COUNT, entry)
+        return entry[1]
+
+    return get_result
 
 
 class SharedMemory:
