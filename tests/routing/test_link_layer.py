@@ -4,7 +4,7 @@ import pytest
 
 from orbitmesh.protocol.codec import encode_message
 from orbitmesh.protocol.data_messages import RowsReply
-from orbitmesh.routing.bulk_queue import MAX_QUEUED_PACKETS
+from orbitmesh.routing.bulk_state import MAX_QUEUED_PACKETS
 from orbitmesh.routing.channel_state import WINDOW_SIZE
 from orbitmesh.routing.frames import Packet
 from orbitmesh.routing.relay import BULK_GAP_BYTES

@@ -85,9 +85,10 @@ class Chain:
 
 
 @pytest.mark.parametrize("options", [{}, {"is_repeated": True}, {"is_lazy": True}, {"is_bulk": True}])
-def test_loop_relays_at_the_simulated_times_without_the_interpreter(tiny_model, options):
+@pytest.mark.parametrize("interval_s", [0.007, 0.0001], ids=["idle links", "busy links"])
+def test_loop_relays_at_the_simulated_times_without_the_interpreter(tiny_model, options, interval_s):
     chain = Chain(tiny_model)
-    start_time, delays_s = chain.time, [0.001 + index * 0.007 for index in range(30)]
+    start_time, delays_s = chain.time, [0.001 + index * interval_s for index in range(30)]
     for index, delay_s in enumerate(delays_s):
         chain.send(delay_s, index, index % 8, **options)
     chain.run_for(0.5)

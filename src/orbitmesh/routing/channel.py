@@ -147,7 +147,12 @@ class Channel:
         """Stop retransmitting and probing. Return (ready time, packet) of what may not have arrived."""
         packets = []
         for transmission in self._list_transmissions():
-            packets.append((transmission.ready_time, decode_packet(_read_packet(transmission))))
+            packets.append(
+                (
+                    transmission.ready_time,
+                    decode_packet(channel_state.read_packet(ctypes.addressof(transmission))),
+                )
+            )
             transmission.attempt_count = 0
         self._functions.remove_finished(self.address)
         self._update_timer()
@@ -249,15 +254,10 @@ class Channel:
                 self._counters.dropped_packets += 1
                 continue
             self._counters.retransmitted_frames += 1
-            packet = _read_packet(transmission)
+            packet = channel_state.read_packet(ctypes.addressof(transmission))
             extra_bytes = decode_packet(packet).extra_bytes
             idle_time = self._transmit_frame(_DATA_KIND, packet, extra_bytes, 1, transmission.sequence)
             transmission.attempt_count += 1
             backoff_time = idle_time + timeout_s * transmission.attempt_count
             transmission.deadline = max(idle_time + timeout_s, min(backoff_time, silence_time))
         self._functions.remove_finished(self.address)
-
-
-def _read_packet(transmission: Any) -> bytes:
-    address = ctypes.addressof(transmission) + channel_state.TRANSMISSION_SIZE
-    return ctypes.string_at(address, transmission.packet_bytes)

@@ -40,7 +40,7 @@ _free: Final = ctypes.CDLL(None).free
 
 
 class Transmission(ctypes.Structure):
-    """An unacknowledged frame, in memory from malloc. Its packet follows it."""
+    """An unacknowledged frame or a queued bulk packet, in memory from malloc. Its packet follows it."""
 
     _fields_ = (
         ("next", c_int64),
@@ -74,6 +74,9 @@ class ChannelState(ctypes.Structure):
         ("last_acknowledged_time", c_double),
         ("silence_start_time", c_double),
         # Bulk packets.
+        ("first_bulk_packet", c_int64),
+        ("last_bulk_packet", c_int64),
+        ("bulk_packet_count", c_int64),
         ("queued_bulk_bytes", c_int64),
         ("seconds_per_byte", c_double),
         ("closing_time", c_double),  # A lower bound of the time from which the link takes no new packet.
@@ -90,18 +93,24 @@ class ChannelState(ctypes.Structure):
     )
 
     first_transmission: int
+    first_bulk_packet: int
 
     def __del__(self) -> None:
-        address = self.first_transmission
-        while address:
-            next_address = Transmission.from_address(address).next
-            _free(ctypes.c_void_p(address))
-            address = next_address
+        for address in (self.first_transmission, self.first_bulk_packet):
+            while address:
+                next_address = Transmission.from_address(address).next
+                _free(ctypes.c_void_p(address))
+                address = next_address
 
 
 _CHANNEL_DTYPE: Final = np.dtype(ChannelState)
 _TRANSMISSION_DTYPE: Final = np.dtype(Transmission)
 TRANSMISSION_SIZE: Final = ctypes.sizeof(Transmission)
+
+
+def read_packet(address: int) -> bytes:
+    """address is that of a Transmission."""
+    return ctypes.string_at(address + TRANSMISSION_SIZE, Transmission.from_address(address).packet_bytes)
 
 
 @compile_inline
@@ -110,8 +119,19 @@ def view_channel(channel: int) -> Any:
 
 
 @compile_inline
-def _view_transmission(address: int) -> Any:
+def view_transmission(address: int) -> Any:
     return view_memory(address, 1, _TRANSMISSION_DTYPE)[0]
+
+
+@compile_inline
+def store_packet(packet: Any) -> int:
+    """Return the address of a new Transmission that has the packet and no successor."""
+    address = allocate_memory(TRANSMISSION_SIZE + len(packet))
+    if not address:
+        raise MemoryError("no memory for a packet of the link layer")
+    copy_memory(address + TRANSMISSION_SIZE, get_data_address(packet), len(packet))
+    view_transmission(address).next, view_transmission(address).packet_bytes = 0, len(packet)
+    return address
 
 
 @compile_cached
@@ -140,8 +160,8 @@ def remove_finished(channel: int) -> None:
     state.first_transmission = state.last_transmission = state.transmission_count = 0
     state.retry_deadline = np.inf
     while address:
-        next_address = _view_transmission(address).next
-        if _view_transmission(address).attempt_count:
+        next_address = view_transmission(address).next
+        if view_transmission(address).attempt_count:
             _append_transmission(state, address)
         else:
             free_memory(address)
@@ -151,13 +171,13 @@ def remove_finished(channel: int) -> None:
 @compile_inline
 def _append_transmission(state: Any, address: int) -> None:
     if state.last_transmission:
-        _view_transmission(state.last_transmission).next = address
+        view_transmission(state.last_transmission).next = address
     else:
         state.first_transmission = address
-    _view_transmission(address).next = 0
+    view_transmission(address).next = 0
     state.last_transmission = address
     state.transmission_count += 1
-    state.retry_deadline = min(state.retry_deadline, _view_transmission(address).deadline)
+    state.retry_deadline = min(state.retry_deadline, view_transmission(address).deadline)
 
 
 @compile_inline
@@ -165,7 +185,7 @@ def _apply_acknowledgements(channel: int, sequences: Any, now: float) -> None:
     state = view_channel(channel)
     address = state.first_transmission
     while address:
-        transmission = _view_transmission(address)
+        transmission = view_transmission(address)
         if transmission.sequence in sequences:
             if transmission.attempt_count > 1:
                 _record_overdue_wait(channel, transmission.start_time, now)
@@ -241,13 +261,10 @@ def write_header(channel: int, target: int, kind: int, sequence: int) -> int:
 @compile_cached
 def add_transmission(channel: int, packet: Any, ready_time: float, end_time: float, now: float) -> None:
     """Keep the packet of the newest frame, whose last bit leaves at end_time, until it is acknowledged."""
-    state, address = view_channel(channel), allocate_memory(TRANSMISSION_SIZE + len(packet))
-    if not address:
-        raise MemoryError("no memory for an unacknowledged packet")
-    copy_memory(address + TRANSMISSION_SIZE, get_data_address(packet), len(packet))
+    state, address = view_channel(channel), store_packet(packet)
     is_lazy = view_packet(address + TRANSMISSION_SIZE).flags & LAZY_FLAG
-    transmission = _view_transmission(address)
-    transmission.sequence, transmission.packet_bytes = state.sequence, len(packet)
+    transmission = view_transmission(address)
+    transmission.sequence = state.sequence
     transmission.attempt_count, transmission.ready_time = 1, ready_time
     transmission.start_time = end_time + (state.lazy_delay_s if is_lazy else 0.0)
     transmission.deadline = transmission.start_time + state.timeout_s + get_excess_delay(channel, now)

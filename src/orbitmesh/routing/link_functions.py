@@ -6,7 +6,7 @@ from typing import Any
 import numba
 
 from orbitmesh.model.kernels import specialize_operation
-from orbitmesh.routing import channel_state, frame_format, relay
+from orbitmesh.routing import bulk_state, channel_state, frame_format, relay
 
 
 class LinkFunctions:
@@ -20,6 +20,9 @@ class LinkFunctions:
         self.add_transmission = specialize(channel_state.add_transmission, integer, data, time, time, time)
         self.remove_finished = specialize(channel_state.remove_finished, integer)
         self.get_excess_delay = specialize(channel_state.get_excess_delay, integer, time)
+        self.can_skip_bulk_queue = specialize(bulk_state.can_skip_bulk_queue, integer, time)
+        self.queue_bulk_packet = specialize(bulk_state.queue_bulk_packet, integer, data)
+        self.remove_bulk_packet = specialize(bulk_state.remove_bulk_packet, integer)
         self.choose_next_channel = specialize(relay.choose_next_channel, integer, data, integer, time)
         self.write_relayed_packet = specialize(relay.write_relayed_packet, integer, data, integer, integer)
 

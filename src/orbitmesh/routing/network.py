@@ -12,7 +12,7 @@ from orbitmesh.protocol.codec import decode_message, encode_message
 from orbitmesh.protocol.context import NodeContext
 from orbitmesh.protocol.environment import Environment
 from orbitmesh.protocol.message import Bundle, LazyMessage, Message
-from orbitmesh.routing.channel import Channel, RoutinePacketSender
+from orbitmesh.routing.channel import RoutinePacketSender
 from orbitmesh.routing.counters import RoutingCounters
 from orbitmesh.routing.forwarder import Forwarder
 from orbitmesh.routing.frames import Packet, decode_packet
@@ -47,8 +47,8 @@ class Network:
             environment, context, self._usable_links, self.is_neighbor_silent, self._counters
         )
         self._functions = compile_link_functions()
-        self._channels: dict[int, Channel] = {}
-        """By address."""
+        self._channel_links: dict[int, Link] = {}
+        """By the address of their channel."""
         self._channel_addresses = array("q")
         self._table: Any = ChannelTable(self._node_id, self._node_count, self._forwarder.max_hop_count)
         self._table_address: int = ctypes.addressof(self._table)
@@ -171,6 +171,7 @@ class Network:
 
     def handle_deadlines(self) -> None:
         for link in list(self._links.values()):
+            link.bulk_queue.send_if_idle(self._environment.now)
             link.channel.handle_deadlines(self._environment.now)
 
     def handle_frame(self, neighbor: int, frame: bytes) -> None:
@@ -217,7 +218,11 @@ class Network:
             self._relay_address = get_address(self._relay_buffer)
         size: int = self._functions.write_relayed_packet(channel, frame, offset, self._relay_address)
         data = bytes(self._relay_buffer[:size])
-        self._channels[channel].send_encoded_packet(packet, data)
+        link = self._channel_links[channel]
+        if packet.is_bulk and not self._functions.can_skip_bulk_queue(channel, now):
+            link.bulk_queue.queue_packet(data)
+        else:
+            link.channel.send_encoded_packet(packet, data)
 
     def _unpack_bundle(self, source: int, bundle: Bundle) -> None:
         for destination, payload in bundle.payloads.items():
@@ -235,7 +240,7 @@ class Network:
             link = Link(self._environment, self._context, neighbor, self._counters, self._handle_link_state)
             self._links[neighbor] = link
             link.channel.send_routine_packet = self._send_routine_packet
-            self._channels[link.channel.address] = link.channel
+            self._channel_links[link.channel.address] = link
             self._channel_addresses.append(link.channel.address)
             self._table.channels, self._table.channel_count = self._channel_addresses.buffer_info()
         return link

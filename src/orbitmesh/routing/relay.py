@@ -1,4 +1,4 @@
-"""The ordinary case of relaying, compiled: the next link of a packet's route can take the packet at once.
+"""The ordinary case of relaying, compiled: the next link of a packet's route can take the packet.
 
 Network and a satellite's wait loop both call these functions. Forwarder handles every other case.
 """
@@ -12,13 +12,11 @@ import numpy as np
 from orbitmesh.jit import compile_cached
 from orbitmesh.model.arithmetic import compile_inline
 from orbitmesh.pointers import copy_memory, get_data_address, view_memory
+from orbitmesh.routing.bulk_state import MAX_QUEUED_PACKETS, count_charged_bytes
 from orbitmesh.routing.channel_state import WINDOW_SIZE, view_channel
 from orbitmesh.routing.frame_format import BULK_FLAG, view_packet
 
 MAX_FAILED_LINKS: Final = 48
-MAX_BULK_BACKLOG_S: Final = 0.0005
-"""A relayed bulk packet skips the bulk queue if the link is idle within this time. Consecutive bulk frames
-arrive back to back, so without it one small frame between them would queue all that follow."""
 BULK_GAP_BYTES: Final = 1024
 """A link stays free for the time of this size before each bulk frame. A small frame that arrives right after
 the bulk frame then overtakes it. Without the gap, it would wait for the same frame at every hop."""
@@ -56,10 +54,12 @@ def find_channel(table: int, neighbor: int) -> int:
 
 @compile_inline
 def find_next_deadline(table: int) -> tuple[float, int]:
-    """Return the earliest deadline of an acknowledgement or retry, and its channel's address."""
+    """Return the earliest deadline of an acknowledgement, retry or bulk packet, and its channel's address."""
     next_deadline, next_channel = np.inf, 0
     for channel in list_channels(table):
-        deadline = min(view_channel(channel).acknowledgement_deadline, view_channel(channel).retry_deadline)
+        state = view_channel(channel)
+        bulk_time = state.idle_time if state.first_bulk_packet else np.inf
+        deadline = min(state.acknowledgement_deadline, state.retry_deadline, bulk_time)
         if deadline < next_deadline:
             next_deadline, next_channel = deadline, channel
     return next_deadline, next_channel
@@ -80,7 +80,7 @@ def can_take_packet(state: Any, now: float) -> bool:
 
 @compile_cached
 def choose_next_channel(table: int, frame: Any, packet_offset: int, now: float) -> int:
-    """Return the address of the channel on which the frame's packet can leave now, or 0. Changes nothing."""
+    """Return the address of the channel that can send or queue the frame's packet, or 0. Changes nothing."""
     node, address = view_memory(table, 1, _TABLE_DTYPE)[0], get_data_address(frame)
     packet = view_packet(address + packet_offset)
     if (
@@ -99,10 +99,10 @@ def choose_next_channel(table: int, frame: Any, packet_offset: int, now: float) 
     state = view_channel(channel)
     is_free = can_take_packet(state, now)
     if packet.flags & BULK_FLAG:
-        byte_count = BULK_GAP_BYTES + packet.payload_bytes + packet.extra_bytes
+        gap_bytes = (state.bulk_packet_count + 1) * BULK_GAP_BYTES
+        byte_count = gap_bytes + state.queued_bulk_bytes + count_charged_bytes(address + packet_offset)
         end_time = max(now, state.idle_time) + byte_count * state.seconds_per_byte
-        is_idle = state.idle_time <= now + MAX_BULK_BACKLOG_S and not state.queued_bulk_bytes
-        is_free = is_free and is_idle and end_time <= state.closing_time
+        is_free = is_free and state.bulk_packet_count < MAX_QUEUED_PACKETS and end_time <= state.closing_time
     return channel if is_free else 0
 
 

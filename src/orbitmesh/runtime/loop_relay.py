@@ -18,11 +18,14 @@ from orbitmesh.emulation.transmitter import (
 from orbitmesh.jit import compile_cached
 from orbitmesh.model.arithmetic import compile_inline
 from orbitmesh.pointers import copy_memory, get_data_address, view_memory
+from orbitmesh.routing.bulk_state import can_skip_bulk_queue, queue_bulk_packet, remove_bulk_packet
 from orbitmesh.routing.channel_state import (
     MAX_HEADER_BYTES,
+    TRANSMISSION_SIZE,
     accept_frame,
     add_transmission,
     view_channel,
+    view_transmission,
     write_header,
 )
 from orbitmesh.routing.frame_format import (
@@ -124,8 +127,8 @@ def _transmit_packet(
 
 
 @compile_cached
-def send_packet(address: int, channel: int, packet: bytes, now: float) -> bool:
-    """Send an encoded packet for the interpreter, in one call instead of one for each layer."""
+def send_packet(address: int, channel: int, packet: Any, now: float) -> bool:
+    """Send an encoded packet. For the interpreter, this is one call instead of one for each layer."""
     loop, data = view_loop(address), get_data_address(packet)
     index = _find_packet_port(loop, channel, data, len(packet), now)
     if index < 0 or not can_take_packet(view_channel(channel), now):
@@ -166,6 +169,10 @@ def handle_frame(address: int, neighbor: int, frame_address: int, size: int, now
     if index < 0:
         return FRAME_REJECTED
     if accept_frame(inbound, frame, offset, now):
+        if packet.flags & BULK_FLAG and not can_skip_bulk_queue(outbound, now):
+            packet_bytes = write_relayed_packet(outbound, frame, offset, loop.buffer)
+            queue_bulk_packet(outbound, view_memory(loop.buffer, packet_bytes, np.uint8))
+            return FRAME_HANDLED
         target = loop.buffer + DATAGRAM_HEADER_BYTES
         header_bytes = write_header(outbound, target, DATA_KIND, -1)
         packet_bytes = write_relayed_packet(outbound, frame, offset, target + header_bytes)
@@ -174,8 +181,8 @@ def handle_frame(address: int, neighbor: int, frame_address: int, size: int, now
 
 
 @compile_cached
-def send_acknowledgements(address: int, channel: int, now: float) -> bool:
-    """Handle a channel's deadline, unless a retransmission or probe is due."""
+def _send_acknowledgements(address: int, channel: int, now: float) -> bool:
+    """Do nothing if a retransmission or probe is due."""
     loop = view_loop(address)
     index = _find_routine_port(loop, channel, now, 0, 1)
     if index < 0 or view_channel(channel).retry_deadline <= now:
@@ -185,6 +192,21 @@ def send_acknowledgements(address: int, channel: int, now: float) -> bool:
     return True
 
 
+@compile_cached
+def handle_deadline(address: int, channel: int, now: float) -> bool:
+    """Send the channel's next bulk packet if that is due, or else its acknowledgements."""
+    state = view_channel(channel)
+    if not (state.first_bulk_packet and state.idle_time <= now):
+        return _send_acknowledgements(address, channel, now)
+    size = view_transmission(state.first_bulk_packet).packet_bytes
+    is_sent = send_packet(
+        address, channel, view_memory(state.first_bulk_packet + TRANSMISSION_SIZE, size, np.uint8), now
+    )
+    if is_sent:
+        remove_bulk_packet(channel)
+    return is_sent
+
+
 @compile_inline
 def send_early_acknowledgements(address: int, now: float) -> bool:
     """Return whether any were sent."""
@@ -192,5 +214,5 @@ def send_early_acknowledgements(address: int, now: float) -> bool:
     for channel in list_channels(view_loop(address).channel_table):
         state = view_channel(channel)
         if state.acknowledgement_deadline < np.inf and now >= state.idle_time + EARLY_ACKNOWLEDGEMENT_IDLE_S:
-            has_sent |= send_acknowledgements(address, channel, now)
+            has_sent |= _send_acknowledgements(address, channel, now)
     return has_sent

@@ -134,9 +134,10 @@ class SatelliteDriver(ProcessDriver):
             lender.return_pass()
         if source >= 0 and network is not None:
             network.deliver_payload(source, payload)
-        # Reading the clock has a cost, and the loop returns again for any other timer that is due.
-        if self.get_next_time() <= environment.time or (source < 0 and self.get_next_time() <= limit_time):
-            self.run_due_timers(max(limit_time, environment.time))
+        # Only the timers of one instant run, because each event can give the loop an earlier deadline.
+        next_time = max(self.get_next_time(), environment.time)
+        if next_time == environment.time or (source < 0 and next_time <= limit_time):
+            self.run_due_timers(next_time)
 
     def _add_port(self, neighbor: int) -> None:
         """Let the loop send to neighbor, if that is on this host."""

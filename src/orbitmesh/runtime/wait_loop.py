@@ -31,8 +31,8 @@ from orbitmesh.runtime.loan_bursts import reserve_next_burst
 from orbitmesh.runtime.loop_prefetch import prefetch_addresses, record_addresses
 from orbitmesh.runtime.loop_relay import (
     FRAME_REJECTED,
+    handle_deadline,
     handle_frame,
-    send_acknowledgements,
     send_early_acknowledgements,
 )
 from orbitmesh.runtime.loop_state import (
@@ -197,7 +197,7 @@ def _run_events(address: int, timer_time: float, resume_time: float) -> int:
             if is_passive and loop.payload_source < 0:
                 continue
         elif event_time == loop.deadline:
-            if is_paused or not send_acknowledgements(address, loop.deadline_channel, time):
+            if is_paused or not handle_deadline(address, loop.deadline_channel, time):
                 loop.limit_time = frame_time
                 return DEADLINE_DUE
             loop.deadline, loop.deadline_channel = find_next_deadline(loop.channel_table)
