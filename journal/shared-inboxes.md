@@ -7,10 +7,10 @@ The main job took 40 to 50 ms of host CPU per token, depending on the host. A pr
 | Cost | Share of the busy time |
 | --- | --- |
 | Satellites: the interpreter, mypyc modules and NumPy | 32% |
-| Satellites: the kernel, half of it in socket calls | 20% |
+| Satellites: the kernel, about half of it in socket calls | 20% |
 | Satellites: Numba code | 14% |
 | Satellites: the C library | 7% |
-| Stations, store, launcher, clients and the host's own threads | 25% |
+| Ground nodes, clients, the host's own threads, and 218 satellites with few samples | 25% |
 
 Within each function, the samples are on the first access to each object. In the wait loop, one such load took up to 0.9 µs per wake-up. So a path costs
 about as much as the number of distinct objects, libraries and pages that it touches, and the instructions hardly matter.
@@ -22,7 +22,7 @@ Other work on the host moved one version between 33 and 64 ms per token. So two 
 
 ## Frames in shared memory
 
-A wake-up made 5.8 reads and 1.2 writes. Four of the reads found an empty socket. Now an inbox has 31 slots in shared memory, and one word of flags.
+A wake-up made 5.8 reads and 1.2 writes. Most of the reads found an empty socket. Now an inbox has 31 slots in shared memory, and one word of flags.
 A sender claims a slot with an atomic OR, fills it, and sets a second bit. The receiver handles the frame in place. Numba emits the atomic
 instructions, which [an earlier entry](host-cost.md#options-not-built) had missed.
 
@@ -36,7 +36,7 @@ instructions, which [an earlier entry](host-cost.md#options-not-built) had misse
 
 ## Shorter paths
 
-Each row is one pair of simultaneous runs, in which the ground nodes ran the same code. The host was busy, and all runs were host-limited.
+Each pair of figures is from simultaneous runs. The host was busy, all runs were host-limited, and differences of 3% are within the noise.
 
 | Change | Satellites' CPU per wake-up | Kept |
 | --- | --- | --- |
