@@ -44,7 +44,7 @@ Each pair of figures is from simultaneous runs. The host was busy, all runs were
 | The kernels' temporary arrays are on the stack, and the loop prefetches its state after a sleep | 146 to 138 µs, and 135 to 131 | Yes |
 | Wake times are rounded up to a multiple of 0.98 ms, instead of postponed by 0.7 ms | 116 to 112 µs | Yes |
 | A step that the interpreter starts sends its shares through the loop's code, and antenna assignments are shared | 129 to 126 µs, and 40.2 to 36.7 ms per token | Yes |
-| The loop queues and sends bulk packets that find their link busy | BULK | Yes |
+| The loop queues and sends bulk packets that find their link busy | Not measured alone. By the call graph, the interpreter had spent about 4% of the satellites' CPU on them | Yes |
 
 **Common wake times.** Every timer costs an interrupt, and on a virtual machine also an exit to program it. In a C microbenchmark with the main job's rate of wake-ups per core
 and 80 µs of work in each, a wake-up took 120 to 129 µs with exact times, 116 to 125 with multiples of 0.5 ms, and 111 to 115 with multiples of 1 ms. The reduced shell has an eighth of that
@@ -81,3 +81,6 @@ Frames per token in a simulation of the same shell, besides the bursts of shares
 | All others | 2.0 | 13 |
 
 Row copies are about a fifth of the satellites' CPU (estimated from the call graph). Larger or fewer chunks would cut that, but would change emulated times, so I did not try them here.
+
+`test_lost_frames_of_the_loop_are_retransmitted` lacked a packet after 2 s in 10 of 36 runs before these changes, and in 11 of 36 after them. The likely cause is that the link layer
+takes the wait for a lost frame for a slow host, so that at a loss rate of 5% its timeouts grow to a second. That is not fixed.
