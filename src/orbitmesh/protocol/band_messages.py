@@ -246,6 +246,13 @@ class NeighborProbe(Message):
     remaining_hop_count: int
 
 
+class OutageNotice(LazyMessage):
+    """The scheduler's flood of the silent satellites, through which no new route leads."""
+
+    time: float
+    satellites: frozenset[int]
+
+
 class Placement(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """The scheduler's decision for one stream."""
 
@@ -317,6 +324,7 @@ BandMessage = (
     | WorkerChain
     | LinkReport
     | NeighborProbe
+    | OutageNotice
     | StationRequirements
     | Placements
 )

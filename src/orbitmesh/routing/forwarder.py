@@ -51,6 +51,10 @@ class Forwarder:
         tree = self._routes.get_tree(self._environment.now, tuple(sorted(self._usable_links)), ())
         return tree.get_delay(destination)
 
+    def avoid_satellites(self, satellites: frozenset[int]) -> None:
+        if self._routes.avoid_satellites(satellites):
+            self.retry_held_packets()
+
     def forward_packet(self, packet: Packet) -> None:
         if packet.hop_count >= self.max_hop_count or len(packet.failed_links) > MAX_FAILED_LINKS:
             self._counters.dropped_packets += 1

@@ -136,6 +136,13 @@ class Network:
         """Return whether the link is up, acknowledges frames and is not about to end by schedule."""
         return neighbor in self._usable_links
 
+    def list_usable_neighbors(self) -> list[int]:
+        return sorted(self._usable_links)
+
+    def avoid_satellites(self, satellites: frozenset[int]) -> None:
+        """Use no link of satellites in new routes, until the next call."""
+        self._forwarder.avoid_satellites(satellites)
+
     def is_neighbor_silent(self, neighbor: int) -> bool:
         """Return whether the link is up but the neighbor does not acknowledge frames."""
         link = self._links.get(neighbor)

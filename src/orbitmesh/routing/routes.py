@@ -104,13 +104,23 @@ class RouteTable:
     """Route trees, cached by time bucket, first hops and failed links."""
 
     def __init__(self, source: int, contact_plan: ContactPlan, dead_satellites: Iterable[int] = ()) -> None:
-        self._dead_links = np.flatnonzero(np.isin(contact_plan.links, list(dead_satellites)).any(axis=1))
         self._source = source
         self._contact_plan = contact_plan
+        self._dead_satellites = self._avoided_satellites = frozenset(dead_satellites)
         self._bucket_offset_s = get_node_phase(source) * BUCKET_S
         self._get_link_delays = lru_cache(2)(self._compute_link_delays)
         self._expiry_time = -inf
         self._get_cached_tree = lru_cache(CACHED_TREE_COUNT)(self._create_tree)
+
+    def avoid_satellites(self, satellites: frozenset[int]) -> bool:
+        """Leave out satellites as well as the dead ones. Return whether that is a change."""
+        avoided = self._dead_satellites | satellites
+        if avoided == self._avoided_satellites:
+            return False
+        self._avoided_satellites = avoided
+        self._get_link_delays.cache_clear()
+        self._get_cached_tree.cache_clear()
+        return True
 
     def get_tree(
         self, t: float, first_hops: tuple[int, ...], failed_links: tuple[int, ...], bucket_s: float = BUCKET_S
@@ -123,7 +133,9 @@ class RouteTable:
 
     def _compute_link_delays(self, start_time: float, horizon_s: float) -> FloatArray:
         delays = self._contact_plan.get_link_delays(start_time, horizon_s).copy()
-        delays[self._dead_links] = inf
+        graph = self._contact_plan.graph
+        for satellite in self._avoided_satellites:
+            delays[graph.links[graph.offsets[satellite] : graph.offsets[satellite + 1]]] = inf
         return delays
 
     def _create_tree(

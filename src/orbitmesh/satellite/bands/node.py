@@ -5,6 +5,7 @@ from typing import Any, Final
 from orbitmesh.protocol.context import NodeContext
 from orbitmesh.protocol.environment import Environment
 from orbitmesh.routing.network import Network
+from orbitmesh.routing.outages import OutageNotices
 from orbitmesh.satellite.bands import step
 from orbitmesh.satellite.bands.decoder import Decoder
 from orbitmesh.satellite.bands.held_runs import HeldRuns
@@ -27,6 +28,7 @@ class BandSatellite:
         self._worker = PrefillWorker(environment, context, network, inventory, self._held)
         LinkReporter(environment, context, network, inventory)
         NeighborProbes(environment, context, network)
+        OutageNotices(environment, context, network)
         inventory.switch_handlers.append(self._follow_model)
         self._follow_model()
 

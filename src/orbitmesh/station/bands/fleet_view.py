@@ -107,6 +107,13 @@ class FleetView:
         self.get_usable()
         return frozenset(self._lost)
 
+    def find_silent_satellites(self) -> frozenset[int]:
+        """Two satellites that report each other are alive, and have only lost their link."""
+        pairs = {
+            (key, other) for key, (_, report) in self._reports.items() for other in report.silent_neighbors
+        }
+        return frozenset(other for key, other in pairs if (other, key) not in pairs)
+
     def get_link_delays(self) -> FloatArray:
         """Return the delay of each of ContactPlan.links, with inf for those that are known to be down."""
         self.get_usable()

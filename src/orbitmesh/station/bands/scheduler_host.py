@@ -7,6 +7,7 @@ from orbitmesh.protocol.band_messages import LinkReport, Placements, StationRequ
 from orbitmesh.protocol.context import NodeContext
 from orbitmesh.protocol.environment import Environment
 from orbitmesh.routing.network import Network
+from orbitmesh.routing.outages import OutageNotices
 from orbitmesh.station.bands.fleet_view import REFRESH_INTERVAL_S
 from orbitmesh.station.bands.scheduler import BandScheduler
 from orbitmesh.station.plan_directory import PlanDirectory
@@ -47,6 +48,7 @@ class SchedulerHost:
         self._sent_placements: dict[int, Placements] = {}
         self._sent_losses: frozenset[int] = frozenset()
         self._is_scheduled = False
+        self._outages = OutageNotices(environment, context, network)
         network.subscribe(Placements, self._record_leader)
         network.subscribe(LinkReport, self._handle_link_report)
         network.subscribe(StationRequirements, self._handle_requirements)
@@ -93,6 +95,7 @@ class SchedulerHost:
         for station in [key for key, time in self._station_times.items() if now > time + STATION_TIMEOUT_S]:
             del self._station_times[station]
             self._scheduler.record_requirements(station, StationRequirements([], ()), now)
+        self._outages.announce_outage(self._scheduler.view.find_silent_satellites())
         for station in self._context.nodes.stations:
             self._network.send(station, self._scheduler.create_message({}))
 
