@@ -295,7 +295,7 @@ class RowRange(msgspec.Struct, array_like=True, gc=False):
 
 
 class RowsRequest(LazyMessage):
-    """Asks for one RowsReply per range."""
+    """Asks for one RowsReply per range, and one RowsRefusal for all the ranges that the holder lacks."""
 
     stream_id: str
     ranges: list[RowRange]
@@ -304,7 +304,7 @@ class RowsRequest(LazyMessage):
 
 
 class RowsReply(Message):
-    """As many of the requested rows as the holder has, which may be none."""
+    """As many of the requested rows as the holder has."""
 
     request_id: int
     row_count: int
@@ -314,6 +314,13 @@ class RowsReply(Message):
 
     def get_extra_bytes(self, costs: CostModel) -> int:
         return self.row_count * costs.kv_row_bytes - len(self.rows)
+
+
+class RowsRefusal(Message):
+    """The holder has no row of these ranges, and so no later row of their layers."""
+
+    request_ids: list[int]
+    has_stream: bool
 
 
 class LaneLoads(Message):
@@ -370,6 +377,7 @@ DataMessage = (
     | ExpertReply
     | RowsRequest
     | RowsReply
+    | RowsRefusal
     | LaneLoads
     | StreamLocation
     | CachedPrefixes

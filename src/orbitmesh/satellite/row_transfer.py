@@ -12,6 +12,7 @@ from orbitmesh.protocol.data_messages import (
     MAX_PRIORITY_ROW_COUNT,
     RowRange,
     RowSource,
+    RowsRefusal,
     RowsReply,
     RowsRequest,
 )
@@ -68,6 +69,7 @@ class RowTransfers:
         self.checks = MessageChecks(context)
         network.subscribe(RowsRequest, self._serve_rows)
         network.subscribe(RowsReply, self._handle_reply)
+        network.subscribe(RowsRefusal, self._handle_refusal)
 
     def start_copy(
         self, stream: StreamRows, source: RowSource, handle_progress: Callable[[bool], None]
@@ -115,21 +117,26 @@ class RowTransfers:
         if not self.checks.is_valid_rows_request(request, stream):
             self.network.count_malformed_message()
             return
+        refused_ids: list[int] = []
         for part in request.ranges:
             if not (
                 stream
                 and part.layer in stream.layers
                 and stream.get_chain_digest(part.digest_row_count) == part.chain_digest
             ):
-                self.network.send(requester, RowsReply(part.request_id, 0, b""))
+                refused_ids.append(part.request_id)
             elif stream.layers[part.layer].row_count < part.end_row and (
                 part.digest_row_count <= stream.layers[part.layer].row_count
                 or (request.may_wait and any(copy.stream is stream for copy in self.copies.values()))
             ):
                 send_rows = partial(self._send_rows, requester, request.stream_id, part)
                 stream.layers[part.layer].wait_for_rows(part.end_row, send_rows)
-            else:
+            elif stream.layers[part.layer].row_count > part.first_row:
                 self._send_rows(requester, request.stream_id, part)
+            else:
+                refused_ids.append(part.request_id)
+        if refused_ids:
+            self.network.send(requester, RowsRefusal(refused_ids, stream is not None))
 
     def _send_rows(self, requester: int, stream_id: str, part: RowRange) -> None:
         stream = self._cache.get_stream(stream_id)
@@ -142,14 +149,18 @@ class RowTransfers:
         is_bulk = row_count > MAX_PRIORITY_ROW_COUNT or row_count == self.chunk_row_count
         self.network.send(requester, reply, is_bulk=is_bulk)
 
-    def _handle_reply(self, _holder: int, reply: RowsReply) -> None:
+    def _handle_reply(self, holder: int, reply: RowsReply) -> None:
         copy = self.copies.get(reply.request_id)
         if copy and not copy.is_valid_reply(reply):
             self.network.count_malformed_message()
         elif copy:
-            del self.copies[reply.request_id]
             self.copied_row_count += reply.row_count
-            copy.handle_reply(reply)
+            copy.handle_reply(holder, reply)
+
+    def _handle_refusal(self, holder: int, refusal: RowsRefusal) -> None:
+        copies = [self.copies[key] for key in refusal.request_ids if key in self.copies]
+        if copies:
+            copies[0].handle_refusal(holder, refusal)
 
 
 class RowCopy:
@@ -172,6 +183,8 @@ class RowCopy:
         self._requests: dict[int, Chunk] = {}
         self._overdue_requests: dict[int, Chunk] = {}
         """Their chunks are requested again, but a late reply is still used."""
+        self._end_rows: dict[tuple[int, int], int] = {}
+        """By (holder, layer), the first row that the holder lacked. It is asked for no later one."""
         self._timeout_s = self._expired_timeout_s = IDLE_TIMEOUT_S
         self._timeout_count = 0
         self._timer: Cancellable | None = None
@@ -194,20 +207,55 @@ class RowCopy:
             and len(reply.token_ids) == is_pending * reply.row_count
         )
 
-    def handle_reply(self, reply: RowsReply) -> None:
-        is_late = reply.request_id in self._overdue_requests
-        chunk = (self._overdue_requests if is_late else self._requests).pop(reply.request_id)
+    def handle_reply(self, holder: int, reply: RowsReply) -> None:
+        chunk = self._finish_request(holder, reply.request_id, reply.row_count)
         # The rows of other token ids are not copied. The next pass or OpenRun reports the conflict.
         if reply.row_count and self.stream.record_tokens(chunk.first_row, reply.token_ids):
             self.stream.layers[chunk.layer].write_rows(chunk.first_row, reply.rows)
             self._timeout_count = 0
             self._handle_progress(False)
-        first_missing_row = chunk.first_row + reply.row_count
+        self._send_requests()
+
+    def handle_refusal(self, holder: int, refusal: RowsRefusal) -> None:
+        for request_id in reversed(refusal.request_ids):
+            if request_id in self._requests or request_id in self._overdue_requests:
+                self._finish_request(holder, request_id, 0)
+        if not refusal.has_stream:
+            for layer in self._source.holders:
+                self._record_end_row(holder, layer, 0)
+        self._send_requests()
+
+    def _finish_request(self, holder: int, request_id: int, row_count: int) -> Chunk:
+        """Queue the chunk's rows after row_count for its next holder, and return the chunk."""
+        del self._transfers.copies[request_id]
+        is_late = request_id in self._overdue_requests
+        chunk = (self._overdue_requests if is_late else self._requests).pop(request_id)
+        first_missing_row = chunk.first_row + row_count
         if is_late:
             self._timeout_s = min(2 * self._expired_timeout_s, MAX_IDLE_TIMEOUT_S)
-        elif first_missing_row < chunk.end_row and len(chunk.holders) > 1:
+        elif first_missing_row < chunk.end_row:
+            self._record_end_row(holder, chunk.layer, first_missing_row)
             self._chunks.appendleft(Chunk(chunk.layer, first_missing_row, chunk.end_row, chunk.holders[1:]))
-        self._send_requests()
+        return chunk
+
+    def _record_end_row(self, holder: int, layer: int, row: int) -> None:
+        """With may_wait, the first holder copies these rows too, and may not have been told so yet."""
+        if not (self._source.may_wait and holder in self._source.holders[layer][:1]):
+            self._end_rows[holder, layer] = min(row, self._end_rows.get((holder, layer), row))
+
+    def _get_next_chunk(self) -> Chunk | None:
+        """Return the first of _chunks, after dropping those for which no holder is left."""
+        while self._chunks:
+            chunk = self._chunks[0]
+            chunk.holders = tuple(
+                holder
+                for holder in chunk.holders
+                if chunk.first_row < self._end_rows.get((holder, chunk.layer), chunk.end_row)
+            )
+            if chunk.holders:
+                return chunk
+            self._chunks.popleft()
+        return None
 
     def _handle_timeout(self) -> None:
         self._timeout_count += 1
@@ -224,11 +272,12 @@ class RowCopy:
     def _send_requests(self) -> None:
         environment = self._transfers.environment
         ranges: defaultdict[int, list[RowRange]] = defaultdict(list)
-        window_size = self._transfers.get_window_size(self._chunks[0].holders[0]) if self._chunks else 0
+        chunk = self._get_next_chunk()
+        window_size = self._transfers.get_window_size(chunk.holders[0]) if chunk else 0
         free_count = window_size - len(self._requests)
         is_batch_due = 2 * free_count >= min(window_size, WINDOW_SIZE)
-        for _ in range(min(free_count, len(self._chunks)) if is_batch_due else 0):
-            chunk = self._chunks.popleft()
+        while chunk is not None and is_batch_due and len(self._requests) < window_size:
+            self._chunks.popleft()
             chunk.holders = tuple(sorted(chunk.holders, key=self._transfers.get_holder_rank))
             request_id = environment.random.getrandbits(62)
             self._requests[request_id] = chunk
@@ -237,6 +286,7 @@ class RowCopy:
             digest = self.stream.get_chain_digest(known_count)
             part = RowRange(request_id, chunk.layer, chunk.first_row, chunk.end_row, known_count, digest)
             ranges[chunk.holders[0]].append(part)
+            chunk = self._get_next_chunk()
         for holder in ranges:
             self._transfers.network.send(
                 holder, RowsRequest(self._source.stream_id, ranges[holder], self._source.may_wait)

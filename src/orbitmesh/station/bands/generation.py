@@ -505,7 +505,7 @@ class BandGeneration(GenerationBase):
 
     def _close_job(self) -> None:
         if self._job:
-            self._job.close()
+            self._job.close(self._services.lost_satellites)
         self._job = None
 
     @fail_on_exception

@@ -115,9 +115,11 @@ class PrefillJob:
             self._report_time, self._plan = now, replace(self._plan, version=self._plan.version + 1)
             self._send_plan(list(self._receivers))
 
-    def close(self) -> None:
+    def close(self, lost_satellites: Collection[int]) -> None:
+        """The chain ends at the first worker that it cannot reach, so lost_satellites come last."""
         self._directory.close_run(self.run_id)
-        self._send_chain(CloseRun(self.run_id, is_handover=True), self._receivers)
+        workers = sorted(self._receivers, key=lambda worker: worker in lost_satellites)
+        self._send_chain(CloseRun(self.run_id, is_handover=True), workers)
 
     def _record_losses(self, lost: set[int], previous_workers: Workers) -> None:
         plan = self._plan

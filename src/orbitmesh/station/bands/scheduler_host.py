@@ -3,13 +3,19 @@
 import math
 
 from orbitmesh.placement.plan import Stage
-from orbitmesh.protocol.band_messages import LinkReport, Placements, StationRequirements
+from orbitmesh.protocol.band_messages import (
+    LINK_REPORT_INTERVAL_S,
+    LinkReport,
+    Placements,
+    StationRequirements,
+)
 from orbitmesh.protocol.context import NodeContext
 from orbitmesh.protocol.environment import Environment
 from orbitmesh.routing.network import Network
 from orbitmesh.routing.outages import OutageNotices
 from orbitmesh.station.bands.fleet_view import REFRESH_INTERVAL_S
 from orbitmesh.station.bands.scheduler import BandScheduler
+from orbitmesh.station.bands.silence_filter import SilenceFilter
 from orbitmesh.station.plan_directory import PlanDirectory
 
 HEARTBEAT_INTERVAL_S = 0.5
@@ -49,6 +55,9 @@ class SchedulerHost:
         self._sent_losses: frozenset[int] = frozenset()
         self._is_scheduled = False
         self._outages = OutageNotices(environment, context, network)
+        self._silences = SilenceFilter(environment, self._record_links)
+        self._direct_reports: dict[int, tuple[float, LinkReport]] = {}
+        """By satellite, the arrival time and content of its last report to this station."""
         network.subscribe(Placements, self._record_leader)
         network.subscribe(LinkReport, self._handle_link_report)
         network.subscribe(StationRequirements, self._handle_requirements)
@@ -61,14 +70,28 @@ class SchedulerHost:
 
     def _record_leader(self, station: int, _message: Placements) -> None:
         if station >= self.leader and station != self._environment.node_id:
+            if station != self.leader:
+                self._repeat_silences(station)
             self._leader, self._leader_time, self._scheduler = station, self._environment.now, None
 
+    def _repeat_silences(self, leader: int) -> None:
+        """A scheduler is often lost with a region, whose neighbors repeat their reports only later."""
+        for time, report in self._direct_reports.values():
+            if report.silent_neighbors and self._environment.now < time + LINK_REPORT_INTERVAL_S:
+                self._network.send(leader, report)
+
     def _handle_link_report(self, sender: int, report: LinkReport) -> None:
+        if sender == report.satellite:
+            self._direct_reports[sender] = (self._environment.now, report)
+        if self._scheduler:
+            self._silences.filter_report(report)
+        elif sender == report.satellite:
+            self._network.send(self.leader, report)
+
+    def _record_links(self, report: LinkReport) -> None:
         if self._scheduler:
             self._scheduler.record_links(report, self._environment.now)
             self._request_schedule()
-        elif sender == report.satellite:
-            self._network.send(self.leader, report)
 
     def _handle_requirements(self, station: int, message: StationRequirements) -> None:
         if self._scheduler:
@@ -89,6 +112,7 @@ class SchedulerHost:
                 self._context, self._directory.lanes, self._directory.draining_lanes, environment.random, now
             )
             self._start_time = self._refresh_time = self._review_time = now
+            self._repeat_silences(environment.node_id)
         if now >= self._refresh_time + REFRESH_INTERVAL_S - HEARTBEAT_INTERVAL_S / 2:
             self._refresh_time = now
             self._scheduler.view.refresh_links(now)
