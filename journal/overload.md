@@ -160,8 +160,48 @@ of one. And because it skipped moves while congested, it also skipped the switch
 the old epoch never retired. Moves to a repaired lane's new members still wait: missed reports make the controller repair
 lanes on a saturated host, and those copies would add to the load.
 
+## A partition that did not end
+
+Measured on eight hosts, `lumara` on bands with `chat`: a partition of one host for 60 s took the output from 547 tokens/s to about 210, and
+after the heal it fell further, to between 3 and 72 for the remaining 11 minutes. Satellites sent 767,000 frames per second instead of 120,000, and held 37,441 runs for
+210 streams. A host has four slots of every plane, so its loss is a region that spans the shell's whole width.
+
+The simulator's CPU is free, so I counted a sample of its frames by message type: 13 planes of 16 satellites, 78 sessions, one seed. *Region* isolates
+one band and two stations, including the scheduler's, for 40 s. *Pauses* stands for a saturated host: about 3% of the satellites at a time, chosen by their
+traffic, pause for 0.25 to 0.65 s, and so look silent. There were four loops.
+
+| Loop | Evidence | Change |
+| --- | --- | --- |
+| A reroute from a neighbor that only looks silent copies a packet. Every worker forwarded each copy of a `WorkerChain` with a new hop limit, so copies grew exponentially along 34 or more workers | With pauses, 355,000 of 529,000 frames per second were chains (simulated) | A worker forwards a chain once. A closing chain visits lost workers last |
+| Sources routed straight through the region. A packet then followed its edge, with a route search at each satellite, until it had gone around or listed 48 failed links | 12,000 reroutes per second instead of 640 (simulated). At 33 planes, an edge can exceed that limit, so live satellites become unreachable (calculated) | The scheduler floods the silent satellites. Stations repeat their reports to a new scheduler |
+| A copy asked every holder for every chunk, and got one empty reply for each. A replacement worker asks all earlier ones for the whole prompt | On the real hosts, 48% of the frames between hosts were empty replies and 21% requests (measured) | One refusal per request, which also excludes the holder's later rows |
+| Each false silence replaced workers, resent their plans and moved streams | With pauses and the first change, 37 moves and 13 restarts in 20 s (simulated) | A silence counts only after it has outlasted the recent false ones |
+
+Simulated, in the fault's second 10 s. Without a fault, the old code sent 21,000 frames per second and the new code 16,000.
+
+| Version | Region: frames / reroutes per second | Pauses: frames per second | Pauses: moves / restarts in 20 s |
+| --- | --- | --- | --- |
+| Before | 71,000 / 12,300 | 529,000 | 33 / 43 |
+| Chains forwarded once | Not run | 181,000 | 37 / 13 |
+| And the flood | 33,000 / 1,500 | Not finished; 128,000 against 115,000 in the first 10 s | |
+| And the last two changes, which were not run separately | 18,000 / 700 | 25,000 | 3 / 2 |
+
+The last row also has the larger copy window and the nearer moves of 8ec36ea and 7adf9ee.
+
+| Option | Verdict |
+| --- | --- |
+| Flood silent links instead of satellites | Not built. A link that is down is not silent, so each of the edge's failed links would look like a way through, and attract all routes |
+| Flood the scheduler's lost satellites | Not built. They include those that two failures cut off near a pole, so a healthy fleet would flood too |
+| A fixed delay before a silence counts | Not built. It would delay every real failover |
+| Discard duplicates of all packets at their destination | Not built. It needs an id in each packet and a table in the compiled loop, and I found only the chain to multiply them |
+| Close the congestion window on the tail of the lateness | Not built. The median did stay under 12 ms until 70 s after the heal. But the load came from running streams, and the healthy run on those hosts already had a p99 of 14 to 35 ms |
+
+I first took the chains for the whole cause. On the real hosts they were only 10% of the sampled frames, and the empty replies mattered more.
+
 ## Still open
 
+- With the region's frames feeding back into the share of paused satellites, the new code was still at 67 tokens/s and 48,000 frames per second
+  50 s after the heal, against 70 and 16,000 before the fault (simulated). Requests and refusals were 46% of those frames.
 - The window cannot tell its own load from another program's. With two more clusters starting on the same host, and
   tests running, `lumara-fast` refused 421 connections in 80 s.
 - After the loss of a whole host, contexts are recomputed at once, even if their rows return with the host 25 s later.
