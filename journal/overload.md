@@ -187,6 +187,15 @@ Simulated, in the fault's second 10 s. Without a fault, the old code sent 21,000
 | And the last two changes, which were not run separately | 18,000 / 700 | 25,000 | 3 / 2 |
 
 The last row also has the larger copy window and the nearer moves of 8ec36ea and 7adf9ee.
+So I also compared adjacent commits, which both forward a chain once and have smaller chunks. The region's tokens did not improve: the simulator has no CPU to save.
+
+| Simulated, one seed | 635c595 | 9453ba4 |
+| --- | --- | --- |
+| No fault: frames per second | 35,000 | 19,000 |
+| Region, second 10 s: frames / reroutes per second | 90,000 / 15,500 | 22,000 / 830 |
+| Region, 130 s: tokens / restarts / moves | 7,361 / 19 / 21 | 7,259 / 25 / 29 |
+| Pauses, second 10 s: frames per second | 308,000 | 26,000 |
+| Pauses, 20 s: restarts / moves | 22 / 28 | 1 / 4 |
 
 | Option | Verdict |
 | --- | --- |

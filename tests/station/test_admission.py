@@ -122,7 +122,7 @@ def test_congested_station_follows_a_new_epoch(tiny_model):
     assert stream.tokens[-1].epoch > stream.tokens[0].epoch
 
 
-@pytest.mark.parametrize(("lateness_s", "range_count"), [(0.0, 8), (0.1, 1)])
+@pytest.mark.parametrize(("lateness_s", "range_count"), [(0.0, 14), (0.1, 1)])
 def test_late_satellite_copies_one_chunk_at_a_time(tiny_model, monkeypatch, lateness_s, range_count):
     cluster = start_mesh(tiny_model, (create_lane(0),))
     stream = open_stream(cluster, create_token_ids(100), 150)
