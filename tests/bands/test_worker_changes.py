@@ -22,13 +22,15 @@ def test_running_prompts_spread_over_the_boards_that_return(tiny_model):
     scheduler.record_requirements(station, StationRequirements(streams, suspects), 0.0)
 
     def collect_workers(now):
+        """Return the workers of all prompts, as one set per pipeline index."""
         scheduler.view.refresh_links(now)
         scheduler.schedule(now)
         placements = scheduler.get_placements(station).values()
-        return set().union(*(pipeline for placement in placements for pipeline in placement.workers))
+        pipelines_by_index = zip(*(placement.workers for placement in placements), strict=True)
+        return [set().union(*pipelines) for pipelines in pipelines_by_index]
 
-    assert collect_workers(0.0) == kept
-    assert len(collect_workers(REPORT_LIFETIME_S)) > len(kept)
+    assert set().union(*collect_workers(0.0)) == kept
+    assert min(map(len, collect_workers(REPORT_LIFETIME_S))) > len(kept)
 
 
 def test_workers_stop_a_prompt_that_their_station_has_forgotten(tiny_model):

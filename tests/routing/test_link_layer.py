@@ -7,10 +7,11 @@ from orbitmesh.protocol.data_messages import RowsReply
 from orbitmesh.routing.bulk_state import MAX_QUEUED_PACKETS
 from orbitmesh.routing.channel_state import WINDOW_SIZE
 from orbitmesh.routing.frames import Packet
-from orbitmesh.routing.relay import BULK_GAP_BYTES
 from tests.support.fake_mesh import FakeMesh, encode_frame
 
 A, B = 32, 64
+MAX_BULK_GAP_BYTES = 1024
+"""Not imported from orbitmesh, so that a longer gap before each bulk frame fails the throughput limit."""
 
 
 @pytest.fixture
@@ -161,7 +162,7 @@ def test_token_frames_wait_for_at_most_one_bulk_frame(mesh):
     bulk_frame_s, delay_s = mesh.costs.get_transmission_time(16 * 16_384 + 200), mesh.plan.get_delay(A, B, 0)
     assert len(times) == len(mesh.get_hops()) == 101
     assert times[1000] < 0.05 + bulk_frame_s + delay_s
-    assert times[99] < 100 * (bulk_frame_s + mesh.costs.get_transmission_time(BULK_GAP_BYTES)) + delay_s
+    assert times[99] < 100 * (bulk_frame_s + mesh.costs.get_transmission_time(MAX_BULK_GAP_BYTES)) + delay_s
 
 
 def test_small_frame_overtakes_a_bulk_frame_on_their_common_route(mesh):
