@@ -221,3 +221,51 @@ unless a recorded fault pauses the station. Simulated in virtual time:
 
 The audit's own client has no such timeout, so that it sees when the station's error arrives. Its `gaps` check
 therefore excuses a gap whose tenth second falls in a pause of that station.
+
+## Host faults on eight machines
+
+`lumara` with `chat` and etcd on eight virtual machines of 8 cores, measured on real processes. The faults hit a whole machine from outside: its network
+is cut, its processes are frozen, it loses power and its unsynced writes, or it is destroyed and replaced by an empty one. Host 3 has the scheduler's station,
+and hosts 1 and 2 each have two stations and an etcd member.
+
+`bench` recorded the clients and ran its checkers. A separate script, which imports nothing from `orbitmesh`, checked the same history for order, truncation, replays,
+committed epochs, traces, and gaps within a connection. It also compared every resumed stream and 5% of the others with `orbitmesh reference`, and required that a
+client's own timeout expires only at a station of the faulty host. It shares the client with `bench`, and was not tested with planted defects.
+
+| Commit, sessions | Fault | Tokens/s before, lowest | Longest wait for the next token | Streams that waited over 60 s | Back at 95%, after the fault's end |
+| --- | --- | --- | --- | --- | --- |
+| c2d4dec, 400 | Host 3 partitioned for 60 s | 543, 18 | 794 s, until the run ended | 172 | **Never,** in 734 s |
+| The same run | Host 1 paused for 60 s; host 2 without power for 30 s | 20, 3 | 614 s, until the run ended | 58 | Never |
+| 601857d, 400 | Host 3 partitioned for 60 s | 547, 12 | 415 s, until the run ended | 172 | **Never,** in 354 s |
+| The same run | Host 1 paused for 60 s | 14, 7 | 194 s, until the run ended | 13 | Never |
+| 601857d, 200, in a rollout | Host 2 without power, running again after 46 s | 302, 155 | 86 s | 15 | 44 s |
+| The same run | Host 1 replaced, running again after about 175 s | 300, 122 | 219 s, until the run ended | 33 | Not in the 40 s that remained |
+
+The target of 60 s for the longest wait was missed in every case.
+
+**Promises 1 to 4 held** for all 281,199 tokens, of which 7,362 were traced and 130,259 read a second time. The longest gap within a connection was 8.6 s. In the first run,
+68 clients gave up after 40 connections. Promise 5 was not checked.
+
+- **Epochs.** No fault changed a band's epoch, and by the documents neither does a drain. So the third run had a rollout, whose first band took 305 s. It served tokens of two models in epochs 1 and 2,
+  but no single stream changed its epoch.
+- **Promise 4 bounds no resume.** A prefill that makes progress keeps its connection open. In the three runs, 464, 316 and 90 accepted connections had neither a new token nor an error for over 60 s, the longest for 803 s.
+- **`bench` passed both collapsed runs,** with under 2% of the requests on time, because a trickle of tokens is no outage.
+- Promise 4 did fail [at 10,000 satellites](scaling.md#10000-satellites).
+
+**The collapse outlasts the partition.** Output fell further after the network had healed, with a p99 lateness of 400 ms. The satellites sent 767,000 frames per second
+instead of about 120,000, nine tenths of them as relays, and copied no more rows than before. The median lateness stayed under 12 ms for a minute after the healing, so few stations counted as congested.
+These are the frames that arrived at three hosts of 601857d, 55 s after the healing:
+
+| Message | Share | Remark |
+| --- | --- | --- |
+| `RowsReply` without rows | 48% | Over about 19 hops, and ahead of bulk frames |
+| `RowsRequest` | 21% | |
+| `RowsReply` with rows | 10% | |
+| `WorkerChain` | 10% | Over 30% were exact repeats within 5 s |
+| `RowsHeld`, `HoldRows` | 7% | 30 to 60% were repeats |
+
+In that code a copy asked each holder for each chunk of each layer, and learned nothing from an empty reply. So rows that no longer exist cost a round trip per chunk and holder, at every restart.
+The simulator cannot show the collapse, because its relays cost no time.
+
+**Fault seeds on bands.** On c2d4dec, 74 of about 7,000 seeds failed. Of the first 42, 30 had a frame that was ready up to 0.03 ms too early, and 12 a run that was never closed. On 601857d those 74, seeds 5,400 to 9,999
+and 111 others ran. Seeds 4227 and 6380 failed, with bulk bytes still queued at a station. Every seed below 10,000 ran on at least one of the two commits.

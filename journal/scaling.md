@@ -80,3 +80,46 @@ plan is 23 kB in the store. Its 50 bands leave 10 of 60 hosts without satellites
 - **The scheduler is the limit.** Driven with 3,200 streams, 29 new prompts and 10 rounds per second under `cProfile`, a development version with the
   prefill timetable needed 9.4 cores with the old route search and 4.3 with the new one. With 320 streams on `lumara` it needed 0.1. Of the 4.3, the choice
   and review of workers took 1.8, the stations' complete lists of streams 1.1, and the search for seats 0.7.
+
+## Bands on real machines
+
+Measured on real processes, in single runs, with etcd, on virtual machines of 8 cores whose traffic crosses software tunnels. The
+slowest machine is about half as fast as the fastest. Each host runs `orbitmesh up`, and the last also `orbitmesh bench --url`. No token was wrong.
+[promise-check.md](promise-check.md#host-faults-on-eight-machines) has the runs with host faults.
+
+### `lumara` on eight hosts
+
+| Commit | ITL p50 / p99 / p99.9 | First token p50 / p99 | On time | Tokens/s | Errors | Longest gap | p99 lateness | Steal |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| c2d4dec | 527 / 742 / 1,285 ms | 11 / 109 s | 91% | 530 | 4 | 40 s | 28 ms | 2.3 cores |
+
+The run is host-limited, although the cluster uses only 32 of the 64 cores. With 200 sessions and 17 cores, p99 lateness is 2 ms and p99 ITL
+about 550 ms (601857d). A token costs 60 ms of CPU: 47 in satellites, 5 in stations, 5 in etcd and 2 in launchers.
+
+### 10,000 satellites
+
+601857d, 100 × 100 on 17 hosts, `chat` with 4,000 sessions and `station_exponent` 0 for 160 s, at `time_scale` 6. The estimate had been 3. The cluster
+was ready within 2 minutes. **The run failed: the scheduler saturates its core at about 2,200 streams, even at a sixth of the speed.**
+
+| Emulated seconds | Streams | Tokens/s | ITL p50 / p99 / p99.9 |
+| --- | --- | --- | --- |
+| 40 to 70, in the ramp | 1,600 to 2,500 | 3,271 | 472 / 714 / 8,737 ms |
+| The same, without the scheduler's station | | 3,128 | 472 / 648 / 772 ms |
+| 100 to 160, with the gaps that were still open | Over 3,200 | 1,710 | 466 / 23,986 / 76,656 ms |
+
+- Of that station's CPU time, 85% was in `BandScheduler.schedule`: 63% in `WorkerChooser.place_job`, and 14% in the search for seats.
+- The scheduler runs in the station's event loop. By 61 s that station had saved less than half as many tokens as the others, and 53 of its store requests had failed.
+- From about 73 s output fell, and at 115 s two stations were saturated. The likely cause is that late heartbeats made other stations start a scheduler.
+- 14,477 requests were refused or got an error. **Promise 4 was violated 168 times:** a connection stalled for 9.8 s, and its running station sent no error.
+
+CPU time per token in ms, which equals cores per 1,000 tokens/s:
+
+| Run | Satellites | Stations | etcd | Launchers | All |
+| --- | --- | --- | --- | --- | --- |
+| 1,056 satellites, 530 tokens/s | 47 | 5.2 | 5.2 | 2.2 | 60 |
+| 10,000 satellites, 3,220 tokens/s in the ramp | 65 | 6.5 | 6.3 | 10.6 | 89 |
+| 10,000 satellites, after the warm-up | 158 | 23 | 10 | 20 | 212 |
+
+Launchers poll in wall-clock time, so `time_scale` 6 inflates their share. In the ramp the stations sent the store 2,700 requests per emulated second. At
+`time_scale` 1 that would take about 7 cores for each etcd member, and 1.7 for the average station, whose process can use only one (calculated). So the
+scheduler is the first limit, and 12 stations are the next.
