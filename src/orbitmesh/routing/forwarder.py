@@ -10,7 +10,7 @@ from orbitmesh.routing.counters import RoutingCounters
 from orbitmesh.routing.frames import Packet, get_link_key
 from orbitmesh.routing.link import Link
 from orbitmesh.routing.relay import MAX_FAILED_LINKS
-from orbitmesh.routing.routes import SHORT_BUCKET_S, RouteTable
+from orbitmesh.routing.routes import BUCKET_S, SHORT_BUCKET_S, RouteTable
 
 SILENCE_HOP_DIVISOR: Final = 4
 """A reroute from a silent neighbor uses up this fraction of the hop limit. The packet may have arrived
@@ -108,14 +108,14 @@ class Forwarder:
         """Give the packet the shortest route through one of first_hops, and return its first link."""
         if not first_hops:
             return None
-        tree = self._routes.get_tree(self._environment.now, first_hops, packet.failed_links)
-        route = tree.get_route(packet.destination)
-        if not route:
-            # The only way out of a polar dead end may be a link that has just begun or will soon end.
+        # The only way out of a polar dead end may be a link that has just begun or will soon end.
+        for bucket_s in (BUCKET_S, SHORT_BUCKET_S):
             tree = self._routes.get_tree(
-                self._environment.now, first_hops, packet.failed_links, SHORT_BUCKET_S
+                self._environment.now, first_hops, packet.failed_links, bucket_s, packet.is_bulk
             )
             route = tree.get_route(packet.destination)
+            if route:
+                break
         if not route and packet.source in self._stations and packet.source != self._environment.node_id:
             # This satellite is cut off from the destination, but another link of the station may not be.
             route = tree.get_route(packet.source)

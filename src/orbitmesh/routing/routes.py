@@ -19,6 +19,7 @@ SHORT_BUCKET_S: Final = 0.25
 HORIZON_FACTOR: Final = 1.25
 """A route uses links that stay scheduled for its bucket and for the transit of its last packet."""
 CACHED_TREE_COUNT: Final = 16
+_TIE_BREAK_COST: Final = 0.01
 
 
 class RouteTree:
@@ -123,13 +124,23 @@ class RouteTable:
         return True
 
     def get_tree(
-        self, t: float, first_hops: tuple[int, ...], failed_links: tuple[int, ...], bucket_s: float = BUCKET_S
+        self,
+        t: float,
+        first_hops: tuple[int, ...],
+        failed_links: tuple[int, ...],
+        bucket_s: float = BUCKET_S,
+        is_bulk: bool = False,
     ) -> RouteTree:
+        """A bulk tree minimizes the hop count, and its get_delay has no meaning.
+
+        The routes of least delay share the few short links near the poles, which bulk traffic would saturate.
+        Each source breaks the ties between equal hop counts differently.
+        """
         start_time = floor((t - self._bucket_offset_s) / bucket_s) * bucket_s + self._bucket_offset_s
         if bucket_s == BUCKET_S and t >= self._expiry_time:
             self._expiry_time = start_time + BUCKET_S
             self._get_cached_tree.cache_clear()
-        return self._get_cached_tree(start_time, HORIZON_FACTOR * bucket_s, first_hops, failed_links)
+        return self._get_cached_tree(start_time, HORIZON_FACTOR * bucket_s, first_hops, failed_links, is_bulk)
 
     def _compute_link_delays(self, start_time: float, horizon_s: float) -> FloatArray:
         delays = self._contact_plan.get_link_delays(start_time, horizon_s).copy()
@@ -139,9 +150,17 @@ class RouteTable:
         return delays
 
     def _create_tree(
-        self, start_time: float, horizon_s: float, first_hops: tuple[int, ...], failed_links: tuple[int, ...]
+        self,
+        start_time: float,
+        horizon_s: float,
+        first_hops: tuple[int, ...],
+        failed_links: tuple[int, ...],
+        is_bulk: bool,
     ) -> RouteTree:
-        delays = self._get_link_delays(start_time, horizon_s)
+        costs = self._get_link_delays(start_time, horizon_s)
+        if is_bulk:
+            tie_breaks = np.random.default_rng(self._source).random(len(costs))
+            costs = np.where(costs < inf, 1 + _TIE_BREAK_COST * tie_breaks, inf)
         return RouteTree(
-            self._source, self._contact_plan, start_time, horizon_s, delays, first_hops, failed_links
+            self._source, self._contact_plan, start_time, horizon_s, costs, first_hops, failed_links
         )

@@ -187,6 +187,8 @@ class RowCopy:
         """By (holder, layer), the first row that the holder lacked. It is asked for no later one."""
         self._timeout_s = self._expired_timeout_s = IDLE_TIMEOUT_S
         self._timeout_count = 0
+        self._window_limit = MAX_WINDOW_SIZE
+        """As in TCP, 1 after a timeout and 1 more per reply, so that congestion causes few duplicates."""
         self._timer: Cancellable | None = None
         self._send_requests()
 
@@ -213,6 +215,7 @@ class RowCopy:
         if reply.row_count and self.stream.record_tokens(chunk.first_row, reply.token_ids):
             self.stream.layers[chunk.layer].write_rows(chunk.first_row, reply.rows)
             self._timeout_count = 0
+            self._window_limit += 1
             self._handle_progress(False)
         self._send_requests()
 
@@ -244,7 +247,7 @@ class RowCopy:
             self._end_rows[holder, layer] = min(row, self._end_rows.get((holder, layer), row))
 
     def _get_next_chunk(self) -> Chunk | None:
-        """Return the first of _chunks, after dropping those for which no holder is left."""
+        """Return the first of _chunks, after dropping those that have arrived or have no holder left."""
         while self._chunks:
             chunk = self._chunks[0]
             chunk.holders = tuple(
@@ -252,17 +255,17 @@ class RowCopy:
                 for holder in chunk.holders
                 if chunk.first_row < self._end_rows.get((holder, chunk.layer), chunk.end_row)
             )
-            if chunk.holders:
+            if chunk.holders and self.stream.layers[chunk.layer].row_count < chunk.end_row:
                 return chunk
             self._chunks.popleft()
         return None
 
     def _handle_timeout(self) -> None:
         self._timeout_count += 1
-        self._expired_timeout_s = self._timeout_s
+        self._expired_timeout_s, self._window_limit = self._timeout_s, 1
         for chunk in self._requests.values():
             self._transfers.timeout_times[chunk.holders[0]] = self._transfers.environment.now
-        self._chunks.extendleft(self._requests.values())
+        self._chunks.extendleft(reversed(self._requests.values()))
         self._overdue_requests.update(self._requests)
         self._requests.clear()
         if self._timeout_count == MAX_TIMEOUT_COUNT:
@@ -273,7 +276,9 @@ class RowCopy:
         environment = self._transfers.environment
         ranges: defaultdict[int, list[RowRange]] = defaultdict(list)
         chunk = self._get_next_chunk()
-        window_size = self._transfers.get_window_size(chunk.holders[0]) if chunk else 0
+        window_size = (
+            min(self._transfers.get_window_size(chunk.holders[0]), self._window_limit) if chunk else 0
+        )
         free_count = window_size - len(self._requests)
         is_batch_due = 2 * free_count >= min(window_size, WINDOW_SIZE)
         while chunk is not None and is_batch_due and len(self._requests) < window_size:
