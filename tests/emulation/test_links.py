@@ -129,10 +129,15 @@ def test_reserved_frame_arrives_with_one_that_is_sent_at_its_ready_time(simulati
     assert simulation.get_node(1).frames[0][0] == pytest.approx(simulation.get_node(0).frames[0][0], abs=1e-9)
 
 
-def test_frame_goes_before_a_reservation_only_if_it_fits(simulation):
-    simulation.get_node(0).environment.reserve_frame(1, b"r", 124_935, 0.01)
-    simulation.send_frame(0, 0, 1, b"a", 999_935)
-    simulation.send_frame(0, 0, 1, b"b", 999_935)
+@pytest.mark.parametrize("is_reserved", [False, True])
+def test_frame_goes_before_a_reservation_only_if_it_fits(simulation, is_reserved):
+    environment = simulation.get_node(0).environment
+    environment.reserve_frame(1, b"r", 124_935, 0.01)
+    for frame in (b"a", b"b"):
+        if is_reserved:
+            environment.reserve_frame(1, frame, 999_935, 0)
+        else:
+            simulation.send_frame(0, 0, 1, frame, 999_935)
     simulation.run_until(1)
     delay_s = simulation.context.contact_plan.get_delay(0, 1, 0)
     arrivals = {frame: time - delay_s for time, _, frame in simulation.get_node(1).frames}

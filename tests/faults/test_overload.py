@@ -10,10 +10,17 @@ from orbitmesh.protocol.band_messages import (
     HoldRows,
     NeighborProbe,
     Placements,
+    PrefillChunk,
     RowsHeld,
     WorkerChain,
 )
-from orbitmesh.protocol.data_messages import RowSource, RowsRefusal, RowsReply, RowsRequest
+from orbitmesh.protocol.data_messages import (
+    MAX_PRIORITY_ROW_COUNT,
+    RowSource,
+    RowsRefusal,
+    RowsReply,
+    RowsRequest,
+)
 from orbitmesh.routing.outages import NOTICE_LIFETIME_S
 from tests.support.mesh_client import create_token_ids, filter_messages, open_stream, record_messages
 from tests.support.mesh_cluster import BANDS, start_mesh
@@ -79,6 +86,22 @@ def test_holder_is_not_asked_for_rows_after_those_that_it_refused(tiny_model, mo
     assert len(requests) == len(refusals) == len(holders) * (2 if has_stream else 1)
 
 
+def test_cached_prefix_survives_a_congested_route(tiny_model, monkeypatch):
+    cluster, token_ids = start_mesh(tiny_model, None, *BANDS), create_token_ids(220)
+    open_stream(cluster, token_ids[:200], 1).check_reply()
+    end_time = cluster.now + 6
+
+    def drop_bulk_replies(_network, _destination, message):
+        is_bulk = isinstance(message, RowsReply) and message.row_count > MAX_PRIORITY_ROW_COUNT
+        return not is_bulk or cluster.now > end_time
+
+    filter_messages(monkeypatch, drop_bulk_replies)
+    chunks = record_messages(monkeypatch, PrefillChunk)
+    open_stream(cluster, token_ids, 1).check_reply()
+    assert cluster.now > end_time
+    assert min(chunk.position for chunk in chunks) > 180
+
+
 def test_routes_avoid_a_silent_region_until_it_returns(tiny_model):
     cluster = start_mesh(tiny_model, None, *BANDS)
     cluster.inject("isolate", REGION, 2 * NOTICE_LIFETIME_S)
@@ -105,6 +128,20 @@ def test_both_ends_of_a_silent_link_stay_reachable(tiny_model):
 
 def list_lost(placements):
     return set().union(*(message.lost_satellites for message in placements))
+
+
+def test_satellite_whose_four_links_are_down_counts_as_lost(tiny_model, monkeypatch):
+    cluster, placements = start_mesh(tiny_model, None, *BANDS), record_messages(monkeypatch, Placements)
+    plan, get_name = cluster.context.contact_plan, cluster.nodes.get_name
+    satellite = next(
+        key
+        for key in cluster.nodes.satellites
+        if sum(plan.is_scheduled(key, other, cluster.now) for other in plan.get_neighbors(key)) == 4
+    )
+    links = tuple((get_name(satellite), get_name(other)) for other in plan.get_neighbors(satellite))
+    cluster.inject_fault(Fault(action="cut", links=links))
+    cluster.run_for(1)
+    assert list_lost(placements) == {satellite}
 
 
 def test_short_silence_is_no_loss_after_an_earlier_one_was_false(tiny_model, monkeypatch):

@@ -228,3 +228,12 @@ def test_repeated_message_survives_one_loss_and_is_delivered_and_acknowledged_on
     assert mesh.deliveries == [(pytest.approx(mesh.plan.get_delay(A, B, 0), abs=1e-4), A, B, 7)]
     assert mesh.sum_status("retransmitted_frames") == 0
     assert mesh.sum_status("acknowledgement_frames") == 1
+
+
+def test_lost_frames_do_not_delay_later_retransmissions(mesh):
+    mesh.loss_probability, interval_s = 0.05, 0.002
+    for index in range(2000):
+        mesh.send(A, B, index)
+        mesh.run_for(interval_s)
+    assert len(mesh.deliveries) > 1900
+    assert max(time - index * interval_s for time, _, _, index in mesh.deliveries) < 0.2

@@ -1,4 +1,5 @@
 import math
+from collections import Counter
 
 import pytest
 from scipy.sparse.csgraph import dijkstra
@@ -213,3 +214,20 @@ def test_packet_leaves_a_dead_end_on_a_link_that_ends_soon():
     mesh.send(A, A + 4)
     mesh.run_for(0.3)
     assert mesh.get_delivered_ids() == [0]
+
+
+def test_bulk_routes_have_the_fewest_hops_and_share_fewer_links():
+    mesh, sources = FakeMesh("lumara"), range(24)
+    offset = 20 * 32 + 8
+    hop_counts = dijkstra(mesh.plan.get_graph(0, 5), indices=sources, unweighted=True)
+
+    def count_link_uses(is_bulk):
+        mesh.frames.clear()
+        for source in sources:
+            mesh.send(source, source + offset, is_bulk=is_bulk)
+        mesh.run_for(0.5)
+        return Counter(mesh.get_hops())
+
+    bulk_uses, other_uses = count_link_uses(is_bulk=True), count_link_uses(is_bulk=False)
+    assert bulk_uses.total() == hop_counts.trace(offset)
+    assert len(bulk_uses) > 1.2 * len(other_uses)

@@ -103,10 +103,9 @@ class Links:
         """Like transmit_frame, but start at the node's time ready_time or later."""
         transmitter = self.get_transmitter(neighbor)
         ready_time = max(self._clock.time, ready_time - self._clock.skew_s)
-        start_time: float = self._reserve_link(
-            transmitter.address, ready_time, self._count_bytes(frame, extra_bytes)
-        )
-        end_time: float = transmitter.reserved_end_time
+        byte_count = self._count_bytes(frame, extra_bytes)
+        start_time: float = self._reserve_link(transmitter.address, ready_time, byte_count)
+        end_time: float = start_time + byte_count * transmitter.seconds_per_byte
         arrival_time = self._draw_arrival_time(neighbor, transmitter, start_time, end_time)
         if arrival_time < math.inf:
             self._deliver_frame(self._node_id, neighbor, arrival_time, frame)

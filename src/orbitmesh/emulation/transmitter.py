@@ -98,8 +98,17 @@ def queue_frame(transmitter: int, now: float, byte_count: int) -> float:
 
 @compile_cached
 def reserve_link(transmitter: int, ready_time: float, byte_count: int) -> float:
-    """Make a frame the reserved one, after all others and not before ready_time. Return its start time."""
+    """Return the start time of a frame that is ready at ready_time.
+
+    It goes before the reserved frame if it fits, and otherwise becomes the reserved one, after all others.
+    """
     link = view_transmitter(transmitter)
+    if (
+        max(link.idle_time, ready_time) + byte_count * link.seconds_per_byte
+        <= link.reserved_start_time
+        < np.inf
+    ):
+        return queue_frame(transmitter, ready_time, byte_count)
     link.idle_time = max(link.idle_time, link.reserved_end_time)
     start_time: float = max(link.idle_time, ready_time)
     link.reserved_start_time = start_time
@@ -133,13 +142,15 @@ def send_routine_frame(counts: int, transmitter: int, now: float, byte_count: in
 
 
 @compile_inline
-def reserve_routine_frame(counts: int, transmitter: int, ready_time: float, byte_count: int) -> float:
-    """Charge a frame that is routine at ready_time, and return its arrival time."""
+def reserve_routine_frame(
+    counts: int, transmitter: int, ready_time: float, byte_count: int
+) -> tuple[float, float]:
+    """Charge a frame that is routine at ready_time, and return its end and arrival times."""
     link, node = view_transmitter(transmitter), view_counts(counts)
     node.lossless_count -= 1
     node.frame_count += 1
-    reserve_link(transmitter, ready_time, byte_count)
-    return float(link.reserved_end_time + get_link_delay(link, link.reserved_end_time))
+    end_time: float = reserve_link(transmitter, ready_time, byte_count) + byte_count * link.seconds_per_byte
+    return end_time, end_time + get_link_delay(link, end_time)
 
 
 @cache

@@ -137,11 +137,6 @@ class LanePlan(msgspec.Struct, frozen=True, dict=True):
         """groups has one group for each stage."""
         return all(self.is_group(index, group) for index, group in enumerate(groups))
 
-    def get_next_member(self, satellite: int) -> int | None:
-        """Return the member that follows satellite in its stage, if there is one."""
-        members = self.stages[self.stage_indexes[satellite]].members
-        return members[members.index(satellite) + 1] if satellite != members[-1] else None
-
     def get_replicas(self, layer: int, expert: int) -> tuple[int, ...]:
         """Return the satellites that may compute the expert in this epoch."""
         if self.decode_mode == "band":

@@ -182,14 +182,19 @@ def _append_transmission(state: Any, address: int) -> None:
 
 @compile_inline
 def _apply_acknowledgements(channel: int, sequences: Any, now: float) -> None:
+    """A frame before an acknowledged one was probably lost, so its retransmission waits for no slow host."""
     state = view_channel(channel)
-    address = state.first_transmission
+    address = skipped_address = state.first_transmission
     while address:
         transmission = view_transmission(address)
         if transmission.sequence in sequences:
             if transmission.attempt_count > 1:
                 _record_overdue_wait(channel, transmission.start_time, now)
             transmission.attempt_count = 0
+            while skipped_address != address:
+                skipped = view_transmission(skipped_address)
+                skipped.deadline = min(skipped.deadline, max(skipped.start_time, now) + state.timeout_s)
+                skipped_address = skipped.next
         address = transmission.next
     if state.is_silent and now - state.silence_start_time < MAX_FALSE_SILENCE_S:
         _record_overdue_wait(channel, state.silence_start_time, now)

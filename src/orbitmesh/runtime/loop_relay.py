@@ -115,8 +115,10 @@ def _transmit_packet(
     if packet.flags & BULK_FLAG:
         byte_count = FRAME_HEADER_BYTES + frame_bytes + packet.extra_bytes
         ready_time = _get_ready_time(state, packet, now)
-        arrival_time = reserve_routine_frame(loop.link_counts, port.transmitter, ready_time, byte_count)
-        end_time = state.idle_time = link.reserved_end_time
+        end_time, arrival_time = reserve_routine_frame(
+            loop.link_counts, port.transmitter, ready_time, byte_count
+        )
+        state.idle_time = end_time
         send_buffer(loop, port, FRAME_KIND, frame_bytes, arrival_time)
     else:
         _transmit_buffer(

@@ -2,7 +2,7 @@
 
 from collections import defaultdict, deque
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import partial
 from math import inf
 from typing import Final
@@ -270,6 +270,10 @@ class RowCopy:
         self._requests.clear()
         if self._timeout_count == MAX_TIMEOUT_COUNT:
             self._chunks.clear()
+        elif (head := self._get_next_chunk()) is not None and head.end_row > head.first_row + 1:
+            # One row is no bulk packet, so its reply distinguishes a congested route from a lost holder.
+            self._chunks[0] = replace(head, first_row=head.first_row + 1)
+            self._chunks.appendleft(replace(head, end_row=head.first_row + 1))
         self._send_requests()
 
     def _send_requests(self) -> None:

@@ -1,4 +1,4 @@
-"""Tells the scheduler which links of the ring have failed, and which neighbors are silent."""
+"""Tells the scheduler which links have failed, and which neighbors are silent."""
 
 from typing import Final
 
@@ -6,25 +6,21 @@ from orbitmesh.protocol.band_messages import LINK_REPORT_INTERVAL_S, LinkReport
 from orbitmesh.protocol.context import NodeContext
 from orbitmesh.protocol.environment import Cancellable, Environment
 from orbitmesh.routing.network import Network
-from orbitmesh.satellite.inventory import Inventory
 
 _START_DELAY_S: Final = 0.1
 """Every link counts as down until the driver has reported the live ones."""
 
 
 class LinkReporter:
-    """A ring's failed link is reported by its lower end, and another only if it may cut the neighbor off.
+    """Both ends report a failed link, because one of them may be cut off.
 
     A report is repeated while it names a neighbor.
     """
 
-    def __init__(
-        self, environment: Environment, context: NodeContext, network: Network, inventory: Inventory
-    ) -> None:
+    def __init__(self, environment: Environment, context: NodeContext, network: Network) -> None:
         self._environment = environment
         self._context = context
         self._network = network
-        self._inventory = inventory
         self._neighbors = context.contact_plan.get_neighbors(environment.node_id)
         self._reported: tuple[tuple[int, ...], tuple[int, ...]] = ((), ())
         self._report_count = 0
@@ -42,17 +38,11 @@ class LinkReporter:
 
     def _report_links(self, is_repeat: bool) -> None:
         network, node_id, now = self._network, self._environment.node_id, self._environment.now
-        next_members = {band.get_next_member(node_id) for band in self._inventory.get_ready_plans()}
         plan = self._context.contact_plan
         failed = tuple(
             neighbor
             for neighbor in self._neighbors
-            if not network.is_link_usable(neighbor)
-            and plan.is_scheduled(node_id, neighbor, now)
-            and (
-                neighbor in next_members
-                or sum(plan.is_scheduled(neighbor, other, now) for other in plan.get_neighbors(neighbor)) <= 2
-            )
+            if not network.is_link_usable(neighbor) and plan.is_scheduled(node_id, neighbor, now)
         )
         state = (failed, tuple(filter(network.is_neighbor_silent, self._neighbors)))
         if state == self._reported and not is_repeat:

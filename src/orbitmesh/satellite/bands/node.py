@@ -26,7 +26,7 @@ class BandSatellite:
         self.step_kernels = StepKernels(context)
         self._decoder = Decoder(environment, context, network, inventory, self._held, self.step_kernels)
         self._worker = PrefillWorker(environment, context, network, inventory, self._held)
-        LinkReporter(environment, context, network, inventory)
+        LinkReporter(environment, context, network)
         NeighborProbes(environment, context, network)
         OutageNotices(environment, context, network)
         inventory.switch_handlers.append(self._follow_model)
