@@ -269,3 +269,32 @@ The simulator cannot show the collapse, because its relays cost no time.
 
 **Fault seeds on bands.** On c2d4dec, 74 of about 7,000 seeds failed. Of the first 42, 30 had a frame that was ready up to 0.03 ms too early, and 12 a run that was never closed. On 601857d those 74, seeds 5,400 to 9,999
 and 111 others ran. Seeds 4227 and 6380 failed, with bulk bytes still queued at a station. Every seed below 10,000 ran on at least one of the two commits.
+
+## Every distinct order on both layouts
+
+Commit 320bac6, compiled, on `small` with 14 sessions and new seeds, measured on real processes. Each virtual machine of 8 cores ran three to six clusters, and
+lateness p99 reached 223 ms. **All 70 runs passed,** and none was repeated. The 80 satellites have the [settings above](#damaged-disks-bands-and-the-upgrade).
+
+| Runs | Seeds | Disk rounds: etcd, embedded | Tokens | Longest recovery |
+| --- | --- | --- | --- | --- |
+| 18 on lanes | 1200 to 1213, 1220 to 1223 | 168, 48 | 85,069 | 7.4 s |
+| 18 on bands, 80 satellites | The same | 168, 48 | 31,569 | 19.1 s |
+| 20 on bands, 48 satellites | 1230, 1231, 2400 to 2417 | 180, 60 | 59,273 | 6.6 s |
+| 10 fault schedules, 4 with `--restart-set` and 2 with 30 sessions on bands | 1240 to 1249 | | 39,997 | |
+| 4 upgrades from 8b50e60 | 1250 to 1253 | | 1,050 saved, 500 new | |
+
+`coverage` lacks no case in any of the first three rows. Of the 215,908 tokens outside the upgrades, 91,551 were sampled, 51,089 had a schema and 35,711 were traced.
+In the two recoveries over 10 s, the store accepted resumes at once, and about 15 streams then waited for prefill together. `disk_recovery` requires a token of one stream, not of each:
+across consecutive rounds, one stream had none for 289 s.
+
+**One wrong clock deletes saved streams: not fixed.** This was one separate trial on three machines with etcd and the default `retention_s` of 3,600. One host's clock was set 2 hours
+ahead for 25 s. A stream that had finished under a minute earlier was then a 404 at another host, and its `Idempotency-Key` created a second stream with other text. A running stream survived.
+`RetentionSweeper` compares leases with its own station's wall clock, so one station can delete them for all. `store.md` says so, but `promises.md` does not, and `operations.md` says that
+host clocks need not agree.
+
+| Reviewed test change | Verdict |
+| --- | --- |
+| 54b208d, 14 ranges instead of 8 | As strict: both are every chunk of the copy. `LATE_WINDOW_SIZE = 2` fails the test |
+| b21da6d, four threads for disk copies | As strict. `responsiveness` and its timeouts are unchanged since 68d1e70 |
+| 91a3637, spreading of prompts | The limit is stricter than in 8e29f73. The precondition now holds for all pipelines together, instead of the first alone |
+| 91a3637, time of 100 bulk frames | Stricter than 738fe2a, and a gap of 1,280 bytes fails it. Still 0.82 ms (0.39%) above the limit of 1009669, which the code exceeds by 0.74 ms |
