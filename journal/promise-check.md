@@ -287,10 +287,10 @@ lateness p99 reached 223 ms. **All 70 runs passed,** and none was repeated. The 
 In the two recoveries over 10 s, the store accepted resumes at once, and about 15 streams then waited for prefill together. `disk_recovery` requires a token of one stream, not of each:
 across consecutive rounds, one stream had none for 289 s.
 
-**One wrong clock deletes saved streams: not fixed.** This was one separate trial on three machines with etcd and the default `retention_s` of 3,600. One host's clock was set 2 hours
+**One wrong clock deletes saved streams.** This was one separate trial on three machines with etcd and the default `retention_s` of 3,600. One host's clock was set 2 hours
 ahead for 25 s. A stream that had finished under a minute earlier was then a 404 at another host, and its `Idempotency-Key` created a second stream with other text. A running stream survived.
-`RetentionSweeper` compares leases with its own station's wall clock, so one station can delete them for all. `store.md` says so, but `promises.md` does not, and `operations.md` says that
-host clocks need not agree.
+`RetentionSweeper` compared leases with its own station's wall clock, so one station could delete them for all. Stations now exchange their clocks: a lease starts by the latest
+and expires by the earliest. A median would have failed where one host runs most stations, and elapsed monotonic time would restart with every process.
 
 | Reviewed test change | Verdict |
 | --- | --- |

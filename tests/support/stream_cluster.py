@@ -102,7 +102,8 @@ class FakeStation:
                 emulation=SimpleNamespace(time_scale=cluster.time_scale),
             ),
         )
-        self.streams = StreamManager(self, context, tokenizer or ByteTokenizer(), self, self.accounts)
+        clocks = SimpleNamespace(list_wall_times=lambda: [self.wall_time])
+        self.streams = StreamManager(self, context, tokenizer or ByteTokenizer(), self, self.accounts, clocks)
 
     @property
     def now(self):

@@ -358,6 +358,12 @@ class ExpireRows(LazyMessage):
     stream_id: str
 
 
+class ClockReading(Message):
+    """A station's wall clock, for the other stations."""
+
+    wall_time: float
+
+
 DataMessage = (
     Credit
     | OpenRun
@@ -382,4 +388,5 @@ DataMessage = (
     | StreamLocation
     | CachedPrefixes
     | ExpireRows
+    | ClockReading
 )

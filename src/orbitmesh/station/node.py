@@ -9,6 +9,7 @@ from orbitmesh.protocol.environment import Environment
 from orbitmesh.routing.network import Network
 from orbitmesh.station.generator import Generator
 from orbitmesh.station.streams import StreamManager
+from orbitmesh.station.wall_clocks import WallClocks
 
 
 class Station:
@@ -24,7 +25,14 @@ class Station:
         self._generator = Generator(environment, context, network, self.accounts)
         self.models = self._generator.models
         self.changed_recorders = self._generator.changed_recorders
-        self.streams = StreamManager(environment, context, self.tokenizer, self._generator, self.accounts)
+        self.streams = StreamManager(
+            environment,
+            context,
+            self.tokenizer,
+            self._generator,
+            self.accounts,
+            WallClocks(environment, network),
+        )
 
     def can_serve(self) -> bool:
         return self.find_unavailable_reason() is None

@@ -25,6 +25,7 @@ from orbitmesh.station.streams.replay import Replay
 from orbitmesh.station.streams.retention import RetentionSweeper
 from orbitmesh.station.streams.services import StreamServices, TokenGenerator
 from orbitmesh.station.streams.usage_ledger import UsageSettler
+from orbitmesh.station.wall_clocks import WallClocks
 
 TIMEOUT_CHECK_INTERVAL_S = 0.25
 
@@ -43,13 +44,14 @@ class StreamManager:
         tokenizer: Tokenizer,
         generator: TokenGenerator,
         accounts: AccountTable,
+        clocks: WallClocks,
     ) -> None:
         self._environment = environment
-        self._services = StreamServices(environment, context, tokenizer, generator, accounts)
+        self._services = StreamServices(environment, context, tokenizer, generator, accounts, clocks)
         self._committer = self._services.committer
         self._streams: dict[str, ActiveStream] = {}
         self._migration_callbacks: dict[str, list[CompletionCallback]] = {}
-        RetentionSweeper(environment, context.scenario.service.retention_s)
+        RetentionSweeper(environment, clocks, context.scenario.service.retention_s)
         UsageSettler(environment, accounts)
         environment.call_at(environment.now, self._check_timeouts)
 

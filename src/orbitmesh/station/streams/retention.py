@@ -16,6 +16,7 @@ from orbitmesh.station.streams.records import (
     get_retention_key,
     parse_retention_key,
 )
+from orbitmesh.station.wall_clocks import WallClocks
 
 ACTIVITY_INTERVAL_S = 10.0
 """A stream in use renews its lease this often, instead of with every token."""
@@ -32,10 +33,14 @@ def get_lease_end(wall_time: float, time_scale: float) -> int:
 
 
 class RetentionSweeper:
-    """Every station sweeps. All state is in the store, and each deletion is conditional."""
+    """Every station sweeps. All state is in the store, and each deletion is conditional.
 
-    def __init__(self, environment: Environment, retention_s: float) -> None:
+    A lease starts by the latest of the stations' clocks, and expires by the earliest.
+    """
+
+    def __init__(self, environment: Environment, clocks: WallClocks, retention_s: float) -> None:
         self._environment = environment
+        self._clocks = clocks
         self._retention_s = retention_s
         self._schedule_sweep()
 
@@ -44,7 +49,7 @@ class RetentionSweeper:
         self._environment.call_at(self._environment.now + delay_s, self._read_oldest_entries)
 
     def _is_expired(self, active_until: int) -> bool:
-        return self._environment.wall_time - active_until > self._retention_s
+        return min(self._clocks.list_wall_times()) - active_until > self._retention_s
 
     def _read_oldest_entries(self) -> None:
         transaction = Transaction(read_prefixes=(RETENTION_PREFIX,), read_limit=SWEEP_BATCH_SIZE)
@@ -93,7 +98,7 @@ class RetentionSweeper:
         """Return the lease's end. A damaged lease ends now, and format 1 saved the lease's start."""
         text = _decode_or_log(entries.activity_key, value, "[0-9]+")
         if text is None:
-            return math.ceil(self._environment.wall_time)
+            return math.ceil(max(self._clocks.list_wall_times()))
         return int(text) if has_checksum(value) else get_lease_end(int(text), 1.0)
 
     def _finish_batch(self, results: list[TransactionResult] | None) -> None:

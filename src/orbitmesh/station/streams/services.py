@@ -18,6 +18,7 @@ from orbitmesh.station.streams.read_queue import ReadQueue
 from orbitmesh.station.streams.records import StreamRecord
 from orbitmesh.station.streams.reply_text import ReplyDecoder
 from orbitmesh.station.streams.retention import get_lease_end
+from orbitmesh.station.wall_clocks import WallClocks
 
 
 class GenerationHandle(Protocol):
@@ -66,6 +67,7 @@ class StreamServices:
         tokenizer: Tokenizer,
         generator: TokenGenerator,
         accounts: AccountTable,
+        clocks: WallClocks,
     ) -> None:
         self.environment = environment
         self.identity = context.model_identity
@@ -75,10 +77,11 @@ class StreamServices:
         self.reads = ReadQueue(environment, self.committer)
         self.counters: Counter[str] = Counter()
         self._context = context
+        self._clocks = clocks
         self._tokenizer = tokenizer
 
     def get_lease_end(self) -> int:
-        return get_lease_end(self.environment.wall_time, self._context.scenario.emulation.time_scale)
+        return get_lease_end(max(self._clocks.list_wall_times()), self._context.scenario.emulation.time_scale)
 
     def create_decoder(self, record: StreamRecord) -> TextDecoder:
         eos_token_ids = self._context.model.eos_token_ids
