@@ -75,6 +75,31 @@ The gap of 8 KiB broke a test at 5 Mbit/s, where it is 13 ms and a third of a fr
 A stream on a detour moved to the cheapest seat by the contact plan, which could have a failed link too, or lie on boards that another lane had slid onto. It then
 waited for the next snapshot, in one case for 18 s at 880 ms per token. A stream that has its rows now counts such a seat as expensive, and leaves one that becomes blocked.
 
+## The price of a spare
+
+Real processes, `chat` for 220 s at start time 0, on 5cd4221 before its last change to the link layer, with logging in the stations. Single runs:
+
+| `service.spare_price` | Groups of three, of about 330 | ITL p50 / p99 / p99.9 | First token p50 / p99 | On time | CPU per token |
+| --- | --- | --- | --- | --- | --- |
+| 1 | 2 to 55 | 518 / 562 / 928 ms | 6.9 / 46 s | 100% | 30.7 ms |
+| 0.15 | 96 to 140 | 506 / 559 / 1,020 ms | 8.0 / 67 s | 99.1% | 33.9 ms |
+
+Third members buy 13 ms at the median and only 3 at p99, so the default stays 1. Neither keeps the first token's p99 under 20 s. These are the slowest 1% of the gaps at the station,
+each under the first cause that applies:
+
+| Cause | Price 1 | Price 0.15 |
+| --- | --- | --- |
+| A move to another lane | 15 | 17 |
+| The group slid | 54 | 105 |
+| The group differs from the previous token's | 248 | 263 |
+| The way down took over 15 ms longer | 120 | 111 |
+| Another token within 2 s after a snapshot | 115 | 112 |
+| None of these | 126 | 62 |
+
+Third members halve the last row, and double the slides, because they take the spares that a pair would slide to and add a link that can fail. Changes of group are half of the
+slowest 1%. From 2 s after a snapshot, p99 is 550 to 555 ms at price 1 and 542 to 548 at 0.15; in the first second it is 593 at both. So 515 ms needs both a third member in
+nearly every group, for which the boards do not suffice, and a slide that costs under 20 ms.
+
 ## The simulator's speed
 
 The main job had not ended after 18 minutes on a busy host. Its profile is flat: 33% for routed frames, 19% for loans and 8% for the timer heap.
