@@ -226,7 +226,8 @@ class Links:
         transmitter.delays_s[:] = [max(delays_s[index : index + 2]) for index in range(DELAY_WINDOW_COUNT)]
 
     def _update_live_end(self, neighbor: int, transmitter: Transmitter) -> None:
-        is_live = neighbor in self._live_neighbors and not self._has_faults
+        is_faulty = self.faults.is_isolated or neighbor in self.faults.dropped_sources
+        is_live = neighbor in self._live_neighbors and not is_faulty
         transmitter.live_end_time = self._next_change_time if is_live else -math.inf
 
     def _is_live_during(self, neighbor: int, start_time: float, end_time: float) -> bool:

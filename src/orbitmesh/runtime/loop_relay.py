@@ -59,6 +59,15 @@ The deadline would cost a wake-up, and the neighbor has more time to read the fr
 
 
 @compile_inline
+def may_lose_frame(loop: Any, neighbor: int) -> bool:
+    """Return whether Links must check a frame from neighbor against this node's faults."""
+    if not view_counts(loop.link_counts).has_faults:
+        return False
+    index = find_port(loop, neighbor)
+    return bool(index < 0 or view_transmitter(list_ports(loop)[index].transmitter).live_end_time == -np.inf)
+
+
+@compile_inline
 def _find_routine_port(loop: Any, channel: int, now: float, packet_bytes: int, copy_count: int) -> int:
     """Return the index of the channel's port if a frame of packet_bytes charged bytes is routine, or -1."""
     index = find_port(loop, view_channel(channel).neighbor)
@@ -152,7 +161,7 @@ def handle_frame(address: int, neighbor: int, frame_address: int, size: int, now
     inbound, offset = find_channel(loop.channel_table, neighbor), locate_packet(frame)
     if offset == MALFORMED or not inbound or view_channel(inbound).is_silent:
         return FRAME_REJECTED
-    if view_counts(loop.link_counts).has_faults:
+    if may_lose_frame(loop, neighbor):
         return FRAME_REJECTED
     if not offset:
         if frame[0] != ACKNOWLEDGEMENT_KIND:

@@ -9,7 +9,6 @@ from typing import Any, Final
 
 import numpy as np
 
-from orbitmesh.emulation.transmitter import view_counts
 from orbitmesh.jit import compile_cached
 from orbitmesh.model.arithmetic import compile_inline
 from orbitmesh.pointers import allocate_stack, call_function, copy_memory, view_memory
@@ -33,6 +32,7 @@ from orbitmesh.runtime.loop_relay import (
     FRAME_REJECTED,
     handle_deadline,
     handle_frame,
+    may_lose_frame,
     send_early_acknowledgements,
 )
 from orbitmesh.runtime.loop_state import (
@@ -114,9 +114,9 @@ def _wait_for_timer(loop: Any) -> bool:
 
 
 @compile_inline
-def _is_burst(loop: Any, frame: int, size: int) -> bool:
+def _is_burst(loop: Any, neighbor: int, frame: int, size: int) -> bool:
     loan = view_memory(loop.loan, 1, LOAN_HEADER_DTYPE)[0]
-    if not loop.loan or view_counts(loop.link_counts).has_faults:
+    if not loop.loan or may_lose_frame(loop, neighbor):
         return False
     return bool(size == loan.burst_bytes and view_memory(frame, 1, np.uint8)[0] == loan.marker)
 
@@ -131,7 +131,7 @@ def _run_frame(address: int, datagram: int, time: float) -> tuple[int, int]:
     """Return the loan function's status or its equivalent, and the size of a payload for the node or 0."""
     loop = view_loop(address)
     frame, size = datagram + DATAGRAM_HEADER_BYTES, get_datagram_bytes(datagram) - DATAGRAM_HEADER_BYTES
-    if _is_burst(loop, frame, size):
+    if _is_burst(loop, view_header(datagram).source, frame, size):
         return call_function(
             view_memory(loop.loan, 1, LOAN_HEADER_DTYPE)[0].function, loop.loan, frame, time
         ), 0
