@@ -30,6 +30,8 @@ class ScheduledStream:
     lane: "ScheduledLane | None" = None
     next_lane: "ScheduledLane | None" = None
     """The lane to which the stream is copying its rows. It has a seat in both."""
+    is_reseated: bool = False
+    """Whether it has changed its seat since it last decoded."""
     holders: set[int] = field(default_factory=set)
     workers: Workers = ()
     job_number: int = 0

@@ -34,6 +34,10 @@ RECOVERY_COST_PER_S = 200.0
 """The cost of the route delay from a lost lane, whose streams have no token until their rows are copied."""
 MOVE_GAIN = 12.0
 """A stream moves to another lane, which costs it one long gap, only to save this cost."""
+MOVING_SHARE = 0.02
+MIN_MOVE_LIMIT = 4
+"""At most that share of the streams, or this many, move by choice at once. A move copies all rows to every
+holder, so unlimited moves overload the links and hosts, which causes more (journal/overload.md)."""
 PRICED_BACKLOG_S = 0.5
 """The prefill backlog at which an idle board costs service.spare_price."""
 PRICE_SMOOTHING_S = 10.0
@@ -75,6 +79,8 @@ class BandScheduler:
         """By band, the lanes that the last call of schedule left on a failed link."""
         self._blocked_streams: set[ScheduledStream] = set()
         """The streams that it left without a lane to start on."""
+        self._move_quota = MIN_MOVE_LIMIT
+        """The searches for a better seat that remain until the next call of schedule."""
         self._worker_review_time = -math.inf
         self._next_band = 0
         self._workers = WorkerChooser(context, self.view, self._plan, self._list_closed_bands)
@@ -111,6 +117,7 @@ class BandScheduler:
             if added_count := requirements.reserved_count - known.requirements.reserved_count:
                 self._pinned_rows[list(known.holders)] += added_count
             known.requirements = requirements
+            known.is_reseated = known.is_reseated and requirements.ready_holders is None
 
     def review_band(self, is_move_delayed: Callable[[int], bool]) -> None:
         """Have the next call of schedule rearrange the next band in turn, and move streams off a bad lane."""
@@ -123,7 +130,8 @@ class BandScheduler:
             is_closed = is_closed and not is_move_delayed(lane.band)
             saving = np.inf if is_closed else lane.saving / len(lane.streams)
             leaving = [stream for stream in lane.streams if stream.next_lane is None and saving > MOVE_GAIN]
-            if sum(self._seat_stream(stream, saving - MOVE_GAIN) for stream in leaving) and not is_closed:
+            move_stream = self._seat_stream if is_closed else self._try_move
+            if sum(move_stream(stream, saving - MOVE_GAIN) for stream in leaving) and not is_closed:
                 break
 
     def schedule(self, now: float) -> None:
@@ -138,14 +146,10 @@ class BandScheduler:
         lost_lanes = [
             lane for index in sorted(self._stale_homes) for lane in self._bands[index].list_lost_lanes()
         ]
-        for lane in chain(lost_lanes, *self._detoured_lanes.values()):
+        for lane in lost_lanes:
             for stream in [item for item in lane.streams if item.next_lane is None]:
-                self._seat_stream(stream, np.inf, RECOVERY_COST_PER_S * (lane in lost_lanes))
-        self._detoured_lanes.clear()
-        for stream in filter(self._blocked_streams.__contains__, streams):
-            if stream.next_lane or stream.requirements.ready_holders is None:
-                self._seat_stream(stream, BLOCKED_SEAT_COST)
-        self._blocked_streams.clear()
+                self._seat_stream(stream, np.inf, RECOVERY_COST_PER_S)
+        self._move_delayed_streams(streams)
         for stream in streams:
             if stream.next_lane:
                 self._finish_move(stream)
@@ -212,6 +216,27 @@ class BandScheduler:
             lane.streams.append(stream)
             self._stale_homes.add(lane.band)
         return stream
+
+    def _move_delayed_streams(self, streams: list[ScheduledStream]) -> None:
+        """Move streams off detours and blocked seats, those with the fewest rows first."""
+        moving_count = sum(bool(stream.next_lane) or stream.is_reseated for stream in streams)
+        self._move_quota = max(MIN_MOVE_LIMIT, int(MOVING_SHARE * len(streams))) - moving_count
+        detoured_lanes = set(chain(*self._detoured_lanes.values()))
+        for stream in sorted(streams, key=lambda item: item.requirements.context_length):
+            if stream.lane in detoured_lanes and stream.next_lane is None:
+                self._try_move(stream, np.inf)
+            elif stream in self._blocked_streams and (
+                stream.next_lane or stream.requirements.ready_holders is None
+            ):
+                self._try_move(stream, BLOCKED_SEAT_COST)
+        self._detoured_lanes.clear()
+        self._blocked_streams.clear()
+
+    def _try_move(self, stream: ScheduledStream, max_cost: float) -> bool:
+        self._move_quota -= 1
+        has_moved = self._move_quota >= 0 and self._seat_stream(stream, max_cost)
+        stream.is_reseated |= has_moved and not stream.requirements.prefill_count
+        return has_moved
 
     def _seat_stream(self, stream: ScheduledStream, max_cost: float, delay_cost: float = 0.0) -> bool:
         """Give the stream its cheapest seat, as its lane or its next one, if that costs under max_cost."""
