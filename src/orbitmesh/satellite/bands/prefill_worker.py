@@ -209,7 +209,11 @@ class PrefillWorker:
 
     def _add_chunk(self, run: PrefillRun, chunk: Chunk) -> None:
         key = (chunk.position, chunk.task)
-        if key not in run.seen_tasks:
+        # A worker that has replaced another does not know which of the resent chunks are duplicates.
+        is_needed = chunk.end_position > run.plan.finished_position or any(
+            layer >= chunk.task // TASKS_PER_LAYER for layer in run.plan.lost_layers
+        )
+        if is_needed and key not in run.seen_tasks:
             run.seen_tasks.add(key)
             run.chunks.append(chunk)
             run.held.activity_time = self._environment.now

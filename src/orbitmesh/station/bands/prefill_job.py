@@ -133,6 +133,7 @@ class PrefillJob:
                 tuple(key for key in keys if key not in lost) for keys in plan.earlier_workers
             ),
             losses=tuple((dict(plan.losses) | dict.fromkeys(sorted(lost), plan.version)).items()),
+            finished_position=self.row_count,
             lost_layers=tuple(lost_layers.union(plan.lost_layers)),
         )
 
