@@ -2,11 +2,19 @@
 
 from random import Random
 
-from orbitmesh.protocol.band_messages import StationRequirements, StreamRequirements
+from orbitmesh.protocol.band_messages import (
+    HoldRows,
+    NeighborProbe,
+    PrefillChunk,
+    StationRequirements,
+    StreamRequirements,
+    WorkerChain,
+)
+from orbitmesh.protocol.data_messages import PrefillProgress
 from orbitmesh.station.bands.fleet_view import REPORT_LIFETIME_S
 from orbitmesh.station.bands.scheduler import BandScheduler
 from orbitmesh.station.bands.worker_choice import WorkerChooser
-from tests.support.mesh_client import create_token_ids, open_stream
+from tests.support.mesh_client import create_token_ids, open_stream, record_messages
 from tests.support.mesh_cluster import BANDS, start_mesh
 
 
@@ -61,3 +69,23 @@ def test_worker_that_returns_to_a_layer_copies_the_newer_rows(tiny_model, monkey
     open_stream(cluster, create_token_ids(280), 1).check_reply()
     assert len(set(original_workers)) == 2 and original_workers[-1] == original_workers[0]
     assert not cluster.sum_statuses("restart_total", cluster.nodes.stations)
+
+
+def test_loss_of_a_replaced_worker_repeats_no_finished_chunk(tiny_model, monkeypatch):
+    cluster = start_mesh(tiny_model, None, *BANDS)
+    reports, chains = record_messages(monkeypatch, PrefillProgress), record_messages(monkeypatch, WorkerChain)
+    stream = open_stream(cluster, create_token_ids(150), 1)
+    cluster.wait_until(lambda: any(report.row_count > 30 for report in reports), 30)
+    cluster.run_for(0.1)
+    (workers,) = chains[0].request.prefill.workers
+    unused = set(cluster.nodes.satellites).difference(workers)
+    moved = tuple(min(key for key in unused if key % 16 == worker % 16) for worker in workers)
+    monkeypatch.setattr(WorkerChooser, "place_job", lambda *_: ((moved,), 1.0))
+    cluster.run_for(1)
+    cluster.inject("kill", [workers[0]])
+    neighbor = workers[0] ^ 1
+    cluster.call_node(neighbor, cluster.get_node(neighbor).network.send, workers[0], NeighborProbe(0))
+    chunks = record_messages(monkeypatch, PrefillChunk)
+    stream.check_reply()
+    assert any(chain.request.prefill.losses for chain in chains if isinstance(chain.request, HoldRows))
+    assert min(chunk.end_position for chunk in chunks) > 30

@@ -174,3 +174,15 @@ def test_loop_forwards_nothing_from_a_dropped_source(tiny_model):
     chain.run_for(0.6)
     assert not chain.arrival_times
     assert chain.networks[SOURCE].is_neighbor_silent(RELAY)
+
+
+@pytest.mark.parametrize("cut_neighbor", [SOURCE, RELAY + 8])
+def test_cut_link_stops_only_its_own_frames_in_the_loop(tiny_model, cut_neighbor):
+    chain = Chain(tiny_model)
+    faults = LinkFaults(cut_neighbors=frozenset([cut_neighbor]))
+    chain.shared.link_faults.write_value(RELAY, faults)
+    chain.drivers[RELAY].environment.set_link_faults(faults)
+    chain.send(0.001, 0)
+    chain.run_for(0.1)
+    assert list(chain.arrival_times) == ([] if cut_neighbor == SOURCE else [0])
+    assert chain.interpreted_count == 0
