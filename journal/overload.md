@@ -207,6 +207,29 @@ So I also compared adjacent commits, which both forward a chain once and have sm
 
 I first took the chains for the whole cause. On the real hosts they were only 10% of the sampled frames, and the empty replies mattered more.
 
+## Moves that cause moves
+
+`faults` on c3f41a6 served 560 tokens/s through all its satellite faults. Then it cut 15% of the links for 20 s, and output fell to 30 tokens/s for the remaining 170 s.
+One connection at the scheduler's station got no error in time, which violates promise 4. A shorter workload with only that cut reproduced the collapse on real processes, with etcd:
+
+| 30 s after the cut ended | Before it | c3f41a6 | With the changes below |
+| --- | --- | --- | --- |
+| Chunks of rows per second | 5,000 | 24,000 | 5,600 |
+| Frames per second in the interpreter | 5,600 | 89,000 | 4,500 |
+| Lanes without a decoding stream | 2 | 78 | 6 |
+| Restarts in 10 s | 0 | 55 | 0 |
+| Whole run: tokens/s, requests with an error | | 245, 344 | 543, 0 |
+
+- **Every delayed stream moved at once.** A stream on a detour, or one that had restarted on a blocked seat, got another seat, in every round if that was blocked too. Each move copies
+  all rows to eight holders and takes a second seat, so links and boards got scarcer. Seat searches were 70% of the scheduler's time. Now 2% of the streams may move by choice at once,
+  the shortest first, and failed searches count against that limit.
+- **A cut link sent all of its satellites' frames to the interpreter,** on 464 of them. The loop now declines only the frames of links that are down. No emulated time changes.
+
+The two changes were not measured separately. The congestion window had ended stalled streams, but their clients resumed at the next station, which cost another copy.
+
+Isolating four rings and the scheduler's station for 60 s, on one host at c3f41a6, no longer collapsed: output fell to 320 tokens/s and was at 550 about 90 s after the end. Of the streams,
+27 waited over 60 s. Two of them, with 154 and 289 rows, still had no token after 180 s, and I have not found why.
+
 ## Still open
 
 - With the region's frames feeding back into the share of paused satellites, the new code was still at 67 tokens/s and 48,000 frames per second

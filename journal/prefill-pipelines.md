@@ -116,3 +116,12 @@ The constants matter little. Simulated with 170 sessions that start within 35 s,
 
 Even there, with 800 idle boards, a prompt takes 1.3 to 2 times its pipeline's calculated time. `chat` also asks for about 400 positions per second at the end of its ramp,
 twice its steady rate and about all that the idle boards can do, and that backlog is still there when the measurement starts.
+
+## Repeated work in a long run
+
+`chat` on c3f41a6 was stopped after 2,200 s. It had no refusal for 1,100 s, and then about 1,100 `overloaded`, while prompts of 1,200 to 2,000 tokens took 250 to 370 s.
+The 475 boards outside the lanes were 67% busy, where the completed prompts explain about half of that.
+
+A worker recognized a duplicate chunk only if it had seen that chunk itself, and a long prompt replaces most of its workers. Whenever link failures cut off any present or former worker,
+the resent chunks were therefore computed again through all the replaced layers. The plan now names the position that every layer had finished, and a worker drops earlier
+chunks unless a lost layer needs them. In a run of 170 s with 15% of the links cut, workers then computed 1.5% more positions than the completed prompts needed. I did not count that before the change.

@@ -24,7 +24,7 @@ The alternatives in this section were calculated, and not built.
 
 Simulated, with Lumara's boards and stations, 5% of links down, 16 sessions with the turns of `chat`, 600 s and one seed. A slot takes 10 hours to slide, which was
 too long to simulate. The run therefore starts two days after the epoch, with the epoch's placement, and the controller makes up two days of shifts under load.
-All of about 13,500 tokens per run equal the reference.
+In the first three rows, all of about 13,500 tokens per run equal the reference. The last row has no recorded verification.
 
 | Re-placement | Lanes avoid the poles | p99 ITL | Longest stall | Restarted runs | Refusals | Weights moved |
 | --- | --- | --- | --- | --- | --- | --- |
