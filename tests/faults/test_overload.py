@@ -102,6 +102,22 @@ def test_cached_prefix_survives_a_congested_route(tiny_model, monkeypatch):
     assert min(chunk.position for chunk in chunks) > 180
 
 
+@pytest.mark.parametrize(("lateness_s", "expected_count"), [(0.0, 6), (0.1, 2)])
+def test_persistent_congestion_ends_prefills_and_keeps_decoding(tiny_model, lateness_s, expected_count):
+    cluster = start_mesh(tiny_model, None, *BANDS)
+    decoding = open_stream(cluster, create_token_ids(2), 900)
+    decoding.wait_for_tokens(1)
+    prompts = [open_stream(cluster, create_token_ids(1500, seed), 1) for seed in range(6)]
+    cluster.run_for(1)
+    for satellite in cluster.nodes.satellites:
+        cluster._environments[satellite].lateness_s = lateness_s
+    cluster.run_for(8)
+    assert not any(stream.error for stream in prompts)
+    cluster.run_for(9)
+    assert sum(stream.error is None for stream in prompts) == expected_count
+    assert decoding.error is None
+
+
 def test_routes_avoid_a_silent_region_until_it_returns(tiny_model):
     cluster = start_mesh(tiny_model, None, *BANDS)
     cluster.inject("isolate", REGION, 2 * NOTICE_LIFETIME_S)

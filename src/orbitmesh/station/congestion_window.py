@@ -15,6 +15,10 @@ GROWTH_SHARE = 0.02
 ROUND_TRIP_EVENT_COUNT = 30
 """A request and its reply wait for about this many late satellites."""
 MAX_HOST_DELAY_S = 2.5
+PERSISTENT_UPDATE_COUNT = 10
+DECREASE_FACTOR = 0.8
+"""After that many congested updates, each shrinks the window by this. Prefills and copies that progress too
+slowly to finish would otherwise keep the hosts congested (journal/overload.md)."""
 
 
 class CongestionWindow:
@@ -29,6 +33,8 @@ class CongestionWindow:
         self.host_delay_s = 0.0
         """The time by which congestion delays a reply. Earlier retries would add to the congestion."""
         self._size = math.inf
+        self._congested_count = 0
+        """Recent congested updates, less the others."""
         self._lateness_samples: list[float] = []
         self._update_time = environment.now
         network.subscribe(TokenReport, self._record_report)
@@ -44,12 +50,18 @@ class CongestionWindow:
     def should_shed(self, running_count: int) -> bool:
         return self.is_congested and running_count > MIN_SIZE
 
+    def is_exceeded(self, running_count: int) -> bool:
+        """Return whether congestion persists, and a generation that does not decode yet must end."""
+        return self._congested_count == PERSISTENT_UPDATE_COUNT and running_count > max(self._size, MIN_SIZE)
+
     def update_size(self, running_count: int) -> None:
         now = self._environment.now
         if now - self._update_time < UPDATE_INTERVAL_S:
             return
+        count = self._congested_count + (1 if self.is_congested else -1)
+        self._congested_count = min(max(count, 0), PERSISTENT_UPDATE_COUNT)
         if self.is_congested:
-            self._size = running_count
+            self._size = running_count * (DECREASE_FACTOR if count >= PERSISTENT_UPDATE_COUNT else 1)
         if self._lateness_samples:
             excess_s = max(median_low(self._lateness_samples) - MAX_LATENESS_S, 0.0)
             self.host_delay_s = min(ROUND_TRIP_EVENT_COUNT * excess_s, MAX_HOST_DELAY_S)

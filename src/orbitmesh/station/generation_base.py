@@ -46,6 +46,11 @@ class GenerationBase(ABC):
         self._stalls = StallDetector()
 
     @property
+    def has_token(self) -> bool:
+        """Whether this generation has produced a token, not counting those before a resume."""
+        return self._stalls.has_token
+
+    @property
     def has_output(self) -> bool:
         return len(self.token_ids) > len(self.request.prompt_token_ids)
 

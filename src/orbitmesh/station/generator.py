@@ -184,7 +184,10 @@ class Generator:
                 generation.fail(DRAINED_ERROR)
             elif not self.models.is_served(generation.request.model):
                 generation.fail(NO_MODEL_ERROR)
-            elif should_shed and generation.needs_recovery(self._window.host_delay_s):
+            elif should_shed and (
+                generation.needs_recovery(self._window.host_delay_s)
+                or (self._window.is_exceeded(running_count) and not generation.has_token)
+            ):
                 # A new run would open on every member, and copy or recompute rows, and so add load.
                 generation.fail(StreamError("overloaded", HOST_OVERLOAD_MESSAGE))
             else:
