@@ -227,6 +227,18 @@ One connection at the scheduler's station got no error in time, which violates p
 
 The two changes were not measured separately. The congestion window had ended stalled streams, but their clients resumed at the next station, which cost another copy.
 
+**That was not enough.** With the longer contexts at 285 s, `faults` collapsed again on 3a456e9, although the promises held. The satellites used 24 cores for 30 tokens/s, and the stations ended
+almost no stream. My reading is that prefills and copies which still progress never count as stalled. Since a7fb111, 10 s of congestion shrink the window by a fifth per second, and end such streams.
+
+| `faults`, single runs | Tokens/s from 380 to 460 s | Tokens/s after the warm-up |
+| --- | --- | --- |
+| c3f41a6 | 29 | 298 |
+| 3a456e9 | 25 | 301 |
+| a7fb111, with logging | 267 | 367 |
+
+The host still saturates, and output was falling again at the end. Resumed streams kept copying 16,000 to 21,000 chunks per second. During a cut, up to 21,000 route searches per second
+find the failed links one packet at a time. A limit on concurrent copies, and sources that remember failed links, are not built.
+
 Isolating four rings and the scheduler's station for 60 s, on one host at c3f41a6, no longer collapsed: output fell to 320 tokens/s and was at 550 about 90 s after the end. Of the streams,
 27 waited over 60 s. Two of them, with 154 and 289 rows, still had no token after 180 s, and I have not found why.
 
