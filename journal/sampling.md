@@ -28,3 +28,6 @@ lm-eval had not shown it, since the scenario `granite` uses fixed lanes.
 Six option sets with 20,000 draws each fit the probabilities of `transformers` (chi-square, p above 0.001), and the same test rejects
 those probabilities raised to the power 1.5. Log probabilities agree within 0.001. Both use the stand-in with 4 layers. All eight
 libraries of `tests/clients/jobs.py` complete their jobs against Granite on real processes.
+
+Full `chat` at temperature 0.7 and `top_p` 0.9, on real processes, had a p99 ITL of 592 ms against greedy's 578 at c3f41a6 (2.5% more), and 596 against 590 at
+a7fb111 (1.2%). The sampling code is the same in both, and all four runs were host-limited. The median is 3 ms higher, and a token costs 3 to 4 ms more CPU.
