@@ -4,8 +4,11 @@ from concurrent.futures import ThreadPoolExecutor
 
 import httpx
 import pytest
+from tokenizers import ByteLevelBPETokenizer
 
+from orbitmesh.model.checkpoint import load_checkpoint
 from orbitmesh.model.reference import ReferenceDecoder
+from orbitmesh.runtime.datagram_format import MAX_DATAGRAM_BYTES
 from orbitmesh.satellite.bands.pass_runner import ACTIVATION_SAMPLE_INTERVAL
 from tests.support.cluster import REQUEST_TIMEOUT_S, start_cluster, wait_until
 from tests.support.mesh_client import create_token_ids
@@ -52,3 +55,31 @@ def test_groups_give_the_reference_tokens(
         sample_count = STREAM_COUNT * (TOKEN_COUNT // ACTIVATION_SAMPLE_INTERVAL)
         # Each sample counts two experts. A step loan would count none.
         wait_until(lambda: count_fewest_activations(cluster) >= sample_count, interval_s=0.5)
+
+
+def test_shares_that_exceed_a_datagram_give_the_reference_tokens(tmp_path):
+    import torch  # PyTorch loads slowly.
+    import transformers
+
+    from tests.support.random_models import create_random_model
+
+    config = transformers.MixtralConfig(
+        vocab_size=272,
+        hidden_size=MAX_DATAGRAM_BYTES // 8,
+        intermediate_size=16,
+        num_hidden_layers=2,
+        num_attention_heads=2,
+        num_key_value_heads=2,
+        head_dim=64,
+        num_local_experts=4,
+    )
+    model_directory = tmp_path / "model"
+    create_random_model(config, torch.bfloat16).save_pretrained(model_directory)
+    tokenizer = ByteLevelBPETokenizer()
+    tokenizer.train_from_iterator([], vocab_size=256, show_progress=False)
+    tokenizer.save(str(model_directory / "tokenizer.json"))
+    prompt = [5, 6, 7]
+    expected = ReferenceDecoder(load_checkpoint(model_directory)).decode(prompt, TOKEN_COUNT, True)[:2]
+    with start_cluster(tmp_path, model_directory, "--set=service.layout=bands") as cluster:
+        assert request_tokens(cluster.station_urls[0], prompt) == expected
+        assert "exited with status" not in cluster.log_path.read_text()

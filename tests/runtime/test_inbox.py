@@ -6,6 +6,7 @@ import struct
 
 import numba
 import numpy as np
+import pytest
 
 from orbitmesh.pointers import copy_memory
 from orbitmesh.runtime import inbox_memory
@@ -102,3 +103,11 @@ def test_slot_of_a_sender_that_stopped_while_it_wrote_delays_no_other_frame():
     inbox.add_datagram(create_datagram(1, 7), 0.0)
     assert read_datagrams(inbox) == [(create_datagram(1, 7), True)]
     assert inbox.state["flags"] == 1 << SLOT_COUNT
+
+
+def test_datagram_that_exceeds_a_slot_is_rejected():
+    inbox, largest = create_open_inbox(), create_datagram(1, 0).ljust(MAX_DATAGRAM_BYTES, b"x")
+    inbox.add_datagram(largest, 0.0)
+    with pytest.raises(ValueError, match="MAX_DATAGRAM_BYTES"):
+        inbox.add_datagram(largest + b"x", 0.0)
+    assert read_datagrams(inbox) == [(largest, True)]

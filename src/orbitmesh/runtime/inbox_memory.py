@@ -131,6 +131,8 @@ def _fill_slot(inbox: int, datagram: int, size: int) -> bool:
 @compile_cached
 def add_datagram(inbox: int, datagram: bytes, wake_time: float) -> None:
     """Queue datagram unless the inbox is full, and have the node awake at wake_time, unless that is inf."""
+    if len(datagram) > MAX_DATAGRAM_BYTES:
+        raise ValueError("the size of datagram exceeds MAX_DATAGRAM_BYTES")
     state, address = view_inbox(inbox), get_data_address(datagram)
     header = view_header(address)
     is_frame = (header.kind == FRAME_KIND or header.kind == PASSIVE_FRAME_KIND) and header.fragment_count == 1

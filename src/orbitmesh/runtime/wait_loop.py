@@ -14,7 +14,7 @@ from orbitmesh.model.arithmetic import compile_inline
 from orbitmesh.pointers import allocate_stack, call_function, copy_memory, view_memory
 from orbitmesh.protocol.step_loan import CONTINUE, LOAN_HEADER_DTYPE, OUTBOX_SIZE, REJECT
 from orbitmesh.routing.relay import find_next_deadline
-from orbitmesh.runtime.datagram_format import FRAME_KIND, PASSIVE_FRAME_KIND
+from orbitmesh.runtime.datagram_format import FRAME_KIND, MAX_FRAGMENT_BYTES, PASSIVE_FRAME_KIND
 from orbitmesh.runtime.inbox_memory import (
     get_datagram_bytes,
     get_filled_slots,
@@ -73,13 +73,16 @@ def _find_first_frame(inbox: int) -> tuple[int, float, float]:
 
 @compile_cached
 def _send_outbox(address: int) -> bool:
-    """Send the loan's new shares. Return False at one that would lose a frame or outlast its link's state."""
+    """Send the loan's new shares, and return False at the first that the interpreter must send.
+
+    That one would lose a frame, outlast its link's state, or not fit the loop's buffer without fragments.
+    """
     loop = view_loop(address)
     loan, target = view_memory(loop.loan, 1, LOAN_HEADER_DTYPE)[0], loop.buffer + DATAGRAM_HEADER_BYTES
     while loan.sent_count < loan.written_count:
         index = loan.sent_count % OUTBOX_SIZE
         port_index = find_port(loop, loop.loan_neighbors[loan.outbox_sides[index]])
-        if port_index < 0:
+        if port_index < 0 or loan.burst_bytes > MAX_FRAGMENT_BYTES:
             return False
         port = list_ports(loop)[port_index]
         arrival_time = reserve_next_burst(loan, loop.link_counts, port.transmitter, loop.time, 0.0, target)
