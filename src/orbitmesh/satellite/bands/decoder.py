@@ -235,9 +235,7 @@ class Decoder:
         schedule = self._model.get_schedule(
             quarters, group.index(self._node_id), handoff.route.lane.delay_index, position
         )
-        memory = PassMemory(
-            self._kernels, (handoff.run_id, position, handoff.route.epoch), self._node_id, state
-        )
+        memory = PassMemory(self._kernels, (handoff.run_id, position, plan.epoch), self._node_id, state)
         memory.set_input_time(now if handoff.state else now + self._output.embedding_s)
         run.current = GroupPass(
             handoff,

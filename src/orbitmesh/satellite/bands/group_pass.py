@@ -41,7 +41,8 @@ class GroupPass:
         self.group: Final[tuple[int, ...]] = handoff.route.lane.groups[ring]
         self.run_id: Final[int] = handoff.run_id
         self.position: Final[int] = handoff.position
-        self.epoch: Final[int] = handoff.route.epoch
+        self.epoch: Final[int] = memory.key[2]
+        """Of the plan that this member looked up, so that a trace shows if it is not the route's."""
         self.end_step: Final = end_step
         self.memory: Final = memory
         self.schedule: Final = schedule
