@@ -1,5 +1,6 @@
 """Background responses, and results that are sent as events."""
 
+import httpx
 import pytest
 
 from orbitmesh.api import limits
@@ -7,6 +8,8 @@ from orbitmesh.protocol import http_codes
 from orbitmesh.protocol.streams import StreamError
 from tests.support.api_requests import CHAT_PATH, assert_error, create_body, parse_events
 from tests.support.cluster import wait_until
+from tests.support.fake_station import serve_fake_station
+from tests.support.stream_api import serve_stream_cluster
 
 BODY = {"input": "Hello", "max_output_tokens": 5, "background": True}
 STALL = StreamError("generation_stalled", "No token.")
@@ -46,25 +49,60 @@ def test_cancel_frees_the_slot_of_a_background_response(station, client, strict_
     wait_until(lambda: client.post("/v1/responses", json=BODY).is_success)
 
 
-def test_polls_restart_a_background_response_that_no_station_generates(station, strict_client):
-    station.token_limit = 2
-    response = strict_client.responses.create(**BODY)
-    station.failure = StreamError("internal_error", "Failed.")
-    wait_until(lambda: not station.tasks)
-    station.failure = None
+def test_polls_restart_a_background_response_that_no_station_generates(station, strict_client, tiny_model):
+    with serve_fake_station(tiny_model) as lost_station:
+        lost_station.saved_streams = station.saved_streams
+        station.token_limit = lost_station.token_limit = 2
+        response_id = httpx.post(lost_station.url + "/v1/responses", json=BODY).json()["id"]
+        wait_until(lambda: station.saved_streams["s0"].saved_count == 2)
     poll_count = 0
 
     def has_restarted():
         nonlocal poll_count
         poll_count += 1
         earlier_tasks = set(station.tasks)
-        assert strict_client.responses.retrieve(response.id).status == "in_progress"
+        assert strict_client.responses.retrieve(response_id).status == "in_progress"
         return earlier_tasks & station.tasks
 
     wait_until(has_restarted)
     assert poll_count > 2
     station.token_limit = None
     wait_until(lambda: station.saved_streams["s0"].saved_count == 5)
+
+
+@pytest.mark.parametrize(
+    ("code", "retry_timeout_s"),
+    [
+        ("grammar_failed", 600),
+        ("internal_error", 600),
+        ("no_lane_available", 600),
+        ("generation_stalled", 0.2),
+    ],
+)
+def test_poll_reports_why_a_background_response_has_stopped(tiny_model, monkeypatch, code, retry_timeout_s):
+    monkeypatch.setattr(limits, "BACKGROUND_RETRY_TIMEOUT_S", retry_timeout_s)
+    with serve_stream_cluster(tiny_model) as (station, _):
+        response = station.client.post("/v1/responses", json=BODY | {"max_output_tokens": 60})
+        path = f"/v1/responses/{response.headers['X-Stream-Id']}"
+        station.refusal = code
+        station.fail_generations(code)
+        wait_until(lambda: station.client.get(path).is_error, 10)
+        assert_error(station.client.get(path), http_codes.STATUS_BY_CODE[code], code)
+        station.refusal, station.token_time_s = None, 0.01
+        wait_until(lambda: station.client.get(path).json().get("status") == "incomplete", 10)
+
+
+def test_background_response_without_a_slot_leaves_its_idempotency_key_free(tiny_model):
+    with serve_stream_cluster(tiny_model) as (station, _):
+        station.token_time_s = 5
+
+        def post_response(key, **fields):
+            return station.client.post("/v1/responses", json=BODY | fields, headers={"Idempotency-Key": key})
+
+        first = post_response("first", max_output_tokens=400)
+        assert_error(post_response("second"), 429, "too_many_connections")
+        assert post_response("first", max_output_tokens=400).json() == first.json()
+        assert post_response("second", background=False, max_output_tokens=1).status_code == 200
 
 
 @pytest.mark.parametrize("choice_count", [1, 2])

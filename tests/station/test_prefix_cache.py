@@ -83,3 +83,14 @@ def test_cached_count_survives_a_resume_and_a_replay(cluster):
     assert {resumed.cached_count, replay.cached_count, *(token.cached_count for token in replay.tokens)} == {
         79
     }
+
+
+def test_rows_of_a_streams_own_interrupted_prefill_do_not_count_as_cached(cluster):
+    run_turn(cluster, PROMPT)
+    stream = open_stream(cluster, [*PROMPT[:32], *create_token_ids(800, 2)], 2, 1)
+    cluster.run_for(2)
+    assert stream.stream_id and not stream.tokens
+    cluster.inject("kill", [stream.station])
+    resumed = stream.resume(0)
+    resumed.check_reply()
+    assert resumed.cached_count == 32

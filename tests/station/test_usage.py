@@ -118,3 +118,14 @@ def test_removed_key_loses_its_connections():
     station.accounts.accounts = {"b": ACCOUNTS["b"]}
     cluster.run_for(2)
     assert [client.ending for client in clients] == ["invalid_api_key", ("length", 10)]
+
+
+def test_running_stream_counts_under_its_accounts_new_name():
+    cluster = StreamCluster()
+    station = start_station(cluster)
+    station.create_stream(create_request(scope="a"))
+    cluster.run_for(0.9)
+    assert read_usage(cluster) == {"ship": (1, 3, 4)}
+    station.accounts.accounts = {"a": Account("renamed")}
+    cluster.run_for(2)
+    assert read_usage(cluster) == {"ship": (1, 3, 4), "renamed": (0, 0, 6)}

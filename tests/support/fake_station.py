@@ -137,6 +137,9 @@ class FakeStation:
             stream.is_deleted = True
         asyncio.get_running_loop().call_soon(callback, None if stream else NOT_FOUND)
 
+    def find_request(self, scope, idempotency_key, callback):
+        asyncio.get_running_loop().call_soon(callback, None)
+
     def _create_reply(self, request):
         if self.reply_text is None:
             indices = range(request.max_tokens)

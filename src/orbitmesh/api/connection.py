@@ -42,6 +42,8 @@ class Connection:
         self.token_count = 0
         self.finish: Finish | None = None
         self.error: ApiError | None = None
+        self.is_error_counted = True
+        """False if the owner may retry, and counts only the errors that reach the client."""
         self.is_closed = False
         """Whether the station has stopped calling this listener."""
         self.is_live = False
@@ -120,7 +122,8 @@ class Connection:
 
     def handle_error(self, error: StreamError) -> None:
         self.error = ApiError(error.code, error.message)
-        self._metrics.count_error(error.code)
+        if self.is_error_counted:
+            self._metrics.count_error(error.code)
         self._mark_closed()
 
     def close(self) -> None:

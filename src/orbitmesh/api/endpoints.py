@@ -4,6 +4,7 @@ import asyncio
 import re
 import time
 from collections.abc import Callable
+from contextlib import ExitStack
 from functools import partial
 from typing import Any, TypeVar
 
@@ -17,18 +18,18 @@ from orbitmesh.api.authentication import ANONYMOUS_CLIENT, authenticate_request
 from orbitmesh.api.background import BackgroundStreams
 from orbitmesh.api.batches import BatchResponse
 from orbitmesh.api.bodies import decode_fields, get_max_body_size, read_body
-from orbitmesh.api.connection import EnterNode, StreamOpener
+from orbitmesh.api.connection import EnterNode
 from orbitmesh.api.errors import ApiError
 from orbitmesh.api.fair_sharing import FairPool, FairWorker, LoopScheduler
 from orbitmesh.api.formatting import ID_PREFIXES, Endpoint, ServedModel, decode_options
 from orbitmesh.api.http_responses import BufferedResponse, CompletionResponse, ResponseContext, StreamReader
 from orbitmesh.api.metrics import StationMetrics
-from orbitmesh.api.parsing import Generation, Origin, RequestParser
+from orbitmesh.api.parsing import Generation, Origin, RequestParser, compute_response_digest
 from orbitmesh.api.responses_request import InputItem, ResponsesRequest, append_items
 from orbitmesh.api.result_events import ResultEventsResponse
 from orbitmesh.api.station_interface import StationInterface
 from orbitmesh.protocol.http_codes import RESULT_EVENTS_HEADER
-from orbitmesh.protocol.streams import StreamError
+from orbitmesh.protocol.streams import StreamError, StreamRequest
 
 Result = TypeVar("Result")
 
@@ -82,10 +83,14 @@ class Endpoints:
             run_function = partial(context.worker.run_function, origin.scope)
             parsed = await run_function(_parse_responses_body, await read_body(request))
             previous_id = parsed.body.previous_response_id
-            messages = await self._read_conversation(previous_id, origin.scope) if previous_id else []
-            generation = await run_function(self._parser.parse_response, parsed, messages, origin)
+            try:
+                messages = await self._read_conversation(previous_id, origin.scope) if previous_id else []
+                generation = await run_function(self._parser.parse_response, parsed, messages, origin)
+                slot = context.background.reserve_slot(origin.scope) if parsed.body.background else None
+            except ApiError as error:
+                generation, slot = await self._find_repeated_response(parsed, origin, error), None
         return self._add_result_events(
-            request, self._start_generation(generation, origin.scope), generation.is_streaming
+            request, self._start_generation(generation, origin.scope, slot), generation.is_streaming
         )
 
     async def resume_completion(
@@ -99,7 +104,9 @@ class Endpoints:
             raise ApiError("invalid_position", message, "starting_after")
         resume_stream = partial(self._station.streams.resume_stream, _get_stream_id(request), scope)
         open_from_start = partial(resume_stream, -1)
-        if starting_after == -1 or _get_endpoint(request) == "responses":
+        if not stream:
+            response = CompletionResponse(self._context, scope, open_from_start, stream)
+        elif starting_after == -1 or _get_endpoint(request) == "responses":
             response = CompletionResponse(self._context, scope, open_from_start, stream, starting_after)
         else:
             open_stream = partial(resume_stream, starting_after)
@@ -175,16 +182,33 @@ class Endpoints:
             return response
         return ResultEventsResponse(response, response.count_tokens, self._context.keep_alive_interval_s)
 
-    def _start_generation(self, generation: Generation, scope: str) -> CompletionResponse | BatchResponse:
-        # A response has one system_fingerprint, so all its choices use one model.
-        model = self._enter_node(self._station.models.choose_model, generation.requests[0])
-        openers: list[StreamOpener] = [
-            partial(self._station.streams.create_stream, request, model=model)
-            for request in generation.requests
-        ]
-        if len(openers) > 1:
-            return BatchResponse(self._context, scope, openers, generation.choices_per_prompt)
-        return CompletionResponse(self._context, scope, openers[0], generation.is_streaming)
+    def _start_generation(
+        self, generation: Generation, scope: str, background_slot: ExitStack | None = None
+    ) -> CompletionResponse | BatchResponse:
+        if len(generation.requests) > 1:
+            return BatchResponse(self._context, scope, self._station.streams, generation)
+        open_stream = partial(self._station.streams.create_stream, generation.requests[0])
+        return CompletionResponse(
+            self._context, scope, open_stream, generation.is_streaming, background_slot=background_slot
+        )
+
+    async def _find_repeated_response(
+        self, request: ResponsesRequest, origin: Origin, refusal: ApiError
+    ) -> Generation:
+        """Raise refusal, unless request repeats a saved one, which needs no previous response and no slot."""
+        if origin.idempotency_key is None:
+            raise refusal
+        result: asyncio.Future[StreamRequest | StreamError | None] = asyncio.Future()
+        find_request = self._station.streams.find_request
+        self._enter_node(find_request, origin.scope, origin.idempotency_key, result.set_result)
+        saved = await asyncio.shield(result)
+        if isinstance(saved, StreamError):
+            raise ApiError(saved.code, saved.message)
+        if saved is None or saved.body_digest != await self._context.worker.run_function(
+            origin.scope, compute_response_digest, request
+        ):
+            raise refusal
+        return Generation([saved], 1, bool(request.fields.get("stream")))
 
     async def _read_conversation(self, response_id: str, scope: str) -> list[Any]:
         """Return the input and output of a finished response as chat messages."""

@@ -33,8 +33,8 @@ class ApiError(Exception):
             "error": {"message": str(self), "type": error_type, "param": self.parameter, "code": self.code}
         }
 
-    def create_response(self) -> JSONResponse:
-        response = JSONResponse(self.create_body(), self.status)
+    def create_response(self, **extra_fields: Any) -> JSONResponse:
+        response = JSONResponse({"error": self.create_body()["error"] | extra_fields}, self.status)
         if self.is_temporary:
             response.headers["Retry-After"] = str(get_retry_delay(self.code))
         elif self.status == 401:

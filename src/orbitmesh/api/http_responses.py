@@ -159,8 +159,11 @@ class CompletionResponse(Response):
         is_streaming: bool,
         starting_after: int = -1,
         open_from_start: StreamOpener | None = None,
+        background_slot: ExitStack | None = None,
     ) -> None:
+        """background_slot is reserved before the stream exists, so that a refusal saves nothing."""
         super().__init__()
+        self._background_slot = background_slot
         self._context = context
         self._client = client
         self._create_reader = partial(StreamReader, context, client, open_stream, open_from_start)
@@ -173,7 +176,7 @@ class CompletionResponse(Response):
 
     async def __call__(self, scope: Scope, receive: Receive, send: Send) -> None:
         # The block frees the tokens before a slow client reads the body.
-        with self._create_reader() as reader:
+        with self._background_slot or ExitStack(), self._create_reader() as reader:
             self._connection = reader.connection
             watcher = asyncio.create_task(_close_on_disconnect(reader.connection, receive))
             try:
@@ -197,13 +200,17 @@ class CompletionResponse(Response):
         formatter = reader.create_formatter(self._starting_after)
         is_unfinished = connection.error.is_temporary if connection.error else not connection.finish
         if is_unfinished and isinstance(formatter, ResponsesFormatter) and reader.is_background:
-            stream_id, is_poll = connection.stream[0], scope["method"] == "GET" and not self._is_streaming
-            if not is_poll or context.background.record_poll(stream_id, connection.token_count):
-                await context.background.keep_generating(stream_id, self._client)
-            if not self._is_streaming:
-                return BufferedResponse(
-                    context, self._client, msgspec.json.encode(formatter.create_pending_result())
+            if scope["method"] == "GET" and not self._is_streaming:
+                await context.background.handle_poll(connection.stream[0], self._client, connection)
+            else:
+                await context.background.keep_generating(
+                    connection.stream[0], self._client, self._background_slot
                 )
+            if not self._is_streaming:
+                body = msgspec.json.encode(formatter.create_pending_result())
+                response = BufferedResponse(context, self._client, body)
+                response.headers["X-Stream-Id"] = formatter.completion_id
+                return response
         if self._is_streaming:
             writer = EventStreamWriter(
                 connection,

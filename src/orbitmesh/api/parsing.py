@@ -63,7 +63,7 @@ class RequestParser:
                 f"and the limit is {limits.MAX_SAVED_INPUT_BYTES}; shorten them."
             )
             raise ApiError("context_length_exceeded", message, "input")
-        digest = _compute_digest(["responses", request.fields])
+        digest = compute_response_digest(request)
         try:
             return self._parse_fields(request.create_chat_fields(conversation), options, origin, digest)
         except ApiError as error:
@@ -108,9 +108,12 @@ class RequestParser:
                     replace(
                         request,
                         scope=origin.scope,
-                        # A header cannot hold a newline, so no client's key equals a derived one.
-                        idempotency_key=f"{key}\n{len(requests)}" if key and requests else key,
+                        idempotency_key=key,
                         body_digest=body_digest,
+                        choice_index=len(requests),
+                        choice_count=len(prompts) * body.n,
+                        repeats_prompt=choice_index > 0,
+                        omits_reply=options.omits_reply,
                         sampling=replace(sampling, seed=offset_seed(sampling.seed, choice_index)),
                     )
                 )
@@ -248,6 +251,10 @@ class RequestParser:
         )
 
 
+def compute_response_digest(request: ResponsesRequest) -> str:
+    return _compute_digest(["responses", request.fields])
+
+
 def _compute_digest(value: Any) -> str:
     return hashlib.sha256(msgspec.json.encode(value, order="sorted")).hexdigest()
 
@@ -255,7 +262,7 @@ def _compute_digest(value: Any) -> str:
 def _check_choice_count(body: schemas.GenerationBody, prompt_count: int) -> None:
     choice_count, parameter = prompt_count * body.n, "n" if body.n > 1 else "prompt"
     if choice_count > limits.MAX_CHOICE_COUNT:
-        message = f"{parameter} asks for {choice_count} choices; send at most {limits.MAX_CHOICE_COUNT}."
+        message = f"{parameter} asks for over {limits.MAX_CHOICE_COUNT} choices in all; send fewer."
         raise ApiError("invalid_value", message, parameter)
     if choice_count > 1 and body.stream:
         message = f"{parameter} asks for {choice_count} choices, but a stream has one; omit stream."

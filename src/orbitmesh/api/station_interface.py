@@ -23,13 +23,15 @@ class StreamService(Protocol):
         self, stream_id: str, scope: str, callback: Callable[[StreamError | None], None]
     ) -> None: ...
 
+    def find_request(
+        self, scope: str, idempotency_key: str, callback: Callable[[StreamRequest | StreamError | None], None]
+    ) -> None: ...
+
 
 class ModelService(Protocol):
     def list_models(self) -> list[str]: ...
 
     def find_model_name(self, model: str) -> str | None: ...
-
-    def choose_model(self, request: StreamRequest) -> str: ...
 
 
 class StationInterface(Protocol):

@@ -57,6 +57,13 @@ class StreamRequest(msgspec.Struct, frozen=True, kw_only=True):
     sampling: SamplingOptions = GREEDY
     model: str = FIRST_MODEL
     """The id of the stream's model, which the station sets when it creates or reads the stream."""
+    choice_index: int = 0
+    """The stream's index among its request's choices. The admission of choice 0 admits the request."""
+    choice_count: int = 1
+    repeats_prompt: bool = False
+    """An earlier choice has the same prompt, and counts it in the usage."""
+    omits_reply: bool = False
+    """The client asked for no reply, so the stream's one token does not count in the usage."""
 
     @property
     def cache_scope(self) -> str:

@@ -3,7 +3,7 @@
 import math
 import os
 import time
-from random import Random
+from random import SystemRandom
 from typing import Any, Final
 
 import numba
@@ -59,7 +59,13 @@ class ProcessDriver:
         self._resume_time = -math.inf
         self._incarnation = time.time_ns()
         self.environment = EmulatedEnvironment(
-            node_id, deployment.context, self, deployment.failure_draw, disk, Random(), self._clock.get_time()
+            node_id,
+            deployment.context,
+            self,
+            deployment.failure_draw,
+            disk,
+            SystemRandom(),
+            self._clock.get_time(),
         )
         self._read_link_faults()
         self.environment.attach_node(deployment.create_node(self.environment))

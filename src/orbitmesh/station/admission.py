@@ -107,7 +107,8 @@ class AdmissionQueue(Generic[Generation]):
         entry = _QueueEntry(generation, self._environment.now)
         if generation.is_stopped:
             return
-        if not generation.has_output and (error := self._find_quota_error(entry.scope)):
+        is_new_request = not generation.has_output and generation.request.choice_index == 0
+        if is_new_request and (error := self._find_quota_error(entry.scope)):
             generation.fail(error)
             return
         if self._is_next(entry) and self._try_admission(entry):

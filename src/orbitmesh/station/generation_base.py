@@ -36,6 +36,8 @@ class GenerationBase(ABC):
         self._sequence = TokenSequence(request, generated_token_ids)
         self.token_ids = self._sequence.token_ids
         self.is_stopped = False
+        self.shared_row_count = 0
+        """The prompt's rows that other streams have cached. Any further reused rows are the stream's own."""
         self._is_finished = False
         needs_logprobs = request.sampling.returns_prompt_logprobs and not generated_token_ids
         self.prompt_logprobs = PromptLogprobTable(len(request.prompt_token_ids) - 1 if needs_logprobs else 0)
@@ -137,7 +139,8 @@ class GenerationBase(ABC):
         self._recorder.record_event(kind, len(self.token_ids) - len(self.request.prompt_token_ids), detail)
 
     def _record_prefix_hit(self, row_count: int, count_event: Callable[[str, int], None]) -> None:
-        self._sequence.cached_count = self._recorder.timeline.cached_token_count = row_count
+        self._sequence.cached_count = min(row_count, self.shared_row_count)
+        self._recorder.timeline.cached_token_count = row_count
         count_event("prefix_query_tokens", len(self.token_ids))
         count_event("prefix_hit_tokens", row_count)
 

@@ -146,6 +146,10 @@ class Generator:
             and plane.try_start(generation)
         ):
             return False
+        if not generation.has_output:
+            generation.shared_row_count = self._prefixes.count_shared_rows(
+                generation.stream_id, generation.request
+            )
         self._running.append(generation)
         return True
 

@@ -108,6 +108,10 @@ class PrefixIndex:
         latest = next(reversed(self._entries_by_digest[digest].values())).prefixes.location
         return PrefixMatch(self._locations.get(latest.stream_id, latest), row_count)
 
+    def count_shared_rows(self, stream_id: str, request: StreamRequest) -> int:
+        """Return the length of the prompt's longest prefix that a stream other than stream_id has cached."""
+        return max(self._list_matches(request, request.prompt_token_ids, stream_id), default=(0,))[0]
+
     def find_model(self, request: StreamRequest, models: Iterable[str]) -> str | None:
         """Return the one of models that has a longer cached prefix of the prompt than all the others."""
         row_counts = {
@@ -119,18 +123,26 @@ class PrefixIndex:
         longest = [model for model, count in row_counts.items() if count == max(row_counts.values())]
         return longest[0] if len(longest) == 1 else None
 
-    def _list_matches(self, request: StreamRequest, token_ids: Sequence[int]) -> list[tuple[int, int]]:
+    def _list_matches(
+        self, request: StreamRequest, token_ids: Sequence[int], excluded_stream_id: str = ""
+    ) -> list[tuple[int, int]]:
         """Return the row count and the digest of each indexed prefix in the last block that has one."""
+
+        def is_indexed(digest: int) -> bool:
+            return any(
+                stream_id != excluded_stream_id for stream_id in self._entries_by_digest.get(digest, ())
+            )
+
         self._expire_entries()
         hasher, block_end = _PrefixHasher(request, token_ids), 0
         for end in range(BLOCK_TOKEN_COUNT, len(token_ids), BLOCK_TOKEN_COUNT):
-            if hasher.compute_digest(end) not in self._entries_by_digest:
+            if not is_indexed(hasher.compute_digest(end)):
                 break
             block_end = end
         hasher = _PrefixHasher(request, token_ids)
         ends = range(block_end, min(block_end + BLOCK_TOKEN_COUNT, len(token_ids))) if block_end else ()
         digests = ((end, hasher.compute_digest(end)) for end in ends)
-        return [(end, digest) for end, digest in digests if digest in self._entries_by_digest]
+        return [(end, digest) for end, digest in digests if is_indexed(digest)]
 
     def _record_location(self, _station: int, location: StreamLocation) -> None:
         self._locations.pop(location.stream_id, None)

@@ -18,7 +18,7 @@ from orbitmesh.station.streams.group_commit import STORE_UNAVAILABLE
 from orbitmesh.station.streams.records import SavedToken, StreamRecord
 from orbitmesh.station.streams.retention import ACTIVITY_INTERVAL_S
 from orbitmesh.station.streams.services import GenerationHandle, StreamServices
-from orbitmesh.station.streams.usage_records import PendingUsage, TokenUsage
+from orbitmesh.station.streams.usage_records import PendingUsage, count_stream_usage
 
 GAP_TIMEOUT_S = 8.0
 """Leaves a margin for the error to reach the client within the promised 10 s."""
@@ -182,7 +182,9 @@ class ActiveStream:
                 for saved in self._unsaved_tokens[:MAX_TOKENS_PER_SAVE]
             ]
             token_count = len(self._saved_tokens) + len(tokens)
-            usage = TokenUsage(1, len(self._request.prompt_token_ids), cached_count, token_count)
+            usage = count_stream_usage(self._request, cached_count, token_count)
+            if account := self._services.accounts.find_account(self._request.scope):
+                self._account_name = account.name
             pending = PendingUsage(self._account_name, int(self._environment.wall_time), usage)
             transaction = self._entries.build_append(self._last_entry, tokens, pending, self._renew_lease())
             self._services.committer.submit_transaction(

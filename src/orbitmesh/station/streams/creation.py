@@ -16,7 +16,7 @@ from orbitmesh.station.streams.records import (
     encode_text,
     get_idempotency_key,
 )
-from orbitmesh.station.streams.replay import Replay, StreamRegistry
+from orbitmesh.station.streams.replay import MODEL_RETIRED, Replay, StreamRegistry
 from orbitmesh.station.streams.services import GenerationHandle, StreamServices
 
 
@@ -84,6 +84,9 @@ class StreamCreation:
 
     def _start_generation(self) -> None:
         generator, environment = self._services.generator, self._services.environment
+        if not generator.models.is_served(self._record.request.model):
+            environment.call_at(environment.now, self.handle_failed, MODEL_RETIRED)
+            return
         try:
             self._generation = generator.start_generation(
                 self._entries.stream_id, self._record.request, (), self

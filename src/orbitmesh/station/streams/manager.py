@@ -13,14 +13,20 @@ from orbitmesh.protocol.checksums import DamagedValueError
 from orbitmesh.protocol.context import NodeContext
 from orbitmesh.protocol.environment import Cancellable, Environment
 from orbitmesh.protocol.streams import StreamError, StreamListener, StreamRequest
-from orbitmesh.protocol.transactions import TransactionResult
+from orbitmesh.protocol.transactions import Transaction, TransactionResult
 from orbitmesh.station.streams.active_stream import ActiveStream
 from orbitmesh.station.streams.connection import StreamConnection
 from orbitmesh.station.streams.creation import StreamCreation
 from orbitmesh.station.streams.entries import StreamEntries
 from orbitmesh.station.streams.errors import STREAM_NOT_FOUND, report_exception
 from orbitmesh.station.streams.format_migration import FormatMigration
-from orbitmesh.station.streams.records import MALFORMED_STREAM_ID, STREAM_ID_PATTERN, StreamRecord
+from orbitmesh.station.streams.records import (
+    MALFORMED_STREAM_ID,
+    STREAM_ID_PATTERN,
+    StreamRecord,
+    decode_text,
+    get_idempotency_entry_key,
+)
 from orbitmesh.station.streams.replay import Replay
 from orbitmesh.station.streams.retention import RetentionSweeper
 from orbitmesh.station.streams.services import StreamServices, TokenGenerator
@@ -32,6 +38,7 @@ TIMEOUT_CHECK_INTERVAL_S = 0.25
 _COUNTER_NAMES = ("saved_token_count", "token_conflict_count", "stall_count")
 
 CompletionCallback = Callable[[StreamError | None], None]
+RequestCallback = Callable[[StreamRequest | StreamError | None], None]
 
 
 class StreamManager:
@@ -104,6 +111,25 @@ class StreamManager:
             callback(None)
 
         self._committer.submit_transaction(entries.build_read_request(), cancel_stream, callback)
+
+    def find_request(self, scope: str, idempotency_key: str, callback: RequestCallback) -> None:
+        """Call back with the saved request that holds idempotency_key, or with None if the key is free."""
+        key = get_idempotency_entry_key(scope, idempotency_key)
+
+        def handle_read(entries: StreamEntries | None, result: TransactionResult) -> None:
+            try:
+                if key in result.values:
+                    entries = StreamEntries(decode_text(key, result.values[key], STREAM_ID_PATTERN))
+                    transaction = entries.build_read_request()
+                    self._committer.submit_transaction(transaction, partial(handle_read, entries), callback)
+                else:
+                    record = entries.decode_record(result.values) if entries else None
+                    callback(record.request if record else None)
+            except DamagedValueError as error:
+                callback(report_exception(error))
+
+        transaction = Transaction(read_prefixes=(key,))
+        self._committer.submit_transaction(transaction, partial(handle_read, None), callback)
 
     def get_status(self) -> dict[str, Any]:
         return {

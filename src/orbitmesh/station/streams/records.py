@@ -106,7 +106,11 @@ def get_idempotency_key(request: StreamRequest) -> str | None:
     """Return the key of the request's idempotency entry."""
     if request.idempotency_key is None:
         return None
-    return "idempotency/" + hashlib.sha256(_encode((request.scope, request.idempotency_key))).hexdigest()
+    return get_idempotency_entry_key(request.scope, request.idempotency_key)
+
+
+def get_idempotency_entry_key(scope: str, idempotency_key: str) -> str:
+    return "idempotency/" + hashlib.sha256(_encode((scope, idempotency_key))).hexdigest()
 
 
 def get_retention_key(stream_id: str, wall_time: float) -> str:

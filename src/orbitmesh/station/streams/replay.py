@@ -15,11 +15,9 @@ from orbitmesh.station.streams.records import FORMAT_VERSION, StreamRecord
 from orbitmesh.station.streams.services import StreamServices
 
 _MODEL_CHANGED = StreamError("model_changed", "The stream was created with another model or tokenizer.")
-_MODEL_RETIRED = StreamError(
-    "model_changed", "The stream is unfinished, and a rollout has retired its model."
-)
+MODEL_RETIRED = StreamError("model_changed", "The stream is unfinished, and a rollout has retired its model.")
 _MODELS_UNKNOWN = StreamError("not_ready", "This station has not read its models from the store. Retry.")
-_IDEMPOTENCY_CONFLICT = StreamError(
+IDEMPOTENCY_CONFLICT = StreamError(
     "idempotency_conflict", "The Idempotency-Key was already used with another request body."
 )
 
@@ -105,7 +103,7 @@ class Replay:
 
     def _check_record(self, record: StreamRecord) -> StreamError | None:
         if self._body_digest not in (None, record.request.body_digest):
-            return _IDEMPOTENCY_CONFLICT
+            return IDEMPOTENCY_CONFLICT
         if record.tokenizer_digest != self._services.identity.tokenizer_digest:
             return _MODEL_CHANGED
         models = self._services.generator.models
@@ -132,7 +130,7 @@ class Replay:
         is_finished = page.is_cancelled or (last and last.finish_reason)
         is_retired = not (is_finished or self._services.generator.models.is_served(record.request.model))
         if is_retired and self._get_first_number() + len(page.tokens) <= connection.next_number:
-            self.fail(_MODEL_RETIRED)
+            self.fail(MODEL_RETIRED)
             return
         # A repeated POST of a stream without tokens starts on admission, so that it can still be refused.
         if self._body_digest is None or last or page.is_cancelled:
@@ -143,6 +141,6 @@ class Replay:
         elif is_finished:
             connection.send_finish(last)
         elif is_retired:
-            self.fail(_MODEL_RETIRED)
+            self.fail(MODEL_RETIRED)
         elif not connection.is_closed:
             self._registry.get_active_stream(stream_id, record).add_connection(connection)

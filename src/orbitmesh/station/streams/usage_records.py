@@ -10,6 +10,8 @@ from datetime import UTC, date, datetime
 
 import msgspec
 
+from orbitmesh.protocol.streams import StreamRequest
+
 PENDING_PREFIX = "usage/v1/pending/"
 DAYS_PREFIX = "usage/v1/days/"
 REVISION_KEY = "usage/v1/revision"
@@ -39,6 +41,16 @@ class PendingUsage(msgspec.Struct, frozen=True, array_like=True):
 class LedgerRevision(msgspec.Struct, frozen=True, array_like=True):
     number: int = 0
     wall_time: float = 0.0
+
+
+def count_stream_usage(request: StreamRequest, cached_count: int, token_count: int) -> TokenUsage:
+    """Return one stream's part of the usage that its request's response reports."""
+    return TokenUsage(
+        requests=int(request.choice_index == 0),
+        prompt_tokens=0 if request.repeats_prompt else len(request.prompt_token_ids),
+        cached_tokens=0 if request.repeats_prompt else cached_count,
+        completion_tokens=0 if request.omits_reply else token_count,
+    )
 
 
 def get_utc_day(wall_time: float) -> date:

@@ -1,0 +1,117 @@
+"""A request is admitted, keyed, billed and refused as one, however many choices it has."""
+
+from concurrent.futures import ThreadPoolExecutor
+from types import SimpleNamespace
+
+import pytest
+
+from orbitmesh.api import limits
+from orbitmesh.protocol.transactions import Transaction
+from tests.station.test_usage import read_usage
+from tests.support.api_requests import assert_error
+from tests.support.cluster import wait_until
+from tests.support.stream_api import serve_stream_cluster
+
+PATH = "/v1/completions"
+HEADERS = {"Idempotency-Key": "key"}
+NEW_MODEL = "f" * 64
+
+
+@pytest.fixture
+def stations(tiny_model, monkeypatch):
+    monkeypatch.setattr(limits, "CHOICE_RETRY_DELAY_S", 0.02, raising=False)
+    with serve_stream_cluster(tiny_model) as stations:
+        yield stations
+
+
+def post_completion(station, **fields):
+    return station.client.post(PATH, json={"prompt": [1, 2, 3], "max_tokens": 4} | fields, headers=HEADERS)
+
+
+def interrupt_batch(station, **fields):
+    """Return the response of a request whose first 8 choices have started, and then lose their lanes."""
+    station.prefill_s = 10**6
+    with ThreadPoolExecutor() as executor:
+        response = executor.submit(post_completion, station, **fields)
+        wait_until(lambda: station.streams.get_status()["stream_count"] == 8)
+        station.fail_generations("no_lane_available")
+        return response.result()
+
+
+@pytest.mark.parametrize(
+    ("fields", "expected"),
+    [
+        ({"n": 4}, (1, 3, 16)),
+        ({"prompt": [[1, 2, 3], [4]], "n": 2}, (1, 4, 16)),
+        ({"echo": True, "max_tokens": 0}, (1, 3, 0)),
+    ],
+)
+def test_usage_equals_that_of_the_response(tiny_model, fields, expected):
+    with serve_stream_cluster(tiny_model) as stations:
+        usage = post_completion(stations[0], **fields).json()["usage"]
+        assert post_completion(stations[1], **fields).json()["usage"] == usage
+    assert (1, usage["prompt_tokens"], usage["completion_tokens"]) == expected
+    assert read_usage(stations[0].cluster) == {"default": expected}
+
+
+@pytest.mark.parametrize("max_running_count", [1, 2])
+def test_choices_wait_for_the_capacity_that_their_request_holds(stations, max_running_count):
+    stations[0].max_running_count = max_running_count
+    assert [choice["text"] for choice in post_completion(stations[0], n=5).json()["choices"]] == ["The "] * 5
+
+
+def test_racing_bodies_leave_the_idempotency_key_with_one(stations):
+    """Random delays of admission interleave the claims of the two requests."""
+    cluster = stations[0].cluster
+    cluster.draw_store_behavior = lambda: (cluster.random.uniform(0, 1), 1)
+    for station in stations:
+        start_generation = station.start_generation
+
+        def start_after_delay(*arguments, station=station, start_generation=start_generation):
+            station.admission_delay_s = cluster.random.uniform(1, 2)
+            return start_generation(*arguments)
+
+        station.start_generation = start_after_delay
+
+    def post_body(index):
+        return post_completion(stations[index], prompt=[index], n=8, max_tokens=1).status_code
+
+    with ThreadPoolExecutor() as executor:
+        statuses = list(executor.map(post_body, (0, 1)))
+    assert sorted(statuses) == [200, 422]
+    assert list(map(post_body, (0, 1))) == statuses
+
+
+def test_error_after_the_admission_names_the_streams(stations):
+    response = interrupt_batch(stations[0], n=10)
+    assert_error(response, 503, "no_lane_available")
+    stream_ids = [choice["stream_id"] for choice in post_completion(stations[1], n=10).json()["choices"]]
+    assert response.json()["error"]["stream_ids"] == [*stream_ids[:8], None, None]
+    assert response.headers["X-Stream-Id"] == stream_ids[0]
+
+
+@pytest.mark.parametrize("is_retired", [False, True])
+def test_repeated_request_gives_all_choices_the_model_of_the_first(stations, is_retired):
+    interrupt_batch(stations[0], n=10)
+    stations[1].models = SimpleNamespace(
+        choose_model=lambda _: NEW_MODEL,
+        is_served=lambda model: model == NEW_MODEL or not is_retired,
+        find_model_name=lambda model: "new" if model == NEW_MODEL else "old",
+    )
+    response = post_completion(stations[1], n=10)
+    if is_retired:
+        assert_error(response, 410, "model_changed")
+    else:
+        paths = [f"{PATH}/{choice['stream_id']}" for choice in response.json()["choices"]]
+        assert [stations[1].client.get(path).json()["model"] for path in paths] == ["old"] * 10
+
+
+def test_repeated_response_needs_no_previous_response(stations):
+    station, body = stations[0], {"input": "Hello", "max_output_tokens": 2}
+    body["previous_response_id"] = first_id = station.client.post("/v1/responses", json=body).json()["id"]
+    second = station.client.post("/v1/responses", json=body, headers=HEADERS).json()
+    expiry = Transaction(delete_prefixes=(f"streams/{first_id.removeprefix('resp_')}/",))
+    station.loop.call_soon_threadsafe(station.cluster.store.execute, [expiry])
+    assert station.client.post("/v1/responses", json=body, headers=HEADERS).json() == second
+    response = station.client.post("/v1/responses", json=body | {"input": "Other"}, headers=HEADERS)
+    assert_error(response, 404, "stream_not_found", "previous_response_id")

@@ -1,0 +1,69 @@
+"""Two stations of a StreamCluster behind real HTTP servers, in accelerated virtual time."""
+
+import asyncio
+import contextlib
+import socket
+import sqlite3
+from functools import partial
+from unittest.mock import patch
+
+import httpx
+
+from orbitmesh.api.server import serve_api
+from orbitmesh.protocol.streams import StreamError
+from tests.support import fake_station
+from tests.support.stream_cluster import FakeStation, StreamCluster
+
+STEP_S = 0.025
+
+
+class HttpStation(FakeStation):
+    def __init__(self, cluster, node_id, checkpoint):
+        super().__init__(cluster, node_id, checkpoint.identity)
+        self.context = fake_station.FakeStation(checkpoint).context
+        self.tokenizer = checkpoint.tokenizer
+        self.client = None
+        self.max_running_count = None
+
+    def start_generation(self, stream_id, request, generated_token_ids, listener):
+        is_full = sum(not generation.is_stopped for generation in self.generations) == self.max_running_count
+        generation = super().start_generation(stream_id, request, generated_token_ids, listener)
+        generation.listener = listener
+        if is_full:
+            generation.stop()
+            self.call_at(self.now, listener.handle_failed, StreamError("rate_limit_exceeded", "refused"))
+        return generation
+
+    def fail_generations(self, code):
+        def fail_running():
+            for generation in self.generations:
+                if not generation.is_stopped:
+                    generation.stop()
+                    generation.listener.handle_failed(StreamError(code, "failed"))
+
+        self.loop.call_soon_threadsafe(fail_running)
+
+
+@contextlib.contextmanager
+def serve_stream_cluster(checkpoint):
+    with patch("sqlite3.connect", partial(sqlite3.connect, check_same_thread=False)):
+        cluster = StreamCluster()
+    stations = [HttpStation(cluster, node_id, checkpoint) for node_id in (1, 2)]
+
+    async def serve(first_socket):
+        async with asyncio.TaskGroup() as tasks:
+            for station, listener in zip(stations, (first_socket, second_socket), strict=True):
+                station.loop = asyncio.get_running_loop()
+                tasks.create_task(serve_api(station, listener, lambda call, *values: call(*values), 1.0))
+            while True:
+                cluster.run_for(STEP_S)
+                await asyncio.sleep(0.001)
+
+    with contextlib.ExitStack() as resources:
+        second_socket = resources.enter_context(socket.create_server(("127.0.0.1", 0)))
+        second_url = f"http://127.0.0.1:{second_socket.getsockname()[1]}"
+        first_url = resources.enter_context(fake_station.serve_in_thread(serve))
+        for station, url in zip(stations, (first_url, second_url), strict=True):
+            station.client = resources.enter_context(httpx.Client(base_url=url, timeout=30, verify=False))
+        yield stations
+    assert cluster.violations == []
