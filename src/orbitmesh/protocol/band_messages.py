@@ -242,6 +242,13 @@ class LinkReport(LazyMessage):
     silent_neighbors: tuple[int, ...]
 
 
+class LinkReportAcknowledgement(LazyMessage):
+    """A station's answer to a LinkReport, without which the satellite sends it to another station."""
+
+    time: float
+    """That of the report."""
+
+
 class NeighborProbe(Message):
     """Floods the surroundings of a silent satellite, so that the link layer finds the other silent ones."""
 
@@ -325,6 +332,7 @@ BandMessage = (
     | PrefillChunk
     | WorkerChain
     | LinkReport
+    | LinkReportAcknowledgement
     | NeighborProbe
     | OutageNotice
     | StationRequirements

@@ -1,20 +1,26 @@
 """Tells the scheduler which links have failed, and which neighbors are silent."""
 
+import math
 from typing import Final
 
-from orbitmesh.protocol.band_messages import LINK_REPORT_INTERVAL_S, LinkReport
+from orbitmesh.protocol.band_messages import LINK_REPORT_INTERVAL_S, LinkReport, LinkReportAcknowledgement
 from orbitmesh.protocol.context import NodeContext
 from orbitmesh.protocol.environment import Cancellable, Environment
 from orbitmesh.routing.network import Network
 
 _START_DELAY_S: Final = 0.1
 """Every link counts as down until the driver has reported the live ones."""
+ACKNOWLEDGEMENT_TIMEOUT_S: Final = 1.0
+"""It is twice the last round trip if that is longer, so that a saturated host gets no extra reports."""
+STATION_BACKOFF_S: Final = 30.0
+"""A station that has not acknowledged a report is the last choice for this long."""
 
 
 class LinkReporter:
     """Both ends report a failed link, because one of them may be cut off.
 
-    A report is repeated while it names a neighbor.
+    A report goes to one station after another until one acknowledges it, and is repeated while it names a
+    neighbor.
     """
 
     def __init__(self, environment: Environment, context: NodeContext, network: Network) -> None:
@@ -23,8 +29,12 @@ class LinkReporter:
         self._network = network
         self._neighbors = context.contact_plan.get_neighbors(environment.node_id)
         self._reported: tuple[tuple[int, ...], tuple[int, ...]] = ((), ())
-        self._report_count = 0
+        self._report_time = -math.inf
+        self._timeout_s = ACKNOWLEDGEMENT_TIMEOUT_S
+        self._timeout_times: dict[int, float] = {}
+        """By station, when it last failed to acknowledge a report."""
         self._timer: Cancellable | None = None
+        network.subscribe(LinkReportAcknowledgement, self._handle_acknowledgement)
         environment.call_at(environment.now + _START_DELAY_S, self._start_reports)
 
     def _start_reports(self) -> None:
@@ -47,15 +57,33 @@ class LinkReporter:
         state = (failed, tuple(filter(network.is_neighbor_silent, self._neighbors)))
         if state == self._reported and not is_repeat:
             return
-        self._reported, self._report_count = state, self._report_count + 1 if is_repeat else 0
-        # Repeats go to the second nearest station too, because the nearest may be down.
-        stations = sorted(self._context.nodes.stations, key=network.get_route_delay)
-        station = stations[self._report_count % min(2, len(stations))]
+        self._reported, self._report_time = state, now
+        timeout_times = {
+            key: time for key, time in self._timeout_times.items() if now < time + STATION_BACKOFF_S
+        }
+        station = min(
+            self._context.nodes.stations,
+            key=lambda key: (timeout_times.get(key, -math.inf), network.get_route_delay(key)),
+        )
         network.send(station, LinkReport(node_id, now, *state), is_repeated=True)
+        self._cancel_timer()
+        self._timer = self._environment.call_at(now + self._timeout_s, self._handle_timeout, station)
+
+    def _handle_timeout(self, station: int) -> None:
+        self._timeout_times[station] = self._environment.now
+        self._report_links(is_repeat=True)
+
+    def _handle_acknowledgement(self, station: int, message: LinkReportAcknowledgement) -> None:
+        self._timeout_times.pop(station, None)
+        round_trip_s = self._environment.now - message.time
+        self._timeout_s = min(max(2 * round_trip_s, ACKNOWLEDGEMENT_TIMEOUT_S), LINK_REPORT_INTERVAL_S)
+        if message.time >= self._report_time:
+            self._cancel_timer()
+            if any(self._reported):
+                time = max(self._report_time + LINK_REPORT_INTERVAL_S, self._environment.now)
+                self._timer = self._environment.call_at(time, self._report_links, True)
+
+    def _cancel_timer(self) -> None:
         if self._timer:
             self._timer.cancel()
-        self._timer = (
-            self._environment.call_at(now + LINK_REPORT_INTERVAL_S, self._report_links, True)
-            if any(state)
-            else None
-        )
+        self._timer = None

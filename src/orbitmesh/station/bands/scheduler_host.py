@@ -6,6 +6,7 @@ from orbitmesh.placement.plan import Stage
 from orbitmesh.protocol.band_messages import (
     LINK_REPORT_INTERVAL_S,
     LinkReport,
+    LinkReportAcknowledgement,
     Placements,
     StationRequirements,
 )
@@ -83,6 +84,7 @@ class SchedulerHost:
     def _handle_link_report(self, sender: int, report: LinkReport) -> None:
         if sender == report.satellite:
             self._direct_reports[sender] = (self._environment.now, report)
+            self._network.send(sender, LinkReportAcknowledgement(report.time))
         if self._scheduler:
             self._silences.filter_report(report)
         elif sender == report.satellite:
