@@ -397,9 +397,12 @@ class BandScheduler:
                 stream.job_number, stream.prefill_start_time = stream.requirements.job_number, now
                 stream.prefill_deadline = queue.add_job(stream.requirements, now)
         for stream in sorted(streams, key=lambda item: item.prefill_deadline - item.prefill_start_time):
+            assert stream.placement is not None
+            # The workers must reach the members. A partition can separate a mirror from them.
+            origin = stream.placement.lane.groups[0][0]
             # The rows of a lost worker cannot be copied, so its station starts a new job.
             stream.workers, remaining_s = self._workers.place_job(
-                stream.requirements, min(stream.holders), stream.workers, is_review
+                stream.requirements, origin, stream.workers, is_review
             )
             stream.prefill_end_time = now + remaining_s
             self._update_placement(stream)
