@@ -23,31 +23,8 @@ def test_stalled_generation_gives_an_error_before_ten_seconds(cluster, station):
     cluster.run_for(20)
     assert client.ending == "generation_stalled"
     assert 7.9 < client.ended_at - client.token_times[-1] < 8.5
+    cluster.run_for(4)
     assert station.generations[0].is_stopped
-
-
-def test_prefill_after_a_replay_may_exceed_ten_seconds(cluster, station):
-    first = station.create_stream(create_request())
-    cluster.run_for(1)
-    first.disconnect()
-    station.prefill_s = 30
-    second = station.resume_stream(first.stream_id)
-    cluster.run_for(40)
-    assert second.ending == ("length", 10)
-
-
-def test_token_that_another_station_generates_during_a_prefill_starts_the_gap_timeout(cluster, station):
-    first = station.create_stream(create_request(max_tokens=200))
-    cluster.run_for(1)
-    other_station = FakeStation(cluster, node_id=2)
-    other_station.prefill_s = 60
-    second = other_station.resume_stream(first.stream_id)
-    cluster.run_for(3)
-    third = other_station.resume_stream(first.stream_id)
-    cluster.run_for(20)
-    assert second.token_times[-1] > second.token_times[0] + 2
-    assert second.ending == "generation_stalled" and second.ended_at - second.token_times[-1] < 10
-    assert third.ending is None
 
 
 def test_store_outage_gives_errors_before_ten_seconds(cluster, station):
@@ -89,7 +66,7 @@ def test_creation_with_a_lost_reply_is_retried(cluster, station, idempotency_key
 
 
 def test_differing_digest_is_a_loud_conflict(cluster, station, caplog):
-    faulty_station = FakeStation(cluster, node_id=2)
+    faulty_station, cluster.message_delay_s = FakeStation(cluster, node_id=2), None
     faulty_station.digest_suffix, faulty_station.prefill_s = "-wrong", 1
     first = station.create_stream(create_request())
     cluster.run_for(0.5)
@@ -101,10 +78,11 @@ def test_differing_digest_is_a_loud_conflict(cluster, station, caplog):
     assert faulty_station.streams.get_status()["token_conflict_count"] == 1
 
 
+@pytest.mark.parametrize("message_delay_s", [None, 0.05])
 @pytest.mark.parametrize("seed", range(60))
-def test_competing_stations_and_unknown_outcomes_deliver_one_token_sequence(seed):
+def test_competing_stations_and_unknown_outcomes_deliver_one_token_sequence(seed, message_delay_s):
     cluster = StreamCluster(seed)
-    random = cluster.random
+    random, cluster.message_delay_s = cluster.random, message_delay_s
     healthy_behavior = cluster.draw_store_behavior
 
     def draw_store_behavior():

@@ -11,6 +11,7 @@ import pytest
 from orbitmesh.bench.traces import TraceValidator
 from orbitmesh.model.reference import ReferenceDecoder
 from orbitmesh.model.sampling_options import GREEDY, SamplingOptions
+from orbitmesh.protocol.environment import Cancellable
 from orbitmesh.protocol.message import Message
 from orbitmesh.protocol.streams import StreamError, StreamRequest, Token
 from orbitmesh.routing.network import Network
@@ -32,6 +33,7 @@ class MeshConnection:
         self.cached_count: int | None = None
         self.open_time = cluster.now
         self.end_time: float | None = None
+        self._handle: Cancellable
         self._cluster = cluster
 
     def handle_start(self, stream_id, request) -> None:
@@ -53,14 +55,30 @@ class MeshConnection:
     def handle_error(self, error) -> None:
         self.error, self.end_time = error, self._cluster.now
 
+    def open_connection(self, open_stream: Callable[..., Cancellable], *arguments) -> None:
+        self._handle = open_stream(*arguments)
+
+    def disconnect(self) -> None:
+        self._cluster.call_node(self.station, self._handle.cancel)
+
     def resume(self, station_index: int) -> "MeshConnection":
         """Return a connection that continues this one's tokens."""
         connection = MeshConnection(self._cluster, self.request, station_index)
         connection.tokens = list(self.tokens)
         resume_stream = self._cluster.get_node(connection.station).streams.resume_stream
         arguments = (self.stream_id, self.request.scope, len(self.tokens) - 1, connection)
-        self._cluster.call_node(connection.station, resume_stream, *arguments)
+        self._cluster.call_node(connection.station, connection.open_connection, resume_stream, *arguments)
         return connection
+
+    def resume_until_token(self, max_refusal_count: int) -> "MeshConnection":
+        """Resume at the next station after each refusal. Each connection has 10 s for a token or an error."""
+        stations = self._cluster.nodes.stations
+        connection = self.resume((stations.index(self.station) + 1) % len(stations))
+        self._cluster.wait_until(lambda: connection.times or connection.error, 10)
+        if connection.error is None:
+            return connection
+        assert connection.error.code == "generation_stalled" and max_refusal_count > 0, connection.error
+        return connection.resume_until_token(max_refusal_count - 1)
 
     def wait_for_tokens(self, count: int, timeout_s: float = 120) -> None:
         self._cluster.wait_until(lambda: len(self.tokens) >= count or self.error, timeout_s)
@@ -115,7 +133,7 @@ def open_stream(
     )
     connection = MeshConnection(cluster, request, station_index)
     create_stream = cluster.get_node(connection.station).streams.create_stream
-    cluster.call_node(connection.station, create_stream, request, connection)
+    cluster.call_node(connection.station, connection.open_connection, create_stream, request, connection)
     return connection
 
 

@@ -44,6 +44,9 @@ class StreamCluster:
         self.requests = []
         self.draw_store_behavior = lambda: (0.025, 0.05)
         """Returns the delays until a request applies and until its reply. None means never."""
+        self.stations = {}
+        self.message_delay_s = 0.01
+        """Between stations. None drops every message."""
         self.violations = []
         """The failed checks of clients and generators, whose AssertionError a station would catch."""
         self._events = []
@@ -77,13 +80,14 @@ class StreamCluster:
 
 
 class FakeStation:
-    """The Environment and the generator of one StreamManager. Its tokens have the epoch node_id."""
+    """The Environment, Network and generator of one StreamManager. Its tokens have the epoch node_id."""
 
     def __init__(self, cluster, node_id=1, identity=IDENTITY, tokenizer=None, eos_token_id=EOS_TOKEN_ID):
         self.cluster = cluster
         self.node_id = node_id
         self.random = Random(cluster.random.random())
         self.is_running = True
+        self.is_drained = False
         self.refusal = None
         self.store_refusal = None
         self.admission_delay_s = 0.0
@@ -94,6 +98,8 @@ class FakeStation:
         self.accounts = AccountTable()
         self.models = FirstModelOnly()
         self._started_at = cluster.now
+        self._message_handlers = {}
+        cluster.stations[node_id] = self
         context = SimpleNamespace(
             model_identity=identity,
             model=SimpleNamespace(eos_token_ids=(eos_token_id,)),
@@ -103,7 +109,8 @@ class FakeStation:
             ),
         )
         clocks = SimpleNamespace(list_wall_times=lambda: [self.wall_time])
-        self.streams = StreamManager(self, context, tokenizer or ByteTokenizer(), self, self.accounts, clocks)
+        tokenizer = tokenizer or ByteTokenizer()
+        self.streams = StreamManager(self, context, tokenizer, self, self.accounts, clocks, self)
 
     @property
     def now(self):
@@ -115,6 +122,19 @@ class FakeStation:
 
     def call_at(self, time, callback, *arguments):
         self.cluster.call_later(max(0, time - self.now), lambda: self.is_running and callback(*arguments))
+
+    def subscribe(self, message_type, handler):
+        self._message_handlers[message_type] = handler
+
+    def send(self, node_id, message):
+        if (delay_s := self.cluster.message_delay_s) is not None:
+            station = self.cluster.stations[node_id]
+            handler = station._message_handlers[type(message)]
+            station.call_at(station.now + delay_s, handler, self.node_id, message)
+
+    def send_to_stations(self, message):
+        for node_id in self.cluster.stations.keys() - {self.node_id}:
+            self.send(node_id, message)
 
     def request_store(self, transactions, callback):
         cluster = self.cluster
@@ -163,12 +183,15 @@ class FakeGeneration:
     def stop(self):
         self.is_stopped = True
 
+    def fail(self, error):
+        self.stop()
+        self._listener.handle_failed(error)
+
     def _admit_or_refuse(self):
         if self.is_stopped:
             return
         if self._station.refusal:
-            self.stop()
-            self._listener.handle_failed(StreamError(self._station.refusal, "refused"))
+            self.fail(StreamError(self._station.refusal, "refused"))
         else:
             self._station.call_at(self._station.now + self._station.prefill_s, self._generate_token)
             self._listener.handle_admitted()

@@ -341,6 +341,27 @@ class StreamLocation(Message):
     """By stage."""
 
 
+class PrefillLocation(Message):
+    """Replaces the StreamLocation of a stream that has stopped before its lane had the workers' rows."""
+
+    source: RowSource
+
+
+class StreamClaims(Message):
+    """Tells other stations of streams that the sender serves. Each claim expires unless it is repeated."""
+
+    saved_counts: dict[str, int | None]
+    """By stream id, the saved tokens if the sender generates it, and None if it waits for another station."""
+
+
+class StreamRelease(Message):
+    """Withdraws one of the sender's StreamClaims."""
+
+    stream_id: str
+    error: StreamError | None
+    """The error that ended the sender's generation, if any."""
+
+
 class CachedPrefixes(Message):
     """Tells other stations which prompts can use a stream's KV rows."""
 
@@ -386,6 +407,9 @@ DataMessage = (
     | RowsRefusal
     | LaneLoads
     | StreamLocation
+    | PrefillLocation
+    | StreamClaims
+    | StreamRelease
     | CachedPrefixes
     | ExpireRows
     | ClockReading

@@ -294,6 +294,7 @@ class Generation(GenerationBase):
         if not self._has_started:
             self._has_started = True
             self._record_prefix_hit(position, services.count_event)
+            self.progress.record_positions(position)
             self._stalls.record_progress(now)
         self._location = self._get_own_location(run.plan)
         services.prefixes.announce_location(self._describe_location(run.plan))

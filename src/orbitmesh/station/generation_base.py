@@ -145,10 +145,12 @@ class GenerationBase(ABC):
         count_event("prefix_hit_tokens", row_count)
 
     def _fail_if_prefill_stalled(self, now: float) -> bool:
-        is_stalled = self._stalls.has_prefill_timed_out(now)
+        is_stalled = self._stalls.has_progress_timed_out(now)
         if is_stalled:
             self.fail(
-                StreamError("generation_stalled", f"Prefill made no progress for {PROGRESS_TIMEOUT_S} s.")
+                StreamError(
+                    "generation_stalled", f"The next token made no progress for {PROGRESS_TIMEOUT_S} s."
+                )
             )
         return is_stalled
 
@@ -169,6 +171,7 @@ class GenerationBase(ABC):
             self._stalls.expect_missing_token(now)
             return False
         self._stalls.record_token(now)
+        self.progress = PrefillProgressFilter()
         while not self.is_stopped and (next_token := self._sequence.append_next_token()):
             if self._recorder.timeline.phase != "decode":
                 self._record_event("decode")

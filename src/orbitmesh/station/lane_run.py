@@ -207,8 +207,10 @@ class LaneRun:
                 self.epochs = {self.plan.epoch}
             self._listener.handle_report(self, reply)
         elif isinstance(reply, PrefillProgress):
+            if satellite in self.opening.rejections:
+                return  # It has dropped earlier passes, so its positions are not contiguous.
             if reply.row_count:
-                is_new = self._listener.progress.record_positions(reply.run_id, reply.row_count)
+                is_new = self._listener.progress.record_positions(reply.row_count)
             else:
                 is_new = self._listener.progress.record_step(
                     self._get_role(satellite), reply.position, reply.step
@@ -230,7 +232,7 @@ class LaneRun:
             self.opening.record_reply(satellite, reply, self._environment.now)
             if is_copy_reply:
                 # Rows are of no use on a lane with a silent stage.
-                is_new = self.opening.has_all_stages and self._listener.progress.record_copy(
+                is_new = self.opening.has_all_stages and self._listener.progress.record_count(
                     self._get_role(satellite), reply.layer_row_count
                 )
                 self._listener.handle_progress(self, 0, is_new)

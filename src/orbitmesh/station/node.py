@@ -32,6 +32,7 @@ class Station:
             self._generator,
             self.accounts,
             WallClocks(environment, network),
+            network,
         )
 
     def can_serve(self) -> bool:

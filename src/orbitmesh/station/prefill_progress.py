@@ -1,41 +1,43 @@
-"""Tells the progress of a prefill from work that is only repeated."""
+"""Tells the progress toward a stream's next token from work that is only repeated."""
+
+from collections.abc import Hashable
 
 Role = tuple[int, int]
 """(the stage's first step, the member's index)."""
 
 
 class PrefillProgressFilter:
-    """Progress is a position that has finished every layer, or new work toward the next such position.
+    """Progress is a new maximum since the last token, over all runs, jobs and seats.
 
-    The stages before a lost block keep computing, and do so again after each restart. Therefore each role
-    (a stage's member on any lane) counts only the steps of one pass, and its highest number of copied rows,
-    until the next position finishes.
+    No key names a satellite or a run, so work that a replacement repeats does not count. The stages before a
+    lost block keep computing, so each role counts only one pass's steps until the next position finishes.
     """
 
     def __init__(self) -> None:
-        self._run_id: int | None = None
-        self._row_count = 0
+        self.row_count = 0
+        """The most positions that have finished every layer."""
         self._passes: dict[Role, tuple[int, int]] = {}
-        self._copied_counts: dict[Role, int] = {}
+        self._max_counts: dict[Hashable, int] = {}
 
-    def record_positions(self, run_id: int, row_count: int) -> bool:
-        """Record that a run has finished row_count positions, and return whether that is progress."""
-        if run_id == self._run_id and row_count <= self._row_count:
+    def record_positions(self, row_count: int) -> bool:
+        """Record that row_count positions have finished every layer, and return whether that is progress."""
+        if row_count <= self.row_count:
             return False
-        self._run_id, self._row_count = run_id, row_count
+        self.row_count = row_count
         self._passes.clear()
-        self._copied_counts.clear()
         return True
 
     def record_step(self, role: Role, position: int, step: int) -> bool:
+        """A pass after the next position counts from its second report, which shows that it is slow."""
         counted_position, counted_step = self._passes.get(role, (position, -1))
-        if position != counted_position or step <= counted_step:
+        if position < self.row_count or position != counted_position or step <= counted_step:
             return False
         self._passes[role] = (position, step)
-        return True
+        return position == self.row_count or counted_step >= 0
 
-    def record_copy(self, role: Role, row_count: int) -> bool:
-        if row_count <= self._copied_counts.get(role, 0):
+    def record_count(self, key: Hashable, count: int) -> bool:
+        """Record the rows that the work named by key has computed or copied. Return whether they are new."""
+        if count <= self._max_counts.get(key, 0):
             return False
-        self._copied_counts[role] = row_count
+        self._max_counts[key] = count
         return True

@@ -14,7 +14,13 @@ import numpy as np
 from msgspec.structs import replace
 
 from orbitmesh.protocol.context import NodeContext
-from orbitmesh.protocol.data_messages import CachedPrefixes, ExpireRows, StreamLocation
+from orbitmesh.protocol.data_messages import (
+    CachedPrefixes,
+    ExpireRows,
+    PrefillLocation,
+    RowSource,
+    StreamLocation,
+)
 from orbitmesh.protocol.environment import Environment
 from orbitmesh.protocol.streams import StreamRequest
 from orbitmesh.routing.network import Network
@@ -23,6 +29,7 @@ BLOCK_TOKEN_COUNT = 16
 """A stream is found by each multiple of this, its prompt and its end. Less is not worth a copy."""
 DIGEST_BYTES = 8
 MAX_LOCATION_COUNT = 20_000
+MAX_PREFILL_COUNT = 2_000
 MAX_DIGEST_COUNT = 200_000
 
 
@@ -57,16 +64,28 @@ class PrefixIndex:
         self._network = network
         self._lifetime_s = context.scenario.service.prefix_cache_s
         self._locations: OrderedDict[str, StreamLocation] = OrderedDict()
+        self._prefill_sources: OrderedDict[str, RowSource] = OrderedDict()
         self._entries: OrderedDict[str, _Entry] = OrderedDict()
         """By stream id, in order of expiry."""
         self._entries_by_digest: dict[int, dict[str, _Entry]] = {}
         self._digest_count = 0
         network.subscribe(StreamLocation, self._record_location)
+        network.subscribe(PrefillLocation, self._record_prefill)
         network.subscribe(CachedPrefixes, self._record_prefixes)
 
     def announce_location(self, location: StreamLocation) -> None:
         self._record_location(self._environment.node_id, location)
         self._network.send_to_stations(location)
+
+    def announce_prefill(self, source: RowSource) -> None:
+        location = PrefillLocation(source)
+        self._record_prefill(self._environment.node_id, location)
+        self._network.send_to_stations(location)
+
+    def find_prefill(self, stream_id: str) -> RowSource | None:
+        """Return a copy of the source of announce_prefill, unless a lane has held the stream's rows since."""
+        source = self._prefill_sources.get(stream_id)
+        return replace(source) if source else None
 
     def announce_prefixes(
         self, location: StreamLocation, request: StreamRequest, token_ids: Sequence[int], is_running: bool
@@ -144,7 +163,14 @@ class PrefixIndex:
         digests = ((end, hasher.compute_digest(end)) for end in ends)
         return [(end, digest) for end, digest in digests if is_indexed(digest)]
 
+    def _record_prefill(self, _station: int, location: PrefillLocation) -> None:
+        self._prefill_sources.pop(location.source.stream_id, None)
+        self._prefill_sources[location.source.stream_id] = location.source
+        if len(self._prefill_sources) > MAX_PREFILL_COUNT:
+            self._prefill_sources.popitem(last=False)
+
     def _record_location(self, _station: int, location: StreamLocation) -> None:
+        self._prefill_sources.pop(location.stream_id, None)
         self._locations.pop(location.stream_id, None)
         self._locations[location.stream_id] = location
         if len(self._locations) > MAX_LOCATION_COUNT:

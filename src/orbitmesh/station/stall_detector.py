@@ -40,7 +40,7 @@ class StallDetector:
         if self._last_token_time is not None:
             self._last_gap_s = now - self._last_token_time
         self._longest_gap_s = self.get_longest_gap(now)
-        self._last_token_time = now
+        self._last_token_time = self._progress_time = now
         self._backoff = max(STALL_BACKOFF_DECAY * self._backoff, 1.0)
 
     def record_restart(self) -> None:
@@ -65,8 +65,8 @@ class StallDetector:
     def is_run_stalled(self, now: float) -> bool:
         return now > self._deadline
 
-    def has_prefill_timed_out(self, now: float) -> bool:
-        return not self.has_token and now - self._progress_time > PROGRESS_TIMEOUT_S
+    def has_progress_timed_out(self, now: float) -> bool:
+        return now - self._progress_time > PROGRESS_TIMEOUT_S
 
     def has_copy_timed_out(self, now: float) -> bool:
         return self._last_token_time is not None and now - self._last_token_time > COPY_TIMEOUT_S

@@ -2,7 +2,7 @@
 
 import logging
 import math
-from collections.abc import Callable, Collection, Sequence
+from collections.abc import Callable, Collection, Hashable, Sequence
 from dataclasses import dataclass, field
 from enum import Enum
 from itertools import chain
@@ -122,7 +122,9 @@ class BandGeneration(GenerationBase):
         self.routes = RouteSender(services.environment, services.network)
         self.key = services.environment.random.getrandbits(62)
         match = services.prefixes.find_rows(self.stream_id, self.request, self.token_ids)
-        if location := RowLocation.from_match(match, services.directory.lanes):
+        if source := services.prefixes.find_prefill(self.stream_id):
+            self._set_source(source)
+        elif location := RowLocation.from_match(match, services.directory.lanes):
             self._set_source(location.get_source(range(services.context.model.shape.layer_count), 0))
         self._stalls.record_progress(self._start_time)
 
@@ -243,7 +245,7 @@ class BandGeneration(GenerationBase):
         elif isinstance(reply, HolderAbsent):
             self._holders.record_absence(reply.satellite)
         elif isinstance(reply, RowsHeld):
-            self._record_copy(satellite, reply)
+            self._record_lane_copy(satellite, reply.total_row_count)
         self._advance_phase()
 
     @fail_on_exception
@@ -257,7 +259,7 @@ class BandGeneration(GenerationBase):
             self._services.report_change([satellite])
             self._restart_prefill([satellite])
         elif isinstance(reply, RowsHeld):
-            self._record_copy(satellite, reply)
+            self._record_worker_copy(job, satellite, reply.total_row_count)
             if self._source and not reply.is_copying and job.find_workers([satellite]):
                 # The source lacks some of the rows after which the job has started.
                 self._source.row_count = reply.row_count
@@ -266,9 +268,17 @@ class BandGeneration(GenerationBase):
             self._handle_progress(job, reply)
         self._advance_phase()
 
-    def _record_copy(self, satellite: int, reply: RowsHeld) -> None:
-        if self.progress.record_copy((-1, satellite), reply.total_row_count):
-            self._record_progress()
+    def _record_lane_copy(self, satellite: int, row_count: int) -> None:
+        if self._holders.progress.record_count(satellite, row_count):
+            self._record_activity()
+        for ring, satellites in enumerate(self._placement.holders if self._placement else ()):
+            self._record_progress(("ring", ring), self._holders.count_copied_rows(satellites))
+
+    def _record_worker_copy(self, job: PrefillJob, satellite: int, row_count: int) -> None:
+        if job.progress.record_count(satellite, row_count):
+            self._record_activity()
+        if (stop := job.find_stop(satellite)) is not None:
+            self._record_progress(("worker", stop), row_count)
 
     def _handle_progress(self, job: PrefillJob, report: PrefillProgress | PromptLogprobs) -> None:
         row_count = job.row_count
@@ -278,13 +288,13 @@ class BandGeneration(GenerationBase):
             job.record_progress(report.step // 2, report.position)
         if job.row_count > row_count:
             self._source = job.get_source()
-            self.progress.record_positions(job.run_id, job.row_count)
-            self._record_progress()
-        elif isinstance(report, PrefillProgress):
-            is_new = self.progress.record_copy((report.step, job.loss_count), report.position)
-            # No position can finish while a lost worker has no replacement.
-            if is_new and not job.find_workers(self._services.lost_satellites):
-                self._record_progress()
+            self._record_activity()
+            self._record_progress("positions", job.row_count)
+        # No position can finish while a lost worker has no replacement.
+        if isinstance(report, PrefillProgress) and not job.find_workers(self._services.lost_satellites):
+            if job.progress.record_count((report.step, job.loss_count), report.position):
+                self._record_activity()
+            self._record_progress(("step", report.step), report.position)
 
     def _handle_token(self, report: TokenReport) -> None:
         now = self._environment.now
@@ -303,8 +313,12 @@ class BandGeneration(GenerationBase):
         assert self._services.context.group_model is not None
         return self._services.context.group_model.get_typical_token_time()
 
-    def _record_progress(self) -> None:
-        self._stalls.record_progress(self._environment.now)
+    def _record_progress(self, key: Hashable, count: int) -> None:
+        if self.progress.record_count(key, count):
+            self._stalls.record_progress(self._environment.now)
+
+    def _record_activity(self) -> None:
+        """Postpone the restart of a job or a copy that advances, even if it repeats earlier work."""
         if self.phase is not Phase.DECODING:
             self._stalls.expect_progress(self._environment.now)
 
@@ -491,7 +505,7 @@ class BandGeneration(GenerationBase):
         self._holders.start_mirroring(position)
         self._close_job()
         self._source = None
-        self._stalls.record_progress(now)
+        self._record_progress("first_pass", len(self.token_ids))
         self._stalls.expect_token(now, 2 * self._get_token_time())
         self.routes.start_run(
             self._holders.run.run_id, self.token_ids, self._get_credit_limit(), self.request.return_trace
@@ -503,13 +517,16 @@ class BandGeneration(GenerationBase):
             prefixes = self._services.prefixes
             prefixes.announce_prefixes(location, self.request, self.token_ids, not self.is_stopped)
 
-    def _close_job(self) -> None:
+    def _close_job(self, is_handover: bool = True) -> None:
         if self._job:
-            self._job.close(self._services.lost_satellites)
+            self._job.close(self._services.lost_satellites, is_handover)
         self._job = None
 
     @fail_on_exception
     def _release_rows(self) -> None:
+        if self._job and self._source and self._source.stream_id == self.stream_id:
+            self._services.prefixes.announce_prefill(self._source)
+            self._close_job(is_handover=False)
         self._close_job()
         if self.phase is Phase.WAITING:
             return

@@ -22,6 +22,8 @@ class Holder:
     """The time of the last reply, or of a later new request."""
     send_time: float
     row_count: int = 0
+    total_row_count: int = 0
+    """Summed over the holder's layers."""
     is_pending: bool = True
     """Whether the reply to request is outstanding, or says that a copy is in progress."""
     is_superseded: bool = False
@@ -65,8 +67,9 @@ class HolderSet:
         now, template = self._environment.now, create_hold_request(self._owner, self.run_id, tuple(token_ids))
         for satellite, (layers, source) in sources.items():
             request = replace(template, request_number=self.request_number, layers=layers, source=source)
-            row_count = self.holders[satellite].row_count if satellite in self.holders else 0
-            self.holders[satellite] = Holder(request, now, now, row_count)
+            previous = self.holders.get(satellite)
+            counts = (previous.row_count, previous.total_row_count) if previous else (0, 0)
+            self.holders[satellite] = Holder(request, now, now, *counts)
         self._send_messages({satellite: self.holders[satellite].request for satellite in sources})
 
     def check_replies(self, extension_s: float, is_idle: bool) -> list[int]:
@@ -99,7 +102,7 @@ class HolderSet:
                 or reply.request_number != holder.request.request_number
             ):
                 return
-            holder.contact_time = self._environment.now
+            holder.contact_time, holder.total_row_count = self._environment.now, reply.total_row_count
             holder.row_count, holder.is_pending = reply.row_count, reply.is_copying
         elif isinstance(reply, RunRejected):
             self.record_failure(satellite)

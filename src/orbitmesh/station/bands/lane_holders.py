@@ -7,6 +7,7 @@ from orbitmesh.protocol.band_messages import Group, Placement
 from orbitmesh.protocol.data_messages import RowSource
 from orbitmesh.protocol.environment import Environment
 from orbitmesh.station.bands.holder_set import Holder, HolderSet
+from orbitmesh.station.prefill_progress import PrefillProgressFilter
 
 MIN_EARLY_COPY_COUNT = 128
 """While the prompt is being computed, a holder copies at least this many rows at a time."""
@@ -23,6 +24,8 @@ class LaneHolders:
     ) -> None:
         """lost has the satellites that the scheduler reports as lost, and is kept up to date."""
         self.run = run
+        self.progress = PrefillProgressFilter()
+        """Of this run's copies alone."""
         self._lost = lost
         self._environment = environment
         self._stream_id = stream_id
@@ -53,6 +56,10 @@ class LaneHolders:
             complete = [key for key, count in counts.items() if count >= max(row_count, 1)]
             holders |= dict.fromkeys(layers, tuple(complete))
         return RowSource(self._stream_id, row_count, holders)
+
+    def count_copied_rows(self, satellites: Iterable[int]) -> int:
+        """Return the sum of the rows that satellites have reported, over all their layers."""
+        return sum(self.run.holders[key].total_row_count for key in satellites if key in self.run.holders)
 
     def is_settled(self, placement: Placement) -> bool:
         """Return whether mirrors keep exactly the placement's holders complete."""

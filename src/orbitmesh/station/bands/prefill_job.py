@@ -9,6 +9,7 @@ from orbitmesh.protocol.context import NodeContext
 from orbitmesh.protocol.data_messages import CloseRun, RowSource
 from orbitmesh.station.bands.run_directory import ReplyHandler, RunDirectory, RunOwner, create_hold_request
 from orbitmesh.station.bands.worker_choice import choose_chunk_size
+from orbitmesh.station.prefill_progress import PrefillProgressFilter
 
 SILENCE_TIMEOUT_S = 2.0
 """Without a report for this long, a plan or the last report may have been lost."""
@@ -33,6 +34,8 @@ class PrefillJob:
         self.start_position = source.row_count if source else 0
         self.finished_counts = (0,) * context.model.shape.layer_count
         """By layer, the positions from start_position that it is known to have finished."""
+        self.progress = PrefillProgressFilter()
+        """Of this job alone, which is not restarted while it repeats the work of an earlier one."""
         self._directory = directory
         self._owner = owner
         self._report_time = directory.environment.now
@@ -81,6 +84,11 @@ class PrefillJob:
     def find_workers(self, satellites: Iterable[int]) -> set[int]:
         return {worker for pipeline in self._plan.workers for worker in pipeline}.intersection(satellites)
 
+    def find_stop(self, satellite: int) -> int | None:
+        """Return the satellite's first index in the concatenated pipelines, or None if it was replaced."""
+        workers = [worker for pipeline in self._plan.workers for worker in pipeline]
+        return workers.index(satellite) if satellite in workers else None
+
     def get_source(self) -> RowSource:
         """Return where the finished rows are."""
         holders = {layer: self._plan.list_holders(layer) for layer in range(len(self.finished_counts))}
@@ -115,11 +123,11 @@ class PrefillJob:
             self._report_time, self._plan = now, replace(self._plan, version=self._plan.version + 1)
             self._send_plan(list(self._receivers))
 
-    def close(self, lost_satellites: Collection[int]) -> None:
+    def close(self, lost_satellites: Collection[int], is_handover: bool) -> None:
         """The chain ends at the first worker that it cannot reach, so lost_satellites come last."""
         self._directory.close_run(self.run_id)
         workers = sorted(self._receivers, key=lambda worker: worker in lost_satellites)
-        self._send_chain(CloseRun(self.run_id, is_handover=True), workers)
+        self._send_chain(CloseRun(self.run_id, is_handover), workers)
 
     def _record_losses(self, lost: set[int], previous_workers: Workers) -> None:
         plan = self._plan

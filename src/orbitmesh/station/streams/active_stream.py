@@ -1,4 +1,7 @@
-"""An unfinished stream with connections at this station: generates tokens, saves them, then sends them."""
+"""An unfinished stream that this station serves: generates tokens, saves them, then sends them.
+
+While another station generates the stream, this one follows it: it sends the tokens that the other saves.
+"""
 
 import logging
 import math
@@ -11,7 +14,7 @@ from orbitmesh.model.checkpoint import ARITHMETIC_VERSION
 from orbitmesh.protocol.checksums import DamagedValueError
 from orbitmesh.protocol.streams import StreamError, Token
 from orbitmesh.protocol.transactions import TransactionResult
-from orbitmesh.station.streams.connection import StreamConnection
+from orbitmesh.station.streams.connection import GAP_TIMEOUT_S, StreamConnection
 from orbitmesh.station.streams.entries import StreamEntries, get_page_size
 from orbitmesh.station.streams.errors import STREAM_NOT_FOUND, fail_on_exception
 from orbitmesh.station.streams.group_commit import STORE_UNAVAILABLE
@@ -20,13 +23,17 @@ from orbitmesh.station.streams.retention import ACTIVITY_INTERVAL_S
 from orbitmesh.station.streams.services import GenerationHandle, StreamServices
 from orbitmesh.station.streams.usage_records import PendingUsage, count_stream_usage
 
-GAP_TIMEOUT_S = 8.0
-"""Leaves a margin for the error to reach the client within the promised 10 s."""
+RETRY_TIMEOUT_S = 15.0
+"""After a connection's gap timeout, work on the next token continues this long for the client's retry."""
+RECONNECT_TIMEOUT_S = 2.0
+"""A prefill continues this long without a client. A request that needs its capacity waits longer."""
 STATUS_POLL_INTERVAL_S = 2.0
-"""A stream that is saving no tokens checks this often for a DELETE at another station."""
+"""A stream that is saving no tokens checks this often for other stations' tokens and for a DELETE."""
 MAX_TOKENS_PER_SAVE = 32
 
-_STALLED = StreamError("generation_stalled", f"No token was generated for {GAP_TIMEOUT_S:g} s.")
+_STALLED = StreamError(
+    "generation_stalled", f"No token was generated for {GAP_TIMEOUT_S:g} s. Resume the stream."
+)
 _KEY_REMOVED = StreamError("invalid_api_key", "The API key was removed; send a configured key.")
 
 _logger = logging.getLogger(__name__)
@@ -64,7 +71,22 @@ class ActiveStream:
         """Follows this station's generation, and before that starts, the saved tokens."""
         self._decoded_count = 0
         self._has_generated_last_token = False
-        self._generated_at: float | None = None
+        self._has_generated_token = False
+        self._is_following = False
+        self._retry_deadline = -math.inf
+        self._reconnect_deadline = math.inf
+
+    @property
+    def is_in_use(self) -> bool:
+        return bool(self.connections) or self.has_claim
+
+    @property
+    def has_claim(self) -> bool:
+        return self._generation is not None or self._is_following
+
+    def get_claim(self) -> int | None:
+        """Return this stream's value in StreamClaims.saved_counts."""
+        return None if self._is_following else len(self._saved_tokens)
 
     def add_connection(self, connection: StreamConnection) -> None:
         """Take over a connection from its replay. The first one loads the tokens and resumes generation."""
@@ -78,6 +100,7 @@ class ActiveStream:
         """Begin a new stream with the admitted generation of its request."""
         self._register_connection(connection)
         self._generation = generation
+        self._services.claims.announce_claim(self._entries.stream_id, self.get_claim())
         self.handle_admitted()
 
     def read_from_store(self) -> None:
@@ -86,24 +109,37 @@ class ActiveStream:
         self._submit_next_transaction()
 
     @fail_on_exception
+    def handle_claim_change(self, error: StreamError | None) -> None:
+        """error has ended another station's generation."""
+        saved_count = self._services.claims.get_saved_count(self._entries.stream_id)
+        has_lost_generator = self._is_following and not self._can_follow()
+        if has_lost_generator and error and error.code == _STALLED.code and not self._saved_tokens:
+            # These connections have no deadline, and a new generation would count repeated work as progress.
+            self.fail(error)
+        elif has_lost_generator or (saved_count or 0) > len(self._saved_tokens):
+            self.read_from_store()
+        self._close_if_unused()
+
+    @fail_on_exception
     def check_timeouts(self) -> None:
         if self._services.accounts.find_account(self._request.scope) is None:
             self.fail(_KEY_REMOVED)
         now = self._environment.now
-        error = STORE_UNAVAILABLE if self._unsaved_tokens else _STALLED
+        error = STORE_UNAVAILABLE if self._unsaved_tokens or not self.has_claim else _STALLED
         for connection in list(self.connections):
-            last_token_at = connection.last_token_at
-            progress_at = self._generated_at if last_token_at is None else last_token_at
-            if progress_at is not None and now - progress_at >= GAP_TIMEOUT_S:
+            if (connection.next_number or self._unsaved_tokens) and now >= connection.deadline:
                 self._services.counters["stall_count"] += 1
+                self._retry_deadline = now + RETRY_TIMEOUT_S
                 connection.fail(error)
+        self._close_if_unused()
         if not (self._is_busy or self._is_closed) and now - self._status_checked_at >= STATUS_POLL_INTERVAL_S:
             self._status_checked_at = now
-            transaction = self._entries.build_check(self._renew_lease())
+            transaction = self._entries.build_check(len(self._saved_tokens), self._renew_lease())
             self._services.committer.submit_transaction(transaction, self._handle_poll, self.fail)
 
     def fail(self, error: StreamError) -> None:
         """End every connection. The saved stream stays resumable."""
+        self._close(error)
         for connection in list(self.connections):
             connection.fail(error)
 
@@ -113,9 +149,13 @@ class ActiveStream:
 
     @fail_on_exception
     def handle_generated(self, token: Token) -> None:
+        self._has_generated_token = True
+        self._close_if_unused()
         if self._is_closed or self._has_generated_last_token:
             return
-        self._generated_at = self._environment.now
+        if token.sequence_number == 0 and not self._saved_tokens:
+            for connection in self.connections:
+                connection.reset_deadline()
         text, finish_reason = self._decoder.add_token(token.token_id)
         self._decoded_count += 1
         self._has_generated_last_token = finish_reason is not None
@@ -133,17 +173,39 @@ class ActiveStream:
     def _register_connection(self, connection: StreamConnection) -> None:
         self.connections.append(connection)
         connection.handle_close = self._remove_connection
+        self._services.replaying_connections.pop(connection, None)
+        self._reconnect_deadline = math.inf
 
     @fail_on_exception
     def _remove_connection(self, connection: StreamConnection) -> None:
         self.connections.remove(connection)
-        if not self.connections:
-            self._is_closed = True
-            self._handle_close(self._entries.stream_id)
-            # The generation refers to this stream, and a cycle needs a full collection.
-            generation, self._generation = self._generation, None
-            if generation is not None:
-                generation.stop()
+        self._close_if_unused()
+
+    def _close_if_unused(self) -> None:
+        """Close unless a client of any station waits for the next token, or is expected to return for it."""
+        now, is_generating = self._environment.now, self._generation is not None
+        if self.connections or (
+            is_generating and self._services.claims.has_follower(self._entries.stream_id)
+        ):
+            self._reconnect_deadline = math.inf
+            return
+        self._reconnect_deadline = min(self._reconnect_deadline, now + RECONNECT_TIMEOUT_S)
+        is_prefilling = is_generating and self._is_admitted and not self._has_generated_token
+        expects_reconnect = is_prefilling and now < self._reconnect_deadline
+        if not (expects_reconnect or (self.has_claim and now < self._retry_deadline)):
+            self._close()
+
+    def _close(self, error: StreamError | None = None) -> None:
+        if self._is_closed:
+            return
+        self._is_closed, had_claim = True, self.has_claim
+        self._handle_close(self._entries.stream_id)
+        # The generation refers to this stream, and a cycle needs a full collection.
+        generation, self._generation = self._generation, None
+        if generation is not None:
+            generation.stop()
+        if had_claim:
+            self._services.claims.release_claim(self._entries.stream_id, error if generation else None)
 
     def _update_connections(self, is_cancelled: bool = False) -> None:
         last = self._saved_tokens[-1] if self._saved_tokens else None
@@ -152,12 +214,18 @@ class ActiveStream:
         for connection in list(self.connections):
             if not connection.is_live:
                 connection.send_start(self._entries.stream_id, self._request)
-                connection.send_tokens(self._saved_tokens, 0, None)
-                if self._generation is not None:
+                connection.send_tokens(self._saved_tokens, 0)
+                if self.has_claim:
                     connection.end_replay()
-            connection.send_tokens(self._saved_tokens, 0, self._environment.now)
-            if is_cancelled or (last and last.finish_reason):
+            connection.send_tokens(self._saved_tokens, 0)
+        if is_cancelled or (last and last.finish_reason):
+            self._close()
+            for connection in list(self.connections):
                 connection.send_finish(last)
+
+    def _add_saved_tokens(self, tokens: list[SavedToken]) -> None:
+        self._saved_tokens += tokens
+        self._retry_deadline = -math.inf
 
     def _renew_lease(self) -> int | None:
         """Return the end of a new lease if the next transaction should record one."""
@@ -208,9 +276,12 @@ class ActiveStream:
         if result.succeeded:
             self._services.counters["saved_token_count"] += len(tokens)
             del self._unsaved_tokens[: len(tokens)]
-            self._saved_tokens += tokens
+            self._add_saved_tokens(tokens)
             self._record_last_entry(writes)
             self._update_connections()
+            self._close_if_unused()
+            if not self._is_closed:
+                self._services.claims.announce_tokens(self._entries.stream_id, len(self._saved_tokens))
             self._confirm_progress()
         else:
             # Another save was first, the stream has ended, or the store has lost the previous token.
@@ -220,6 +291,7 @@ class ActiveStream:
 
     def _handle_poll(self, result: TransactionResult) -> None:
         if not result.succeeded:
+            self._activity_saved_at = -math.inf
             self.read_from_store()
 
     @fail_on_exception
@@ -236,14 +308,15 @@ class ActiveStream:
         for saved in page.tokens[1:] if known_count else page.tokens:
             if self._unsaved_tokens and not self._verify_token(self._unsaved_tokens.pop(0), saved):
                 return
-            self._saved_tokens.append(saved)
+            self._add_saved_tokens([saved])
         self._record_last_entry(result.values)
         self._update_connections(page.is_cancelled and not page.has_more)
+        self._close_if_unused()
         self._confirm_progress()
         if self._generation is None and not self._is_closed:
             self._resume_decoder()
-            if not page.has_more:
-                self._start_generation()
+            if not (page.has_more or (self._is_following and self._needs_read)):
+                self._claim_stream()
         self._is_busy = False
         self._needs_read |= page.has_more
         self._submit_next_transaction()
@@ -259,6 +332,24 @@ class ActiveStream:
             self._decoder.add_token(saved.token.token_id)
             self._decoder.held_text = saved.held_text
         self._decoded_count = len(self._saved_tokens)
+
+    def _can_follow(self) -> bool:
+        has_generator = self._services.claims.get_saved_count(self._entries.stream_id) is not None
+        return has_generator and not self._services.generator.is_drained
+
+    def _claim_stream(self) -> None:
+        """Follow the station that generates the stream, or else generate it here."""
+        if self._can_follow():
+            if not self._is_following:
+                self._is_following = True
+                self._services.claims.announce_claim(self._entries.stream_id, self.get_claim())
+                self.handle_admitted()
+        elif self.connections:
+            self._start_generation()
+            self._is_following = self._is_admitted = False
+            self._services.claims.announce_claim(self._entries.stream_id, self.get_claim())
+        else:
+            self._close()
 
     def _start_generation(self) -> None:
         token_ids = [saved.token.token_id for saved in self._saved_tokens]

@@ -1,24 +1,31 @@
 """One client's position in a stream. Enforces the call order that StreamListener documents."""
 
+import math
 from collections.abc import Callable, Sequence
+from functools import partial
 
+from orbitmesh.protocol.environment import Environment
 from orbitmesh.protocol.streams import StreamError, StreamListener, StreamRequest
 from orbitmesh.station.streams.errors import fail_on_exception
 from orbitmesh.station.streams.records import SavedToken
+
+GAP_TIMEOUT_S = 8.0
+"""Leaves a margin for the error to reach the client within the promised 10 s."""
 
 
 class StreamConnection:
     """An exception in the listener ends only this connection."""
 
-    def __init__(self, listener: StreamListener, starting_after: int) -> None:
+    def __init__(self, environment: Environment, listener: StreamListener, starting_after: int) -> None:
+        self._environment = environment
         self._listener = listener
         self.next_number = starting_after + 1
         self._is_started = False
         self.is_live = False
         """The replay has ended."""
         self.is_closed = False
-        self.last_token_at: float | None = None
-        """None until the first newly generated token, from which the 10 s promise runs."""
+        self.deadline = environment.now + GAP_TIMEOUT_S
+        """When the next token or an error is due, if the stream has a saved token."""
         self.handle_close: Callable[[StreamConnection], None] | None = None
 
     def cancel(self) -> None:
@@ -29,6 +36,9 @@ class StreamConnection:
             if handle_close is not None:
                 handle_close(self)
 
+    def reset_deadline(self) -> None:
+        self.deadline = self._environment.now + GAP_TIMEOUT_S
+
     @fail_on_exception
     def send_start(self, stream_id: str, request: StreamRequest) -> None:
         if not self._is_started and not self.is_closed:
@@ -36,12 +46,12 @@ class StreamConnection:
             self._listener.handle_start(stream_id, request)
 
     @fail_on_exception
-    def send_tokens(self, tokens: Sequence[SavedToken], first_number: int, now: float | None) -> None:
-        """Send those of tokens that this connection has not received. now is None for a replay."""
+    def send_tokens(self, tokens: Sequence[SavedToken], first_number: int) -> None:
+        """Send those of tokens that this connection has not received."""
         while self.next_number < first_number + len(tokens) and not self.is_closed:
             saved = tokens[self.next_number - first_number]
             self.next_number += 1
-            self.last_token_at = now
+            self.reset_deadline()
             self._listener.handle_token(saved.token, saved.text, saved.finish_reason)
 
     @fail_on_exception
@@ -52,8 +62,10 @@ class StreamConnection:
 
     @fail_on_exception
     def call_when_drained(self, callback: Callable[[], None]) -> None:
+        """The time that the client takes to read does not count toward the deadline."""
         if not self.is_closed:
-            self._listener.call_when_drained(callback)
+            self.deadline = math.inf
+            self._listener.call_when_drained(partial(self._handle_drained, callback))
 
     @fail_on_exception
     def send_finish(self, last: SavedToken | None) -> None:
@@ -74,3 +86,7 @@ class StreamConnection:
         if not self.is_closed:
             self.cancel()
             self._listener.handle_error(error)
+
+    def _handle_drained(self, callback: Callable[[], None]) -> None:
+        self.reset_deadline()
+        callback()

@@ -56,6 +56,7 @@ class StreamCreation:
 
     def start(self) -> None:
         self._connection.handle_close = self._handle_disconnect
+        self._services.replaying_connections.pop(self._connection, None)
         transaction = self._entries.build_create(self._record, self._idempotency_key, self._active_until)
         self._services.committer.submit_transaction(transaction, self._handle_save, self.fail)
         self._start_generation()
@@ -156,7 +157,7 @@ class StreamCreation:
     def _begin_stream(self) -> None:
         assert self._generation is not None
         stream = self._registry.get_active_stream(self._entries.stream_id, self._record)
-        if stream.connections:  # A repeated request has found the claim before its result arrived.
+        if stream.is_in_use:  # A repeated request has found the claim before its result arrived.
             self._stop_generation()
             stream.add_connection(self._connection)
             return
@@ -170,6 +171,7 @@ class StreamCreation:
     def _join_other_stream(self, key: str, value: bytes) -> None:
         self._is_saved, self._is_writing = False, False
         self._connection.handle_close = None
+        self._services.replaying_connections[self._connection] = None
         self._handle_disconnect(self._connection)
         entries = StreamEntries(decode_text(key, value, STREAM_ID_PATTERN))
         self._services.committer.submit_transaction(

@@ -132,9 +132,10 @@ class StreamEntries:
         writes[self.pending_usage_key] = encode_struct(self.pending_usage_key, usage)
         return Transaction(conditions=conditions, writes=writes)
 
-    def build_check(self, active_until: int | None) -> Transaction:
-        """Succeed if the stream is open."""
-        return Transaction(conditions={self._status_key: _OPEN}, writes=self._encode_activity(active_until))
+    def build_check(self, token_count: int, active_until: int | None) -> Transaction:
+        """Succeed if the stream is open, and has no more than token_count tokens."""
+        conditions = {self._status_key: _OPEN, self.get_token_key(token_count): None}
+        return Transaction(conditions=conditions, writes=self._encode_activity(active_until))
 
     def build_cancel(self) -> Transaction:
         return Transaction(conditions={self._status_key: _OPEN}, writes={self._status_key: _CANCELLED})

@@ -14,7 +14,9 @@ from orbitmesh.protocol.context import NodeContext
 from orbitmesh.protocol.environment import Cancellable, Environment
 from orbitmesh.protocol.streams import StreamError, StreamListener, StreamRequest
 from orbitmesh.protocol.transactions import Transaction, TransactionResult
+from orbitmesh.routing.network import Network
 from orbitmesh.station.streams.active_stream import ActiveStream
+from orbitmesh.station.streams.claims import ClaimTable
 from orbitmesh.station.streams.connection import StreamConnection
 from orbitmesh.station.streams.creation import StreamCreation
 from orbitmesh.station.streams.entries import StreamEntries
@@ -52,9 +54,11 @@ class StreamManager:
         generator: TokenGenerator,
         accounts: AccountTable,
         clocks: WallClocks,
+        network: Network,
     ) -> None:
         self._environment = environment
-        self._services = StreamServices(environment, context, tokenizer, generator, accounts, clocks)
+        claims = ClaimTable(environment, network, self._list_claims, self._handle_claim_change)
+        self._services = StreamServices(environment, context, tokenizer, generator, accounts, clocks, claims)
         self._committer = self._services.committer
         self._streams: dict[str, ActiveStream] = {}
         self._migration_callbacks: dict[str, list[CompletionCallback]] = {}
@@ -75,7 +79,7 @@ class StreamManager:
         """
         models = self._services.generator.models
         request = replace(request, model=models.choose_model(request) if model is None else model)
-        connection = StreamConnection(listener, starting_after=-1)
+        connection = StreamConnection(self._environment, listener, starting_after=-1)
         if request.sampling.temperature and request.sampling.seed is None:
             seed = self._services.environment.random.getrandbits(63)
             request = replace(request, sampling=replace(request.sampling, seed=seed))
@@ -86,7 +90,7 @@ class StreamManager:
         self, stream_id: str, scope: str, starting_after: int, listener: StreamListener
     ) -> Cancellable:
         """Replay the saved tokens after starting_after (-1 for all), and continue. Cancel to disconnect."""
-        connection = StreamConnection(listener, starting_after)
+        connection = StreamConnection(self._environment, listener, starting_after)
         Replay(self._services, self, _sanitize_stream_id(stream_id), scope, connection).read_page()
         return connection
 
@@ -160,10 +164,22 @@ class StreamManager:
         for callback in self._migration_callbacks.pop(stream_id):
             callback(error)
 
+    def _list_claims(self) -> dict[str, int | None]:
+        return {key: stream.get_claim() for key, stream in self._streams.items() if stream.has_claim}
+
+    def _handle_claim_change(self, stream_id: str, error: StreamError | None) -> None:
+        if stream := self._streams.get(stream_id):
+            stream.handle_claim_change(error)
+
     def _check_timeouts(self) -> None:
         self._environment.call_at(self._environment.now + TIMEOUT_CHECK_INTERVAL_S, self._check_timeouts)
         self._services.reads.check_timeouts()
         self._committer.check_timeouts()
+        for connection in list(self._services.replaying_connections):
+            if self._environment.now >= connection.deadline:
+                connection.fail(self._committer.get_unavailable_error())
+            if connection.is_closed:
+                del self._services.replaying_connections[connection]
         for stream in list(self._streams.values()):
             stream.check_timeouts()
 

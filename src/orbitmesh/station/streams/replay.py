@@ -54,6 +54,7 @@ class Replay:
         self._connection = connection
         self._body_digest = body_digest
         self._record: StreamRecord | None = None
+        services.replaying_connections[connection] = None
 
     def fail(self, error: StreamError) -> None:
         self._connection.fail(error)
@@ -135,7 +136,7 @@ class Replay:
         # A repeated POST of a stream without tokens starts on admission, so that it can still be refused.
         if self._body_digest is None or last or page.is_cancelled:
             connection.send_start(stream_id, record.request)
-        connection.send_tokens(page.tokens, self._get_first_number(), None)
+        connection.send_tokens(page.tokens, self._get_first_number())
         if page.has_more:
             connection.call_when_drained(self.read_page)
         elif is_finished:

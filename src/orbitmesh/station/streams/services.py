@@ -12,6 +12,8 @@ from orbitmesh.protocol.accounts import AccountTable
 from orbitmesh.protocol.context import NodeContext
 from orbitmesh.protocol.environment import Environment
 from orbitmesh.protocol.streams import FinishReason, GenerationListener, StreamRequest
+from orbitmesh.station.streams.claims import ClaimTable
+from orbitmesh.station.streams.connection import StreamConnection
 from orbitmesh.station.streams.format_1_text import Format1Decoder
 from orbitmesh.station.streams.group_commit import GroupCommitter
 from orbitmesh.station.streams.read_queue import ReadQueue
@@ -44,6 +46,9 @@ class TokenGenerator(Protocol):
     @property
     def models(self) -> ServedModels: ...
 
+    @property
+    def is_drained(self) -> bool: ...
+
     def start_generation(
         self,
         stream_id: str,
@@ -68,6 +73,7 @@ class StreamServices:
         generator: TokenGenerator,
         accounts: AccountTable,
         clocks: WallClocks,
+        claims: ClaimTable,
     ) -> None:
         self.environment = environment
         self.identity = context.model_identity
@@ -75,6 +81,9 @@ class StreamServices:
         self.accounts = accounts
         self.committer = GroupCommitter(environment)
         self.reads = ReadQueue(environment, self.committer)
+        self.claims = claims
+        self.replaying_connections: dict[StreamConnection, None] = {}
+        """The connections of existing streams that no ActiveStream has taken over yet."""
         self.counters: Counter[str] = Counter()
         self._context = context
         self._clocks = clocks

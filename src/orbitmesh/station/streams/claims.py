@@ -1,0 +1,87 @@
+"""Which station generates a stream, and which other stations wait for its tokens.
+
+A claim is only a hint. If one is lost, two stations generate the stream, and the store orders their tokens.
+"""
+
+from collections.abc import Callable, Mapping
+from typing import NamedTuple
+
+from orbitmesh.protocol.data_messages import StreamClaims, StreamRelease
+from orbitmesh.protocol.environment import Environment
+from orbitmesh.protocol.streams import StreamError
+from orbitmesh.routing.network import Network
+
+RENEWAL_INTERVAL_S = 0.5
+CLAIM_LIFETIME_S = 3 * RENEWAL_INTERVAL_S
+
+
+class _Claim(NamedTuple):
+    saved_count: int | None
+    expiry_time: float
+
+
+class ClaimTable:
+    def __init__(
+        self,
+        environment: Environment,
+        network: Network,
+        list_claims: Callable[[], dict[str, int | None]],
+        handle_change: Callable[[str, StreamError | None], None],
+    ) -> None:
+        """list_claims returns this station's StreamClaims.saved_counts.
+
+        handle_change receives a stream id after each message about it or expiry, and StreamRelease.error.
+        """
+        self._environment = environment
+        self._network = network
+        self._list_claims = list_claims
+        self._handle_change = handle_change
+        self._claims: dict[str, dict[int, _Claim]] = {}
+        """The other stations' claims, by stream id and station."""
+        network.subscribe(StreamClaims, self._record_claims)
+        network.subscribe(StreamRelease, self._remove_claim)
+        environment.call_at(environment.now, self._renew_claims)
+
+    def get_saved_count(self, stream_id: str) -> int | None:
+        """Return the number of tokens that the generating station has saved, or None if there is none."""
+        counts = (claim.saved_count for claim in self._get_claims(stream_id).values())
+        return max((count for count in counts if count is not None), default=None)
+
+    def has_follower(self, stream_id: str) -> bool:
+        return any(claim.saved_count is None for claim in self._get_claims(stream_id).values())
+
+    def announce_claim(self, stream_id: str, saved_count: int | None) -> None:
+        self._network.send_to_stations(StreamClaims({stream_id: saved_count}))
+
+    def announce_tokens(self, stream_id: str, saved_count: int) -> None:
+        """Have the other stations that serve the stream read its new tokens now."""
+        for station in self._get_claims(stream_id):
+            self._network.send(station, StreamClaims({stream_id: saved_count}))
+
+    def release_claim(self, stream_id: str, error: StreamError | None) -> None:
+        self._network.send_to_stations(StreamRelease(stream_id, error))
+
+    def _get_claims(self, stream_id: str) -> Mapping[int, _Claim]:
+        return self._claims.get(stream_id, {})
+
+    def _record_claims(self, station: int, message: StreamClaims) -> None:
+        expiry_time = self._environment.now + CLAIM_LIFETIME_S
+        for stream_id, saved_count in message.saved_counts.items():
+            self._claims.setdefault(stream_id, {})[station] = _Claim(saved_count, expiry_time)
+            self._handle_change(stream_id, None)
+
+    def _remove_claim(self, station: int, message: StreamRelease) -> None:
+        claims = self._claims.get(message.stream_id, {})
+        if claims.pop(station, None):
+            if not claims:
+                del self._claims[message.stream_id]
+            self._handle_change(message.stream_id, message.error)
+
+    def _renew_claims(self) -> None:
+        now = self._environment.now
+        self._environment.call_at(now + RENEWAL_INTERVAL_S, self._renew_claims)
+        for stream_id, claims in list(self._claims.items()):
+            for station in [key for key, claim in claims.items() if claim.expiry_time <= now]:
+                self._remove_claim(station, StreamRelease(stream_id, None))
+        if saved_counts := self._list_claims():
+            self._network.send_to_stations(StreamClaims(saved_counts))

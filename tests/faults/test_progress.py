@@ -1,0 +1,85 @@
+"""Repeated work ends in an error, and finished work outlasts a connection."""
+
+from itertools import count
+
+import pytest
+
+from orbitmesh.emulation.faults import Fault
+from orbitmesh.protocol.band_messages import NeighborProbe, Placements
+from orbitmesh.protocol.data_messages import RowsReply, TokenReport
+from tests.support.mesh_client import create_token_ids, filter_messages, open_stream, record_messages
+from tests.support.mesh_cluster import start_mesh
+
+LAYOUTS = ["lanes", "bands"]
+SLOW_BOARD = "board.gflops=1.5"
+
+
+def start_cluster(checkpoint, layout, *overrides):
+    return start_mesh(checkpoint, None, f"service.layout={layout}", *overrides)
+
+
+@pytest.mark.parametrize("layout", LAYOUTS)
+def test_resumes_of_a_long_rebuild_are_refused_in_time_and_finish(tiny_model, layout):
+    cluster = start_cluster(tiny_model, layout, SLOW_BOARD, "service.prefix_cache_s=0")
+    stream = open_stream(cluster, create_token_ids(250), 8)
+    stream.wait_for_tokens(2)
+    stream.disconnect()
+    cluster.inject("kill", cluster.nodes.satellites, 0.1)
+    cluster.run_for(3)
+    start_time, stream = cluster.now, stream.resume_until_token(max_refusal_count=6)
+    assert stream.times[0] - start_time > 16
+    stream.check_reply()
+
+
+@pytest.mark.parametrize("layout", LAYOUTS)
+@pytest.mark.parametrize("outage_s", [0, 25])
+def test_prompt_keeps_its_prefill_across_disconnects(tiny_model, layout, outage_s):
+    cluster = start_cluster(tiny_model, layout, SLOW_BOARD)
+    stream = open_stream(cluster, create_token_ids(250), 2)
+    for disconnect_count in count():
+        cluster.run_for(6)
+        if stream.tokens:
+            break
+        assert disconnect_count < 8
+        stream.disconnect()
+        cluster.run_for(outage_s)
+        stream = stream.resume(disconnect_count % 3)
+    assert disconnect_count >= 2
+    stream.check_reply()
+    assert stream.cached_count == 0
+
+
+@pytest.mark.parametrize(
+    ("layout", "lost_type"), [("bands", TokenReport), ("bands", RowsReply), ("lanes", TokenReport)]
+)
+def test_repeated_work_ends_in_an_error(tiny_model, monkeypatch, layout, lost_type):
+    """The prompt's first prefill takes under 1.5 s."""
+    cluster = start_cluster(tiny_model, layout)
+    filter_messages(monkeypatch, lambda _network, _destination, message: not isinstance(message, lost_type))
+    stream = open_stream(cluster, create_token_ids(100), 5)
+    stream.wait_for_end(11.5)
+    assert stream.error.code == "generation_stalled"
+
+
+def test_workers_are_on_the_members_side_of_a_partition(tiny_model):
+    cluster = start_cluster(tiny_model, "bands", "emulation.start_time_s=600")
+    links = [(f"sat-02-{slot:02}", f"sat-03-{slot:02}") for slot in range(8)]
+    cluster.inject_fault(Fault(action="cut", links=links))
+    cluster.run_for(3)
+    streams = [open_stream(cluster, create_token_ids(20, index), 10, index) for index in range(3)]
+    cluster.wait_until(lambda: all(stream.tokens for stream in streams), 4)
+    for stream in streams:
+        stream.check_reply()
+
+
+def test_scheduler_learns_of_a_dead_satellite_whose_nearest_stations_are_down(tiny_model, monkeypatch):
+    cluster = start_cluster(tiny_model, "bands")
+    messages = record_messages(monkeypatch, Placements)
+    cluster.inject("kill", [*cluster.nodes.stations[:2], 18])
+    for neighbor in cluster.context.contact_plan.get_neighbors(18):
+        cluster.call_node(neighbor, cluster.get_node(neighbor).network.send, 18, NeighborProbe(0))
+    cluster.wait_until(lambda: messages and 18 in messages[-1].lost_satellites, 5)
+    messages.clear()
+    cluster.run_for(40)
+    assert all(18 in message.lost_satellites for message in messages)
+    open_stream(cluster, create_token_ids(700), 2, 2).check_reply()

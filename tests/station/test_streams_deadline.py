@@ -1,0 +1,177 @@
+"""The 10 s promise on resumed connections, and one generation for the connections of all stations."""
+
+from itertools import cycle
+
+import pytest
+
+from orbitmesh.protocol.streams import StreamError
+from tests.support.stream_cluster import REPLY, FakeStation, StreamCluster, create_request
+
+
+@pytest.fixture
+def cluster():
+    return StreamCluster()
+
+
+@pytest.fixture
+def stations(cluster):
+    return [FakeStation(cluster, node_id) for node_id in range(3)]
+
+
+def suspend_stream(cluster, stations, prefill_s, request=None):
+    """Return a disconnected client that has some tokens. Each later generation prefills for prefill_s."""
+    client = stations[0].create_stream(request or create_request())
+    cluster.run_for(0.9)
+    client.disconnect()
+    cluster.run_for(1)
+    for station in stations:
+        station.prefill_s = prefill_s
+        station.generations.clear()
+    return client
+
+
+def list_generations(stations):
+    return [generation for station in stations for generation in station.generations]
+
+
+def wait_for_end(cluster, client, timeout_s):
+    deadline = cluster.now + timeout_s
+    while client.ending is None:
+        assert cluster.now < deadline
+        cluster.run_for(0.001)
+
+
+@pytest.mark.parametrize("retry_delay_s", [0, 10])
+@pytest.mark.parametrize("station_count", [1, 3])
+def test_long_rebuild_is_refused_in_time_and_serves_a_retry(cluster, stations, station_count, retry_delay_s):
+    first = suspend_stream(cluster, stations, prefill_s=40)
+    endings = []
+    for station, _ in zip(cycle(stations[:station_count]), range(6)):
+        client = station.resume_stream(first.stream_id, len(first.tokens) - 1)
+        wait_for_end(cluster, client, 9.9)
+        endings.append(client.ending)
+        if client.tokens:
+            break
+        cluster.run_for(retry_delay_s)
+    assert set(endings[:-1]) == {"generation_stalled"}
+    assert "".join(first.texts + client.texts) == REPLY[:10]
+    assert len(list_generations(stations)) == 1
+    cluster.run_for(1)
+    assert [station.streams.get_status()["stream_count"] for station in stations] == [0, 0, 0]
+
+
+def test_repeated_request_has_the_deadline(cluster, stations):
+    request = create_request(idempotency_key="key")
+    suspend_stream(cluster, stations, 40, request)
+    client = stations[1].create_stream(request)
+    wait_for_end(cluster, client, 9)
+    assert client.ending == "generation_stalled"
+
+
+@pytest.mark.parametrize("is_repeated", [False, True])
+def test_deadline_includes_the_reads_of_a_slow_store(cluster, stations, is_repeated):
+    request = create_request(idempotency_key="key")
+    first = suspend_stream(cluster, stations, 0.2, request)
+    cluster.draw_store_behavior = lambda: (1, 6)
+    station, starting_after = stations[1], len(first.tokens) - 1
+    client = (
+        station.create_stream(request)
+        if is_repeated
+        else station.resume_stream(first.stream_id, starting_after)
+    )
+    wait_for_end(cluster, client, 9)
+    assert client.ending == "store_unavailable"
+
+
+@pytest.mark.parametrize(("prefill_s", "added_count"), [(12, 1), (1000, 0)])
+def test_abandoned_rebuild_stops_at_its_token_or_its_timeout(cluster, stations, prefill_s, added_count):
+    first = suspend_stream(cluster, stations, prefill_s)
+    stations[1].resume_stream(first.stream_id)
+    cluster.run_for(24)
+    assert stations[1].generations[0].is_stopped
+    assert len(cluster.read_keys(f"streams/{first.stream_id}/tokens/")) == len(first.tokens) + added_count
+
+
+@pytest.mark.parametrize("failure", ["kill", "error"])
+def test_follower_takes_over_from_a_failed_generator(cluster, stations, failure):
+    first = stations[0].create_stream(create_request(max_tokens=50))
+    cluster.run_for(1)
+    second = stations[1].resume_stream(first.stream_id)
+    cluster.run_for(1)
+    assert stations[1].generations == []
+    if failure == "kill":
+        stations[0].is_running = False
+    else:
+        stations[0].generations[0].fail(StreamError("generation_stalled", "stalled"))
+    wait_for_end(cluster, second, 12)
+    assert "".join(second.texts) == REPLY[:50]
+
+
+def test_follower_of_a_first_prefill_gets_its_stall(cluster, stations):
+    stations[0].prefill_s = 60
+    first = stations[0].create_stream(create_request())
+    cluster.run_for(1)
+    second = stations[1].resume_stream(first.stream_id)
+    cluster.run_for(20)
+    assert (second.stream_id, second.ending) == (first.stream_id, None)
+    stations[0].generations[0].fail(StreamError("generation_stalled", "stalled"))
+    cluster.run_for(0.1)
+    assert second.ending == "generation_stalled"
+
+
+def test_drained_station_does_not_follow(cluster, stations):
+    first = stations[0].create_stream(create_request(max_tokens=50))
+    cluster.run_for(1)
+    stations[1].is_drained, stations[1].refusal = True, "no_lane_available"
+    second = stations[1].resume_stream(first.stream_id)
+    cluster.run_for(1)
+    assert second.ending == "no_lane_available"
+
+
+def test_prefill_continues_across_reconnects(cluster, stations):
+    for station in stations:
+        station.prefill_s = 20
+    client = stations[0].create_stream(create_request())
+    for index in range(5):
+        cluster.run_for(3)
+        client.disconnect()
+        cluster.run_for(0.9)
+        client = stations[index % 3].resume_stream(client.stream_id)
+    cluster.run_for(3)
+    assert client.ending == ("length", 10)
+
+
+@pytest.mark.parametrize("prefill_s", [1, 60])
+def test_disconnect_in_a_prefill_saves_no_token(cluster, stations, prefill_s):
+    stations[0].prefill_s = prefill_s
+    client = stations[0].create_stream(create_request())
+    cluster.run_for(0.5)
+    client.disconnect()
+    cluster.run_for(2.3)
+    assert stations[0].generations[0].is_stopped
+    assert cluster.read_keys(f"streams/{client.stream_id}/tokens/") == []
+
+
+def test_disconnect_of_the_last_follower_suspends_generation(cluster, stations):
+    first = stations[0].create_stream(create_request(max_tokens=200))
+    cluster.run_for(1)
+    second = stations[1].resume_stream(first.stream_id)
+    cluster.run_for(1)
+    first.disconnect()
+    cluster.run_for(5)
+    assert len(second.tokens) > 30
+    second.disconnect()
+    cluster.run_for(0.02)
+    assert [generation.is_stopped for generation in list_generations(stations)] == [True]
+
+
+@pytest.mark.parametrize(("message_delay_s", "max_delay_s"), [(0.01, 0.15), (None, 2.3)])
+def test_second_station_sends_saved_tokens_at_once(cluster, stations, message_delay_s, max_delay_s):
+    """Stations that cannot reach each other both generate, and poll the store."""
+    cluster.message_delay_s, stations[1].prefill_s = message_delay_s, 11
+    first = stations[0].create_stream(create_request(max_tokens=200))
+    cluster.run_for(0.1)
+    second = stations[1].resume_stream(first.stream_id)
+    cluster.run_for(45)
+    assert (second.tokens, second.ending) == (first.tokens, ("length", 200))
+    assert max(b - a for a, b in zip(first.token_times, second.token_times, strict=True)) < max_delay_s
