@@ -5,7 +5,7 @@ import pytest
 from orbitmesh.protocol.data_messages import OpenRun, RowsRequest, RunOpened
 from orbitmesh.station.lane_chooser import LaneChooser
 from tests.support.mesh_client import create_token_ids, delay_messages, open_stream, record_messages
-from tests.support.mesh_cluster import create_lane, start_mesh
+from tests.support.mesh_cluster import BANDS, create_lane, start_mesh
 
 SLOW_BOARD = "board.gflops=2"
 
@@ -186,3 +186,15 @@ def test_silence_ends_congestion_only_in_an_idle_station(tiny_model):
     stream.wait_for_end()
     cluster.run_for(2.5)
     assert not cluster.sum_statuses("is_host_congested", [stream.station])
+
+
+@pytest.mark.parametrize(("late_s", "calm_s"), [(1.5, 1), (4, 25)])
+def test_short_congestion_leaves_no_lasting_limit(tiny_model, late_s, calm_s):
+    cluster = start_mesh(tiny_model, None, *BANDS)
+    open_stream(cluster, create_token_ids(2), 1000).wait_for_tokens(1)
+    set_host_lateness(cluster, 0.1)
+    cluster.run_for(late_s)
+    assert cluster.sum_statuses("is_host_congested", cluster.nodes.stations)
+    set_host_lateness(cluster, 0.0)
+    cluster.run_for(calm_s)
+    assert count_admitted_streams(cluster, 20) == 20

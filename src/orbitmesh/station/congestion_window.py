@@ -15,6 +15,10 @@ GROWTH_SHARE = 0.02
 ROUND_TRIP_EVENT_COUNT = 30
 """A request and its reply wait for about this many late satellites."""
 MAX_HOST_DELAY_S = 2.5
+LIMITING_UPDATE_COUNT = 3
+"""Fewer congested updates, as after one pause of the hosts, only suspend admission while they last."""
+LIMIT_DURATION_FACTOR = 5
+"""The size is unlimited again after this many uncongested updates for each congested one."""
 PERSISTENT_UPDATE_COUNT = 10
 DECREASE_FACTOR = 0.8
 """After that many congested updates, each shrinks the window by this. Prefills and copies that progress too
@@ -24,7 +28,7 @@ slowly to finish would otherwise keep the hosts congested (journal/overload.md).
 class CongestionWindow:
     """The hosts are congested while most reports come from late satellites.
 
-    The window then closes, and afterwards grows slowly from the number of generations that survived.
+    The window then closes. If that lasts, it afterwards grows slowly from the generations that survived.
     Silence does not end congestion while a generation runs, because saturated hosts may deliver no report.
     """
 
@@ -35,6 +39,7 @@ class CongestionWindow:
         self._size = math.inf
         self._congested_count = 0
         """Recent congested updates, less the others."""
+        self._limited_update_count = 0
         self._lateness_samples: list[float] = []
         self._update_time = environment.now
         network.subscribe(TokenReport, self._record_report)
@@ -60,7 +65,11 @@ class CongestionWindow:
             return
         count = self._congested_count + (1 if self.is_congested else -1)
         self._congested_count = min(max(count, 0), PERSISTENT_UPDATE_COUNT)
-        if self.is_congested:
+        change = LIMIT_DURATION_FACTOR if self.is_congested else -1
+        self._limited_update_count = max(self._limited_update_count + change, 0)
+        if not self._limited_update_count:
+            self._size = math.inf
+        elif self.is_congested and count >= LIMITING_UPDATE_COUNT:
             self._size = running_count * (DECREASE_FACTOR if count >= PERSISTENT_UPDATE_COUNT else 1)
         if self._lateness_samples:
             excess_s = max(median_low(self._lateness_samples) - MAX_LATENESS_S, 0.0)
