@@ -161,8 +161,9 @@ class KvCache:
         return None if stream.record_tokens(position, token_ids) else TOKEN_CONFLICT
 
     def release_stream(self, stream: StreamRows, expiry_time: float) -> None:
+        """Keep the rows until at least expiry_time. A stream's runs can close in any order."""
         stream.run_count -= 1
-        stream.expiry_time = expiry_time
+        stream.expiry_time = max(stream.expiry_time, expiry_time)
         if not stream.run_count:
             known_positions = np.flatnonzero(stream.token_ids != UNKNOWN_TOKEN_ID)
             stream.reserved_count = int(known_positions.max(initial=-1)) + 1
