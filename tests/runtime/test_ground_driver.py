@@ -1,6 +1,7 @@
 """A ground driver's waits, with a probe node and frames from another endpoint."""
 
 import asyncio
+from random import SystemRandom
 
 from orbitmesh.runtime.datagram_format import FRAME_KIND, PASSIVE_FRAME_KIND
 from orbitmesh.runtime.datagrams import AddressBook, DatagramEndpoint
@@ -36,3 +37,16 @@ def test_frames_and_timers_run_in_time_order_and_never_early(tiny_model):
     asyncio.run(run_driver())
     assert [event_time for event_time, _ in events] == [0.02, 0.04, 0.06, 0.08, 0.1]
     assert all(run_time >= event_time for event_time, run_time in events)
+
+
+def test_stream_ids_come_from_the_operating_systems_random_source(tiny_model):
+    deployment = create_probe_deployment(tiny_model)
+    compile_wait_loop(deployment)
+    book, shared = AddressBook(create_inboxes([0]), {}, None), SharedMemory(deployment.scenario, 2)
+
+    async def create_driver():
+        shared.clock.advance_time(0)
+        endpoint = DatagramEndpoint(0, None, book, shared.clock)
+        return GroundDriver(0, deployment, shared, endpoint, MemoryDisk(), None)
+
+    assert isinstance(asyncio.run(create_driver()).environment.random, SystemRandom)
