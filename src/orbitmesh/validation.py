@@ -56,6 +56,10 @@ def read_toml_file(path: Path, source: str, fix: str = "give a readable TOML fil
         return tomllib.loads(read_text_file(path, source, fix))
     except tomllib.TOMLDecodeError as error:
         raise UsageError(f"{source}: {error}; correct the TOML syntax") from None
+    except (ValueError, RecursionError):
+        raise UsageError(
+            f"{source}: a value has too many digits or is nested too deeply; correct it"
+        ) from None
 
 
 def describe_validation_error(

@@ -35,6 +35,8 @@ def test_largest_file_with_bom_and_crlf_fits_in_shared_memory(tmp_path):
         ('ship = "secret"', "unknown key"),
         ('keys = ["secret"]', "should be a table"),
         ("secret\n", "TOML syntax"),
+        pytest.param("secret = " + "9" * 5000, "too many digits", id="long integer"),
+        pytest.param("secret = " + "[" * 5000, "nested too deeply", id="deep array"),
         (format_key("a/b", "secret"), r"keys\[0\].name"),
         (format_key("a", "secret "), r"keys\[0\].key"),
         (format_key("a", "secret", "weight = nan"), "weight"),

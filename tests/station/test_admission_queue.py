@@ -208,3 +208,24 @@ def test_tokens_per_day_refuses_new_requests_and_no_resume():
     for scope, is_resume in (("a", False), ("a", True), ("b", False)):
         mesh.submit_requests(scope, 1, is_resume=is_resume)
     assert [item.state for item in mesh.generations] == ["insufficient_quota", "running", "running"]
+
+
+def test_tokens_per_day_spares_the_later_choices_of_an_admitted_request():
+    mesh = SlotMesh(20, Account("a", tokens_per_day=100))
+    mesh.accounts.daily_token_counts = {"a": 100}
+    request = StreamRequest(prompt_token_ids=(1,), max_tokens=1, scope="a", choice_index=8)
+    mesh.queues[0].submit_generation(generation := FakeGeneration(request, False, 1))
+    assert generation.state == "running"
+
+
+@pytest.mark.parametrize(
+    ("totals", "expected"), [({}, "running"), ({"a": 100}, "insufficient_quota"), (None, "store_unavailable")]
+)
+def test_key_with_tokens_per_day_waits_until_the_station_knows_its_usage(totals, expected):
+    mesh = SlotMesh(20, Account("a", tokens_per_day=100), Account("b"))
+    others, (limited,) = mesh.submit_requests("b", 9), mesh.submit_requests("a", 1)
+    mesh.run_for(1)
+    assert limited.state == "waiting"
+    mesh.accounts.daily_token_counts = totals
+    mesh.run_for(MAX_QUEUE_TIME_S)
+    assert (limited.state, {other.state for other in others}) == (expected, {"running"})

@@ -129,3 +129,16 @@ def test_running_stream_counts_under_its_accounts_new_name():
     station.accounts.accounts = {"a": Account("renamed")}
     cluster.run_for(2)
     assert read_usage(cluster) == {"ship": (1, 3, 4), "renamed": (0, 0, 6)}
+
+
+def test_station_reads_the_totals_as_soon_as_the_store_returns():
+    cluster = StreamCluster()
+    start_station(cluster).create_stream(create_request(scope="a"))
+    cluster.run_for(30)
+    healthy_behavior, cluster.draw_store_behavior = cluster.draw_store_behavior, lambda: (None, None)
+    restarted = start_station(cluster)
+    cluster.run_for(3.1)
+    assert restarted.accounts.daily_token_counts is None
+    cluster.draw_store_behavior = healthy_behavior
+    cluster.run_for(1)
+    assert restarted.accounts.daily_token_counts == {"ship": 13}

@@ -20,8 +20,8 @@ class AccountTable:
     def __init__(self, accounts: dict[str, Account] | None = None) -> None:
         self.accounts = accounts
         """By scope. None means that no API key is required."""
-        self.daily_token_counts: dict[str, int] = {}
-        """By account name, the tokens of the current UTC day as of the last settlement."""
+        self.daily_token_counts: dict[str, int] | None = None
+        """By account name, the tokens of the current UTC day, or None until the store has returned them."""
 
     def find_account(self, scope: str) -> Account | None:
         return DEFAULT_ACCOUNT if self.accounts is None else self.accounts.get(scope)

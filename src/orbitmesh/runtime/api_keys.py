@@ -98,8 +98,11 @@ class HostKeys:
                 try:
                     self._publish_accounts(await asyncio.to_thread(load_accounts, self._path))
                     self.error = None
-                except UsageError as error:
-                    self.error = f"the previous keys stay in use: {error}"
+                except Exception as error:
+                    # The message of another exception could quote a key.
+                    is_expected = isinstance(error, UsageError)
+                    reason = error if is_expected else f"loading {self._path} raised {type(error).__name__}"
+                    self.error = f"the previous keys stay in use: {reason}"
                     logger.error("%s", self.error)
             previous_version = version
 

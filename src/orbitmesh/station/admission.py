@@ -26,6 +26,7 @@ PREEMPTION_RATIO = 1.2
 """A key is preempted only for one that would still run fewer by this factor, so equal keys are stable."""
 CLAIM_TIMEOUT_S = 10.0
 PREEMPTED_MESSAGE = "This API key exceeded its fair share while another key was waiting. Resume later."
+USAGE_UNKNOWN = StreamError("store_unavailable", "The store has not returned this API key's usage. Retry.")
 
 
 class Admissible(Protocol):
@@ -107,9 +108,7 @@ class AdmissionQueue(Generic[Generation]):
         entry = _QueueEntry(generation, self._environment.now)
         if generation.is_stopped:
             return
-        is_new_request = not generation.has_output and generation.request.choice_index == 0
-        if is_new_request and (error := self._find_quota_error(entry.scope)):
-            generation.fail(error)
+        if self._refuse_if_over_quota(generation):
             return
         if self._is_next(entry) and self._try_admission(entry):
             return
@@ -135,10 +134,20 @@ class AdmissionQueue(Generic[Generation]):
                 self._request_preemptions(usage)
         self._report_usage()
 
-    def _find_quota_error(self, scope: str) -> StreamError | None:
-        account = self._accounts.get_limits(scope)
-        token_count = self._accounts.daily_token_counts.get(account.name, 0)
-        if account.tokens_per_day is None or token_count < account.tokens_per_day:
+    def _refuse_if_over_quota(self, generation: Generation) -> bool:
+        error = self._find_quota_error(generation)
+        if error and error is not USAGE_UNKNOWN:
+            generation.fail(error)
+        return generation.is_stopped
+
+    def _find_quota_error(self, generation: Generation) -> StreamError | None:
+        """tokens_per_day applies neither to a resume nor to the later choices of an admitted request."""
+        account = self._accounts.get_limits(generation.request.scope)
+        if account.tokens_per_day is None or generation.has_output or generation.request.choice_index:
+            return None
+        if self._accounts.daily_token_counts is None:
+            return USAGE_UNKNOWN
+        if self._accounts.daily_token_counts.get(account.name, 0) < account.tokens_per_day:
             return None
         message = (
             f"This API key has reached its tokens_per_day={account.tokens_per_day}. Retry after 00:00 UTC."
@@ -150,7 +159,9 @@ class AdmissionQueue(Generic[Generation]):
         return max_streams is not None and self._count_usage()[scope] >= max_streams
 
     def _refuse_entry(self, entry: _QueueEntry[Generation]) -> None:
-        if self._is_at_stream_limit(entry.scope):
+        if error := self._find_quota_error(entry.generation):
+            entry.generation.fail(error)
+        elif self._is_at_stream_limit(entry.scope):
             max_streams = self._accounts.get_limits(entry.scope).max_streams
             message = f"This API key has reached its max_streams={max_streams}. Retry when one has ended."
             entry.generation.fail(StreamError("rate_limit_exceeded", message))
@@ -173,6 +184,9 @@ class AdmissionQueue(Generic[Generation]):
         return all(rank < self._get_rank(other, usage) for other in self._entries)
 
     def _try_admission(self, entry: _QueueEntry[Generation]) -> bool:
+        """Return whether entry has left the queue, by starting or by being refused."""
+        if self._find_quota_error(entry.generation):
+            return self._refuse_if_over_quota(entry.generation)
         is_deferred = self._environment.now < self._deferred_until.get(entry.scope, -math.inf)
         if is_deferred or self._is_at_stream_limit(entry.scope) or not self._try_start(entry.generation):
             return False
@@ -214,7 +228,7 @@ class AdmissionQueue(Generic[Generation]):
         for entry in sorted(
             self._entries + self._unplaced_entries, key=lambda entry: self._get_rank(entry, usage)
         ):
-            if now < entry.preemption_time or not usage:
+            if now < entry.preemption_time or not usage or self._find_quota_error(entry.generation):
                 continue
             max_streams = self._accounts.get_limits(entry.scope).max_streams or math.inf
             for _ in range(entry.preemption_count):

@@ -13,6 +13,7 @@ from orbitmesh.protocol.checksums import DamagedValueError
 from orbitmesh.protocol.environment import Environment
 from orbitmesh.protocol.transactions import Transaction, TransactionResult
 from orbitmesh.station.streams.entries import StreamEntries
+from orbitmesh.station.streams.group_commit import RETRY_DELAY_S
 from orbitmesh.station.streams.records import Record, decode_struct, encode_struct
 from orbitmesh.station.streams.usage_records import (
     DAYS_PREFIX,
@@ -132,12 +133,15 @@ class UsageSettler:
                 transactions = procedure.send(results)
                 self._environment.request_store(transactions, partial(self._continue_round, procedure))
                 return
+            self._accounts.daily_token_counts = None
         except StopIteration:
             pass
         except DamagedValueError as error:
             _logger.error("tokens_per_day is not enforced: %s", error)
             self._accounts.daily_token_counts = {}
         delay_s = SETTLEMENT_INTERVAL_S * self._environment.random.uniform(0.5, 1.0)
+        if self._accounts.daily_token_counts is None and self._accounts.has_daily_limits():
+            delay_s = RETRY_DELAY_S  # New requests wait for the totals.
         self._environment.call_at(self._environment.now + delay_s, self._start_round)
 
     def _run_round(self, wall_time: float) -> Procedure[None]:
