@@ -31,9 +31,14 @@ def expected_tokens(tiny_model) -> list[tuple[int, str]]:
     return list(zip(*ReferenceDecoder(tiny_model).decode(prompt, TOKEN_COUNT, True)[:2], strict=True))
 
 
+@pytest.fixture(params=["lanes", "bands"])
+def layout_option(request) -> str:
+    return f"--set=service.layout={request.param}"
+
+
 @pytest.fixture
-def cluster(tmp_path, tiny_model_directory) -> Iterator[RunningCluster]:
-    with start_cluster(tmp_path, tiny_model_directory) as cluster:
+def cluster(tmp_path, tiny_model_directory, layout_option) -> Iterator[RunningCluster]:
+    with start_cluster(tmp_path, tiny_model_directory, layout_option) as cluster:
         yield cluster
 
 
@@ -93,7 +98,7 @@ def test_streams_survive_a_satellite_kill_and_a_station_kill(cluster, expected_t
 
 
 def test_stream_survives_sigkill_of_the_whole_cluster(
-    cluster, tmp_path, tiny_model_directory, expected_tokens
+    cluster, tmp_path, tiny_model_directory, expected_tokens, layout_option
 ):
     stream = create_stream(cluster)
     chunks = list(islice(stream, 10))
@@ -104,13 +109,15 @@ def test_stream_survives_sigkill_of_the_whole_cluster(
             process.kill()
     cluster.stop(signal.SIGKILL)
     wait_until(lambda: not any(map(is_alive, processes)))
-    with start_cluster(tmp_path, tiny_model_directory) as restarted_cluster:
+    with start_cluster(tmp_path, tiny_model_directory, layout_option) as restarted_cluster:
         assert get_tokens(resume_stream(restarted_cluster, chunks[0].id, -1)) == expected_tokens
     assert get_tokens(chunks) == expected_tokens[:10]
 
 
-def test_stream_survives_the_kill_of_an_etcd_member(tmp_path, tiny_model_directory, expected_tokens):
-    with start_cluster(tmp_path, tiny_model_directory, "--store", "etcd") as cluster:
+def test_stream_survives_the_kill_of_an_etcd_member(
+    tmp_path, tiny_model_directory, expected_tokens, layout_option
+):
+    with start_cluster(tmp_path, tiny_model_directory, layout_option, "--store", "etcd") as cluster:
         stream = create_stream(cluster)
         chunks = list(islice(stream, 5))
         cluster.inject_fault("kill", nodes=["store-0"])

@@ -6,6 +6,7 @@ import random
 import resource
 import secrets
 import socket
+from collections import deque
 
 from orbitmesh.errors import UsageError
 from orbitmesh.runtime.datagrams import AddressBook
@@ -23,6 +24,9 @@ STORE_KEY_BYTES = 16
 SPARE_DESCRIPTOR_COUNT = 128
 NON_EPHEMERAL_PORTS = range(20_000, 32_000)
 PORT_ATTEMPT_COUNT = 100
+MAX_RESERVED_RANGE_COUNT = 8
+
+_reserved_ranges: deque[contextlib.ExitStack] = deque()
 
 
 class HostPorts:
@@ -140,12 +144,19 @@ def bind_socket(key: str, kind: socket.SocketKind, address: Address) -> socket.s
 
 
 def find_free_ports(count: int, candidates: range = NON_EPHEMERAL_PORTS) -> int:
-    """Return the first of count consecutive TCP ports that are free on loopback."""
+    """Return the first of count consecutive TCP ports that are free on loopback.
+
+    The latest results stay bound, so no other search finds them. A server with SO_REUSEADDR can bind them.
+    """
     for first_port in random.SystemRandom().sample(candidates, PORT_ATTEMPT_COUNT):
-        with contextlib.suppress(OSError):
+        with contextlib.suppress(OSError), contextlib.ExitStack() as probes:
             for port in range(first_port, first_port + count):
-                with socket.socket() as probe:
-                    probe.bind((LOOPBACK_ADDRESS, port))
+                probe = probes.enter_context(socket.socket())
+                probe.bind((LOOPBACK_ADDRESS, port))
+                probe.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+            _reserved_ranges.append(probes.pop_all())
+            if len(_reserved_ranges) > MAX_RESERVED_RANGE_COUNT:
+                _reserved_ranges.popleft().close()
             return first_port
     raise UsageError(f"ports: no {count} consecutive ones are free in {candidates}; stop other servers")
 
