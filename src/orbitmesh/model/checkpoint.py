@@ -13,14 +13,14 @@ from orbitmesh.errors import UsageError
 from orbitmesh.model.arithmetic import Block
 from orbitmesh.model.blocks import BlockCatalog
 from orbitmesh.model.config import ModelConfig, read_model_config
-from orbitmesh.model.config_file import ConfigFile, read_config_file, validate_config
-from orbitmesh.model.files import read_json_object
+from orbitmesh.model.config_file import CONFIG_FILE_NAMES, ConfigFile, read_config_file, validate_config
+from orbitmesh.model.files import read_json_object, reject_file_changes
 from orbitmesh.model.hub import fetch_checkpoint_files, fetch_config_files
 from orbitmesh.model.identity import ModelIdentity, compute_identity, get_settings
 from orbitmesh.model.packing import pack_blocks
 from orbitmesh.model.stand_in import STAND_IN_VERSION, create_stand_in
 from orbitmesh.model.tensors import TensorReader
-from orbitmesh.model.tokenizer import Tokenizer
+from orbitmesh.model.tokenizer import OPTIONAL_FILE_NAMES, Tokenizer
 
 # Part of every model digest. Increment it when a change to the kernels or the block layout changes any bit.
 ARITHMETIC_VERSION = 2
@@ -28,6 +28,14 @@ LARGE_MODEL_BYTES = 500_000_000
 """From this size, one host cannot run a thousand satellites or store a copy of each one's blocks."""
 LOADING_MEMORY_FACTOR = 2.2
 """Loading holds every block twice, plus the largest tensor in float32."""
+LOADED_FILE_PATTERNS = (
+    *CONFIG_FILE_NAMES,
+    *OPTIONAL_FILE_NAMES,
+    "tokenizer.json",
+    "additional_chat_templates/*.jinja",
+    "*.safetensors",
+    "*.safetensors.index.json",
+)
 
 
 @dataclass(frozen=True, eq=False)
@@ -56,6 +64,11 @@ def load_checkpoint(directory_or_hub_id: str | Path | None) -> Checkpoint:
         _check_memory(directory_or_hub_id, read_config_file(fetch_config_files(directory_or_hub_id)))
         directory = fetch_checkpoint_files(directory_or_hub_id)
         name = directory.name if Path(directory_or_hub_id).is_dir() else str(directory_or_hub_id)
+    with reject_file_changes(directory, LOADED_FILE_PATTERNS):
+        return _read_checkpoint(directory, name)
+
+
+def _read_checkpoint(directory: Path, name: str) -> Checkpoint:
     reader = TensorReader(directory)
     config = read_model_config(directory, name, reader.block_dtype)
     tokenizer = Tokenizer(directory, config.eos_token_ids)
@@ -64,8 +77,10 @@ def load_checkpoint(directory_or_hub_id: str | Path | None) -> Checkpoint:
             f"model {directory}: tokenizer.json has {tokenizer.base_vocabulary_size} tokens, but "
             f"vocab_size = {config.shape.vocabulary_size}; use the tokenizer that belongs to the weights"
         )
-    catalog = BlockCatalog(pack_blocks(reader, config))
+    blocks = list(pack_blocks(reader, config))
     identity = compute_identity(directory, reader, config)
+    del reader  # Frees its copy of the files before the catalog copies the blocks.
+    catalog = BlockCatalog(blocks)
     return Checkpoint(directory, config, _compute_model_digest(config, catalog), identity, catalog, tokenizer)
 
 

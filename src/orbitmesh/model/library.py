@@ -37,6 +37,12 @@ def check_compatibility(served: Checkpoint, new: Checkpoint) -> None:
     ]
     if served.identity.tokenizer_digest != new.identity.tokenizer_digest:
         differences.append("another tokenizer.json, chat template or special token than the served model")
+    served_settings, new_settings = served.tokenizer.get_settings(), new.tokenizer.get_settings()
+    differences += [
+        f"another {key} than the served model"
+        for key in served_settings | new_settings
+        if served_settings.get(key) != new_settings.get(key)
+    ]
     if differences:
         raise UsageError(
             f"model {new.directory} has {differences[0]}; a rollout can change only the weights, "

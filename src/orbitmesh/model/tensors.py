@@ -14,6 +14,7 @@ from safetensors import SafetensorError, safe_open
 from orbitmesh.errors import UsageError
 from orbitmesh.model.config_file import Architecture, read_config_file
 from orbitmesh.model.files import read_json_object, report_file_errors
+from orbitmesh.model.sealed_files import create_sealed_copy, get_descriptor_path
 
 SUPPORTED_DTYPES = ("F32", "F16", "BF16")
 PUBLISHED_NAMES: dict[Architecture, dict[str, str]] = {
@@ -46,14 +47,17 @@ class _TensorSource(NamedTuple):
 
 
 class TensorReader:
+    """Holds a copy of the files in memory, so every read of a tensor returns the same values."""
+
     def __init__(self, directory: Path) -> None:
         self._directory = directory
         self._sources: dict[str, _TensorSource] = {}
         self._dtypes: dict[str, str] = {}
         architecture = read_config_file(directory).model_type
         for file_name in _list_weight_files(directory):
-            with report_file_errors(directory / file_name, SafetensorError):
-                file: Any = safe_open(directory / file_name, framework="numpy")
+            path = directory / file_name
+            with report_file_errors(path, SafetensorError), create_sealed_copy(path) as copy:
+                file: Any = safe_open(get_descriptor_path(copy), framework="numpy")
             for name, source in _list_tensors(file, architecture):
                 if name in self._sources:
                     raise self.create_error(name, f"is stored twice, the second time in {file_name}")

@@ -50,6 +50,18 @@ class Tokenizer:
         self.base_vocabulary_size: int = self._tokenizer.vocab_size
         """Excludes the added tokens, of which an unused one may have no embedding."""
 
+    def get_settings(self) -> dict[str, object]:
+        """Return all that decides a prompt's tokens or a reply's text, from whichever file it was loaded."""
+        templates = self._tokenizer.chat_template
+        named_templates = templates if isinstance(templates, dict) else {"default": templates}
+        return {
+            **{f"chat template {name!r}": template for name, template in named_templates.items()},
+            **self._tokenizer.special_tokens_map,
+            **{f"tokenizer {key}": value for key, value in json.loads(self._backend.to_str()).items()},
+            "chat_control_tokens": self._tokenizer.chat_control_tokens,
+            "split_special_tokens": self._tokenizer.split_special_tokens,
+        }
+
     def encode_text(self, text: str, add_special_tokens: bool = True) -> list[int]:
         """Encode a plain prompt. add_special_tokens adds the BOS token if the checkpoint's tokenizer does."""
         _check_unicode(text)

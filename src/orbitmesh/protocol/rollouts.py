@@ -1,6 +1,6 @@
 """The store's record of the latest rollout, which launchers write and controllers and stations follow."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from typing import Literal
 
 import msgspec
@@ -9,6 +9,9 @@ from orbitmesh.model.identity import FIRST_MODEL
 from orbitmesh.protocol.lane_records import CONTROL_PREFIX, ROLLOUT_PHASES, LaneRecord
 
 ROLLOUT_KEY = CONTROL_PREFIX + "rollout"
+MODEL_PREFIX = "models/v1/"
+"""By weights digest, the ModelEntry of every model of any rollout. Their finished streams replay, so these
+keys are outside CONTROL_PREFIX, and a backup copies them with the streams."""
 
 
 class ModelEntry(msgspec.Struct, frozen=True):
@@ -25,7 +28,7 @@ class Rollout(msgspec.Struct, frozen=True):
     intent: Literal["running", "cancelled", "failed"] = "running"
     error: str | None = None
     models: dict[str, ModelEntry] = {}
-    """By weights digest, the models of all rollouts, oldest first. Their finished streams replay."""
+    """By weights digest, the models of the latest rollouts, oldest first."""
 
     @property
     def target_model(self) -> str:
@@ -42,6 +45,28 @@ class Rollout(msgspec.Struct, frozen=True):
 
 def decode_rollout(payload: bytes | None) -> Rollout:
     return msgspec.msgpack.decode(payload, type=Rollout) if payload else Rollout()
+
+
+def encode_models(models: Mapping[str, ModelEntry]) -> dict[str, bytes]:
+    return {MODEL_PREFIX + digest: msgspec.msgpack.encode(entry) for digest, entry in models.items()}
+
+
+def decode_models(payloads: Mapping[str, bytes], damaged_keys: Iterable[str]) -> dict[str, ModelEntry]:
+    """Take the results of verify_values. The key of a damaged entry still proves that its model served."""
+    models = {}
+    for key in [*payloads, *damaged_keys]:
+        if key.startswith(MODEL_PREFIX):
+            digest = key.removeprefix(MODEL_PREFIX)
+            models[digest] = (
+                msgspec.msgpack.decode(payloads[key], type=ModelEntry)
+                if key in payloads
+                else create_placeholder_entry(digest)
+            )
+    return models
+
+
+def create_placeholder_entry(digest: str) -> ModelEntry:
+    return ModelEntry(f"model-{digest[:12]}", "")
 
 
 def select_rollout(rollout: Rollout, deployment: str) -> Rollout:

@@ -10,8 +10,9 @@ from pydantic import BaseModel, ConfigDict, Field
 from orbitmesh.errors import UsageError
 from orbitmesh.model.checkpoint import Checkpoint, load_checkpoint
 from orbitmesh.model.hub import resolve_source
-from orbitmesh.protocol.lane_records import DeploymentKeys
-from orbitmesh.protocol.rollouts import Rollout
+from orbitmesh.protocol.lane_records import DeploymentKeys, add_checksums
+from orbitmesh.protocol.rollouts import ModelEntry, Rollout, encode_models
+from orbitmesh.protocol.transactions import Transaction
 from orbitmesh.runtime.cluster import Cluster
 from orbitmesh.runtime.model_files import ModelFiles
 from orbitmesh.runtime.rollouts import (
@@ -47,6 +48,7 @@ class HostRollouts:
         self._state = state
         self._store = store
         self._host_name = host_name
+        self._saved_models: dict[str, ModelEntry] = {}
         self._lock = asyncio.Lock()
         """Held while the model files may differ from the record."""
 
@@ -66,11 +68,18 @@ class HostRollouts:
             await asyncio.sleep(POLL_INTERVAL_S)
             try:
                 if self._plans.records:
+                    await self._save_model_entries()
                     await self._discard_foreign_rollout()
                     await self._load_missing_models()
             except (UsageError, StoreUnavailableError, OSError) as error:
                 logger.error("cannot follow the rollout: %s", error)
                 await asyncio.sleep(RETRY_INTERVAL_S)
+
+    async def _save_model_entries(self) -> None:
+        """The store lacks those of the record's models after an upgrade, or a restore of an older backup."""
+        if (models := self._plans.rollout.models) != self._saved_models:
+            await self._store.execute([Transaction(writes=add_checksums(encode_models(models)))])
+            self._saved_models = models
 
     async def _discard_foreign_rollout(self) -> None:
         """The other deployment then starts from its own --model again, as the satellites' disks will."""

@@ -54,7 +54,8 @@ def run_launcher(scenario: Scenario, options: LaunchOptions) -> None:
     state = StateDirectory(options.state_directory)
     store = state.choose_store(options.store, is_single_host=options.cluster_file is None)
     deployment = create_deployment(scenario, load_checkpoint(options.model), options.placement)
-    deployment = _open_model_files(deployment, state)
+    model_files = ModelFiles(deployment.context.catalog, state.get_model_directory())
+    deployment = _open_model_files(deployment, state, model_files)
     nodes = deployment.context.nodes
     layout = create_layout(scenario, deployment.initial_plan, options, store)
     with convert_full_disk_error(options.state_directory):
@@ -75,12 +76,13 @@ def run_launcher(scenario: Scenario, options: LaunchOptions) -> None:
     freeze_heap()
     local_host = LocalHost(programs)
     try:
+        model_files.load_saved_models()
         asyncio.run(Launcher(programs, layout, local_host, keys).run_until_signal())
     finally:
         local_host.stop_nodes()
 
 
-def _open_model_files(deployment: Deployment, state: StateDirectory) -> Deployment:
+def _open_model_files(deployment: Deployment, state: StateDirectory, files: ModelFiles) -> Deployment:
     """Return deployment with the models of the state directory's rollouts."""
     keys = get_deployment_keys(deployment.initial_plan, deployment.context, deployment.placement)
     if state.manifest.rollout_deployment not in ("", keys.deployment):
@@ -89,8 +91,6 @@ def _open_model_files(deployment: Deployment, state: StateDirectory) -> Deployme
             deployment.checkpoint.config.name,
         )
         state.manifest.preloaded_digest = state.manifest.rollout_deployment = ""
-    files = ModelFiles(deployment.context.catalog, state.get_model_directory())
-    files.delete_damaged_files()
     return replace(deployment, context=replace(deployment.context, models=files))
 
 

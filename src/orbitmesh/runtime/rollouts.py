@@ -12,13 +12,13 @@ from orbitmesh.model.checkpoint import Checkpoint
 from orbitmesh.model.identity import FIRST_MODEL
 from orbitmesh.placement.plan import find_sharing_lanes
 from orbitmesh.protocol.lane_records import add_checksums
-from orbitmesh.protocol.rollouts import ROLLOUT_KEY, ModelEntry, Rollout
+from orbitmesh.protocol.rollouts import ROLLOUT_KEY, ModelEntry, Rollout, encode_models
 from orbitmesh.protocol.transactions import Transaction
 from orbitmesh.runtime.deployment import Deployment
 from orbitmesh.runtime.plan_history import PlanHistory
 
 MAX_MODEL_COUNT = 32
-"""Stations poll the record, so it forgets older models. Their streams have probably expired."""
+"""Stations poll the record, so older models remain only under MODEL_PREFIX."""
 
 
 def start_rollout(deployment: Deployment, plans: PlanHistory, checkpoint: Checkpoint, source: str) -> Rollout:
@@ -60,7 +60,7 @@ def is_rollout_pending(plans: PlanHistory) -> bool:
 
 def create_rollout_transaction(plans: PlanHistory, rollout: Rollout) -> Transaction:
     """The transaction fails if the record has changed since plans read it."""
-    writes = add_checksums({ROLLOUT_KEY: msgspec.msgpack.encode(rollout)})
+    writes = add_checksums({ROLLOUT_KEY: msgspec.msgpack.encode(rollout), **encode_models(rollout.models)})
     return Transaction(conditions={ROLLOUT_KEY: plans.rollout_value}, writes=writes)
 
 

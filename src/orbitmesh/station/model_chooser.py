@@ -53,7 +53,7 @@ class ModelChooser:
 
     def find_model_name(self, model: str) -> str | None:
         """Return None if model has never been served here."""
-        entry = self._directory.rollout.models.get(model)
+        entry = self._directory.model_entries.get(model)
         return entry.name if entry else None if model else self._context.model.name
 
     def has_open_lane(self, model: str) -> bool:

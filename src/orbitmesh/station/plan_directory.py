@@ -16,7 +16,15 @@ from orbitmesh.protocol.lane_records import (
     Phase,
     verify_values,
 )
-from orbitmesh.protocol.rollouts import ROLLOUT_KEY, Rollout, decode_rollout, select_rollout
+from orbitmesh.protocol.rollouts import (
+    MODEL_PREFIX,
+    ROLLOUT_KEY,
+    ModelEntry,
+    Rollout,
+    decode_models,
+    decode_rollout,
+    select_rollout,
+)
 from orbitmesh.protocol.transactions import Transaction, TransactionResult
 from orbitmesh.routing.network import Network
 from orbitmesh.satellite.block_server import BlockServer
@@ -55,6 +63,9 @@ class PlanDirectory:
         """The lanes that a migration or a rollout has closed, or that cannot avoid the drained satellites."""
         self.drained_nodes: frozenset[int] = frozenset()
         self.rollout = Rollout()
+        self.model_entries: dict[str, ModelEntry] = {}
+        """By weights digest, the models of all rollouts."""
+        self._are_model_entries_stale = False
         self.is_rollout_pending = False
         """Whether some lane does not serve the rollout's target yet."""
         self.rollout_phases: dict[int, Phase] = {}
@@ -112,11 +123,16 @@ class PlanDirectory:
 
     def _read_prefixes(self, prefixes: list[str]) -> None:
         self._is_reading = True
+        if self._are_model_entries_stale or not self.lanes:
+            prefixes = [*prefixes, MODEL_PREFIX]
         self._environment.request_store([Transaction(read_prefixes=tuple(prefixes))], self._handle_values)
 
     def _handle_values(self, results: list[TransactionResult] | None) -> None:
         self._is_reading = False
-        values, self._damaged_keys = verify_values(results[0].values if results else {})
+        values, damaged_keys = verify_values(results[0].values if results else {})
+        if entries := decode_models(values, damaged_keys):
+            self.model_entries, self._are_model_entries_stale = entries | self.rollout.models, False
+        self._damaged_keys = [key for key in damaged_keys if not key.startswith(MODEL_PREFIX)]
         if self._damaged_keys:
             return  # The leading controller replaces them.
         if DEPLOYMENT_KEY in values:
@@ -131,6 +147,9 @@ class PlanDirectory:
                 self._drains = decode_drain_record(values[self._keys.drains_key])
             if ROLLOUT_KEY in values:
                 self.rollout = select_rollout(decode_rollout(values[ROLLOUT_KEY]), self._keys.deployment)
+            if self.rollout != previous[1]:
+                self.model_entries.update(self.rollout.models)
+                self._are_model_entries_stale = True  # This station may have missed earlier records.
             if records or (self._drains, self.rollout) != previous:
                 self._update_lane_states()
             if is_first_read and any(plan.epoch > FIRST_EPOCH for plan in self.lanes.values()):
