@@ -177,3 +177,26 @@ def test_cache_salt_separates_the_prefix_cache_and_is_not_saved(station, client)
         cache_scopes.append(station.get_last_request().cache_scope)
     assert len(set(cache_scopes)) == 3 and "first" not in cache_scopes[1]
     assert_error(client.post(CHAT_PATH, json=create_body(cache_salt=7)), 400, "invalid_value", "cache_salt")
+
+
+def test_nested_null_counts_as_absent(station, client):
+    call = {"function": {"name": "get_weather", "arguments": "{}"}}
+    prompts = []
+    for nulls in ({}, {"id": None, "type": None}):
+        messages = [*MESSAGES, {"role": "assistant", "tool_calls": [call | nulls]}]
+        client.post(CHAT_PATH, json=create_body(messages=messages)).raise_for_status()
+        body = {"input": [MESSAGES[0] | nulls], "max_output_tokens": 1}
+        client.post("/v1/responses", json=body).raise_for_status()
+        prompts.append([stream.request.prompt_token_ids for stream in station.saved_streams.values()][-2:])
+    assert prompts[0] == prompts[1]
+
+
+def test_choice_count_with_too_many_digits_to_print_is_refused(client):
+    body = {"prompt": ["a", "b"], "n": 10**4300 - 1}
+    assert_error(client.post(COMPLETION_PATH, json=body), 400, "invalid_value", "n")
+
+
+@pytest.mark.parametrize("fields", [{}, {"logprobs": 1}])
+def test_result_without_streaming_is_whole_whatever_starting_after(client, fields):
+    completion = client.post(COMPLETION_PATH, json=create_body(COMPLETION_PATH, **fields)).json()
+    assert client.get(f"{COMPLETION_PATH}/{completion['id']}?starting_after=1").json() == completion

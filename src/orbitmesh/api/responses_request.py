@@ -39,13 +39,16 @@ class ContentPart(msgspec.Struct):
 class InputItem(msgspec.Struct):
     """A message may omit its type, so the three kinds cannot be a tagged union."""
 
-    type: Literal["message", "function_call", "function_call_output"] = "message"
+    type: Literal["message", "function_call", "function_call_output"] | None = None
     role: Literal["system", "developer", "user", "assistant"] | None = None
     content: str | list[ContentPart] | None = None
     call_id: str | None = None
     name: str | None = None
     arguments: str | None = None
     output: str | list[ContentPart] | None = None
+
+    def __post_init__(self) -> None:
+        self.type = self.type or "message"
 
     def get_required(self, name: str) -> Any:
         value = getattr(self, name)

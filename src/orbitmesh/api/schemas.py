@@ -124,8 +124,8 @@ class FunctionCall(msgspec.Struct):
 
 class ToolCall(msgspec.Struct):
     function: FunctionCall
-    id: str = ""
-    type: Literal["function"] = "function"
+    id: str | None = None
+    type: Literal["function"] | None = None
 
     def create_template_input(self) -> dict[str, Any]:
         """Templates expect an object. Other arguments, such as those of a truncated call, stay a string."""
@@ -135,7 +135,7 @@ class ToolCall(msgspec.Struct):
         except ApiError:
             arguments = text
         function = {"name": self.function.name, "arguments": arguments}
-        return {"id": self.id, "type": self.type, "function": function}
+        return {"id": self.id or "", "type": "function", "function": function}
 
 
 class JsonSchemaFormat(msgspec.Struct):
