@@ -147,6 +147,30 @@ def test_request_refused_during_a_store_outage_leaves_its_idempotency_key_free(
     assert repetition.stream_id == retry.stream_id
 
 
+@pytest.mark.parametrize("retry_time_s", [12, 19.5], ids=["long before the release", "just before it"])
+def test_another_body_does_not_prevent_the_release_of_a_refused_key(cluster, station, retry_time_s):
+    """The claim applies, but the store answers none of station's requests until 20 s."""
+    request_store = station.request_store
+
+    def lose_replies(transactions, callback):
+        if not 0.04 <= cluster.now < 20:
+            request_store(transactions, callback)
+            return
+        if cluster.now < 1:
+            cluster.store.execute(transactions)
+        station.call_at(station.now + 1, callback, None)
+
+    station.request_store = lose_replies
+    refused, other_station = station.create_stream(KEYED_REQUEST), FakeStation(cluster)
+    cluster.run_for(retry_time_s)
+    early = other_station.create_stream(OTHER_BODY_REQUEST)
+    cluster.run_for(12)
+    late = other_station.create_stream(OTHER_BODY_REQUEST)
+    cluster.run_for(6)
+    assert (refused.ending, late.ending) == ("store_unavailable", ("length", 3))
+    assert early.ending == ("idempotency_conflict" if retry_time_s == 12 else late.ending)
+
+
 def test_idempotency_key_is_free_if_the_station_dies_after_the_refusal(cluster, station):
     healthy_behavior, cluster.draw_store_behavior = cluster.draw_store_behavior, lambda: (9, None)
     refused = station.create_stream(KEYED_REQUEST)

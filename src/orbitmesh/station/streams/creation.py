@@ -4,11 +4,11 @@ import math
 from functools import partial
 
 from orbitmesh.protocol.streams import GenerationListener, StreamError, StreamRequest, Token
-from orbitmesh.protocol.transactions import TransactionResult
+from orbitmesh.protocol.transactions import STORE_TIMEOUT_S, Transaction, TransactionResult
 from orbitmesh.station.streams.connection import StreamConnection
 from orbitmesh.station.streams.entries import StreamEntries
 from orbitmesh.station.streams.errors import fail_on_exception, report_exception
-from orbitmesh.station.streams.group_commit import STORE_UNAVAILABLE
+from orbitmesh.station.streams.group_commit import RETRY_DELAY_S, STORE_UNAVAILABLE
 from orbitmesh.station.streams.records import (
     STREAM_ID_PATTERN,
     StreamRecord,
@@ -16,8 +16,11 @@ from orbitmesh.station.streams.records import (
     encode_text,
     get_idempotency_key,
 )
-from orbitmesh.station.streams.replay import MODEL_RETIRED, Replay, StreamRegistry
+from orbitmesh.station.streams.replay import IDEMPOTENCY_CONFLICT, MODEL_RETIRED, Replay, StreamRegistry
 from orbitmesh.station.streams.services import GenerationHandle, StreamServices
+
+RELEASE_TIMEOUT_S = STORE_TIMEOUT_S + 1.0
+"""Once the store is back, a station releases the Idempotency-Key of a refused request within this time."""
 
 
 class StreamCreation:
@@ -150,7 +153,7 @@ class StreamCreation:
     def _handle_claim_timeout(self, key: str, error: StreamError) -> None:
         """Undo the claim once the store is back, whether it has applied, will apply or is lost."""
         submit = partial(self._services.committer.submit_transaction, deadline=math.inf)
-        release = self._entries.build_release(key, self._active_until)
+        release = self._entries.build_release(key, self._record.request.body_digest, self._active_until)
         submit(self._entries.build_rollback(self._active_until, key), lambda _: submit(release))
         self.fail(error)
 
@@ -174,16 +177,29 @@ class StreamCreation:
         self._services.replaying_connections[self._connection] = None
         self._handle_disconnect(self._connection)
         entries = StreamEntries(decode_text(key, value, STREAM_ID_PATTERN))
+        share = entries.build_share(key, value, self._record.request.body_digest)
+        self._share_stream(entries, share, self._services.environment.now + RELEASE_TIMEOUT_S)
+
+    def _share_stream(self, entries: StreamEntries, share: Transaction, deadline: float) -> None:
         self._services.committer.submit_transaction(
-            entries.build_share(key, value), partial(self._handle_share, entries.stream_id), self.fail
+            share, partial(self._handle_share, entries, share, deadline), self.fail
         )
 
     @fail_on_exception
-    def _handle_share(self, stream_id: str, result: TransactionResult) -> None:
+    def _handle_share(
+        self, entries: StreamEntries, share: Transaction, deadline: float, result: TransactionResult
+    ) -> None:
         services, request, connection = self._services, self._record.request, self._connection
-        if result.succeeded:
-            Replay(
-                services, self._registry, stream_id, request.scope, connection, request.body_digest
-            ).read_page()
-        elif not connection.is_closed:  # The other request was refused or has expired.
+        if connection.is_closed:
+            return
+        owner, now = entries.decode_record(result.values), services.environment.now
+        if not result.succeeded:  # The other request was refused or has expired.
             StreamCreation(services, self._registry, request, connection).start()
+        elif owner is None or owner.request.body_digest == request.body_digest:
+            Replay(
+                services, self._registry, entries.stream_id, request.scope, connection, request.body_digest
+            ).read_page()
+        elif entries.get_token_key(0) in result.values or now >= deadline:
+            self.fail(IDEMPOTENCY_CONFLICT)
+        else:  # A stream without a token may be that of a refused request, whose release is pending.
+            services.environment.call_at(now + RETRY_DELAY_S, self._share_stream, entries, share, deadline)

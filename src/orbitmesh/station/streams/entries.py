@@ -48,7 +48,7 @@ class StreamEntries:
         self.pending_usage_key = PENDING_PREFIX + stream_id
         self.counted_usage_key = self.prefix + "counted"
         self._status_key = self.prefix + "status"
-        self._shared_key = self.prefix + "shared"
+        self._shared_prefix = self.prefix + "shared/"
         self._token_prefix = self.prefix + "tokens/"
 
     def get_token_key(self, sequence_number: int) -> str:
@@ -90,19 +90,23 @@ class StreamEntries:
             delete_prefixes=(self.prefix, get_retention_key(self.stream_id, active_until)),
         )
 
-    def build_release(self, idempotency_key: str, active_until: int) -> Transaction:
+    def build_release(self, idempotency_key: str, body_digest: str, active_until: int) -> Transaction:
         """Remove a refused request that holds idempotency_key, unless another client has received it."""
         return Transaction(
             conditions={
                 idempotency_key: encode_text(idempotency_key, self.stream_id),
-                self._shared_key: None,
+                self._shared_prefix + body_digest: None,
             },
             delete_prefixes=(*self.build_rollback(active_until).delete_prefixes, idempotency_key),
         )
 
-    def build_share(self, idempotency_key: str, saved_value: bytes) -> Transaction:
-        """Prevent the stream's release. Fails if the release came first."""
-        return Transaction(conditions={idempotency_key: saved_value}, writes={self._shared_key: b"true"})
+    def build_share(self, idempotency_key: str, saved_value: bytes, body_digest: str) -> Transaction:
+        """Prevent the stream's release if its request has body_digest. Fails if the release came first."""
+        return Transaction(
+            conditions={idempotency_key: saved_value},
+            writes={self._shared_prefix + body_digest: b"true"},
+            read_prefixes=(self.request_key, self.get_token_key(0)),
+        )
 
     def build_read_request(self) -> Transaction:
         return Transaction(read_prefixes=(self.request_key,))

@@ -4,7 +4,7 @@ streams/ID/request      StreamRecord
 streams/ID/status       "open", or "cancelled" after a DELETE
 streams/ID/tokens/N     SavedToken number N, written once, and only while token N - 1 is present
 streams/ID/active       the wall time until which the stream may be in use, for retention
-streams/ID/shared       present once a repeated Idempotency-Key has returned the stream
+streams/ID/shared/BODY  present once a request with the body digest BODY has repeated the Idempotency-Key
 idempotency/DIGEST      the stream id of a scope's Idempotency-Key
 retention/TIME/ID       the streams in order of activity; the value is the idempotency entry's key
 
