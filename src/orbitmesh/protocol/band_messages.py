@@ -294,6 +294,8 @@ class StreamRequirements(msgspec.Struct, array_like=True, gc=False):
     finished_counts: tuple[int, ...] = ()
     """By layer, the positions that the present workers have finished."""
     model: str = FIRST_MODEL
+    weight: float = 1.0
+    """That of the scope's account."""
 
     @property
     def reserved_count(self) -> int:
@@ -316,6 +318,8 @@ class Placements(Message):
     """The API keys whose new prompts get none of those seats."""
     lost_satellites: frozenset[int]
     """Those that the scheduler believes to be silent or cut off."""
+    is_full: bool = False
+    """Whether only a lack of seats keeps new streams out, so that ending a stream would admit one."""
 
 
 BandMessage = (
