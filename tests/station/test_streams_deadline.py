@@ -4,6 +4,7 @@ from itertools import cycle
 
 import pytest
 
+from orbitmesh.client.resumption import SILENCE_TIMEOUT_S
 from orbitmesh.protocol.streams import StreamError
 from tests.support.stream_cluster import REPLY, FakeStation, StreamCluster, create_request
 
@@ -72,7 +73,8 @@ def test_repeated_request_has_the_deadline(cluster, stations):
 def test_deadline_includes_the_reads_of_a_slow_store(cluster, stations, is_repeated):
     request = create_request(idempotency_key="key")
     first = suspend_stream(cluster, stations, 0.2, request)
-    cluster.draw_store_behavior = lambda: (1, 6)
+    start_time = cluster.now
+    cluster.draw_store_behavior = lambda: (1, 3 if cluster.now < start_time + 1 else 7.5)
     station, starting_after = stations[1], len(first.tokens) - 1
     client = (
         station.create_stream(request)
@@ -80,6 +82,14 @@ def test_deadline_includes_the_reads_of_a_slow_store(cluster, stations, is_repea
         else station.resume_stream(first.stream_id, starting_after)
     )
     wait_for_end(cluster, client, 9)
+    assert client.ending == "store_unavailable"
+
+
+def test_resume_in_a_store_outage_is_refused_before_its_client_leaves(cluster, stations):
+    first = suspend_stream(cluster, stations, 0.2)
+    cluster.draw_store_behavior = lambda: (None, None)
+    client = stations[1].resume_stream(first.stream_id)
+    wait_for_end(cluster, client, SILENCE_TIMEOUT_S - 0.5)
     assert client.ending == "store_unavailable"
 
 
