@@ -63,15 +63,14 @@ def test_client_leaves_a_stalled_connection_within_ten_seconds_but_waits_for_a_p
     transport = FakeTransport()
     client = start_client(transport)
     client.handle_start()
-    transport.connections[0].send_token(0)
-    for time_s in range(2, 30, 2):
+    for time_s in range(2, 60, 2):
         transport.call_at(time_s, client.handle_keep_alive)
-    transport.run_until(9.9)
+    transport.call_at(30, transport.connections[0].send_token, 0)
+    transport.run_until(39.9)
     assert [item.ending for item in client.record.connections] == ["stalled", "open"]
     client.handle_start()
-    transport.connections[1].send_token(1)
-    transport.run_until(30)
-    assert len(transport.connections) == 2
+    transport.run_until(49.9)
+    assert [item.ending for item in client.record.connections] == ["stalled", "stalled", "open"]
 
 
 def test_client_fails_after_a_bounded_number_of_connections():

@@ -77,10 +77,10 @@ class ResumingClient(ABC):
         self.ending = Ending("open")
         self._stations = stations
         self._policy = policy
-        self._is_accepted = self._is_resumed = stream_id is not None
+        self._is_accepted = stream_id is not None
         self._failure_count = 0
         self._first_failure_s = 0.0
-        self._replay_end_s = -math.inf
+        self._has_token = False
         self._silence_deadline_s = 0.0
         self._gap_deadline_s = math.inf
         self._connection: Cancellable | None = None
@@ -104,8 +104,6 @@ class ResumingClient(ABC):
 
     def handle_start(self) -> None:
         self._is_accepted = True
-        if self._is_resumed:
-            self._replay_end_s = self._stations.get_time() + REPLAY_WINDOW_S
         self.handle_keep_alive()
         self._timer.cancel()
         self._check_deadlines()
@@ -127,19 +125,20 @@ class ResumingClient(ABC):
         elif ending.kind == "rejected" or (has_timed_out and self._failure_count >= policy.failure_count):
             self._end_request("failed")
         else:
-            self.station, self._is_resumed = (self.station + 1) % self._stations.station_count, True
+            self.station = (self.station + 1) % self._stations.station_count
             delay_s = max(ending.retry_after_s, min(MAX_BACKOFF_S, 0.25 * (self._failure_count - 1)))
             self._timer = self._stations.call_at(now + delay_s, self._open_connection)
 
     def _record_token(self, now: float) -> None:
         self._silence_deadline_s = now + SILENCE_TIMEOUT_S
         self._failure_count = 0
-        if now > self._replay_end_s:
-            self._gap_deadline_s = now + GAP_TIMEOUT_S
+        self._has_token, self._gap_deadline_s = True, now + GAP_TIMEOUT_S
 
     def _open_connection(self) -> None:
         timeout_s = ADMISSION_TIMEOUT_S if self.stream_id is None else SILENCE_TIMEOUT_S
-        self._silence_deadline_s, self._gap_deadline_s = self._stations.get_time() + timeout_s, math.inf
+        now = self._stations.get_time()
+        self._silence_deadline_s = now + timeout_s
+        self._gap_deadline_s = now + GAP_TIMEOUT_S if self._has_token else math.inf
         self._connection = self._send_request()
         self._check_deadlines()
 
