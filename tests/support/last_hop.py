@@ -20,6 +20,8 @@ class LastHop:
     """For each next connection: drop, stall or outage, and the response bytes that pass before it."""
     outage_s: float = 0.0
     """An outage stalls its connection, and every one that opens within this time."""
+    responses: dict[int, bytes] = field(default_factory=dict)
+    """What a proxy sends in the server's place, by the connection's number, which starts at 1."""
     connection_count: int = 0
     _outage_end_time: float = 0.0
 
@@ -29,7 +31,10 @@ class LastHop:
         async def forward_connection(reader, writer):
             self.connection_count += 1
             with contextlib.suppress(OSError, asyncio.CancelledError), contextlib.closing(writer):
-                if time.monotonic() < self._outage_end_time:
+                if response := self.responses.get(self.connection_count):
+                    writer.write(response)
+                    writer.write_eof()
+                if response or time.monotonic() < self._outage_end_time:
                     await reader.read()
                     return
                 server_reader, server_writer = await asyncio.open_connection("127.0.0.1", httpx.URL(url).port)

@@ -106,7 +106,7 @@ class LimitedHttpProtocol(H11Protocol, asyncio.BufferedProtocol):
 
     def on_response_complete(self) -> None:
         if not self._is_chunked:
-            self._set_reset_on_close(False)
+            set_reset_on_close(self.transport, False)
         super().on_response_complete()
         self._sockets.update_socket(self.transport, self._client, is_idle=True)
 
@@ -154,15 +154,10 @@ class LimitedHttpProtocol(H11Protocol, asyncio.BufferedProtocol):
             cycle.keep_alive = False  # A proxy may disagree about the end of the body (section 6.1).
         self._is_chunked = scope["http_version"] >= "1.1"
         if not self._is_chunked:
-            self._set_reset_on_close(True)
+            set_reset_on_close(self.transport, True)
         self._client = self._authenticator.identify_client(scope["path"], headers.get(b"authorization", b""))
         scope["state"].update(client=self._client, write_body=self.write_body)
         self._sockets.update_socket(self.transport, self._client, is_idle=self._client == ANONYMOUS_CLIENT)
-
-    def _set_reset_on_close(self, is_enabled: bool) -> None:
-        """HTTP/1.0 has no chunks, so only a reset tells a cut stream from a complete one."""
-        linger = struct.pack("ii", is_enabled, 0)
-        self.transport.get_extra_info("socket").setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, linger)
 
     def _set_read_timeout(self, timeout_s: float | None) -> None:
         """Setting the same value again does not restart the timer."""
@@ -171,6 +166,12 @@ class LimitedHttpProtocol(H11Protocol, asyncio.BufferedProtocol):
             _cancel_timer(self._read_timer)
             if timeout_s is not None:
                 self._read_timer = self.loop.call_later(timeout_s, self.transport.abort)
+
+
+def set_reset_on_close(transport: asyncio.BaseTransport, is_enabled: bool) -> None:
+    """HTTP/1.0 has no chunks, so only a reset tells a cut stream from a complete one."""
+    linger = struct.pack("ii", is_enabled, 0)
+    transport.get_extra_info("socket").setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, linger)
 
 
 def _cancel_timer(timer: asyncio.TimerHandle | None) -> None:

@@ -30,6 +30,8 @@ class ResultEventsResponse(Response):
                 await send(message)
             elif message["type"] == "http.response.start":
                 self.status_code = message["status"]
+                if stream_id := dict(message["headers"]).get(b"x-stream-id"):
+                    await self._send_progress(send, stream_id=stream_id.decode())
             else:
                 template = (
                     b'data: {"result":%b}\n\n' + DONE_EVENT if self.status_code == 200 else b"data: %b\n\n"
@@ -48,6 +50,9 @@ class ResultEventsResponse(Response):
         headers = [*EVENT_STREAM_HEADERS, (RESULT_EVENTS_HEADER.lower().encode(), b"true")]
         await send({"type": "http.response.start", "status": 200, "headers": headers})
         while True:
-            body = encode_event({"token_count": self._count_tokens()})
-            await send({"type": "http.response.body", "body": body, "more_body": True})
+            await self._send_progress(send)
             await asyncio.sleep(self._interval_s)
+
+    async def _send_progress(self, send: Send, **fields: str) -> None:
+        body = encode_event({"token_count": self._count_tokens(), **fields})
+        await send({"type": "http.response.body", "body": body, "more_body": True})

@@ -5,11 +5,12 @@ import contextlib
 import logging
 from collections.abc import AsyncIterator, Mapping, Sequence
 
-from aiohttp import web
+from aiohttp import HttpVersion11, web
 
 from orbitmesh.api import limits
 from orbitmesh.api.errors import ApiError
 from orbitmesh.api.formatting import DONE_EVENT, KEEP_ALIVE_COMMENT, encode_event
+from orbitmesh.api.http_protocol import set_reset_on_close
 from orbitmesh.client.http_stations import HttpStations, create_http_session
 from orbitmesh.client.relay import HttpReply, HttpRequest, RelayClient, StreamEvent
 from orbitmesh.client.resumption import Ending
@@ -47,6 +48,9 @@ class Gateway:
             yield
 
     async def _handle_request(self, request: web.Request) -> web.StreamResponse:
+        if ".." in request.path.split("/"):  # The HTTP client or a proxy would resolve it to any path.
+            message = f"{request.method} {request.raw_path} is not part of this API."
+            return _create_error_response(ApiError("unknown_url", message))
         if self._request_count >= MAX_REQUEST_COUNT:
             message = f"The gateway has {MAX_REQUEST_COUNT} open requests; retry later."
             return _create_error_response(ApiError("too_many_connections", message))
@@ -70,8 +74,7 @@ class Gateway:
             if isinstance(start := await client.output.get(), HttpReply):
                 response = web.StreamResponse(headers=_select_headers(start.headers, _RESPONSE_HEADERS))
                 with contextlib.suppress(ConnectionError):
-                    await response.prepare(request)
-                    await _write_events(client, response)
+                    await _write_stream(client, request, response)
                 return response
             if reply := client.reply:
                 headers = _select_headers(reply.headers, _RESPONSE_HEADERS)
@@ -81,6 +84,18 @@ class Gateway:
             client.stop()
             if client.outcome == "completed":
                 self._station = client.station
+
+
+async def _write_stream(client: RelayClient, request: web.Request, response: web.StreamResponse) -> None:
+    is_chunked = request.version >= HttpVersion11
+    if not is_chunked and request.transport:
+        set_reset_on_close(request.transport, True)
+        request.transport.set_write_buffer_limits(0)  # write_eof then waits until the kernel has every byte.
+    await response.prepare(request)
+    await _write_events(client, response)
+    await response.write_eof()
+    if not is_chunked and request.transport:
+        set_reset_on_close(request.transport, False)
 
 
 async def _write_events(client: RelayClient, response: web.StreamResponse) -> None:

@@ -119,5 +119,5 @@ class HttpStations:
             "refused" if is_retryable_status(response.status) else "rejected",
             error.code or str(response.status),
             error.message,
-            int(retry_after) / self.time_scale if retry_after.isdecimal() else 0.0,
+            float(retry_after) / self.time_scale if retry_after.isdecimal() else 0.0,
         )

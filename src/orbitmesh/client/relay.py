@@ -3,6 +3,7 @@
 import asyncio
 import secrets
 from collections.abc import Callable, Mapping
+from dataclasses import replace
 from typing import NamedTuple
 
 import aiohttp
@@ -11,7 +12,15 @@ import msgspec
 from orbitmesh.client.http_stations import ErrorBody, HttpStations, create_resume_query, read_events
 from orbitmesh.client.resumption import Ending, Outcome, ResumingClient, RetryPolicy, is_retryable_status
 from orbitmesh.protocol.environment import Cancellable
-from orbitmesh.protocol.http_codes import RESULT_EVENTS_HEADER, STATUS_BY_CODE, get_retry_delay
+from orbitmesh.protocol.http_codes import (
+    OVERLOAD_RETRY_AFTER_S,
+    RESULT_EVENTS_HEADER,
+    STATUS_BY_CODE,
+    get_retry_delay,
+)
+
+_RESULT_FIELD_BY_PATH = {"/tokenize": "tokens", "/detokenize": "prompt", "/health": "status"}
+"""A field that a station's result always has. At any other path, that is "object"."""
 
 
 class HttpRequest(NamedTuple):
@@ -34,6 +43,7 @@ class _Event(msgspec.Struct):
     sequence_number: int | None = None
     error: ErrorBody | None = None
     token_count: int = 0
+    stream_id: str = ""
     result: msgspec.Raw = msgspec.Raw()
 
 
@@ -63,7 +73,7 @@ class RelayClient(ResumingClient):
         self._headers = {"Idempotency-Key": secrets.token_hex(16), RESULT_EVENTS_HEADER: "true"}
         self._headers |= request.headers
         self._on_failure = on_failure
-        self._response_headers: Mapping[str, str] = {}
+        self._response_headers: dict[str, str] = {}
         self._resume_path = request.path
         self._stream_path = request.path.partition("?")[0].rstrip("/")
         self._token_count = 0
@@ -71,6 +81,15 @@ class RelayClient(ResumingClient):
         """Events without a number, which a resume would repeat. They are held until [DONE]."""
         policy = RetryPolicy(stations.station_count, retry_timeout_s, retries_refusal=True)
         super().__init__(stations, station, policy, None)
+
+    def handle_end(self, ending: Ending) -> None:
+        """Limit Retry-After to the longest that a station sends, and to the rest of the retry timeout."""
+        elapsed_s = self._http.get_time() - self._first_failure_s if self._failure_count else 0.0
+        delay_s = min(ending.retry_after_s, OVERLOAD_RETRY_AFTER_S, self._policy.timeout_s - elapsed_s)
+        has_untried_station = self._failure_count + 1 < self._http.station_count
+        if has_untried_station and ending.code not in STATUS_BY_CODE:
+            delay_s = 0.0  # A proxy's Retry-After says nothing about another station.
+        super().handle_end(replace(ending, retry_after_s=delay_s))
 
     def _send_request(self) -> Cancellable:
         self.reply, self._final_events = None, []
@@ -81,14 +100,11 @@ class RelayClient(ResumingClient):
         )
 
     async def _read_response(self, response: aiohttp.ClientResponse) -> Ending:
-        headers = self._response_headers = response.headers
-        if response.content_type != "text/event-stream":
-            body = bytearray()
-            async for piece in response.content.iter_any():
-                self.handle_keep_alive()
-                body += piece
-            self.reply = HttpReply(response.status, headers, bytes(body))
-            return Ending("done") if response.ok else self._http.parse_refusal(response, bytes(body))
+        headers = self._response_headers = {name.title(): value for name, value in response.headers.items()}
+        if response.status != 200 or response.content_type != "text/event-stream":
+            return await self._read_body(response)
+        if self.stream_id is not None and headers.get("X-Stream-Id") != self.stream_id:
+            return Ending("malformed", message=f"the response lacks X-Stream-Id: {self.stream_id}")
         self.handle_start()
         if self.stream_id is None and RESULT_EVENTS_HEADER not in headers:
             if "X-Stream-Id" not in headers:
@@ -97,14 +113,42 @@ class RelayClient(ResumingClient):
             if self._request.method == "POST":
                 self._stream_path += f"/{self.stream_id}"
                 self._resume_path = self._stream_path + create_resume_query(-1)
-            self.output.put_nowait(HttpReply(response.status, headers, None))
+            self.output.put_nowait(HttpReply(response.status, response.headers, None))
         return await read_events(response, self._handle_data, self.handle_keep_alive)
+
+    async def _read_body(self, response: aiohttp.ClientResponse) -> Ending:
+        pieces = []
+        async for piece in response.content.iter_any():
+            self.handle_keep_alive()
+            pieces.append(piece)
+        body = b"".join(pieces)
+        if response.ok and not self._is_station_result(response, body):
+            message = f"the response of type {response.content_type} is not a station's result"
+            return Ending("malformed", str(response.status), message)
+        self.reply = HttpReply(response.status, self._response_headers, body)
+        return Ending("done") if response.ok else self._http.parse_refusal(response, body)
+
+    def _is_station_result(self, response: aiohttp.ClientResponse, body: bytes) -> bool:
+        """A proxy can send a redirect or its own page with status 200. Truncated JSON raises DecodeError."""
+        if self._request.method == "OPTIONS":  # The response to a CORS preflight is not JSON.
+            return response.status < 300
+        if self.stream_id is not None or (response.status, response.content_type) != (
+            200,
+            "application/json",
+        ):
+            return False
+        field_name = _RESULT_FIELD_BY_PATH.get(self._stream_path, "object")
+        return self._request.method == "HEAD" or field_name in msgspec.json.decode(
+            body, type=dict[str, msgspec.Raw]
+        )
 
     def _handle_data(self, data: bytes) -> Ending | None:
         event = msgspec.json.decode(data, type=_Event)
         if event.error is not None:
             code = event.error.code or ""
             status, delay_s = STATUS_BY_CODE.get(code, 500), get_retry_delay(code)
+            if status in (429, 503):
+                self._response_headers["Retry-After"] = str(delay_s)
             self._set_json_reply(status, data)
             if not is_retryable_status(status):
                 return Ending("rejected", code, event.error.message)
@@ -118,13 +162,14 @@ class RelayClient(ResumingClient):
         elif event.result:
             self._set_json_reply(200, bytes(event.result))
             return Ending("done")
+        elif event.stream_id:
+            self._response_headers["X-Stream-Id"] = event.stream_id
         elif event.token_count > self._token_count:
             self._token_count, self._failure_count = event.token_count, 0
         return None
 
     def _set_json_reply(self, status: int, body: bytes) -> None:
-        headers = {name.title(): value for name, value in self._response_headers.items()}
-        self.reply = HttpReply(status, headers | {"Content-Type": "application/json"}, body)
+        self.reply = HttpReply(status, self._response_headers | {"Content-Type": "application/json"}, body)
 
     def _record_ending(self, ending: Ending) -> None:
         if ending.kind not in ("done", "rejected", "open"):

@@ -1,0 +1,151 @@
+"""The gateway and the chat behind a proxy that answers in a station's place."""
+
+import asyncio
+import json
+import socket
+from contextlib import ExitStack
+
+import httpx
+import pytest
+from aiohttp import web
+
+from orbitmesh.api import limits
+from orbitmesh.client.chat import Chat
+from orbitmesh.client.gateway import Gateway
+from orbitmesh.protocol.streams import StreamError
+from tests.support.api_requests import CHAT_PATH, assert_error, create_body, parse_events
+from tests.support.fake_station import get_token_text, serve_fake_station, serve_in_thread
+from tests.support.last_hop import LastHop, start_gateway
+
+PROXY_RESPONSES = {
+    "page": b"HTTP/1.1 200 OK\r\nContent-Type: text/html\r\n\r\n<p>The link is down.</p>",
+    "redirect": b"HTTP/1.1 302 Found\r\nLocation: /offline\r\n\r\n",
+    "json": b'HTTP/1.1 200 OK\r\nContent-Type: application/json\r\n\r\n{"link": "down"}',
+    "truncated": b'HTTP/1.1 200 OK\r\nContent-Type: application/json\r\n\r\n{"object": "chat.completion",',
+}
+FOREIGN_EVENTS = b"HTTP/1.1 200 OK\r\nContent-Type: text/event-stream\r\n\r\ndata: [DONE]\n\n"
+MAINTENANCE = b"HTTP/1.1 503 Service Unavailable\r\nRetry-After: 3600\r\n\r\n"
+
+
+@pytest.fixture
+def station(tiny_model, monkeypatch):
+    monkeypatch.setattr(limits, "KEEP_ALIVE_INTERVAL_S", 0.05)
+    with serve_fake_station(tiny_model) as station:
+        yield station
+
+
+@pytest.fixture
+def stack():
+    with ExitStack() as stack:
+        yield stack
+
+
+def connect_gateway(stack, urls, retry_timeout_s=20):
+    """Return a client of a gateway that runs in a thread."""
+
+    async def serve_gateway(listening_socket):
+        runner = web.AppRunner(Gateway(urls, retry_timeout_s).create_app(), handler_cancellation=True)
+        await runner.setup()
+        await web.SockSite(runner, listening_socket).start()
+        try:
+            await asyncio.Future()
+        finally:
+            await runner.cleanup()
+
+    url = stack.enter_context(serve_in_thread(serve_gateway))
+    return stack.enter_context(httpx.Client(base_url=url, timeout=30))
+
+
+@pytest.mark.parametrize(
+    "response", [*PROXY_RESPONSES.values(), FOREIGN_EVENTS], ids=[*PROXY_RESPONSES, "events"]
+)
+def test_response_of_a_proxy_to_a_resume_does_not_end_the_reply(station, stack, response):
+    hop = LastHop([("drop", 1200)], responses={2: response})
+    urls = [stack.enter_context(hop.serve_link(station.url))]
+    result = connect_gateway(stack, urls).post(CHAT_PATH, json=create_body(stream=True, max_tokens=9))
+    *chunks, last_event = parse_events(result.text)
+    assert ([chunk["sequence_number"] for chunk in chunks], last_event) == (list(range(9)), "[DONE]")
+
+    hop.faults, hop.connection_count, texts = [("drop", 1200)], 0, []
+    asyncio.run(Chat(urls, 1.0, None, 9, 20).send_turn("Hello", texts.append, lambda *_: None))
+    assert (texts, hop.connection_count) == (list(map(get_token_text, range(9))), 3)
+
+
+@pytest.mark.parametrize("name", PROXY_RESPONSES)
+def test_response_of_a_proxy_is_not_a_result(station, stack, name):
+    hop = LastHop(responses={1: PROXY_RESPONSES[name], 3: PROXY_RESPONSES[name]})
+    client = connect_gateway(stack, [stack.enter_context(hop.serve_link(station.url))])
+    assert client.post(CHAT_PATH, json=create_body()).json()["object"] == "chat.completion"
+    assert_error(client.get("/health"), 503, "stations_unreachable")
+
+
+def test_results_of_every_endpoint_pass(station, stack):
+    client = connect_gateway(stack, [station.url], retry_timeout_s=0)
+    response_path = (
+        "/v1/responses/"
+        + client.post("/v1/responses", json={"input": "a", "max_output_tokens": 1}).json()["id"]
+    )
+    for method, path, body in [
+        ("GET", "/health", None),
+        ("HEAD", "/health", None),
+        ("OPTIONS", "/health", None),
+        ("GET", "/v1/models", None),
+        ("GET", f"/v1/models/{station.checkpoint.config.name}", None),
+        ("POST", "/tokenize", {"prompt": "a"}),
+        ("POST", "/detokenize", {"tokens": [500]}),
+        ("POST", CHAT_PATH, create_body(n=2)),
+        ("POST", f"{response_path}/cancel", None),
+        ("DELETE", response_path, None),
+    ]:
+        assert client.request(method, path, json=body).status_code == 200
+
+
+def test_retry_after_of_a_proxy_delays_neither_another_station_nor_the_retry_timeout(station, stack):
+    hop = LastHop(responses=dict.fromkeys(range(100), MAINTENANCE))
+    proxy_url = stack.enter_context(hop.serve_link(station.url))
+    client = connect_gateway(stack, [proxy_url, station.url], retry_timeout_s=3600)
+    assert client.post(CHAT_PATH, json=create_body()).status_code == 200
+    client = connect_gateway(stack, [proxy_url], retry_timeout_s=0.5)
+    assert client.post(CHAT_PATH, json=create_body()).status_code == 503
+
+
+@pytest.mark.parametrize("segment", ["..", "%2e%2E"])
+def test_dot_segments_do_not_reach_other_paths(station, stack, segment):
+    client = connect_gateway(stack, [station.url])
+    assert_error(
+        client.get("/", extensions={"target": f"/v1/{segment}/metrics".encode()}), 404, "unknown_url"
+    )
+
+
+@pytest.mark.parametrize("failure", [None, StreamError("generation_stalled", "Stalled.")])
+def test_slow_result_keeps_its_headers(station, stack, monkeypatch, failure):
+    run_connection = station._run_connection
+
+    async def delay_connection(*arguments):
+        await asyncio.sleep(4 * limits.KEEP_ALIVE_INTERVAL_S)
+        await run_connection(*arguments)
+
+    monkeypatch.setattr(station, "_run_connection", delay_connection)
+    station.failure, station.token_limit = failure, failure and 1
+    response = connect_gateway(stack, [station.url], retry_timeout_s=0).post(CHAT_PATH, json=create_body())
+    assert response.headers["X-Stream-Id"] == "chatcmpl-s0"
+    assert (response.status_code, response.headers.get("Retry-After")) == (
+        (503, "2") if failure else (200, None)
+    )
+
+
+def open_http_1_0_stream(stack, url):
+    body = json.dumps(create_body(stream=True))
+    connection = stack.enter_context(socket.create_connection(("127.0.0.1", httpx.URL(url).port), 30))
+    connection.sendall(f"POST {CHAT_PATH} HTTP/1.0\r\nContent-Length: {len(body)}\r\n\r\n{body}".encode())
+    return stack.enter_context(connection.makefile("rb"))
+
+
+def test_stopped_gateway_resets_only_an_unfinished_http_1_0_stream(station, stack):
+    with start_gateway([station.url]) as url:
+        assert open_http_1_0_stream(stack, url).read().endswith(b"data: [DONE]\n\n")
+        station.token_limit = 1
+        reader = open_http_1_0_stream(stack, url)
+        assert any(b"sequence_number" in line for line in reader)
+    with pytest.raises(ConnectionResetError):
+        reader.read()
