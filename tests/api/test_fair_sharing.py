@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 import httpx
 import pytest
 
-from orbitmesh.api import limits
+from orbitmesh.api import grammar_checker, limits
 from orbitmesh.api.fair_sharing import FairQueue
 from tests.support.api_requests import CHAT_PATH, assert_error, create_body, open_socket, parse_events
 from tests.support.cluster import wait_until
@@ -133,6 +133,28 @@ def test_request_waits_for_one_tokenization_of_another_key(start_station, monkey
         assert second_socket.recv(100).startswith(b"HTTP/1.1 200")
     assert {result.result().status_code for result in results} == {200}
     assert prompts.index("second") <= 2
+
+
+def test_compilations_delay_no_plain_request_and_their_queue_has_a_timeout(start_station, monkeypatch):
+    _, first, _ = start_station(PARSE_QUEUE_TIMEOUT_S=1.0)
+    released, grammars = threading.Event(), []
+
+    def check_grammar(_tokenizer, _vocabulary_size, grammar):
+        grammars.append(grammar)
+        assert released.wait(30)
+
+    def send_schema(value):
+        response_format = {"type": "json_schema", "json_schema": {"schema": {"const": value}}}
+        return first.post(CHAT_PATH, json=create_body(response_format=response_format))
+
+    monkeypatch.setattr(grammar_checker, "check_grammar", check_grammar)
+    with ThreadPoolExecutor(1) as pool:
+        result = pool.submit(send_schema, 0)
+        wait_until(lambda: grammars)
+        assert first.post(CHAT_PATH, json=create_body()).status_code == 200
+        assert_error(send_schema(1), 429, "too_many_connections")
+        released.set()
+    assert (result.result().status_code, send_schema(0).status_code, len(grammars)) == (200, 200, 1)
 
 
 def test_concurrent_scrapes_share_renderings_and_yield_to_a_key(start_station, monkeypatch):

@@ -4,13 +4,14 @@ import json
 from itertools import islice
 
 import openai
+import psutil
 import pytest
 
 from orbitmesh.model.grammar import create_json_grammar
 from orbitmesh.model.reference import ReferenceDecoder
 from orbitmesh.model.sampling_options import SamplingOptions
 from tests.support.api_requests import MESSAGES, TOOLS, WEATHER_FUNCTION
-from tests.support.cluster import start_cluster
+from tests.support.cluster import start_cluster, wait_until
 from tests.support.mesh_cluster import SLICED_BANDS
 
 SAMPLING = {"temperature": 0.7, "top_p": 0.9}
@@ -94,3 +95,19 @@ def test_constrained_response_equals_the_reference_across_a_resume(clients, tiny
     assert response.token_ids == expected.token_ids
     assert "".join(event.delta for event in events if event.type.endswith("delta")) == response.output_text
     assert list(json.loads(response.output_text)) == ["city"]
+
+
+def test_satellites_match_a_grammar_in_child_processes_that_end_with_the_run(cluster, clients):
+    satellites = [
+        psutil.Process(node["pid"]) for node in cluster.get_status()["nodes"] if node["role"] == "satellite"
+    ]
+
+    def count_children():
+        children = [child for satellite in satellites for child in satellite.children()]
+        return sum(child.status() != psutil.STATUS_ZOMBIE for child in children)
+
+    body = {"model": "any", "messages": MESSAGES, "response_format": {"type": "json_object"}}
+    with clients[0].chat.completions.create(**body, stream=True, extra_body={"ignore_eos": True}) as stream:
+        next(stream)
+        assert any(satellite.children() for satellite in satellites)
+    wait_until(lambda: count_children() == 0)

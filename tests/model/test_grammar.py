@@ -8,10 +8,10 @@ from orbitmesh.model.call_formats import CALL_FORMATS, CallFormat
 from orbitmesh.model.grammar import (
     GrammarError,
     GrammarMatcher,
-    check_grammar,
     create_call_grammar,
     create_json_grammar,
 )
+from orbitmesh.model.grammar_process import check_grammar
 
 SCHEMA = {
     "type": "object",
@@ -99,6 +99,7 @@ def create_nested_schema(depth):
         ({"$ref": "other.json"}, "cannot be enforced"),
         ({"type": "integer", "minimum": 2, "maximum": 1}, "cannot be enforced"),
         ({"patternProperties": {f"^a{index}_.*$": {} for index in range(1500)}}, "s to compile"),
+        ({"type": "integer", "multipleOf": 2**30}, "s to compile"),
         ({"type": "text"}, "cannot be enforced"),
     ],
 )

@@ -1,5 +1,7 @@
 """Sampled and constrained streams equal the reference on both layouts, whoever computes the head."""
 
+from collections import Counter
+from functools import partial
 from itertools import pairwise
 from statistics import mean
 
@@ -11,6 +13,7 @@ from orbitmesh.protocol.band_messages import HeadLogits
 from orbitmesh.protocol.codec import encode_message
 from orbitmesh.protocol.data_messages import HeadResult, Partial
 from orbitmesh.satellite.bands.pass_memory import SHARE_TIMEOUT_HOP_COUNT
+from orbitmesh.satellite.run_sampler import MASK_POLL_INTERVAL_S
 from orbitmesh.station import generation
 from orbitmesh.station.lane_chooser import LaneChooser
 from orbitmesh.station.prompt_logprobs import PromptLogprobTable
@@ -183,3 +186,42 @@ def test_grammar_that_exceeds_its_limits_ends_the_stream_with_an_error(tiny_mode
     stream.wait_for_end()
     assert stream.error.code == "grammar_failed" and "too many states" in stream.error.message
     cluster.wait_until(lambda: not cluster.find_leaks(), 5)
+
+
+class SlowMatcher(GrammarMatcher):
+    """Every fourth mask is late. poll_counts has the number of polls for each of the head's two members."""
+
+    def __init__(self, poll_counts, open_matchers, *arguments):
+        super().__init__(*arguments)
+        self.poll_count = poll_counts[len(open_matchers) % 2]
+        self.open_matchers, self.poll_counts = open_matchers, Counter()
+        open_matchers.add(self)
+
+    def prepare_mask(self, token_ids):
+        self.poll_counts[len(token_ids)] += 1
+        return len(token_ids) % 4 > 0 or self.poll_counts[len(token_ids)] > self.poll_count
+
+    def compute_mask(self, token_ids):
+        assert self.prepare_mask(token_ids), "the satellite's event loop would block"
+        return super().compute_mask(token_ids)
+
+    def close(self):
+        self.open_matchers.remove(self)
+
+
+@pytest.mark.parametrize("poll_counts", [(200, 200), (200, 0), (0, 200)])
+@pytest.mark.parametrize("layout", ["pairs", "sharded"])
+def test_late_masks_change_no_token_and_delay_no_other_stream(tiny_model, layout, poll_counts):
+    cluster, open_matchers = start_mesh(tiny_model, *LAYOUTS[layout]), set()
+    for node in cluster.nodes.satellites:
+        environment = cluster._environments[node]
+        environment.create_mask_source = partial(SlowMatcher, poll_counts, open_matchers)
+    constrained = open_stream(cluster, create_token_ids(10), 14, sampling=CONSTRAINED)
+    others = [open_stream(cluster, create_token_ids(10), 20) for _ in range(3)]
+    constrained.wait_for_tokens(2)
+    assert open_matchers
+    for stream in (constrained, *others):
+        stream.check_reply()
+    gaps_s = [later - earlier for stream in others for earlier, later in pairwise(stream.times[2:])]
+    assert max(gaps_s) < 100 * MASK_POLL_INTERVAL_S
+    cluster.wait_until(lambda: not open_matchers, 30)

@@ -6,41 +6,39 @@ from typing import Any
 from orbitmesh.api import schemas
 from orbitmesh.api.errors import ApiError
 from orbitmesh.model.call_formats import CALL_FORMATS
-from orbitmesh.model.grammar import GrammarError, check_grammar, create_call_grammar, create_json_grammar
+from orbitmesh.model.grammar import GrammarError, create_call_grammar, create_json_grammar
 from orbitmesh.model.tokenizer import Tokenizer
 
 _NO_PARAMETERS = {"type": "object", "additionalProperties": False}
 
 
-def choose_constraints(
-    body: schemas.GenerationBody, tokenizer: Tokenizer, vocabulary_size: int
-) -> tuple[str, str]:
-    """Return the grammar and the name of the call format. Either can be empty."""
+def choose_constraints(body: schemas.GenerationBody, tokenizer: Tokenizer) -> tuple[dict[str, str], str]:
+    """Return the grammars by parameter, of which the last applies, and the call format's name, if any."""
+    grammars: dict[str, str] = {}
 
-    def compile_grammar(parameter: str, create_grammar: Callable[[], str]) -> str:
+    def add_grammar(parameter: str, create_grammar: Callable[[], str]) -> None:
         try:
-            check_grammar(tokenizer, vocabulary_size, grammar := create_grammar())
+            grammars[parameter] = create_grammar()
         except GrammarError as error:
             raise ApiError("invalid_value", f"In {parameter}, {error}.", parameter) from None
-        return grammar
 
-    reply_schema, grammar = _get_reply_schema(body.response_format), ""
+    reply_schema = _get_reply_schema(body.response_format)
     if reply_schema is not None:
-        grammar = compile_grammar("response_format", lambda: create_json_grammar(reply_schema))
+        add_grammar("response_format", lambda: create_json_grammar(reply_schema))
     if not isinstance(body, schemas.ChatBody) or not (functions := _select_functions(body)):
-        return grammar, ""
+        return grammars, ""
     format_name = tokenizer.tool_prompt.format_name
     allows_text = body.tool_choice == "auto"
     allows_many_calls = body.parallel_tool_calls and isinstance(body.tool_choice, str)
     has_strict_function = any(is_strict for _, is_strict in functions.values())
-    if grammar or has_strict_function or not (allows_text and allows_many_calls):
-        grammar = compile_grammar(
+    if grammars or has_strict_function or not (allows_text and allows_many_calls):
+        add_grammar(
             "tools",
             lambda: create_call_grammar(
                 tokenizer, CALL_FORMATS[format_name], functions, allows_many_calls, allows_text, reply_schema
             ),
         )
-    return grammar, format_name
+    return grammars, format_name
 
 
 def _get_reply_schema(response_format: schemas.ResponseFormat | None) -> dict[str, Any] | None:

@@ -3,10 +3,10 @@
 import asyncio
 import re
 import time
-from collections.abc import Callable
-from contextlib import ExitStack
+from collections.abc import AsyncIterator, Callable
+from contextlib import ExitStack, asynccontextmanager
 from functools import partial
-from typing import Any, TypeVar
+from typing import Any
 
 import msgspec
 from fastapi import Request, Response
@@ -22,6 +22,7 @@ from orbitmesh.api.connection import EnterNode
 from orbitmesh.api.errors import ApiError
 from orbitmesh.api.fair_sharing import FairPool, FairWorker, LoopScheduler
 from orbitmesh.api.formatting import ID_PREFIXES, Endpoint, ServedModel, decode_options
+from orbitmesh.api.grammar_checker import GrammarChecker
 from orbitmesh.api.http_responses import BufferedResponse, CompletionResponse, ResponseContext, StreamReader
 from orbitmesh.api.metrics import StationMetrics
 from orbitmesh.api.parsing import Generation, Origin, RequestParser, compute_response_digest
@@ -30,8 +31,6 @@ from orbitmesh.api.result_events import ResultEventsResponse
 from orbitmesh.api.station_interface import StationInterface
 from orbitmesh.protocol.http_codes import RESULT_EVENTS_HEADER
 from orbitmesh.protocol.streams import StreamError, StreamRequest
-
-Result = TypeVar("Result")
 
 _DELETED_OBJECT_TYPES: dict[Endpoint, str] = {
     "chat": "chat.completion.deleted",
@@ -50,6 +49,7 @@ class Endpoints:
         self._station = station
         self._enter_node = enter_node
         self._parser = RequestParser(station.tokenizer, context_limit, context.model.shape.vocabulary_size)
+        self._grammars = GrammarChecker(station.tokenizer, context.model.shape.vocabulary_size)
         self._next_metrics: asyncio.Task[bytes] | None = None
         self._next_metrics_time = 0.0
         self._context = ResponseContext(
@@ -72,20 +72,25 @@ class Endpoints:
 
     async def create_completion(self, request: Request) -> Response:
         origin, is_chat = _get_origin(request), _get_endpoint(request) == "chat"
-        generation = await self._parse_body(request, self._parser.parse_completion, is_chat, origin)
+        async with self._receive_body(request) as (body, deadline):
+            generation = await self._context.worker.run_function(
+                origin.scope, self._parser.parse_completion, body, is_chat, origin, deadline=deadline
+            )
+            await self._grammars.check_grammars(origin.scope, generation.grammars, deadline)
         return self._add_result_events(
             request, self._start_generation(generation, origin.scope), generation.is_streaming
         )
 
     async def create_response(self, request: Request) -> Response:
         origin, context = _get_origin(request), self._context
-        with context.buffers.reserve_amount(origin.scope, get_max_body_size(request)):
-            run_function = partial(context.worker.run_function, origin.scope)
-            parsed = await run_function(_parse_responses_body, await read_body(request))
+        async with self._receive_body(request) as (body, deadline):
+            run_function = partial(context.worker.run_function, origin.scope, deadline=deadline)
+            parsed = await run_function(_parse_responses_body, body)
             previous_id = parsed.body.previous_response_id
             try:
                 messages = await self._read_conversation(previous_id, origin.scope) if previous_id else []
                 generation = await run_function(self._parser.parse_response, parsed, messages, origin)
+                await self._grammars.check_grammars(origin.scope, generation.grammars, deadline)
                 slot = context.background.reserve_slot(origin.scope) if parsed.body.background else None
             except ApiError as error:
                 generation, slot = await self._find_repeated_response(parsed, origin, error), None
@@ -208,7 +213,7 @@ class Endpoints:
             origin.scope, compute_response_digest, request
         ):
             raise refusal
-        return Generation([saved], 1, bool(request.fields.get("stream")))
+        return Generation([saved], 1, bool(request.fields.get("stream")), {})
 
     async def _read_conversation(self, response_id: str, scope: str) -> list[Any]:
         """Return the input and output of a finished response as chat messages."""
@@ -242,16 +247,18 @@ class Endpoints:
         return text
 
     async def _convert_body(self, request: Request, convert: Callable[[bytes], Any]) -> Response:
-        body = await self._parse_body(request, lambda data: msgspec.json.encode(convert(data)))
-        return BufferedResponse(self._context, authenticate_request(request), body)
-
-    async def _parse_body(self, request: Request, parse: Callable[..., Result], *arguments: Any) -> Result:
-        """Run parse off the event loop, so that tokenizing a large prompt delays no stream."""
         client = authenticate_request(request)
-        with self._context.buffers.reserve_amount(client, get_max_body_size(request)):
-            return await self._context.worker.run_function(
-                client, parse, await read_body(request), *arguments
+        async with self._receive_body(request) as (body, deadline):
+            result = await self._context.worker.run_function(
+                client, lambda: msgspec.json.encode(convert(body)), deadline=deadline
             )
+        return BufferedResponse(self._context, client, result)
+
+    @asynccontextmanager
+    async def _receive_body(self, request: Request) -> AsyncIterator[tuple[bytes, float]]:
+        """Yield the body, and the deadline for the workers that parse it off the event loop."""
+        with self._context.buffers.reserve_amount(authenticate_request(request), get_max_body_size(request)):
+            yield await read_body(request), time.monotonic() + limits.PARSE_QUEUE_TIMEOUT_S
 
 
 def _parse_responses_body(data: bytes) -> ResponsesRequest:

@@ -38,10 +38,14 @@ class FairQueue(Generic[Item]):
     def pop_item(self) -> tuple[str, Item]:
         client = min(self._queues, key=self._used_times.__getitem__)
         self._virtual_time = self._used_times[client]
-        item = self._queues[client].popleft()
+        item = self._queues[client][0]
+        self.remove_item(client, item)
+        return client, item
+
+    def remove_item(self, client: str, item: Item) -> None:
+        self._queues[client].remove(item)
         if not self._queues[client]:
             del self._queues[client]
-        return client, item
 
     def charge_time(self, client: str, duration_s: float) -> None:
         self._used_times[client] += duration_s
@@ -89,7 +93,10 @@ class FairWorker:
         self._queue: FairQueue[Callable[[], None]] = FairQueue()
         self._is_busy = False
 
-    async def run_function(self, client: str, function: Callable[..., Result], *arguments: Any) -> Result:
+    async def run_function(
+        self, client: str, function: Callable[..., Result], *arguments: Any, deadline: float | None = None
+    ) -> Result:
+        """Raise ApiError if function has not started at deadline, which is a value of time.monotonic()."""
         loop = asyncio.get_running_loop()
         started: asyncio.Future[asyncio.Future[Result]] = loop.create_future()
 
@@ -101,7 +108,12 @@ class FairWorker:
 
         self._queue.push_item(client, start_job)
         self._start_next_job()
-        return await (await asyncio.shield(started))
+        await asyncio.wait([started], timeout=None if deadline is None else deadline - time.monotonic())
+        if not started.done():
+            self._queue.remove_item(client, start_job)
+            message = "Too many requests await parsing at this station; retry later or use another station."
+            raise ApiError("too_many_connections", message)
+        return await started.result()
 
     def _finish_job(self, client: str, start_time: float) -> None:
         self._queue.charge_time(client, time.perf_counter() - start_time)

@@ -36,6 +36,8 @@ REQUEST_TIMEOUT_S = 15.0
 CHOICE_RETRY_DELAY_S = 1.0
 CHOICE_ADMISSION_TIMEOUT_S = 300.0
 """An admitted request waits this long for the capacity to start its next choice."""
+PARSE_QUEUE_TIMEOUT_S = 5.0
+"""The time that a request may wait for its parsing and for the compilation of its schemas, in total."""
 BACKGROUND_TAKEOVER_S = 10.0
 """A station continues a background response in which its polls have found no new token for this long."""
 BACKGROUND_RETRY_TIMEOUT_S = 600.0

@@ -32,6 +32,8 @@ class Generation(NamedTuple):
     """One per choice, ordered by prompt."""
     choices_per_prompt: int
     is_streaming: bool
+    grammars: dict[str, str]
+    """By request parameter. They have not been compiled."""
 
 
 class RequestParser:
@@ -65,9 +67,13 @@ class RequestParser:
             raise ApiError("context_length_exceeded", message, "input")
         digest = compute_response_digest(request)
         try:
-            return self._parse_fields(request.create_chat_fields(conversation), options, origin, digest)
+            generation = self._parse_fields(request.create_chat_fields(conversation), options, origin, digest)
         except ApiError as error:
             raise error.rename_parameters(PARAMETER_BY_CHAT_PARAMETER) from None
+        grammars = {
+            PARAMETER_BY_CHAT_PARAMETER.get(name, name): text for name, text in generation.grammars.items()
+        }
+        return generation._replace(grammars=grammars)
 
     def _parse_fields(
         self, fields: dict[str, Any], options: ResponseOptions, origin: Origin, body_digest: str
@@ -88,7 +94,8 @@ class RequestParser:
             prompts = list(body.prompt) if is_batch else [body.prompt]
         _check_choice_count(body, len(prompts))
         sampling = create_sampling_options(body, self._vocabulary_size)
-        grammar, call_format = choose_constraints(body, self._tokenizer, self._vocabulary_size)
+        grammars, call_format = choose_constraints(body, self._tokenizer)
+        grammar = next(reversed(grammars.values()), "")
         returns_prompt_logprobs = body.echo and sampling.top_logprob_count is not None
         sampling = replace(sampling, grammar=grammar, returns_prompt_logprobs=returns_prompt_logprobs)
         options = replace(
@@ -117,7 +124,7 @@ class RequestParser:
                         sampling=replace(sampling, seed=offset_seed(sampling.seed, choice_index)),
                     )
                 )
-        return Generation(requests, body.n, body.stream)
+        return Generation(requests, body.n, body.stream, grammars)
 
     def _create_request(
         self, prompt: Any, body: schemas.GenerationBody, sampling: SamplingOptions, options: ResponseOptions

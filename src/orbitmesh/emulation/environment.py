@@ -11,6 +11,7 @@ from orbitmesh.emulation.faults import LinkFaults
 from orbitmesh.emulation.links import Links
 from orbitmesh.emulation.node_report import NodeReport
 from orbitmesh.emulation.terrestrial import TerrestrialNetwork
+from orbitmesh.model.grammar import GrammarMatcher, MaskSourceFactory
 from orbitmesh.protocol.context import NodeContext
 from orbitmesh.protocol.environment import Disk, Node
 from orbitmesh.protocol.transactions import StoreCallback, Transaction
@@ -74,6 +75,8 @@ class EmulatedEnvironment(NodeClock):
         self.reserve_burst = self.links.reserve_burst
         self.send_loan_shares: Callable[[int, int, int, float], int] = _send_no_shares
         """A driver with a compiled loop replaces this."""
+        self.create_mask_source: MaskSourceFactory = GrammarMatcher
+        """The driver of a satellite's process replaces this."""
         self.get_utilization = self._board.get_utilization
         self.transmit_frame = self.links.transmit_frame
         self.reserve_frame = self.links.reserve_frame

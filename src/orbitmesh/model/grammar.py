@@ -6,18 +6,15 @@ any node can continue a constrained stream.
 
 import json
 import re
-import subprocess
-import sys
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from functools import lru_cache
-from typing import Any
+from typing import Any, Protocol
 
 import numpy as np
-from llguidance import LLMatcher, LLTokenizer, TokenizerWrapper
+from llguidance import LLMatcher, LLParserLimits, LLTokenizer, TokenizerWrapper
 from numpy.typing import NDArray
 
 from orbitmesh.errors import UsageError
-from orbitmesh.model import grammar_probe
 from orbitmesh.model.call_formats import CallFormat
 from orbitmesh.model.tokenizer import Tokenizer
 
@@ -25,6 +22,7 @@ MAX_GRAMMAR_BYTES = 32 * 1024
 MAX_SCHEMA_DEPTH = 24
 """Nested JSON objects and arrays in the text of one schema."""
 
+_PARSER_LIMITS = LLParserLimits(max_grammar_size=50_000, max_lexer_states=50_000, verbose_errors=False)
 # Forcing would allow only the tokenizer's own split of a literal, which its normalizer can alter.
 _HEADER = '%llguidance {"no_forcing": true}\n'
 # Unbounded whitespace lets a model fill max_tokens with it.
@@ -78,32 +76,39 @@ def create_call_grammar(
     return _join_rules(rules)
 
 
-@lru_cache(maxsize=256)
-def check_grammar(tokenizer: Tokenizer, vocabulary_size: int, grammar: str) -> None:
-    """Raise GrammarError unless grammar compiles quickly and allows a first token. Releases the GIL."""
-    probe = subprocess.run([sys.executable, "-P", grammar_probe.__file__], input=grammar.encode())
-    if probe.returncode < 0:
-        raise GrammarError(
-            f"the schemas take more than {grammar_probe.MAX_COMPILE_CPU_S} s to compile; "
-            "use fewer properties, patterns or formats"
-        )
-    probe.check_returncode()
-    GrammarMatcher(tokenizer, vocabulary_size, grammar).compute_mask(())
+class MaskSource(Protocol):
+    def prepare_mask(self, token_ids: Sequence[int]) -> bool:
+        """Start to compute the mask after token_ids, and return whether compute_mask need not wait for it."""
+
+    def compute_mask(self, token_ids: Sequence[int]) -> NDArray[np.bool_]: ...
+
+    def close(self) -> None: ...
+
+
+MaskSourceFactory = Callable[[Tokenizer, int, str], MaskSource]
+"""Takes the arguments of GrammarMatcher."""
 
 
 class GrammarMatcher:
-    """A process's first matcher indexes the vocabulary, which takes about 7 us per token."""
+    """A MaskSource without limits on time and memory. A process that serves clients uses GrammarProcess.
+
+    A process's first matcher indexes the vocabulary, which takes about 7 us per token.
+    """
 
     def __init__(self, tokenizer: Tokenizer, vocabulary_size: int, grammar: str) -> None:
         """vocabulary_size is the model's. Ids that only pad it are never allowed."""
         self._vocabulary = load_vocabulary(tokenizer, vocabulary_size)
         self._eos_token_ids = tokenizer.eos_token_ids
-        self._initial_matcher = LLMatcher(
-            self._vocabulary, grammar, log_level=0, limits=grammar_probe.PARSER_LIMITS
-        )
+        self._initial_matcher = LLMatcher(self._vocabulary, grammar, log_level=0, limits=_PARSER_LIMITS)
         self._matcher = self._initial_matcher.deep_copy()
         self._token_ids: list[int] = []
         self._raise_error()
+
+    def prepare_mask(self, token_ids: Sequence[int]) -> bool:
+        return True
+
+    def close(self) -> None:
+        pass
 
     def compute_mask(self, token_ids: Sequence[int]) -> NDArray[np.bool_]:
         """Return, for each id of the vocabulary, whether it may follow the generated token_ids.

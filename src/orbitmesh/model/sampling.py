@@ -4,7 +4,6 @@ NumPy only selects values here and applies IEEE 754 arithmetic to each, which no
 """
 
 from contextlib import suppress
-from functools import cached_property
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -12,7 +11,13 @@ from numpy.typing import NDArray
 
 from orbitmesh.model.arithmetic import FloatArray
 from orbitmesh.model.config import ModelConfig
-from orbitmesh.model.grammar import GrammarError, GrammarMatcher, load_vocabulary
+from orbitmesh.model.grammar import (
+    GrammarError,
+    GrammarMatcher,
+    MaskSource,
+    MaskSourceFactory,
+    load_vocabulary,
+)
 from orbitmesh.model.sampling_kernels import (
     Scores,
     compute_log_sum,
@@ -53,7 +58,12 @@ class Sampler:
     """Its results depend only on its arguments, so a new one can continue a stream at any position."""
 
     def __init__(
-        self, config: ModelConfig, tokenizer: Tokenizer, options: SamplingOptions, prompt_length: int
+        self,
+        config: ModelConfig,
+        tokenizer: Tokenizer,
+        options: SamplingOptions,
+        prompt_length: int,
+        create_mask_source: MaskSourceFactory = GrammarMatcher,
     ) -> None:
         self.options = options
         self.prompt_length = prompt_length
@@ -61,6 +71,17 @@ class Sampler:
         self._config = config
         self._tokenizer = tokenizer
         self._biases = dict(options.logit_bias)
+        self._create_mask_source = create_mask_source
+        self._mask_source: MaskSource | None = None
+
+    def prepare_mask(self, reply_ids: list[int]) -> bool:
+        """Return whether choose_token need not wait for the grammar. Raises as choose_token does."""
+        return self._get_mask_source().prepare_mask(reply_ids)
+
+    def close(self) -> None:
+        if self._mask_source is not None:
+            self._mask_source.close()
+            self._mask_source = None
 
     def choose_token(self, logits: FloatArray, token_ids: NDArray[Any]) -> TokenChoice:
         """Choose the token that follows token_ids, which start with the prompt. Raises GrammarError.
@@ -91,9 +112,13 @@ class Sampler:
         logprob, *top_logprobs = (scores[[token_id, *top_ids]] - maximum - log_sum).tolist()
         return TokenLogprobs(logprob, tuple(zip(top_ids, top_logprobs, strict=True)))
 
-    @cached_property
-    def _matcher(self) -> GrammarMatcher:
-        return GrammarMatcher(self._tokenizer, self._config.shape.vocabulary_size, self.options.grammar)
+    def _get_mask_source(self) -> MaskSource:
+        if self._mask_source is None:
+            vocabulary_size = self._config.shape.vocabulary_size
+            self._mask_source = self._create_mask_source(
+                self._tokenizer, vocabulary_size, self.options.grammar
+            )
+        return self._mask_source
 
     def _scale_logits(self, logits: FloatArray) -> Scores:
         return np.divide(logits, self._config.logit_divisor, dtype=np.float64)
@@ -105,4 +130,4 @@ class Sampler:
         unique_ids, counts = np.unique(reply_ids, return_counts=True)
         scores[unique_ids] -= counts * options.frequency_penalty + options.presence_penalty
         if options.grammar:
-            scores[~self._matcher.compute_mask(reply_ids.tolist())] = -np.inf
+            scores[~self._get_mask_source().compute_mask(reply_ids.tolist())] = -np.inf

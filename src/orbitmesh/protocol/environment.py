@@ -9,6 +9,7 @@ from collections.abc import Callable
 from random import Random
 from typing import Any, Final, Protocol
 
+from orbitmesh.model.grammar import MaskSourceFactory
 from orbitmesh.protocol.transactions import StoreCallback, Transaction
 from orbitmesh.scenario.costs import Work
 
@@ -51,6 +52,8 @@ class Environment(Protocol):
 
     It is 0.0 in the simulator, unless a test sets it.
     """
+    create_mask_source: MaskSourceFactory
+    """A real satellite computes a grammar's masks in a child process. In the simulator they take no time."""
     send_loan_shares: Callable[[int, int, int, float], int]
     """A cheaper reserve_burst for a step loan's outbox. Returns how many shares it has sent, which may be 0.
 

@@ -1,12 +1,14 @@
 """Where a pass goes when it leaves a stage: to the next stage, to the station, and around again."""
 
 import math
+from functools import partial
 from typing import Final
 
 import msgspec
 import numpy as np
 
 from orbitmesh.model import steps
+from orbitmesh.model.sampling import TokenChoice
 from orbitmesh.protocol.data_messages import (
     Handoff,
     PassHeader,
@@ -86,16 +88,25 @@ class Forwarder:
             self._network.send(member, handoff, is_repeated=is_repeated)
 
     def _emit_token(self, visit: Visit, is_sharded: bool) -> None:
-        run, header, result = visit.run, visit.header, visit.head_result
+        sampler, header, result = visit.run.sampler, visit.header, visit.head_result
         assert result is not None
+        choice: TokenChoice | StreamError | None = TokenChoice(result.token_id, None)
+        if sampler is not None:
+            logits, position = (
+                np.frombuffer(result.logits, np.float32),
+                header.position + len(header.token_ids),
+            )
+            choice = sampler.choose_token(logits, position, partial(self._send_choice, visit, is_sharded))
+        if choice is not None:
+            self._send_choice(visit, is_sharded, choice)
+
+    def _send_choice(self, visit: Visit, is_sharded: bool, choice: TokenChoice | StreamError) -> None:
+        run, header = visit.run, visit.header
         position = header.position + len(header.token_ids)
-        token_id, logprobs = result.token_id, None
-        if run.sampler is not None:
-            choice = run.sampler.choose_token(np.frombuffer(result.logits, np.float32), position)
-            if isinstance(choice, StreamError):
-                self._network.send(run.station, RunFailed(run.run_id, position - 1, choice))
-                return
-            token_id, logprobs = choice
+        if isinstance(choice, StreamError):
+            self._network.send(run.station, RunFailed(run.run_id, position - 1, choice))
+            return
+        token_id, logprobs = choice
         if run.request.ignore_eos or token_id not in self._context.model.eos_token_ids:
             run.next_header = self._create_decode_header(visit, position, token_id)
             self.start_next_pass(run, is_sharded)

@@ -91,7 +91,9 @@ class RunTable:
             activity_time=now,
             report_time=now,
             is_finished=bytearray(request.row_capacity),
-            sampler=None if request.sampling is None else RunSampler(self._context, request.sampling, stream),
+            sampler=None
+            if request.sampling is None
+            else RunSampler(self._environment, self._context, request.sampling, stream),
         )
         return run
 
@@ -140,6 +142,8 @@ class RunTable:
             run.row_copy.cancel()
         run.row_copy = run.start_request = None
         self._executor.drop_visits(run)
+        if run.sampler is not None:
+            run.sampler.close()
         is_spare = run.member_index != run.run_id % len(run.stage.members)
         self._leases.release_stream(run.stream, is_handover, is_spare)
 

@@ -75,7 +75,7 @@ def decode_reference(model: ModelOption = None) -> None:
     sampling fields, "top_logprobs", "echo" and "json_schema".
     """
     from orbitmesh.model.checkpoint import load_checkpoint
-    from orbitmesh.model.grammar import check_grammar
+    from orbitmesh.model.grammar_process import check_grammar
     from orbitmesh.model.reference import decode_requests, validate_request
 
     checkpoint = load_checkpoint(model)

@@ -109,6 +109,8 @@ class Decoder:
     def _close_run(self, held: HeldRun) -> None:
         if run := self._runs.pop(held.run_id, None):
             self._queue.drop_pass(run)
+            if run.sampled_head is not None:
+                run.sampled_head.sampler.close()
             self._advance_passes()
 
     def _handle_update(self, _station: int, update: RouteUpdate) -> None:

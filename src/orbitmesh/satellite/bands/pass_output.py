@@ -1,11 +1,14 @@
 """What leaves a group: the state, the new KV rows, the head's candidate, the token and the next pass."""
 
+from collections.abc import Callable
+from functools import partial
 from typing import Final
 
 from msgspec.structs import replace
 
 from orbitmesh.model import steps
 from orbitmesh.model.kernels import HEAD_SHARD_COUNT
+from orbitmesh.model.sampling import TokenChoice
 from orbitmesh.model.sampling_options import TokenLogprobs
 from orbitmesh.placement.bands.group_model import FIRST_RING_SHARD_COUNT
 from orbitmesh.placement.plan import LanePlan
@@ -91,7 +94,7 @@ class PassOutput:
     def create_run(self, held: HeldRun) -> DecodeRun:
         if held.request.sampling is None:
             return DecodeRun(held, None)
-        sampler = RunSampler(self._context, held.request.sampling, held.stream)
+        sampler = RunSampler(self._environment, self._context, held.request.sampling, held.stream)
         return DecodeRun(
             held, SampledHead(self._context, held.catalog.get_block("head"), self._node_id, sampler)
         )
@@ -128,6 +131,8 @@ class PassOutput:
             current.trace,
         )
         self._send_to_next_ring(run, current, route, handoff)
+        if run.sampled_head is not None and not current.ring:
+            run.sampled_head.sampler.prefetch_mask(current.position + 1)  # This member may be new to the run.
 
     def start_sampled_head(self, run: DecodeRun, current: GroupPass, free_time: float) -> float:
         """Take the place of the head's step and its join, and return the end of the board's work."""
@@ -183,10 +188,15 @@ class PassOutput:
             context.costs.get_head_work(1 - FIRST_RING_SHARD_COUNT / HEAD_SHARD_COUNT)
         )
 
-    def emit_token(self, run: DecodeRun, current: GroupPass) -> bool:
-        """Choose the token, report it and prepare the next pass. Return False if the candidate is missing."""
+    def emit_token(
+        self, run: DecodeRun, current: GroupPass, continue_run: Callable[[DecodeRun], None]
+    ) -> bool:
+        """Choose the token, report it and prepare the next pass. Return False if the candidate is missing.
+
+        If a grammar's mask is late, the pass frees the board, and continue_run is called after the choice.
+        """
         if run.sampled_head is not None:
-            return self._emit_sampled_token(run, current, run.sampled_head)
+            return self._emit_sampled_token(run, current, run.sampled_head, continue_run)
         candidate = run.candidate
         if candidate is None or (candidate.position, candidate.epoch) != (current.position, current.epoch):
             return False
@@ -196,18 +206,40 @@ class PassOutput:
         self._report_token(run, current, token_id, None, candidate.trace)
         return True
 
-    def _emit_sampled_token(self, run: DecodeRun, current: GroupPass, head: SampledHead) -> bool:
+    def _emit_sampled_token(
+        self, run: DecodeRun, current: GroupPass, head: SampledHead, continue_run: Callable[[DecodeRun], None]
+    ) -> bool:
         if not head.has_all_logits(current):
             return False
-        choice = head.choose_token(current)
+        entries = head.list_trace_entries(current)
+        choice = head.choose_token(
+            current, partial(self._report_late_choice, run, current, entries, continue_run)
+        )
+        if choice is not None:
+            self._report_choice(run, current, entries, choice)
+        return True
+
+    def _report_late_choice(
+        self,
+        run: DecodeRun,
+        current: GroupPass,
+        entries: list[TraceEntry],
+        continue_run: Callable[[DecodeRun], None],
+        choice: TokenChoice | StreamError,
+    ) -> None:
+        if run.handoff is not None and run.handoff.position == current.position:
+            self._report_choice(run, current, entries, choice)
+            continue_run(run)
+
+    def _report_choice(
+        self, run: DecodeRun, current: GroupPass, entries: list[TraceEntry], choice: TokenChoice | StreamError
+    ) -> None:
         if isinstance(choice, StreamError):
             self._network.send(run.held.station, RunFailed(current.run_id, current.position, choice))
-        elif choice is not None:
-            entries = head.list_trace_entries(current)
-            self._report_token(run, current, choice.token_id, choice.logprobs, entries)
-            if all(entry.satellite != current.group[0] for entry in entries):
-                self.send_report(run)  # The first member has missed the head.
-        return True
+            return
+        self._report_token(run, current, choice.token_id, choice.logprobs, entries)
+        if all(entry.satellite != current.group[0] for entry in entries):
+            self.send_report(run)  # The first member has missed the head.
 
     def _report_token(
         self,

@@ -188,7 +188,7 @@ class PassRunner:
             self._queue.end_stage(run)
         elif current.ring:
             self._output.send_candidate(run, current)
-        elif not self._output.emit_token(run, current):
+        elif not self._output.emit_token(run, current, self._continue_run):
             return False
         self.pass_total += current.handoff.step < self._head_step
         if current.position % ACTIVATION_SAMPLE_INTERVAL == 0 and self._node_id == current.group[0]:
@@ -198,6 +198,10 @@ class PassRunner:
         self._queue.drop_pass(run)
         self._start_next_pass(run)
         return True
+
+    def _continue_run(self, run: DecodeRun) -> None:
+        self._start_next_pass(run)
+        self.advance_passes()
 
     def _handle_timeout(self) -> None:
         run, self._timer = self._queue.ready[0], None

@@ -441,7 +441,7 @@ class PrefillWorker:
         request = run.held.request
         assert chunk.state is not None and request.sampling is not None
         token_ids = (*request.token_ids[1:], run.plan.next_token_id)[chunk.position : chunk.end_position]
-        sampler = RunSampler(self._context, request.sampling, run.held.stream)
+        sampler = RunSampler(self._environment, self._context, request.sampling, run.held.stream)
         chunk.logprobs = sampler.score_tokens(self._get_block("head"), chunk.state, token_ids)
         return self._costs.get_duration(self._costs.get_head_work(1.0, len(token_ids)))
 

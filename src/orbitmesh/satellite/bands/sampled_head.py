@@ -19,7 +19,7 @@ from orbitmesh.protocol.context import NodeContext
 from orbitmesh.protocol.streams import StreamError, TraceEntry
 from orbitmesh.satellite.bands.group_pass import GroupPass
 from orbitmesh.satellite.message_checks import FLOAT_BYTES
-from orbitmesh.satellite.run_sampler import RunSampler
+from orbitmesh.satellite.run_sampler import ChoiceCallback, RunSampler
 
 Shard = tuple[int, memoryview]
 """(the satellite that computed it, its logits)"""
@@ -30,7 +30,7 @@ class SampledHead:
         self._context = context
         self._head = head
         self._node_id = node_id
-        self._sampler = sampler
+        self.sampler: Final = sampler
         size = context.model.shape.vocabulary_size
         self._offsets: Final = [
             FLOAT_BYTES * (size * shard // HEAD_SHARD_COUNT) for shard in range(HEAD_SHARD_COUNT + 1)
@@ -74,13 +74,17 @@ class SampledHead:
         layer = self._context.model.shape.layer_count
         return [TraceEntry(layer, "head", author, current.epoch) for author in authors]
 
-    def choose_token(self, current: GroupPass) -> TokenChoice | StreamError | None:
-        """Return None if this member lacks earlier token ids, as one does that lacks rows."""
-        if not self._sampler.has_history(current.position + 1):
+    def choose_token(
+        self, current: GroupPass, handle_late_choice: ChoiceCallback
+    ) -> TokenChoice | StreamError | None:
+        """Return None if the choice is late, or if this member lacks earlier token ids and their rows."""
+        if not self.sampler.has_history(current.position + 1):
             return None
         shards = self._get_shards(current)
         logits = b"".join([shards[shard][1] for shard in range(HEAD_SHARD_COUNT)])
-        return self._sampler.choose_token(np.frombuffer(logits, np.float32), current.position + 1)
+        return self.sampler.choose_token(
+            np.frombuffer(logits, np.float32), current.position + 1, handle_late_choice
+        )
 
     def _get_shards(self, current: GroupPass) -> dict[int, Shard]:
         return self._shards.get((current.position, current.epoch), {})
