@@ -2,7 +2,9 @@
 
 import logging
 import math
+from collections.abc import Generator
 from functools import partial
+from typing import NamedTuple
 
 from orbitmesh.protocol.checksums import DamagedValueError, has_checksum
 from orbitmesh.protocol.environment import Environment
@@ -11,6 +13,7 @@ from orbitmesh.station.streams.entries import StreamEntries
 from orbitmesh.station.streams.records import (
     IDEMPOTENCY_KEY_PATTERN,
     RETENTION_PREFIX,
+    STREAM_ID_PATTERN,
     decode_text,
     encode_text,
     get_retention_key,
@@ -23,6 +26,11 @@ ACTIVITY_INTERVAL_S = 10.0
 LEASE_S = 2 * ACTIVITY_INTERVAL_S
 SWEEP_INTERVAL_S = 10.0
 SWEEP_BATCH_SIZE = 16
+_CONTENT_NAMES = ("active", "request", "shared", "status", "tokens")
+"""The prefixes of a stream's entries, except its counted usage."""
+
+_Sweep = Generator[list[Transaction], list[TransactionResult] | None, None]
+"""Yields store requests, and receives their results, or None for an unknown outcome."""
 
 _logger = logging.getLogger(__name__)
 
@@ -30,6 +38,14 @@ _logger = logging.getLogger(__name__)
 def get_lease_end(wall_time: float, time_scale: float) -> int:
     """Return the wall time at which a lease that starts now ends. Renewals follow the emulated clock."""
     return math.ceil(wall_time + LEASE_S * max(1.0, time_scale))
+
+
+class _DueEntry(NamedTuple):
+    key: str
+    value: bytes
+    stream: StreamEntries
+    idempotency_key: str
+    """Empty if the stream has none."""
 
 
 class RetentionSweeper:
@@ -46,43 +62,61 @@ class RetentionSweeper:
 
     def _schedule_sweep(self) -> None:
         delay_s = SWEEP_INTERVAL_S * self._environment.random.uniform(0.5, 1.5)
-        self._environment.call_at(self._environment.now + delay_s, self._read_oldest_entries)
+        self._environment.call_at(self._environment.now + delay_s, self._start_sweep)
 
     def _is_expired(self, active_until: int) -> bool:
         return min(self._clocks.list_wall_times()) - active_until > self._retention_s
 
-    def _read_oldest_entries(self) -> None:
-        transaction = Transaction(read_prefixes=(RETENTION_PREFIX,), read_limit=SWEEP_BATCH_SIZE)
-        self._environment.request_store([transaction], self._read_activity)
+    def _start_sweep(self) -> None:
+        sweep = self._sweep_entries()
+        self._environment.request_store(next(sweep), partial(self._continue_sweep, sweep))
 
-    def _read_activity(self, results: list[TransactionResult] | None) -> None:
+    def _continue_sweep(self, sweep: _Sweep, results: list[TransactionResult] | None) -> None:
+        try:
+            self._environment.request_store(sweep.send(results), partial(self._continue_sweep, sweep))
+        except StopIteration:
+            self._schedule_sweep()
+
+    def _sweep_entries(self) -> _Sweep:
+        """Visit each due entry once, so that one that cannot be changed does not block the later ones."""
+        start_key = RETENTION_PREFIX
+        while True:
+            page = Transaction(
+                read_prefixes=(RETENTION_PREFIX,), read_start_key=start_key, read_limit=SWEEP_BATCH_SIZE
+            )
+            if not (results := (yield [page])) or not (due := self._list_due_entries(results[0].values)):
+                return
+            keys = (
+                key
+                for entry in due
+                for key in (entry.stream.activity_key, entry.stream.pending_usage_key, entry.idempotency_key)
+            )
+            if not (results := (yield [Transaction(read_prefixes=tuple(filter(None, keys)))])):
+                return
+            changes = [self._build_sweep(entry, results[0].values) for entry in due]
+            # A full store refuses a whole request that has a write, so the deletions have their own.
+            if deletions := [each for each in changes if not each.writes]:
+                yield deletions
+            if moves := [each for each in changes if each.writes]:
+                yield moves
+            if len(due) < SWEEP_BATCH_SIZE:
+                return
+            start_key = due[-1].key + "\0"
+
+    def _list_due_entries(self, values: dict[str, bytes]) -> list[_DueEntry]:
         due = []
-        for key, value in results[0].values.items() if results else ():
+        for key, value in values.items():
             stream_id, active_until = parse_retention_key(key)
             if self._is_expired(active_until):
-                due.append((key, value, StreamEntries(stream_id)))
-        if not due:
-            self._schedule_sweep()
-            return
-        transaction = Transaction(read_prefixes=tuple(entries.activity_key for _, _, entries in due))
-        self._environment.request_store([transaction], partial(self._delete_expired_streams, due))
+                idempotency_key = _decode_or_log(key, value, f"({IDEMPOTENCY_KEY_PATTERN})?") or ""
+                due.append(_DueEntry(key, value, StreamEntries(stream_id), idempotency_key))
+        return due
 
-    def _delete_expired_streams(
-        self, due: list[tuple[str, bytes, StreamEntries]], results: list[TransactionResult] | None
-    ) -> None:
-        if results is None:
-            self._schedule_sweep()
-            return
-        transactions = [self._build_sweep(*entry, results[0].values) for entry in due]
-        self._environment.request_store(transactions, self._finish_batch)
-
-    def _build_sweep(
-        self, key: str, value: bytes, entries: StreamEntries, leases: dict[str, bytes]
-    ) -> Transaction:
+    def _build_sweep(self, entry: _DueEntry, values: dict[str, bytes]) -> Transaction:
         """Delete the stream of a retention entry, or move the entry to the end of the stream's lease."""
-        lease = leases.get(entries.activity_key)
+        key, value, entries, idempotency_key = entry
+        lease = values.get(entries.activity_key)
         conditions = {key: value, entries.activity_key: lease}
-        idempotency_key = _decode_or_log(key, value, f"({IDEMPOTENCY_KEY_PATTERN})?") or ""
         if lease is not None and not self._is_expired(active_until := self._decode_lease(entries, lease)):
             later_key = get_retention_key(entries.stream_id, active_until)
             writes = {
@@ -90,9 +124,19 @@ class RetentionSweeper:
                 entries.activity_key: encode_text(entries.activity_key, str(active_until)),
             }
             return Transaction(conditions=conditions, delete_prefixes=(key,), writes=writes)
-        conditions[entries.pending_usage_key] = None  # Its settlement needs the stream's counted usage.
-        prefixes = (key, entries.prefix, idempotency_key)
-        return Transaction(conditions=conditions, delete_prefixes=tuple(filter(None, prefixes)))
+        if entries.pending_usage_key in values:
+            # The settlement needs the counted usage, and space in the store. A later sweep deletes the rest.
+            prefixes = [entries.prefix + name for name in _CONTENT_NAMES]
+        else:
+            conditions[entries.pending_usage_key] = None
+            prefixes = [key, entries.prefix]
+        if (owner := values.get(idempotency_key)) is not None:
+            owner_id = _decode_or_log(idempotency_key, owner, STREAM_ID_PATTERN)
+            # After an earlier sweep of this entry, a new stream may have the key.
+            if owner_id in (None, entries.stream_id):
+                conditions[idempotency_key] = owner
+                prefixes.append(idempotency_key)
+        return Transaction(conditions=conditions, delete_prefixes=tuple(prefixes))
 
     def _decode_lease(self, entries: StreamEntries, value: bytes) -> int:
         """Return the lease's end. A damaged lease ends now, and format 1 saved the lease's start."""
@@ -100,12 +144,6 @@ class RetentionSweeper:
         if text is None:
             return math.ceil(max(self._clocks.list_wall_times()))
         return int(text) if has_checksum(value) else get_lease_end(int(text), 1.0)
-
-    def _finish_batch(self, results: list[TransactionResult] | None) -> None:
-        if results is not None and len(results) == SWEEP_BATCH_SIZE and results[0].succeeded:
-            self._read_oldest_entries()
-        else:
-            self._schedule_sweep()
 
 
 def _decode_or_log(key: str, value: bytes, pattern: str) -> str | None:
