@@ -173,3 +173,12 @@ def test_restore_replaces_the_streams_and_keeps_the_plans(client, runner, execut
 
     runner.run(load_backup(client, path))
     assert read_prefix(execute) == {"control/v1/plan": b"new", "streams/a": b"1", "streams/empty": b""}
+
+
+def test_backup_above_the_quota_is_refused_before_any_deletion(client, runner, execute, tmp_path):
+    execute(Transaction(writes={"streams/a": bytes(1000)}))
+    with (tmp_path / "backup").open("wb") as file:
+        runner.run(write_backup(client, file))
+    with pytest.raises(UsageError, match="raise the quota"):
+        runner.run(load_backup(client, tmp_path / "backup", quota_bytes=1000))
+    assert list(read_prefix(execute)) == ["streams/a"]

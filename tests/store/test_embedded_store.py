@@ -3,6 +3,7 @@ import os
 import resource
 import shutil
 import signal
+import socket
 import sqlite3
 import stat
 from contextlib import closing
@@ -11,10 +12,11 @@ import pytest
 
 from orbitmesh.errors import UsageError
 from orbitmesh.protocol.transactions import Transaction
-from orbitmesh.store import embedded_client
+from orbitmesh.store import embedded_client, server
 from orbitmesh.store.client import create_store_client
 from orbitmesh.store.interface import StoreUnavailableError
 from orbitmesh.store.sqlite import SqliteStore
+from orbitmesh.store.witness import Witness, read_evidence
 from tests.support.store_processes import EmbeddedStoreProcess, execute_with_retries, stop_process
 
 READ_ALL = Transaction(read_prefixes=("",))
@@ -125,3 +127,87 @@ def test_truncated_database_is_refused(tmp_path, has_log):
     os.truncate(tmp_path / "copy/store.sqlite", 40_960)
     with pytest.raises(UsageError, match="put an intact copy"):
         SqliteStore(tmp_path / "copy/store.sqlite")
+
+
+def flip_key_bit(path, copy_index, byte_index, mask):
+    """Damage the key b/2 in the table (copy_index 0) or in its index (1)."""
+    data = path.read_bytes()
+    offset = (data.index(b"b/2"), data.rindex(b"b/2"))[copy_index] + byte_index
+    with path.open("r+b") as file:
+        file.seek(offset)
+        file.write(bytes([data[offset] ^ mask]))
+
+
+@pytest.fixture
+def database_path(tmp_path):
+    path = tmp_path / "store.sqlite"
+    with closing(SqliteStore(path)) as store:
+        store.execute([Transaction(writes=dict.fromkeys(["a/1", "b/1", "b/2", "d/1", "d/2"], b"value"))])
+    return path
+
+
+def test_damaged_index_key_is_refused_at_the_start(database_path):
+    flip_key_bit(database_path, 1, 0, 1)
+    with pytest.raises(UsageError, match="put an intact copy"):
+        SqliteStore(database_path)
+
+
+@pytest.mark.parametrize("copy_index", [0, 1])
+def test_key_that_is_damaged_after_the_start_is_never_reported_as_absent(database_path, copy_index):
+    with closing(SqliteStore(database_path)) as store:
+        intact_data = database_path.read_bytes()
+        for bit_index in range(24):
+            flip_key_bit(database_path, copy_index, bit_index // 8, 1 << bit_index % 8)
+            store._connection.execute("PRAGMA shrink_memory")  # As when other pages have filled the cache.
+            for transaction in (Transaction(read_prefixes=("b/",)), Transaction(conditions={"b/2": None})):
+                with pytest.raises(StoreUnavailableError, match="a key differs"):
+                    store.execute([transaction])
+            with pytest.raises(sqlite3.DatabaseError, match="a key differs"):
+                list(store.read_snapshot())
+            database_path.write_bytes(intact_data)
+
+
+async def start_local_server(store):
+    listening_socket = socket.create_server(("127.0.0.1", 0))
+    client = create_store_client(f"embedded://127.0.0.1:{listening_socket.getsockname()[1]}", None)
+    return asyncio.create_task(server.serve_store(store, listening_socket, None)), client
+
+
+def test_server_stops_once_its_file_proves_corrupt(database_path, run):
+    with closing(SqliteStore(database_path)) as store:
+        task, client = run(start_local_server(store))
+        flip_key_bit(database_path, 1, 0, 1)
+        store._connection.execute("PRAGMA shrink_memory")
+        for transaction in (READ_ALL, Transaction(read_prefixes=("d/2",))):
+            with pytest.raises(StoreUnavailableError):
+                run(client.execute([transaction]))
+        run(asyncio.wait_for(task, 30))
+
+
+def test_stalled_snapshot_ends_and_frees_the_log(database_path, run, monkeypatch):
+    monkeypatch.setattr(server, "SNAPSHOT_IDLE_TIMEOUT_S", 0.05, raising=False)
+
+    async def stall_snapshot(store):
+        task, client = await start_local_server(store)
+        snapshot = client.read_snapshot()
+        await anext(snapshot)
+        await asyncio.sleep(0.2)
+        for index in range(24):
+            await client.execute([Transaction(writes={"large": bytes([index]) * 500_000})])
+        assert database_path.with_name("store.sqlite-wal").stat().st_size < 6_000_000
+        with pytest.raises(StoreUnavailableError, match="snapshot ended"):
+            await anext(snapshot)
+        await client.close()
+        task.cancel()
+
+    with closing(SqliteStore(database_path)) as store:
+        run(stall_snapshot(store))
+
+
+def test_witness_file_is_synced_before_the_reply_is_returned(store, client, run, tmp_path, monkeypatch):
+    path, synced_revisions = tmp_path / "store-witness", [0]
+    monkeypatch.setattr(os, "fdatasync", lambda _: synced_revisions.append(read_evidence(path).revision))
+    witnessed_client = create_store_client(store.url, b"secret", witness=Witness(path=path))
+    run(witnessed_client.execute([Transaction(writes={"token": b"1"})]))
+    run(witnessed_client.close())
+    assert synced_revisions[-1] == read_evidence(path).revision > 1

@@ -5,16 +5,21 @@ import os
 import shutil
 import signal
 from contextlib import closing, suppress
+from dataclasses import replace
 from random import Random
 
 import pytest
 
+from orbitmesh.protocol.lane_records import DEPLOYMENT_KEY, LAST_EPOCH_KEY
 from orbitmesh.protocol.transactions import Transaction
-from orbitmesh.store import etcd_client, etcd_gateway, etcd_maintenance
+from orbitmesh.runtime.ports import find_free_ports
+from orbitmesh.store import backup, etcd_client, etcd_gateway, etcd_maintenance
 from orbitmesh.store.client import create_store_client
 from orbitmesh.store.etcd_log import LogPosition, read_log_position
-from orbitmesh.store.etcd_members import QUOTA_VARIABLE, create_command
+from orbitmesh.store.etcd_members import QUOTA_VARIABLE, MemberReport, create_command
+from orbitmesh.store.etcd_start import UnprovenStartError, choose_source
 from orbitmesh.store.interface import StaleStoreError, StoreFullError, StoreUnavailableError
+from orbitmesh.store.witness import Evidence, Witness
 from tests.support.store_processes import EtcdCluster, execute_with_retries, stop_process
 
 READ_ALL = Transaction(read_prefixes=("",))
@@ -374,3 +379,109 @@ def test_options_match_the_release_of_etcd(tmp_path, monkeypatch, version, prefi
     assert [option for option in command if "-san-" in option or option.startswith("--experimental")] == [
         f"{prefix}peer-skip-client-san-verification=true"
     ]
+
+
+@pytest.mark.parametrize("last_request", ["write", "read", "deletion"])
+def test_member_without_the_last_confirmed_change_does_not_start(tmp_path, run, last_request):
+    """No maintainer runs, as in the moment between two of its rounds."""
+    with closing(EtcdCluster(tmp_path)) as cluster:
+        run(cluster.start_all_members())
+        client, other_client = (
+            create_store_client(cluster.url, None, cluster.tls, each) for each in (cluster.witness, Witness())
+        )
+        lagging, *current_members = cluster.members
+        write_key(run, client, "first")
+        stop_process(cluster.processes[lagging])
+        if last_request == "deletion":
+            run(execute_with_retries(client, Transaction(delete_prefixes=("first",))))
+        elif last_request == "write":
+            write_key(run, client, "last")
+        else:
+            write_key(run, other_client, "last")
+            read_keys(run, client)
+        run(other_client.close())
+        cluster.close()
+        for member in current_members:
+            (tmp_path / member.name).rename(tmp_path / f"{member.name}-unmounted")
+        assert "every member's disk is old or empty" in run(get_waiting_reason(cluster, lagging))
+
+        for member in current_members:
+            (tmp_path / f"{member.name}-unmounted").rename(tmp_path / member.name)
+        run(start_members(cluster, current_members))
+        assert read_keys(run, client) == (set() if last_request == "deletion" else {"first", "last"})
+        run(client.close())
+
+
+def test_long_log_of_a_deposed_leader_is_not_current():
+    reports = {"store-0": MemberReport(False, LogPosition(term=2, entry_index=90), LogPosition())}
+    with pytest.raises(UnprovenStartError, match="old or empty"):
+        choose_source("store-0", reports, Evidence(revision=40, log_index=50, log_term=3))
+
+
+@pytest.mark.parametrize("is_running", [False, True])
+def test_member_with_a_new_address_votes_again(tmp_path, run, is_running):
+    with closing(EtcdCluster(tmp_path)) as cluster:
+        run(cluster.start_all_members())
+        client = create_store_client(cluster.url, None, cluster.tls, cluster.witness)
+        first, second, lost = cluster.members
+        write_key(run, client, "saved")
+        run(cluster.start_member(first))
+        change_disk(cluster, lost, "wiped")
+        if not is_running:  # The second member must then join a cluster that lists the previous address.
+            cluster.close()
+            change_disk(cluster, second, "wiped")
+        cluster.members[2] = replace(lost, peer_port=find_free_ports(1))
+        run(cluster.start_all_members())
+        stop_process(cluster.processes[first])
+        assert read_keys(run, client) == {"saved"}
+        run(client.close())
+
+
+def test_snapshot_survives_the_loss_of_the_member_that_it_reads(cluster, client, run, monkeypatch):
+    monkeypatch.setattr(etcd_client, "SNAPSHOT_PAGE_SIZE", 1)
+    for key in "abc":
+        write_key(run, client, key)
+
+    def get_contacted_process():
+        return cluster.processes[cluster.members[client._gateway._member_index]]
+
+    async def read_snapshot_keys():
+        (paused_process := get_contacted_process()).send_signal(signal.SIGSTOP)
+        pages = client.read_snapshot()
+        keys = list(await anext(pages))
+        paused_process.send_signal(signal.SIGCONT)
+        monkeypatch.setattr(etcd_client, "SNAPSHOT_TIMEOUT_S", 1.0)
+        get_contacted_process().send_signal(signal.SIGSTOP)
+        return keys + [key async for page in pages for key in page]
+
+    assert run(read_snapshot_keys()) == ["a", "b", "c"]
+
+
+@pytest.mark.parametrize("cluster", [2_000_000], indirect=True)
+def test_restore_frees_a_full_store_and_marks_it_meanwhile(cluster, client, run, monkeypatch, tmp_path):
+    control_entries = {DEPLOYMENT_KEY: b"deployment", LAST_EPOCH_KEY: b"1"}
+    run(execute_with_retries(client, Transaction(writes={**control_entries, "streams/saved": b"1"})))
+    with (tmp_path / "backup").open("wb") as file:
+        run(backup.write_backup(client, file))
+
+    async def restore_with_retries():
+        while True:
+            with suppress(StoreUnavailableError):
+                return await backup.load_backup(client, tmp_path / "backup")
+
+    async def interrupt_restore():
+        task = asyncio.create_task(restore_with_retries())
+        while (await execute_with_retries(client, Transaction(read_prefixes=("streams/",)))).values:
+            await asyncio.sleep(0.01)
+        task.cancel()
+
+    monkeypatch.setattr(etcd_maintenance, "RECLAIM_INTERVAL_S", 0.0)
+    with monkeypatch.context() as patch:
+        patch.setattr(etcd_maintenance.MemberMaintainer, "_reclaim_space", lambda _: asyncio.sleep(0))
+        with pytest.raises(StoreFullError):
+            for index in range(200):
+                run(client.execute([Transaction(writes={f"large/{index}": bytes(300_000)})]))
+        run(asyncio.wait_for(interrupt_restore(), 20))
+        assert run(backup.is_restore_unfinished(client))
+    run(asyncio.wait_for(restore_with_retries(), 60))
+    assert read_keys(run, client) == {*control_entries, "streams/saved"}

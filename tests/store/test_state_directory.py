@@ -73,7 +73,7 @@ def test_old_empty_and_damaged_witness_files_do_not_hide_a_current_one(tmp_path)
         Witness(path=tmp_path / name / "store-witness").record_evidence(Evidence(*evidence))
     damaged_path = tmp_path / "damaged/store-witness"
     damaged_path.write_bytes(damaged_path.read_bytes().replace(b"\x06", b"\xf6", 1))
-    assert read_host_evidence(tmp_path) == (1, 70, 80)
+    assert read_host_evidence(tmp_path) == Evidence(1, 70, 80)
 
 
 @pytest.mark.parametrize("is_shared", [False, True])

@@ -91,7 +91,7 @@ class EtcdCluster:
     async def wait_for_proof(self, member: EtcdMember) -> tuple[list[str], int]:
         starter = MemberStarter(
             *(member, self.members, self.get_disk(member), self.tls, self.witness.table),
-            *(self.request_report, lambda: self.is_loss_accepted),
+            *(self.request_report, lambda: self.is_loss_accepted, lambda: self.is_loss_accepted),
         )
         return await starter.wait_for_proof(lambda reason: self.waiting_reasons.update({member: reason}))
 

@@ -31,11 +31,12 @@ def create_bootstrap_transactions(
     keys = get_deployment_keys(initial_plan, context, placement)
     last_epoch = max(lane_plan.epoch for lane_plan in initial_plan)
     return [
+        # This is first, because an epoch counter without DEPLOYMENT_KEY marks an unfinished restore.
+        Transaction(writes=add_checksums({DEPLOYMENT_KEY: keys.deployment.encode()})),
         Transaction(
             conditions={LAST_EPOCH_KEY: None},
             writes=add_checksums(
                 {LAST_EPOCH_KEY: b"%d" % last_epoch, keys.first_plan_key: encode_first_plan(initial_plan)}
             ),
         ),
-        Transaction(writes=add_checksums({DEPLOYMENT_KEY: keys.deployment.encode()})),
     ]

@@ -148,6 +148,7 @@ class Cluster:
             list(cleared_ids),
             self.local_host.get_report() if is_report_requested else None,
             self._programs.store.witness.table.get_evidence(),
+            self._programs.store.pending_decision,
             self.clock.get_time(),
         )
 
@@ -176,6 +177,7 @@ class Cluster:
         self._programs.store.witness.record_evidence(state.store_evidence)
         # The peer's reading is already in the past, so following it never overtakes the fastest clock.
         self.clock.advance_time(state.time)
+        self._programs.store.record_peer_decision(host, state.store_decision, self.clock.is_started)
         self.peer_states[host.name] = state
         if state.report:
             self._peer_reports[host.name] = state.report

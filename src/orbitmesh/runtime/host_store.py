@@ -1,6 +1,7 @@
 """A host's part of the store: its members, its clients and its evidence of the store's version."""
 
 import asyncio
+import hashlib
 import logging
 import mmap
 import time
@@ -12,17 +13,19 @@ import msgspec
 from aiohttp import web
 
 from orbitmesh.errors import UsageError
+from orbitmesh.runtime.cluster_file import Host
 from orbitmesh.runtime.disks import sync_directory
 from orbitmesh.runtime.layout import Layout
 from orbitmesh.runtime.ports import HostPorts
 from orbitmesh.runtime.signed_requests import create_signed_route, send_signed_request
 from orbitmesh.runtime.state_directory import StateDirectory, StoreAccess
 from orbitmesh.scenario.nodes import NodeDirectory
-from orbitmesh.store.backup import load_backup
+from orbitmesh.store.backup import accept_unfinished_restore, is_restore_unfinished, load_backup
 from orbitmesh.store.client import StoreClient, create_store_client
 from orbitmesh.store.etcd_maintenance import MemberMaintainer
-from orbitmesh.store.etcd_members import EtcdMember, MemberDisk, MemberReport
+from orbitmesh.store.etcd_members import EtcdMember, MemberDisk, MemberReport, get_quota_bytes
 from orbitmesh.store.etcd_start import MemberStarter
+from orbitmesh.store.interface import ACCEPT_OPTION, StaleStoreError, StoreUnavailableError
 from orbitmesh.store.sqlite import SqliteStore
 from orbitmesh.store.witness import EvidenceTable, Witness
 
@@ -32,6 +35,13 @@ MEMBER_REPORT_PATH = "/v1/member"
 MEMBER_REPORT_TIMEOUT_S = 10.0
 EVIDENCE_SYNC_INTERVAL_S = 1.0
 WAIT_WARNING_DELAY_S = 5.0
+
+
+class OperatorDecision(msgspec.Struct, frozen=True):
+    """A launch's acceptance of lost writes, by its option or by a pending restore. It holds for all hosts."""
+
+    backup_digest: bytes | None
+    """The SHA-256 of the file to restore."""
 
 
 class HostStore:
@@ -58,29 +68,85 @@ class HostStore:
         self.witness.record_evidence(state.read_evidence())
         tls_paths = [str(path.absolute()) for path in astuple(ports.store_tls)] if ports.store_tls else []
         state.save_store_access(StoreAccess(ports.store_url, ports.store_key, tls_paths))
-        self._accept_flag = mmap.mmap(-1, 1)
-        self._accept_flag[0] = is_loss_accepted or state.get_pending_restore_path().exists()
+        self.pending_decision = OperatorDecision(None) if is_loss_accepted else None
+        """This host's decision, until the store has it."""
+        if (backup_path := state.get_pending_restore_path()).exists():
+            with backup_path.open("rb") as file:
+                self.pending_decision = OperatorDecision(hashlib.file_digest(file, "sha256").digest())
+        self._peer_decisions: dict[Host, OperatorDecision | None] = {}
+        self._accept_flags = mmap.mmap(-1, 2)
+        self._update_accept_flags(is_cluster_running=False)
 
     def is_loss_accepted(self) -> bool:
-        return bool(self._accept_flag[0])
+        return bool(self._accept_flags[0])
+
+    def is_missing_host_accepted(self) -> bool:
+        return bool(self._accept_flags[1])
+
+    def record_peer_decision(
+        self, host: Host, decision: OperatorDecision | None, is_cluster_running: bool
+    ) -> None:
+        self._peer_decisions[host] = decision
+        self._update_accept_flags(is_cluster_running)
 
     async def apply_operator_decisions(self, store: StoreClient, is_cluster_running: bool) -> None:
-        """Accept a stale store and load a pending backup, once per launch. Raises StoreUnavailableError."""
-        if not self.is_loss_accepted():
-            return
-        backup_path = self._state.get_pending_restore_path()
-        if backup_path.exists() and is_cluster_running:
+        """Return once the store has every host's decision, and is complete. Raises StoreUnavailableError."""
+        if self.pending_decision is not None:
+            if is_cluster_running:
+                await self._check_rejoin(store)
+            else:
+                hosts = self._layout.hosts
+                self._require_applied_decisions(hosts[: hosts.index(self._layout.local_host)])
+                await self._apply_decision(store, self.pending_decision)
+            self.pending_decision = None
+            self._update_accept_flags(is_cluster_running)
+        if not is_cluster_running:
+            self._require_applied_decisions(self._layout.hosts)
+        if await is_restore_unfinished(store):
+            raise UsageError(
+                "a restore was interrupted, and the store holds only a part of the streams; run `orbitmesh "
+                f"restore` again, or start with {ACCEPT_OPTION} to accept the loss of the others"
+            )
+
+    def _update_accept_flags(self, is_cluster_running: bool) -> None:
+        decisions = [self.pending_decision, *self._peer_decisions.values()]
+        self._accept_flags[0] = any(decisions) and not is_cluster_running
+        self._accept_flags[1] = self.pending_decision is not None
+
+    def _require_applied_decisions(self, hosts: tuple[Host, ...]) -> None:
+        """Hosts apply their decisions in the order of the cluster file, since restores abort each other."""
+        for host in hosts:
+            if decision := self._peer_decisions.get(host):
+                action = "restore its backup" if decision.backup_digest else f"apply {ACCEPT_OPTION}"
+                raise StoreUnavailableError(f"host {host.name!r} has yet to {action}")
+
+    async def _check_rejoin(self, store: StoreClient) -> None:
+        """Refuse to change the store's history under nodes that hold its plans and tokens in memory."""
+        if (backup_path := self._state.get_pending_restore_path()).exists():
             raise UsageError(
                 f"{backup_path} would replace the streams while other hosts serve them; "
                 "stop every host first, or delete that file"
             )
+        try:
+            await is_restore_unfinished(store)  # Any read checks the store's version.
+        except StaleStoreError as error:
+            raise UsageError(f"{ACCEPT_OPTION} is refused while other hosts run: {error}") from error
+
+    async def _apply_decision(self, store: StoreClient, decision: OperatorDecision) -> None:
+        backup_path = self._state.get_pending_restore_path()
+        for host, other in self._peer_decisions.items():
+            if decision.backup_digest and other and other.backup_digest not in (None, decision.backup_digest):
+                raise UsageError(
+                    f"host {host.name!r} would restore another file than {backup_path}; delete one"
+                )
         await store.accept_stale_store()
         if backup_path.exists():
             logger.warning("replacing the store's streams with %s", backup_path)
-            await load_backup(store, backup_path)
-            backup_path.unlink()
+            await load_backup(store, backup_path, get_quota_bytes() if self._members else None)
+            backup_path.unlink(missing_ok=True)
             sync_directory(backup_path.parent)
-        self._accept_flag[0] = False
+        elif await is_restore_unfinished(store) and decision.backup_digest is None:
+            await accept_unfinished_restore(store)
 
     def create_client(self, node: int | None = None) -> StoreClient:
         """Return the client of a station or controller, or else the launcher's."""
@@ -88,8 +154,12 @@ class HostStore:
         if node is not None:
             path = self._state.get_witness_path(self._nodes.get_name(node))
             witness = Witness(self._evidence, self._client_nodes.index(node), path)
+            for directory in path.parents[:2]:  # The file, and the node's directory, may be new.
+                sync_directory(directory)
         ports = self._ports
-        return create_store_client(ports.store_url, ports.store_key, ports.store_tls, witness)
+        return create_store_client(
+            ports.store_url, ports.store_key, ports.store_tls, witness, is_external=not self._members
+        )
 
     def open_embedded_store(self, node: int) -> SqliteStore:
         return SqliteStore(self._state.get_database_path(self._nodes.get_name(node)))
@@ -118,6 +188,7 @@ class HostStore:
             self._evidence,
             self._request_report,
             self.is_loss_accepted,
+            self.is_missing_host_accepted,
         )
         return asyncio.run(starter.wait_for_proof(log_reason))[0]
 

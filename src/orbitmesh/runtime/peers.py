@@ -12,6 +12,7 @@ from aiohttp import web
 
 from orbitmesh.emulation.faults import FaultRecord
 from orbitmesh.runtime.cluster_file import Host
+from orbitmesh.runtime.host_store import OperatorDecision
 from orbitmesh.runtime.layout import Layout
 from orbitmesh.runtime.local_host import HostReport
 from orbitmesh.runtime.shared_timelines import PublishedTimeline, SharedTimelines
@@ -41,6 +42,7 @@ class PeerState(msgspec.Struct, frozen=True):
     cleared_fault_ids: list[str]
     report: HostReport | None
     store_evidence: Evidence
+    store_decision: OperatorDecision | None
     time: float
     """Emulated time when the reply was made, or -inf before the start."""
 

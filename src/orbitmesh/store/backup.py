@@ -3,11 +3,16 @@
 The file is gzip, which detects damage and truncation: a header, then pages of entries. A page is a 32-bit
 length and a MessagePack map, and an empty page is the last. Plans and the lease describe the running cluster,
 so they are neither copied nor replaced.
+
+A restore marks the store as incomplete before its first deletion and until its last write, with RESTORE_KEY.
+A full store accepts no write, so there the mark is the deletion of DEPLOYMENT_KEY.
 """
 
 import asyncio
 import gzip
+import logging
 import secrets
+import time
 import zlib
 from collections.abc import Iterator
 from pathlib import Path
@@ -16,18 +21,26 @@ from typing import BinaryIO
 import msgspec
 
 from orbitmesh.errors import UsageError
+from orbitmesh.protocol.checksums import add_checksum
+from orbitmesh.protocol.lane_records import DEPLOYMENT_KEY, LAST_EPOCH_KEY
 from orbitmesh.protocol.transactions import Transaction
-from orbitmesh.store.interface import StoreClient, StoreUnavailableError
+from orbitmesh.store.etcd_members import QUOTA_VARIABLE
+from orbitmesh.store.interface import StoreClient, StoreFullError, StoreUnavailableError
 
 BACKUP_HEADER = b"orbitmesh backup 1\n"
 CLUSTER_PREFIX = "control/"
 RESTORE_KEY = CLUSTER_PREFIX + "restore"
 """Names the step of a restore that may write, so that a timed-out request cannot apply in a later one."""
 STEP_ATTEMPT_COUNT = 5
+FULL_STORE_TIMEOUT_S = 300.0
+"""How long a write waits for the space of deleted entries to be reclaimed."""
+FULL_STORE_RETRY_DELAY_S = 0.5
 MAX_TRANSACTION_WRITES = 100
 MAX_TRANSACTION_BYTES = 2**18
 _LENGTH_BYTES = 4
 _MAX_PAGE_BYTES = 2**30
+
+_logger = logging.getLogger(__name__)
 
 
 async def write_backup(store: StoreClient, file: BinaryIO) -> int:
@@ -67,10 +80,53 @@ def read_backup(path: Path) -> Iterator[dict[str, bytes]]:
         ) from error
 
 
-async def load_backup(store: StoreClient, path: Path) -> None:
+async def load_backup(store: StoreClient, path: Path, quota_bytes: int | None = None) -> None:
     """Replace the store's streams. No station may run. After StoreUnavailableError, call it again."""
-    await asyncio.to_thread(count_entries, path)
-    conditions = await _begin_step(store)
+    byte_count = await asyncio.to_thread(_count_bytes, path)
+    if quota_bytes is not None and byte_count > quota_bytes:
+        raise UsageError(
+            f"{QUOTA_VARIABLE} is {quota_bytes}, and the backup {path} holds {byte_count} bytes; "
+            "raise the quota, or delete that file"
+        )
+    deployment_entry = _get_deployment_entry(await _read_marks(store))
+    try:
+        await store.execute([Transaction(writes={RESTORE_KEY: b""})])
+    except StoreFullError:
+        await _execute_step(store, [Transaction(delete_prefixes=(DEPLOYMENT_KEY,))])
+        await _delete_streams(store, {DEPLOYMENT_KEY: None})
+    await _delete_streams(store, await _begin_step(store, deployment_entry))
+    conditions = await _begin_step(store, {})
+    for page in read_backup(path):
+        await _execute_step(
+            store, [Transaction(conditions=conditions, writes=each) for each in _split_page(page)]
+        )
+    await _execute_step(store, [Transaction(conditions=conditions, delete_prefixes=(RESTORE_KEY,))])
+
+
+async def is_restore_unfinished(store: StoreClient) -> bool:
+    marks = await _read_marks(store)
+    return RESTORE_KEY in marks or (LAST_EPOCH_KEY in marks and DEPLOYMENT_KEY not in marks)
+
+
+async def accept_unfinished_restore(store: StoreClient) -> None:
+    """Declare the store complete with the entries that it has."""
+    if DEPLOYMENT_KEY not in (marks := await _read_marks(store)):
+        await store.execute([Transaction(writes=_get_deployment_entry(marks))])
+    await store.execute([Transaction(delete_prefixes=(RESTORE_KEY,))])
+
+
+async def _read_marks(store: StoreClient) -> dict[str, bytes]:
+    read = Transaction(read_prefixes=(RESTORE_KEY, DEPLOYMENT_KEY, LAST_EPOCH_KEY))
+    return (await store.execute([read]))[0].values
+
+
+def _get_deployment_entry(marks: dict[str, bytes]) -> dict[str, bytes]:
+    """Return the write that undoes a deletion of DEPLOYMENT_KEY. The launcher then writes the right value."""
+    value = marks.get(DEPLOYMENT_KEY, add_checksum(DEPLOYMENT_KEY, b""))
+    return {DEPLOYMENT_KEY: value} if LAST_EPOCH_KEY in marks else {}
+
+
+async def _delete_streams(store: StoreClient, conditions: dict[str, bytes | None]) -> None:
     start_key = ""
     while True:
         read = Transaction(read_prefixes=("",), read_limit=1, read_start_key=start_key)
@@ -81,12 +137,10 @@ async def load_backup(store: StoreClient, path: Path) -> None:
             start_key = CLUSTER_PREFIX + chr(0x10FFFF)
         else:
             await _execute_step(store, [Transaction(conditions=conditions, delete_prefixes=(prefix,))])
-    conditions = await _begin_step(store)
-    for page in read_backup(path):
-        await _execute_step(
-            store, [Transaction(conditions=conditions, writes=each) for each in _split_page(page)]
-        )
-    await store.execute([Transaction(conditions=conditions, delete_prefixes=(RESTORE_KEY,))])
+
+
+def _count_bytes(path: Path) -> int:
+    return sum(len(key) + len(value) for page in read_backup(path) for key, value in page.items())
 
 
 def count_entries(path: Path) -> int:
@@ -107,20 +161,33 @@ def _split_page(page: dict[str, bytes]) -> Iterator[dict[str, bytes]]:
     yield part
 
 
-async def _begin_step(store: StoreClient) -> dict[str, bytes | None]:
+async def _begin_step(store: StoreClient, writes: dict[str, bytes]) -> dict[str, bytes | None]:
     step_id = secrets.token_bytes(8)
-    await store.execute([Transaction(writes={RESTORE_KEY: step_id})])
+    await _execute_step(store, [Transaction(writes={**writes, RESTORE_KEY: step_id})])
     return {RESTORE_KEY: step_id}
 
 
 async def _execute_step(store: StoreClient, transactions: list[Transaction]) -> None:
     """Repeat the idempotent transactions, so that one timeout does not restart a long restore."""
-    for attempt in range(1, STEP_ATTEMPT_COUNT + 1):
+    failure_count, deadline = 0, None
+    while True:
         try:
             results = await store.execute(transactions)
             break
+        except StoreFullError as error:
+            if deadline is None:
+                _logger.warning(
+                    "the restore waits for the full store to reclaim the space of deleted entries"
+                )
+                deadline = time.monotonic() + FULL_STORE_TIMEOUT_S
+            if time.monotonic() > deadline:
+                raise UsageError(
+                    f"the store has been full for {FULL_STORE_TIMEOUT_S:g} s during the restore; raise "
+                    f"{QUOTA_VARIABLE}, or compact, defragment and disarm your own etcd, and start again"
+                ) from error
+            await asyncio.sleep(FULL_STORE_RETRY_DELAY_S)
         except StoreUnavailableError:
-            if attempt == STEP_ATTEMPT_COUNT:
+            if (failure_count := failure_count + 1) == STEP_ATTEMPT_COUNT:
                 raise
     if not all(result.succeeded for result in results):
         raise StoreUnavailableError("another restore has begun")

@@ -15,9 +15,16 @@ _ADDRESS_PATTERN = re.compile(r"([\w.-]+|\[[0-9a-fA-F:]+\]):([0-9]{1,5})")
 
 
 def create_store_client(
-    url: str, key: bytes | None, tls: TlsFiles | None = None, witness: Witness | None = None
+    url: str,
+    key: bytes | None,
+    tls: TlsFiles | None = None,
+    witness: Witness | None = None,
+    is_external: bool = False,
 ) -> StoreClient:
-    """Return a client, which connects at its first request. embedded:// uses key; etcds:// uses tls."""
+    """Return a client, which connects at its first request. embedded:// uses key; etcds:// uses tls.
+
+    is_external marks an etcd cluster whose members no launcher starts, so that its log needs no witness.
+    """
     scheme, _, address_list = url.partition("://")
     addresses = address_list.split(",")
     matches = [_ADDRESS_PATTERN.fullmatch(address) for address in addresses]
@@ -26,7 +33,9 @@ def create_store_client(
         if scheme == "etcds" and tls is None:
             raise UsageError(f"--store is {url!r}; add --store-ca, --store-certificate and --store-key")
         if scheme in ("etcd", "etcds"):
-            return EtcdStoreClient(addresses, tls if scheme == "etcds" else None, witness or Witness())
+            return EtcdStoreClient(
+                addresses, tls if scheme == "etcds" else None, witness or Witness(), is_external
+            )
         if scheme == "embedded" and len(endpoints) == 1:
             return EmbeddedStoreClient(*endpoints[0], key, witness or Witness())
     raise UsageError(f"--store is {url!r}; use etcds://HOST:PORT,HOST:PORT,... or the same with etcd://")

@@ -91,7 +91,8 @@ class EmbeddedStoreClient:
             raise StoreUnavailableError(f"store at {self._host}:{self._port}: {reply.error}")
         if reply.version < min_version:
             raise StaleStoreError(reply.version, min_version)
-        self._witness.record_evidence(Evidence(*reply.version))
+        if reply.version > self._witness.table.get_version():
+            await self._witness.save_evidence(Evidence(*reply.version))
         return reply.results
 
     async def close(self) -> None:

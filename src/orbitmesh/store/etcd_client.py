@@ -1,14 +1,24 @@
 """The replicated back end: runs each transaction as a nested etcd transaction."""
 
 import asyncio
+import time
 from base64 import b64decode
-from collections.abc import AsyncIterator, Iterator, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterator, Sequence
 from contextlib import aclosing, suppress
+from functools import partial
 from typing import Any
 
 from orbitmesh.protocol.transactions import Transaction, TransactionResult
 from orbitmesh.store.etcd_gateway import EtcdGateway
-from orbitmesh.store.interface import StaleStoreError, StoreUnavailableError, StoreVersion, get_key_range
+from orbitmesh.store.etcd_log import LogPosition
+from orbitmesh.store.interface import (
+    StaleStoreError,
+    StoreFullError,
+    StoreRefusedError,
+    StoreUnavailableError,
+    StoreVersion,
+    get_key_range,
+)
 from orbitmesh.store.tls import TlsFiles
 from orbitmesh.store.witness import Evidence, EvidenceTable, Witness
 
@@ -20,6 +30,9 @@ MAX_BATCH_BYTES = 1_000_000
 COMPACTION_INTERVAL_S = 300.0
 SNAPSHOT_PAGE_SIZE = 1000
 SNAPSHOT_TIMEOUT_S = 30.0
+SNAPSHOT_RETRY_TIMEOUT_S = 10.0
+"""A read of a snapshot is repeated for this long after its first failure, which covers an election."""
+SNAPSHOT_RETRY_DELAY_S = 0.1
 _OPERATION_OVERHEAD_BYTES = 64
 _GENERATION_KEY = b"orbitmesh/generation"
 _REVISION_KEY = b"orbitmesh/revision"
@@ -31,8 +44,11 @@ _VERSION_READS = [{"request_range": {"key": key}} for key in (_GENERATION_KEY, _
 
 
 class EtcdStoreClient:
-    def __init__(self, addresses: Sequence[str], tls: TlsFiles | None, witness: Witness) -> None:
+    def __init__(
+        self, addresses: Sequence[str], tls: TlsFiles | None, witness: Witness, is_external: bool
+    ) -> None:
         self._witness = witness
+        self._is_external = is_external
         self._addresses = addresses
         self._tls = tls
         self._gateway = EtcdGateway(addresses, tls)
@@ -48,38 +64,39 @@ class EtcdStoreClient:
             has_writes = any(transaction.writes for transaction in batch)
             reply = await self._call_with_version_check(operations, has_writes)
             self._revision = int(reply["header"]["revision"])
-            results += [
+            batch_results = [
                 _decode_result(response["response_txn"]) for response in reply["responses"][: len(batch)]
             ]
+            pairs = zip(batch, batch_results, strict=True)
+            if not has_writes and any(each.delete_prefixes and result.succeeded for each, result in pairs):
+                await self._witness_deletions()
+            results += batch_results
         return results
 
     async def read_snapshot(self) -> AsyncIterator[dict[str, bytes]]:
         """etcd visits every key of a range, whatever the limit, so a large range is split by key prefix."""
-        revision = (await self._call_with_version_check(_VERSION_READS, False))["header"]["revision"]
+        reply = await _retry_read(partial(self._call_with_version_check, [], False))
+        revision = reply["header"]["revision"]
         start, prefix_length = _encode_key(""), len(KEY_NAMESPACE)
-        async with aclosing(EtcdGateway(self._addresses, self._tls, SNAPSHOT_TIMEOUT_S)) as gateway:
-            while prefix_length >= len(KEY_NAMESPACE):
-                end = start[:prefix_length] + b"\xff"
-                arguments = {
-                    "key": start,
-                    "range_end": end,
-                    "limit": SNAPSHOT_PAGE_SIZE,
-                    "revision": revision,
-                }
-                reply = await gateway.call_method("kv/range", arguments)
-                yield dict(map(_decode_entry, reply.get("kvs", ())))
-                if reply.get("more"):
-                    start = b64decode(reply["kvs"][-1]["key"]) + b"\x00"
-                    prefix_length += int(reply["count"]) > 16 * SNAPSHOT_PAGE_SIZE
-                else:
-                    start, prefix_length = end, prefix_length - 1
+        while prefix_length >= len(KEY_NAMESPACE):
+            end = start[:prefix_length] + b"\xff"
+            arguments = {"key": start, "range_end": end, "limit": SNAPSHOT_PAGE_SIZE, "revision": revision}
+            read_page = partial(self._gateway.call_method, "kv/range", arguments, SNAPSHOT_TIMEOUT_S)
+            reply = await _retry_read(read_page)
+            yield dict(map(_decode_entry, reply.get("kvs", ())))
+            if reply.get("more"):
+                start = b64decode(reply["kvs"][-1]["key"]) + b"\x00"
+                prefix_length += int(reply["count"]) > 16 * SNAPSHOT_PAGE_SIZE
+            else:
+                start, prefix_length = end, prefix_length - 1
 
     async def accept_stale_store(self) -> None:
-        min_version = self._witness.table.get_version()
+        evidence = self._witness.table.get_evidence()
         with suppress(StaleStoreError):
-            await check_store_version(self._gateway, self._witness.table)
-            return
-        generation = b"%d" % (min_version.generation + 1)
+            version = await check_store_version(self._gateway, self._witness.table)
+            if self._is_external or evidence.is_in_log(await self._read_log_position(version.revision)):
+                return
+        generation = b"%d" % (evidence.generation + 1)
         await self._gateway.call_method("kv/put", {"key": _GENERATION_KEY, "value": generation})
 
     async def close(self) -> None:
@@ -90,8 +107,7 @@ class EtcdStoreClient:
 
     async def _call_with_version_check(self, operations: list[dict[str, Any]], has_writes: bool) -> Any:
         """Run the operations atomically with a check that the store has the witnessed version."""
-        if has_writes:
-            operations = [*operations, {"request_put": {"key": _REVISION_KEY}}]
+        operations = [*operations, {"request_put" if has_writes else "request_range": {"key": _REVISION_KEY}}]
         while True:
             min_version = self._witness.table.get_version()
             comparisons = _encode_version_comparisons(min_version)
@@ -100,10 +116,38 @@ class EtcdStoreClient:
             if reply.get("succeeded"):
                 break
             # Unless the store is stale, it has a later generation, in which the request is repeated.
-            self._witness.record_evidence(Evidence(*_decode_version(reply, min_version)))
-        if has_writes:
-            self._witness.record_evidence(Evidence(min_version.generation, int(reply["header"]["revision"])))
+            await self._witness_version(_decode_version(reply, min_version))
+        # A read is witnessed too, because the writer of what it returns may never have got its reply.
+        entry = {"mod_revision": reply["header"]["revision"]} if has_writes else _get_entry(reply, -1)
+        await self._witness_version(StoreVersion(min_version.generation, int(entry.get("mod_revision", 0))))
         return reply
+
+    async def _witness_version(self, version: StoreVersion) -> None:
+        if version > self._witness.table.get_version():
+            await self._save_evidence(version, version.revision)
+
+    async def _witness_deletions(self) -> None:
+        """Advance the store's revision in a request of its own, which a full store may refuse."""
+        version = self._witness.table.get_version()
+        try:
+            await self._call_with_version_check([], True)
+        except StoreFullError:
+            await self._save_evidence(version, self._revision)
+
+    async def _save_evidence(self, version: StoreVersion, etcd_revision: int) -> None:
+        """Add a log position, by which a stopped member's disk is known to have etcd_revision."""
+        position = LogPosition() if self._is_external else await self._read_log_position(etcd_revision)
+        await self._witness.save_evidence(Evidence(*version, position.entry_index, position.term))
+
+    async def _read_log_position(self, etcd_revision: int) -> LogPosition:
+        """Return a committed position at or after etcd_revision. A transaction's reply has no index."""
+        status = await self._gateway.call_method("maintenance/status", {})
+        if int(status["header"]["revision"]) < etcd_revision:  # The gateway has moved to another member.
+            await check_store_version(self._gateway, self._witness.table)
+            status = await self._gateway.call_method("maintenance/status", {})
+        if int(status["header"]["revision"]) < etcd_revision:
+            raise StoreUnavailableError(f"no etcd member reports the log index of revision {etcd_revision}")
+        return decode_log_position(status)
 
     async def _compact_periodically(self) -> None:
         """Discard the revisions that are older than one interval. Fails if another client was first."""
@@ -113,6 +157,24 @@ class EtcdStoreClient:
                 await asyncio.sleep(COMPACTION_INTERVAL_S)
                 with suppress(StoreUnavailableError):
                     await gateway.call_method("kv/compaction", {"revision": revision})
+
+
+async def _retry_read(read: Callable[[], Awaitable[Any]]) -> Any:
+    """Repeat a call that changes nothing. Each failure moves the gateway to the next member."""
+    deadline = None
+    while True:
+        try:
+            return await read()
+        except StoreUnavailableError as error:
+            deadline = deadline or time.monotonic() + SNAPSHOT_RETRY_TIMEOUT_S
+            if isinstance(error, StoreRefusedError) or time.monotonic() > deadline:
+                raise
+        await asyncio.sleep(SNAPSHOT_RETRY_DELAY_S)
+
+
+def decode_log_position(status: dict[str, Any]) -> LogPosition:
+    """Return the term of the last applied entry and the commit index, from a reply of maintenance/status."""
+    return LogPosition(int(status.get("raftTerm", 0)), int(status.get("raftIndex", 0)))
 
 
 async def check_store_version(gateway: EtcdGateway, evidence: EvidenceTable) -> StoreVersion:
@@ -134,8 +196,13 @@ def _encode_version_comparisons(min_version: StoreVersion) -> list[dict[str, Any
     ]
 
 
+def _get_entry(reply: dict[str, Any], index: int) -> Any:
+    """Return the entry that operation index has read, or an empty one if its key is absent."""
+    return reply["responses"][index]["response_range"].get("kvs", [{}])[0]
+
+
 def _decode_version(reply: dict[str, Any], min_version: StoreVersion) -> StoreVersion:
-    generation, revision = (each["response_range"].get("kvs", [{}])[0] for each in reply["responses"])
+    generation, revision = _get_entry(reply, 0), _get_entry(reply, 1)
     version = StoreVersion(
         int(b64decode(generation.get("value", "")) or 0), int(revision.get("mod_revision", 0))
     )

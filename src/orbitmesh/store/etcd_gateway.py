@@ -28,23 +28,27 @@ class EtcdGateway:
         self._member_index = random.randrange(len(addresses))
         self._session: aiohttp.ClientSession | None = None
 
-    async def call_method(self, method: str, arguments: dict[str, Any]) -> Any:
+    async def call_method(
+        self, method: str, arguments: dict[str, Any], timeout_s: float | None = None
+    ) -> Any:
         """Post arguments (bytes become base64) to /v3/METHOD, and return the decoded reply.
 
         A failure makes the next member the current one. The call is repeated there only if it was
         never sent, because a repeated transaction could report that its own write made it fail.
         """
+        timeout = aiohttp.ClientTimeout(total=timeout_s or self._timeout_s)
         if self._session is None:
-            timeout = aiohttp.ClientTimeout(total=self._timeout_s)
             connector = aiohttp.TCPConnector(ssl=self._ssl_context or True)
-            self._session = aiohttp.ClientSession(connector=connector, timeout=timeout, headers=_HEADERS)
+            self._session = aiohttp.ClientSession(connector=connector, headers=_HEADERS)
         body = msgspec.json.encode(arguments)
         first_index = self._member_index
         for offset in range(len(self._addresses)):
             index = (first_index + offset) % len(self._addresses)
             url = f"{self._scheme}://{self._addresses[index]}/v3/{method}"
             try:
-                async with self._session.post(url, data=body, allow_redirects=False) as response:
+                async with self._session.post(
+                    url, data=body, timeout=timeout, allow_redirects=False
+                ) as response:
                     payload = await response.read()
                 if response.status == 200:
                     return msgspec.json.decode(payload)

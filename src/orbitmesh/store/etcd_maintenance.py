@@ -8,9 +8,10 @@ from contextlib import aclosing
 from orbitmesh.store.etcd_client import check_store_version
 from orbitmesh.store.etcd_gateway import EtcdGateway
 from orbitmesh.store.etcd_members import EtcdMember, MemberDisk, get_quota_bytes
+from orbitmesh.store.etcd_start import update_peer_url
 from orbitmesh.store.interface import StoreUnavailableError
 from orbitmesh.store.tls import TlsFiles
-from orbitmesh.store.witness import Evidence, Witness
+from orbitmesh.store.witness import Witness
 
 MAINTENANCE_INTERVAL_S = 0.5
 RECLAIM_INTERVAL_S = 5.0
@@ -34,6 +35,7 @@ class MemberMaintainer:
         self._reclaim_gateway = EtcdGateway([member.client_address], tls, RECLAIM_TIMEOUT_S)
         self._peer_gateway = EtcdGateway([peer.client_address for peer in peers], tls)
         self._next_reclaim_time = 0.0
+        self._is_peer_url_current = False
 
     async def maintain_member(self) -> None:
         """Run until cancelled."""
@@ -51,8 +53,10 @@ class MemberMaintainer:
         if status.get("isLearner"):  # Left by release 0.1.0.
             arguments = {"ID": status["header"]["member_id"]}
             await self._peer_gateway.call_method("cluster/member/promote", arguments)
-        version = await check_store_version(self._gateway, self._witness.table)
-        self._witness.record_evidence(Evidence(*version, int(status.get("raftIndex", 0))))
+        await check_store_version(self._gateway, self._witness.table)
+        if not self._is_peer_url_current:
+            await update_peer_url(self._gateway, self._member)
+            self._is_peer_url_current = True
         if previous_inode is not None and previous_inode == self._disk.get_previous_inode():
             await asyncio.to_thread(self._disk.delete_previous_data)
         is_full = any("NOSPACE" in error for error in status.get("errors", ()))

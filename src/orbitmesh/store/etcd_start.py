@@ -4,8 +4,9 @@ Raft assumes that a member remembers what it acknowledged, and a member cannot t
 current one. It starts only with a proof that what it may have forgotten cannot be lost:
 
 - Both other members serve. Then each holds every committed entry, and the member starts empty.
-- Or all three disks have been compared. The members with the most advanced log start from it. If those are
-  no quorum, one other member starts empty. An empty member cannot be elected, so it votes for them.
+- Or all three disks have been compared, and the most advanced log has every witnessed write. The members with
+  that log start from it. If those are no quorum, one other member starts empty. An empty member cannot be
+  elected, so it votes for them.
 
 A member holds its lock from its last check until its process exits. If two members that are behind acquire
 their locks at the same time, the one with the lower index keeps its lock, and the other one releases its own.
@@ -25,7 +26,7 @@ from orbitmesh.store.etcd_gateway import EtcdGateway, request_peer_port
 from orbitmesh.store.etcd_members import EtcdMember, MemberDisk, MemberReport, create_command
 from orbitmesh.store.interface import ACCEPT_OPTION, StaleStoreError, StoreUnavailableError
 from orbitmesh.store.tls import TlsFiles
-from orbitmesh.store.witness import EvidenceTable
+from orbitmesh.store.witness import Evidence, EvidenceTable
 
 RETRY_DELAY_S = 0.2
 
@@ -38,16 +39,17 @@ class LockPriorityError(UnprovenStartError):
     """Only the lock of a member with a higher index prevents the start, so this member keeps its own lock."""
 
 
-def choose_source(name: str, reports: Mapping[str, MemberReport], committed_index: int) -> str:
+def choose_source(name: str, reports: Mapping[str, MemberReport], evidence: Evidence) -> str:
     """Return the member whose log the member name starts with, in a cluster that has no quorum.
 
     reports is in the order of the members' indexes.
     """
     best_position = max(report.best_position for report in reports.values())
-    if best_position.entry_index < committed_index:
+    if not evidence.is_in_log(best_position):
         raise UnprovenStartError(
-            f"every member's disk is old or empty: entry {committed_index} was committed, and the longest "
-            f"log ends at {best_position.entry_index}; put a current copy back, or restart every host with "
+            f"every member's disk is old or empty: entry {evidence.log_index} was committed by term "
+            f"{evidence.log_term}, and the most advanced log ends at {best_position.entry_index} in term "
+            f"{best_position.term}; put a current copy back, or stop every host and start with "
             f"{ACCEPT_OPTION} to accept the loss"
         )
     if reports[name].best_position == best_position:
@@ -74,6 +76,8 @@ class MemberStarter:
     request_report: Callable[[EtcdMember], Awaitable[MemberReport | None]]
     """Reads any member's disk now. None means that its host does not answer."""
     is_loss_accepted: Callable[[], bool]
+    """Whether the members may start without the witnessed writes."""
+    is_missing_host_accepted: Callable[[], bool]
 
     async def wait_for_proof(self, report_reason: Callable[[str], None]) -> tuple[list[str], int]:
         """Return the command that starts the member, and the lock descriptor that its process must hold."""
@@ -110,11 +114,16 @@ class MemberStarter:
             entries = await self._prepare_peers()
         elif (source := await self._find_source()) is None:
             self.disk.activate_best_data()
-            return _get_cluster_options(self.members, "new")  # etcd ignores them unless its disk is empty.
+            peer_urls = {each.name: each.peer_url for each in self.members}
+            return _get_cluster_options(peer_urls, "new")  # etcd ignores them unless its disk is empty.
         else:
             entries = source
         self.disk.deactivate_data()
-        return _get_cluster_options([each for each in self.members if find_entry(entries, each)], "existing")
+        # etcd requires the URLs of its own member list, also that of a host that has since been replaced.
+        peer_urls = {
+            each.name: entry["peerURLs"][0] for each in self.members if (entry := find_entry(entries, each))
+        }
+        return _get_cluster_options(peer_urls, "existing")
 
     async def _are_peers_serving(self) -> bool:
         """Return whether both have applied all that is committed. Raises StaleStoreError.
@@ -153,7 +162,7 @@ class MemberStarter:
             member_ids = [status["header"]["member_id"] for status in statuses]
             leader_index = int(statuses[0].get("leader") == member_ids[1])
             leader = gateways[leader_index]
-            entries: list[dict[str, Any]] = (await leader.call_method("cluster/member/list", {}))["members"]
+            entries = await update_peer_url(leader, self.member)
             if find_entry(entries, self.member) is None:
                 # Release 0.1.0 removed a member at each restart, and may have been stopped just then.
                 arguments = {"peerURLs": [self.member.peer_url], "isLearner": True}
@@ -166,35 +175,53 @@ class MemberStarter:
 
     async def _find_source(self) -> list[dict[str, Any]] | None:
         """Return None to start from the member's own disk, or else the member list of the one to copy."""
-        is_loss_accepted = self.is_loss_accepted()
         reports: dict[str, MemberReport] = {}
         replies = await asyncio.gather(*map(self.request_report, self.members))
         for member, report in zip(self.members, replies, strict=True):
             if report is not None:
                 reports[member.name] = report
-            elif not is_loss_accepted:
+            elif not self.is_missing_host_accepted():
                 raise UnprovenStartError(
                     f"there is no quorum, and the host of {member.name}, which may have the only current "
                     f"disk, does not answer; start or replace it, or restart this host with {ACCEPT_OPTION}"
                 )
-        committed_index = 0 if is_loss_accepted else self.evidence.get_evidence().log_index
-        source_name = choose_source(self.member.name, reports, committed_index)
+        evidence = Evidence() if self.is_loss_accepted() else self.evidence.get_evidence()
+        source_name = choose_source(self.member.name, reports, evidence)
         if source_name == self.member.name:
             return None
         source = next(each for each in self.members if each.name == source_name)
-        if (await request_peer_port(source.peer_url, "/version", self.tls))["etcdcluster"] == "not_decided":
-            return None  # No member can join before the first election. The source still wins that.
         entries: list[dict[str, Any]] = await request_peer_port(source.peer_url, "/members", self.tls) or []
         entry = find_entry(entries, self.member)
+        if entry is not None and self.member.peer_url not in entry["peerURLs"]:
+            raise UnprovenStartError(
+                f"its address was {entry['peerURLs'][0]}; waiting for both other members to serve and record "
+                "the new one. To move several members at once, make a backup with the previous cluster file, "
+                "delete every store-N directory, and run `orbitmesh restore`"
+            )
+        if (await request_peer_port(source.peer_url, "/version", self.tls))["etcdcluster"] == "not_decided":
+            return None  # No member can join before the first election. The source still wins that.
         if entry is None or entry.get("isLearner"):
             raise UnprovenStartError("it is not a voter; waiting for the quorum of the other members")
         return entries
 
 
 def find_entry(entries: Sequence[dict[str, Any]], member: EtcdMember) -> dict[str, Any] | None:
-    return next((entry for entry in entries if member.peer_url in entry["peerURLs"]), None)
+    """Match by name, which outlasts a change of address. A member that has never served has only its URL."""
+    for entry in entries:
+        if entry["name"] == member.name if entry.get("name") else member.peer_url in entry["peerURLs"]:
+            return entry
+    return None
 
 
-def _get_cluster_options(members: Sequence[EtcdMember], state: str) -> list[str]:
-    peers = ",".join(f"{member.name}={member.peer_url}" for member in members)
+async def update_peer_url(gateway: EtcdGateway, member: EtcdMember) -> list[dict[str, Any]]:
+    """Record the member's address if it has changed, under the same id. Return the member list."""
+    entries: list[dict[str, Any]] = (await gateway.call_method("cluster/member/list", {}))["members"]
+    if (entry := find_entry(entries, member)) and member.peer_url not in entry["peerURLs"]:
+        arguments = {"ID": entry["ID"], "peerURLs": [member.peer_url]}
+        entries = (await gateway.call_method("cluster/member/update", arguments))["members"]
+    return entries
+
+
+def _get_cluster_options(peer_urls: Mapping[str, str], state: str) -> list[str]:
+    peers = ",".join(f"{name}={url}" for name, url in peer_urls.items())
     return [f"--initial-cluster={peers}", f"--initial-cluster-state={state}"]

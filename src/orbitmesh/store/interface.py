@@ -36,8 +36,8 @@ class StaleStoreError(StoreRefusedError):
     def __init__(self, version: StoreVersion, witnessed_version: StoreVersion) -> None:
         super().__init__(
             f"the store was rolled back or emptied: it is at revision {version}, and has confirmed "
-            f"{witnessed_version}; put its current disk back, or restart with {ACCEPT_OPTION} "
-            "to accept the loss of the later writes"
+            f"{witnessed_version}; put its current disk back, or stop every host and start with "
+            f"{ACCEPT_OPTION} to accept the loss of the later writes"
         )
 
 

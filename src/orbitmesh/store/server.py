@@ -12,18 +12,27 @@ import msgspec
 
 from orbitmesh.protocol.transactions import STORE_TIMEOUT_S, TransactionResult
 from orbitmesh.store.interface import StoreUnavailableError
-from orbitmesh.store.sqlite import SqliteStore
+from orbitmesh.store.sqlite import SqliteStore, is_corruption_error
 from orbitmesh.store.wire import CONNECTION_ERRORS, Reply, Request, authenticate_peer, read_frame, write_frame
 
 MAX_GROUP_REQUESTS = 512
+SNAPSHOT_IDLE_TIMEOUT_S = 20.0
+"""The longest wait for a snapshot's reader. SQLite's write-ahead log grows while a snapshot is open."""
 
 _logger = logging.getLogger(__name__)
 _decode_request = msgspec.msgpack.Decoder(Request).decode
 
 
 async def serve_store(store: SqliteStore, listening_socket: socket.socket, key: bytes | None) -> None:
-    """Serve store until cancelled. Only clients that have the same key are served."""
-    await _StoreServer(store, key).serve(listening_socket)
+    """Serve store until cancelled, or until its file proves corrupt. Clients must have the same key."""
+    try:
+        await _StoreServer(store, key).serve(listening_socket)
+    except* _CorruptStoreError:
+        _logger.error("the store's file is corrupt; stopping in order to check all of it")
+
+
+class _CorruptStoreError(Exception):
+    """Ends the server and its connections."""
 
 
 class _StoreServer:
@@ -32,6 +41,7 @@ class _StoreServer:
         self._key = key
         self._queue: asyncio.Queue[tuple[Request, asyncio.StreamWriter]] = asyncio.Queue(MAX_GROUP_REQUESTS)
         self._is_failing = False
+        self._is_corrupt = False
 
     async def serve(self, listening_socket: socket.socket) -> None:
         async with asyncio.TaskGroup() as connections:
@@ -43,6 +53,8 @@ class _StoreServer:
                 while True:
                     group = [await self._queue.get()]
                     group += [self._queue.get_nowait() for _ in range(self._queue.qsize())]
+                    if self._is_corrupt:
+                        raise _CorruptStoreError
                     self._commit_group(group)
 
     async def _read_requests(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
@@ -52,13 +64,15 @@ class _StoreServer:
             writer.get_extra_info("socket").setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
             async with asyncio.timeout(STORE_TIMEOUT_S):
                 await authenticate_peer(reader, writer, self._key, "server")
-            while True:
-                request = _decode_request(await read_frame(reader))
-                if request.should_read_snapshot:
-                    write_frame(writer, self._read_page(request, snapshot))
-                else:
-                    await self._queue.put((request, writer))
-                await writer.drain()  # A client that does not read its replies delays only itself.
+            async with asyncio.timeout(None) as idle_timeout:
+                while True:
+                    request = _decode_request(await read_frame(reader))
+                    if request.should_read_snapshot:
+                        write_frame(writer, self._read_page(request, snapshot))
+                        idle_timeout.reschedule(asyncio.get_running_loop().time() + SNAPSHOT_IDLE_TIMEOUT_S)
+                    else:
+                        await self._queue.put((request, writer))
+                    await writer.drain()  # A client that does not read its replies delays only itself.
         except CONNECTION_ERRORS as error:
             level = logging.WARNING if isinstance(error, PermissionError) else logging.DEBUG
             _logger.log(level, "closed the connection from %s: %s", writer.get_extra_info("peername"), error)
@@ -70,6 +84,7 @@ class _StoreServer:
         try:
             return Reply(request.request_id, [TransactionResult(True, next(snapshot))], self._store.version)
         except (sqlite3.Error, UnicodeDecodeError, StopIteration) as error:
+            self._is_corrupt |= is_corruption_error(error)
             return Reply(request.request_id, [], error=f"cannot read the snapshot: {error!r}")
 
     def _commit_group(self, group: list[tuple[Request, asyncio.StreamWriter]]) -> None:
@@ -83,6 +98,7 @@ class _StoreServer:
             if not self._is_failing:
                 _logger.error("cannot commit: %s", error)
             self._is_failing = True
+            self._is_corrupt |= is_corruption_error(error.__cause__)
             for request, writer in group:
                 write_frame(writer, Reply(request.request_id, [], error=str(error)))
             return

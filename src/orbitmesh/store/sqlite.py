@@ -4,6 +4,7 @@ import fcntl
 import sqlite3
 from collections.abc import Generator, Iterator, Sequence
 from contextlib import ExitStack, closing, contextmanager
+from itertools import islice
 from pathlib import Path
 
 from orbitmesh.errors import UsageError
@@ -12,15 +13,27 @@ from orbitmesh.store.interface import ACCEPT_OPTION, StoreUnavailableError, Stor
 
 SCHEMA_VERSION = 2
 SNAPSHOT_PAGE_BYTES = 2**17
+MAX_IDLE_LOG_BYTES = 2**24
+"""A write-ahead log that a snapshot has made longer shrinks to this size afterwards."""
+_INDEX_JOIN = "entries AS indexed_row LEFT JOIN entries AS table_row ON table_row.rowid = indexed_row.rowid"
+_READ_PREDECESSOR = f"""SELECT indexed_row.key IS table_row.key FROM {_INDEX_JOIN}
+    WHERE indexed_row.key < ? ORDER BY indexed_row.key DESC LIMIT 1"""
+_READ_RANGE = f"""SELECT indexed_row.key IS table_row.key, CAST(table_row.key AS BLOB),
+    CASE WHEN table_row.key < ? THEN CAST(table_row.value AS BLOB) END FROM {_INDEX_JOIN}
+    WHERE indexed_row.key >= ? ORDER BY indexed_row.key"""
 
 
 class _DamagedFileError(sqlite3.DatabaseError):
     sqlite_errorname = "SQLITE_CORRUPT"
 
 
+def is_corruption_error(error: BaseException | None) -> bool:
+    return getattr(error, "sqlite_errorname", "").startswith(("SQLITE_CORRUPT", "SQLITE_NOTADB"))
+
+
 def _get_advice(error: sqlite3.Error) -> str:
     name = getattr(error, "sqlite_errorname", "")
-    if name.startswith(("SQLITE_CORRUPT", "SQLITE_NOTADB")):
+    if is_corruption_error(error):
         return (
             "put an intact copy of its directory back, or move that directory away and either run "
             f"`orbitmesh restore` or start with {ACCEPT_OPTION} to accept the loss"
@@ -28,6 +41,24 @@ def _get_advice(error: sqlite3.Error) -> str:
     if name.startswith(("SQLITE_FULL", "SQLITE_IOERR")):
         return "its disk is full or failing, so free some space or repair the disk"
     return "repair it or use another --state-directory"
+
+
+def _read_range(connection: sqlite3.Connection, start: bytes, end: bytes) -> Iterator[tuple[bytes, bytes]]:
+    """Yield the entries from start until before end. Raises sqlite3.Error if a damaged key could hide one.
+
+    A search that a damaged index key misleads ends next to that key. So the keys on both sides of the range
+    are also compared with their copies in the table.
+    """
+    error = _DamagedFileError("a key differs between its table and its index")
+    if connection.execute(_READ_PREDECESSOR, (start,)).fetchone() == (0,):
+        raise error
+    with closing(connection.execute(_READ_RANGE, (end, start))) as rows:
+        for is_intact, key, value in rows:
+            if not is_intact:
+                raise error
+            if key >= end:
+                return
+            yield key, value
 
 
 class SqliteStore:
@@ -60,7 +91,7 @@ class SqliteStore:
         with closing(sqlite3.connect(self._path)) as connection:
             page: dict[str, bytes] = {}
             byte_count = 0
-            for key, value in connection.execute("SELECT key, value FROM entries"):
+            for key, value in _read_range(connection, *get_key_range("")):
                 if byte_count > SNAPSHOT_PAGE_BYTES:
                     yield page
                     page, byte_count = {}, 0
@@ -104,11 +135,13 @@ class SqliteStore:
         (version,) = self._connection.execute("PRAGMA user_version").fetchone()
         if not 0 <= version <= SCHEMA_VERSION:
             raise sqlite3.DatabaseError(f"schema version is {version}, expected at most {SCHEMA_VERSION}")
-        # SQLite notices a truncated file by itself only if its log is empty.
-        if self._connection.execute("PRAGMA quick_check(1)").fetchone() != ("ok",):
-            raise _DamagedFileError("it fails SQLite's quick_check")
+        # SQLite notices a truncated file by itself only if its log is empty, and quick_check does not
+        # compare the index with the table.
+        if self._connection.execute("PRAGMA integrity_check(1)").fetchone() != ("ok",):
+            raise _DamagedFileError("it fails SQLite's integrity_check")
         self._connection.execute("PRAGMA journal_mode = WAL")
         self._connection.execute("PRAGMA synchronous = FULL")
+        self._connection.execute(f"PRAGMA journal_size_limit = {MAX_IDLE_LOG_BYTES}")
         if version < SCHEMA_VERSION:
             self._connection.executescript(f"""
                 BEGIN;
@@ -124,10 +157,8 @@ class SqliteStore:
         rows: list[tuple[bytes, bytes]] = []
         for prefix in transaction.read_prefixes:
             _, end = get_key_range(prefix)
-            rows += execute(
-                "SELECT key, value FROM entries WHERE key >= ? AND key < ? ORDER BY key LIMIT ?",
-                (transaction.get_first_read_key(prefix).encode(), end, transaction.read_limit or -1),
-            )
+            entries = _read_range(self._connection, transaction.get_first_read_key(prefix).encode(), end)
+            rows += islice(entries, transaction.read_limit or None)
         succeeded = all(self._get_value(key) == value for key, value in transaction.conditions.items())
         if succeeded:
             for prefix in transaction.delete_prefixes:
@@ -137,5 +168,5 @@ class SqliteStore:
         return TransactionResult(succeeded, {key.decode(): value for key, value in sorted(rows)})
 
     def _get_value(self, key: str) -> bytes | None:
-        row = self._connection.execute("SELECT value FROM entries WHERE key = ?", (key.encode(),)).fetchone()
-        return None if row is None else bytes(row[0])
+        start = key.encode()
+        return next((value for _, value in _read_range(self._connection, start, start + b"\0")), None)

@@ -1,9 +1,10 @@
 """Evidence, outside the store, of how far the store has advanced. A store that is behind it serves nothing.
 
-Every client records the version of each reply before it returns the reply, and every request requires the
+Every client syncs the version of each reply to disk before it returns the reply. Every request requires the
 highest version that its host has recorded. So a store with an old or empty disk neither answers nor advances.
 """
 
+import asyncio
 import mmap
 import os
 import struct
@@ -12,19 +13,31 @@ from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple
 
-from orbitmesh.store.interface import StoreVersion
+from orbitmesh.protocol.transactions import STORE_TIMEOUT_S
+from orbitmesh.store.etcd_log import LogPosition
+from orbitmesh.store.interface import StoreUnavailableError, StoreVersion
 
-_FILE_FORMAT = struct.Struct("<8s3q")
-_FILE_MAGIC = b"witness1"
+_FILE_MAGIC = b"witness2"
+_FILE_FORMATS = {b"witness1": struct.Struct("<8s3q"), _FILE_MAGIC: struct.Struct("<8s4q")}
+"""Version 1 has no log_term."""
 _CHECKSUM_BYTES = 4
-_FIELD_COUNT = 3
+_FIELD_COUNT = 4
 
 
 class Evidence(NamedTuple):
     generation: int = 0
     revision: int = 0
     log_index: int = 0
-    """An index that the launched etcd members have committed in their Raft log."""
+    """An index that the launched etcd members have committed in their Raft log, at or after revision."""
+    log_term: int = 0
+    """The term of a committed entry, and at least that of revision."""
+
+    def is_in_log(self, position: LogPosition) -> bool:
+        """Return whether a log that ends at position has every witnessed write.
+
+        The index alone does not show that: a deposed leader's log can end with uncommitted entries.
+        """
+        return position.term >= self.log_term and position.entry_index >= self.log_index
 
     def merge_with(self, other: "Evidence") -> "Evidence":
         if self.generation != other.generation:
@@ -60,35 +73,52 @@ class Witness:
     def __init__(self, table: EvidenceTable | None = None, slot: int = 0, path: Path | None = None) -> None:
         self.table = table or EvidenceTable(1)
         self._slot = slot
-        self._evidence = self.table.get_evidence()
+        self._evidence = self._file_evidence = self.table.get_evidence()
         self._descriptor = None if path is None else os.open(path, os.O_CREAT | os.O_WRONLY, 0o600)
 
     def record_evidence(self, evidence: Evidence) -> None:
-        evidence = self._evidence.merge_with(evidence)
-        if evidence == self._evidence:
-            return
-        self._evidence = evidence
-        self.table.write_slot(self._slot, evidence)
+        """Adopt evidence that another witness has saved."""
+        self._write_file(evidence)
+        self._evidence = self._evidence.merge_with(evidence)
+        self.table.write_slot(self._slot, self._evidence)
+
+    async def save_evidence(self, evidence: Evidence) -> None:
+        """Return once evidence survives a power loss. Raises StoreUnavailableError.
+
+        It enters the table only then, so a reply whose version the table has needs no further sync.
+        """
         if self._descriptor is not None:
-            with suppress(OSError):  # With a full disk, the table and the other files still hold it.
-                os.pwrite(self._descriptor, _encode_evidence(evidence), 0)
+            self._write_file(evidence)
+            try:
+                async with asyncio.timeout(STORE_TIMEOUT_S):
+                    await asyncio.to_thread(self.sync_file)
+            except TimeoutError as error:
+                raise StoreUnavailableError("the sync of the store-witness file timed out") from error
+        self.record_evidence(evidence)
 
     def sync_file(self) -> None:
         if self._descriptor is not None:
             with suppress(OSError):
-                os.fsync(self._descriptor)
+                os.fdatasync(self._descriptor)
+
+    def _write_file(self, evidence: Evidence) -> None:
+        evidence = self._file_evidence.merge_with(evidence)
+        if self._descriptor is not None and evidence != self._file_evidence:
+            with suppress(OSError):  # With a full disk, the table and the other files still hold it.
+                os.pwrite(self._descriptor, _encode_evidence(_FILE_MAGIC, *evidence), 0)
+                self._file_evidence = evidence
 
 
 def read_evidence(path: Path) -> Evidence:
     """Return what a Witness wrote to path. A missing or damaged file proves nothing."""
-    with suppress(OSError, struct.error):
-        data = path.read_bytes()[: _FILE_FORMAT.size + _CHECKSUM_BYTES]
-        evidence = Evidence(*_FILE_FORMAT.unpack_from(data)[1:])
-        if data == _encode_evidence(evidence):
-            return evidence
+    with suppress(OSError, KeyError, struct.error):
+        data = path.read_bytes()
+        magic, *fields = _FILE_FORMATS[data[: len(_FILE_MAGIC)]].unpack_from(data)
+        if data.startswith(_encode_evidence(magic, *fields)):
+            return Evidence(*fields)
     return Evidence()
 
 
-def _encode_evidence(evidence: Evidence) -> bytes:
-    data = _FILE_FORMAT.pack(_FILE_MAGIC, *evidence)
+def _encode_evidence(magic: bytes, *fields: int) -> bytes:
+    data = _FILE_FORMATS[magic].pack(magic, *fields)
     return data + zlib.crc32(data).to_bytes(_CHECKSUM_BYTES)
