@@ -2,6 +2,7 @@
 
 import contextlib
 import hashlib
+import math
 import secrets
 from typing import Any
 
@@ -169,7 +170,8 @@ class Cluster:
         has_joined = (
             host.name in self.peer_states and self.peer_states[host.name].launch_id == state.launch_id
         )
-        if state.api_key_digest != self.keys.digest and not has_joined:
+        are_both_running = self.clock.is_started and math.isfinite(state.time)
+        if state.api_key_digest != self.keys.digest and not (has_joined or are_both_running):
             self._refuse_host(
                 host, "has other API keys; set the same ORBITMESH_API_KEY and --api-keys on every host"
             )
