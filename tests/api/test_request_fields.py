@@ -200,3 +200,11 @@ def test_choice_count_with_too_many_digits_to_print_is_refused(client):
 def test_result_without_streaming_is_whole_whatever_starting_after(client, fields):
     completion = client.post(COMPLETION_PATH, json=create_body(COMPLETION_PATH, **fields)).json()
     assert client.get(f"{COMPLETION_PATH}/{completion['id']}?starting_after=1").json() == completion
+
+
+def test_echo_without_a_reply_takes_a_prompt_of_the_whole_context(client):
+    context_limit = client.get("/v1/models").json()["data"][0]["max_model_len"]
+    body = {"prompt": [5] * context_limit, "echo": True, "max_tokens": 0}
+    assert client.post(COMPLETION_PATH, json=body).json()["usage"]["total_tokens"] == context_limit
+    body["prompt"].append(5)
+    assert_error(client.post(COMPLETION_PATH, json=body), 400, "context_length_exceeded", "prompt")

@@ -247,10 +247,11 @@ class RequestParser:
             )
         remaining_count = self._context_limit - prompt_length
         requested_count = body.max_completion_tokens or body.max_tokens or int(options.omits_reply)
-        if (requested_count or 1) > remaining_count:
+        needed_count = 0 if options.omits_reply else requested_count or 1
+        if needed_count > remaining_count:
             message = (
                 f"The context limit is {self._context_limit} tokens, but the prompt has {prompt_length} and "
-                f"the reply needs {requested_count or 1}; shorten {parameter} or lower max_tokens."
+                f"the reply needs {needed_count}; shorten {parameter} or lower max_tokens."
             )
             raise ApiError("context_length_exceeded", message, parameter)
         return requested_count or (

@@ -39,7 +39,7 @@ class Token(msgspec.Struct, frozen=True, array_like=True, gc=False):
 class StreamRequest(msgspec.Struct, frozen=True, kw_only=True):
     prompt_token_ids: tuple[int, ...]
     max_tokens: int
-    """At least 1, and at most the context limit minus the prompt length."""
+    """At least 1, and at most the context limit minus the prompt length, unless omits_reply."""
     ignore_eos: bool = False
     stop: tuple[str, ...] = ()
     return_trace: bool = False
