@@ -2,9 +2,11 @@
 
 import pytest
 
+from orbitmesh.protocol.band_messages import WorkerChain
 from orbitmesh.protocol.data_messages import CachedPrefixes
 from orbitmesh.satellite.run_lease import HANDOVER_CACHE_S, SWEEP_INTERVAL_S
-from tests.support.mesh_client import create_token_ids, open_stream, record_messages
+from orbitmesh.station import prefix_index
+from tests.support.mesh_client import create_token_ids, delay_messages, open_stream, record_messages
 from tests.support.mesh_cluster import start_mesh
 
 PROMPT = create_token_ids(70)
@@ -94,3 +96,29 @@ def test_rows_of_a_streams_own_interrupted_prefill_do_not_count_as_cached(cluste
     resumed = stream.resume(0)
     resumed.check_reply()
     assert resumed.cached_count == 32
+
+
+def test_repeated_prompt_hits_after_its_next_turn(cluster):
+    run_turn(cluster, create_next_prompt(run_turn(cluster, PROMPT)))
+    cluster.run_for(HANDOVER_CACHE_S + SWEEP_INTERVAL_S)
+    assert run_turn(cluster, PROMPT).cached_count == 69
+
+
+def test_restarted_station_reads_the_other_stations_indexes(cluster, monkeypatch):
+    monkeypatch.setattr(prefix_index, "PAGE_DIGEST_COUNT", 1, raising=False)
+    prompts = [create_token_ids(20, seed) for seed in range(2)]
+    for prompt in prompts:
+        run_turn(cluster, prompt, 1)
+    cluster.inject("kill", cluster.nodes.stations[1:2], 1)
+    cluster.run_for(3)
+    assert [run_turn(cluster, prompt, 1).cached_count for prompt in prompts] == [19, 19]
+
+
+def test_rows_stay_cached_if_the_prefill_job_closes_after_the_lane(tiny_model, monkeypatch):
+    cluster = start_mesh(tiny_model, None, "service.layout=bands")
+    delay_messages(monkeypatch, cluster, WorkerChain, 0.2)
+    prompt = create_token_ids(700)
+    open_stream(cluster, prompt, 1).check_reply()
+    cluster.run_for(2 * HANDOVER_CACHE_S + SWEEP_INTERVAL_S)
+    assert count_cached_rows(cluster) == 700 * COPY_COUNTS["bands"]
+    assert run_turn(cluster, prompt).cached_count == 699

@@ -5,6 +5,7 @@ after it has checked their model, scope and token ids.
 """
 
 import hashlib
+import math
 from collections import OrderedDict
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
@@ -22,6 +23,7 @@ from orbitmesh.protocol.data_messages import (
     StreamLocation,
 )
 from orbitmesh.protocol.environment import Environment
+from orbitmesh.protocol.prefix_messages import PageCursor, PrefixPage, PrefixPageRequest
 from orbitmesh.protocol.streams import StreamRequest
 from orbitmesh.routing.network import Network
 
@@ -31,6 +33,8 @@ DIGEST_BYTES = 8
 MAX_LOCATION_COUNT = 20_000
 MAX_PREFILL_COUNT = 2_000
 MAX_DIGEST_COUNT = 200_000
+PAGE_DIGEST_COUNT = 1_000
+PAGE_TIMEOUT_S = 2.0
 
 
 class PrefixMatch(NamedTuple):
@@ -72,6 +76,13 @@ class PrefixIndex:
         network.subscribe(StreamLocation, self._record_location)
         network.subscribe(PrefillLocation, self._record_prefill)
         network.subscribe(CachedPrefixes, self._record_prefixes)
+        network.subscribe(PrefixPageRequest, self._send_page)
+        network.subscribe(PrefixPage, self._record_page)
+        self._cursors: dict[int, PageCursor] = {
+            station: (-math.inf, "") for station in context.nodes.stations if station != environment.node_id
+        }
+        """By station, how far this one has read the entries that were announced before it started."""
+        environment.call_at(environment.now, self._request_pages, environment.now + self._lifetime_s)
 
     def announce_location(self, location: StreamLocation) -> None:
         self._record_location(self._environment.node_id, location)
@@ -110,6 +121,14 @@ class PrefixIndex:
         for stream_id in superseded_ids:
             holders = self._entries[stream_id].prefixes.location.holders
             self._network.send_bundle({key: ExpireRows(stream_id) for group in holders for key in group})
+        # The prompts of the superseded streams remain prefixes of this one.
+        inherited = [
+            digest
+            for stream_id in (*superseded_ids, location.stream_id)
+            if stream_id in self._entries
+            for digest in self._entries[stream_id].prefixes.digests
+        ]
+        digests = (*digests[:-1], *sorted(set(inherited).difference(digests)), digests[-1])
         prefixes = CachedPrefixes(location, digests, is_running, superseded_ids)
         self._record_prefixes(self._environment.node_id, prefixes)
         self._network.send_to_stations(prefixes)
@@ -183,11 +202,51 @@ class PrefixIndex:
         stream_id = prefixes.location.stream_id
         self._record_location(station, prefixes.location)
         self._remove_entry(stream_id)
-        entry = self._entries[stream_id] = _Entry(prefixes, self._environment.now + self._lifetime_s)
+        self._add_entry(prefixes, self._lifetime_s)
+        self._expire_entries()
+
+    def _request_pages(self, deadline: float) -> None:
+        for station, cursor in self._cursors.items():
+            self._network.send(station, PrefixPageRequest(cursor))
+        if self._cursors and self._environment.now < deadline:
+            self._environment.call_at(self._environment.now + PAGE_TIMEOUT_S, self._request_pages, deadline)
+
+    def _send_page(self, station: int, request: PrefixPageRequest) -> None:
+        page, digest_count = PrefixPage(request.cursor, request.cursor, []), 0
+        cursors = ((entry.expiry_time, stream_id) for stream_id, entry in self._entries.items())
+        for expiry_time, stream_id in sorted(cursor for cursor in cursors if cursor > request.cursor):
+            prefixes = self._entries[stream_id].prefixes
+            prefixes = replace(prefixes, location=self._locations.get(stream_id, prefixes.location))
+            page.entries.append((prefixes, expiry_time - self._environment.now))
+            page.next_cursor = expiry_time, stream_id
+            digest_count += len(prefixes.digests)
+            if digest_count >= PAGE_DIGEST_COUNT:
+                break
+        self._network.send(station, page)
+
+    def _record_page(self, station: int, page: PrefixPage) -> None:
+        if self._cursors.get(station) != page.cursor:
+            return
+        if not page.entries:
+            del self._cursors[station]
+            return
+        self._cursors[station] = page.next_cursor
+        self._network.send(station, PrefixPageRequest(page.next_cursor))
+        new_entries = [entry for entry in page.entries if entry[0].location.stream_id not in self._entries]
+        for prefixes, lifetime_s in new_entries:
+            if prefixes.location.stream_id not in self._locations:
+                self._record_location(station, prefixes.location)
+            self._add_entry(prefixes, lifetime_s)
+        if new_entries:
+            self._entries = OrderedDict(sorted(self._entries.items(), key=lambda item: item[1].expiry_time))
+            self._expire_entries()
+
+    def _add_entry(self, prefixes: CachedPrefixes, lifetime_s: float) -> None:
+        stream_id = prefixes.location.stream_id
+        entry = self._entries[stream_id] = _Entry(prefixes, self._environment.now + lifetime_s)
         for digest in prefixes.digests:
             self._entries_by_digest.setdefault(digest, {})[stream_id] = entry
         self._digest_count += len(prefixes.digests)
-        self._expire_entries()
 
     def _expire_entries(self) -> None:
         while self._entries:
