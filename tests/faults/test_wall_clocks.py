@@ -32,3 +32,38 @@ def test_stream_is_kept_for_the_retention_period_despite_a_wrong_clock(tiny_mode
     assert is_stored()
     cluster.run_for(60)
     assert is_stored() == (error_s > 0)
+
+
+@pytest.mark.parametrize(
+    ("early_error_s", "late_error_s", "action"),
+    [(0, 7200, None), (0, 7200, "kill"), (0, 7200, "wipe"), (-7200, 0, None), (-7200, 0, "kill")],
+)
+def test_step_of_all_clocks_neither_shortens_nor_ends_retention(
+    tiny_model, monkeypatch, early_error_s, late_error_s, action
+):
+    """All stations are on one host, whose clock has early_error_s while the stream is generated."""
+    error_s, retention_s = 0, 40
+    monkeypatch.setattr(Simulation, "get_wall_time", lambda _, clock: 1e6 + clock.now + error_s)
+    cluster = start_mesh(tiny_model, None, f"service.retention_s={retention_s}")
+    cluster.run_for(65)
+    error_s = early_error_s
+    cluster.run_for(2)
+    stream = open_stream(cluster, create_token_ids(4), 2)
+    stream.check_reply()
+    if action:
+        cluster.inject(action, cluster.nodes.stations, 1)
+    error_s = late_error_s
+    read = Transaction(read_prefixes=(f"streams/{stream.stream_id}/request",))
+    cluster.run_for(retention_s)
+    assert cluster.store.execute([read])[0].values
+    cluster.run_for(37)
+    assert not cluster.store.execute([read])[0].values
+
+
+def test_frequent_restarts_do_not_prevent_deletion(tiny_model):
+    cluster = start_mesh(tiny_model, None, f"service.retention_s={RETENTION_S}")
+    open_stream(cluster, create_token_ids(4), 2).check_reply()
+    for _ in range(3):
+        cluster.run_for(62)
+        cluster.inject("kill", cluster.nodes.stations, 1)
+    assert not cluster.store.execute([Transaction(read_prefixes=("streams/",))])[0].values

@@ -31,7 +31,7 @@ class Station:
             self.tokenizer,
             self._generator,
             self.accounts,
-            WallClocks(environment, network),
+            WallClocks(environment, network, context.scenario),
             network,
         )
 

@@ -1,31 +1,91 @@
-"""Bounds the wall time by the clocks of all stations, so that one correct clock keeps retention safe."""
+"""Bounds the wall time from both sides, so that neither a wrong clock nor a clock step shortens retention.
 
+The bounds cover the clocks of all stations, and each offset that the latest of them has had from this
+station's monotonic clock during the last retention period. So a step takes effect only after every stream
+that was saved before it has had its period. Downtime cannot be distinguished from a step, and counts as one.
+"""
+
+import logging
+
+import msgspec
+
+from orbitmesh.protocol.checksums import DamagedValueError, add_checksum, verify_checksum
 from orbitmesh.protocol.data_messages import ClockReading
 from orbitmesh.protocol.environment import Environment
 from orbitmesh.routing.network import Network
+from orbitmesh.scenario.settings import Scenario
 
 READING_INTERVAL_S = 1.0
 READING_LIFETIME_S = 60.0
+OFFSET_MARGIN_S = 10.0
+"""An offset outlasts the retention period by the interval at which a stream in use renews its lease."""
+SAVE_INTERVAL_S = 60.0
+MAX_OFFSET_COUNT = 64
+HISTORY_FILE_NAME = "clock-history-v1"
+
+ClockHistory = list[tuple[float, float]]
+"""For each offset, the wall time that it gives, and the seconds of running time since it was last seen."""
+_UNKNOWN_HISTORY: ClockHistory = [(0.0, 0.0)]
+"""Without a record, the clock may just have stepped from any earlier time."""
+
+_logger = logging.getLogger(__name__)
 
 
 class WallClocks:
-    def __init__(self, environment: Environment, network: Network) -> None:
+    def __init__(self, environment: Environment, network: Network, scenario: Scenario) -> None:
         self._environment = environment
         self._network = network
+        self._time_scale = scenario.emulation.time_scale
+        self._offset_lifetime_s = scenario.service.retention_s + OFFSET_MARGIN_S * self._time_scale
         self._readings: dict[int, tuple[float, float]] = {}
         """By station, the arrival time and the wall time of its last reading."""
+        now_s = self._get_monotonic_time()
+        self._offsets = {round(time - now_s): now_s - age_s for time, age_s in self._read_history()}
+        """By offset in whole seconds, the monotonic time at which it was last seen."""
         network.subscribe(ClockReading, self._record_reading)
         environment.call_at(environment.now, self._send_reading)
+        environment.call_at(environment.now + SAVE_INTERVAL_S, self._save_history)
 
     def list_wall_times(self) -> list[float]:
-        """Return this station's wall time, and the last one of each station that was heard recently."""
+        """Return the last reading of each station that was heard recently, and the time by each offset."""
         oldest_time = self._environment.now - READING_LIFETIME_S
-        others = [wall_time for time, wall_time in self._readings.values() if time > oldest_time]
-        return [self._environment.wall_time, *others]
+        readings = [wall_time for time, wall_time in self._readings.values() if time > oldest_time]
+        readings.append(self._environment.wall_time)
+        now_s = self._get_monotonic_time()
+        self._record_offset(round(max(readings) - now_s), now_s)
+        return [*readings, *(now_s + offset_s for offset_s in self._offsets)]
+
+    def _get_monotonic_time(self) -> float:
+        """Return the node's clock in wall-clock seconds."""
+        return self._environment.now * self._time_scale
+
+    def _record_offset(self, offset_s: int, now_s: float) -> None:
+        self._offsets[offset_s] = now_s
+        oldest_s = now_s - self._offset_lifetime_s
+        self._offsets = offsets = {each: time for each, time in self._offsets.items() if time > oldest_s}
+        if len(offsets) > MAX_OFFSET_COUNT:  # Of the three oldest, the outer two then cover the middle one.
+            low, middle, high = sorted(sorted(offsets, key=offsets.__getitem__)[:3])
+            offsets[low] = offsets[high] = max(offsets[low], offsets.pop(middle), offsets[high])
 
     def _record_reading(self, station: int, reading: ClockReading) -> None:
         self._readings[station] = (self._environment.now, reading.wall_time)
 
     def _send_reading(self) -> None:
+        self.list_wall_times()  # Records the offset, with which other stations may be starting leases.
         self._network.send_to_stations(ClockReading(self._environment.wall_time))
         self._environment.call_at(self._environment.now + READING_INTERVAL_S, self._send_reading)
+
+    def _read_history(self) -> ClockHistory:
+        if (data := self._environment.disk.read_file(HISTORY_FILE_NAME)) is not None:
+            try:
+                return msgspec.msgpack.decode(verify_checksum(HISTORY_FILE_NAME, data), type=ClockHistory)
+            except DamagedValueError as error:
+                _logger.error("this station deletes no stream for service.retention_s: %s", error)
+        return _UNKNOWN_HISTORY
+
+    def _save_history(self) -> None:
+        now_s = self._get_monotonic_time()
+        history = [(now_s + offset_s, now_s - time) for offset_s, time in self._offsets.items()]
+        data = add_checksum(HISTORY_FILE_NAME, msgspec.msgpack.encode(history))
+        self._environment.disk.write_file(HISTORY_FILE_NAME, data)
+        self._environment.call_at(self._environment.now + SAVE_INTERVAL_S, self._save_history)
