@@ -1,6 +1,7 @@
 """The transactions on one stream, and the decoding of what they read. records.py lists the keys."""
 
 from collections.abc import Iterator, Mapping, Sequence
+from contextlib import suppress
 from dataclasses import dataclass
 
 from orbitmesh.protocol.checksums import DamagedValueError
@@ -10,12 +11,13 @@ from orbitmesh.station.streams.records import (
     SavedToken,
     StreamRecord,
     decode_record,
+    decode_struct,
     decode_token,
     encode_struct,
     encode_text,
     get_retention_key,
 )
-from orbitmesh.station.streams.usage_records import PENDING_PREFIX, PendingUsage
+from orbitmesh.station.streams.usage_records import PENDING_PREFIX, PendingUsage, TokenUsage
 
 TRACED_PAGE_TOKEN_COUNT = 128
 PAGE_TOKEN_COUNT = 512
@@ -109,14 +111,15 @@ class StreamEntries:
         )
 
     def build_read_request(self) -> Transaction:
-        return Transaction(read_prefixes=(self.request_key,))
+        return Transaction(read_prefixes=(self.request_key, self._status_key))
 
     def build_read_page(
         self, first_number: int, page_size: int, includes_request: bool = False
     ) -> Transaction:
         request_keys = (self.request_key,) if includes_request else ()
+        usage_keys = (self.pending_usage_key, self.counted_usage_key)
         return Transaction(
-            read_prefixes=(*request_keys, self._status_key, self._token_prefix),
+            read_prefixes=(*request_keys, *usage_keys, self._status_key, self._token_prefix),
             read_start_key=self.get_token_key(first_number),
             read_limit=page_size,
         )
@@ -151,12 +154,14 @@ class StreamEntries:
     def decode_record(self, values: Mapping[str, bytes]) -> StreamRecord | None:
         """Return None if the stream does not exist."""
         value = values.get(self.request_key)
+        if value is None and self._status_key in values:
+            raise DamagedValueError(f"{self.request_key} is missing")
         return None if value is None else decode_record(self.request_key, value)
 
     def decode_page(self, values: Mapping[str, bytes], first_number: int, page_size: int) -> TokenPage | None:
         """Decode the result of build_read_page. Return None if the stream does not exist."""
         status = values.get(self._status_key)
-        if status is None and not values:
+        if values.keys() <= {self.pending_usage_key, self.counted_usage_key}:  # These outlast an expiry.
             return None
         if status not in (_OPEN, _CANCELLED):
             raise DamagedValueError(f"{self._status_key} is missing or malformed")
@@ -165,7 +170,10 @@ class StreamEntries:
             tokens.append(decode_token(key, value))
             if tokens[-1].finish_reason is not None:
                 return TokenPage(tokens, has_more=False, is_cancelled=False)
-        return TokenPage(tokens, len(tokens) == page_size, status == _CANCELLED)
+        has_more, next_number = len(tokens) == page_size, first_number + len(tokens)
+        if not has_more and next_number < self._decode_billed_token_count(values):
+            raise DamagedValueError(f"{self.get_token_key(next_number)} is missing")
+        return TokenPage(tokens, has_more, status == _CANCELLED)
 
     def iterate_token_entries(
         self, values: Mapping[str, bytes], first_number: int
@@ -176,6 +184,15 @@ class StreamEntries:
             if key != self.get_token_key(sequence_number):
                 raise DamagedValueError(f"{self.get_token_key(sequence_number)} is missing")
             yield key, values[key]
+
+    def _decode_billed_token_count(self, values: Mapping[str, bytes]) -> int:
+        """Return a lower bound of the saved tokens, from the usage that is written with each of them."""
+        with suppress(DamagedValueError):  # The settlement reports it.
+            if (key := self.pending_usage_key) in values:
+                return decode_struct(key, values[key], PendingUsage).usage.completion_tokens
+            if (key := self.counted_usage_key) in values:
+                return decode_struct(key, values[key], TokenUsage).completion_tokens
+        return 0
 
     def _encode_activity(self, active_until: int | None) -> dict[str, bytes]:
         if active_until is None:
