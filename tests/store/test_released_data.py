@@ -1,0 +1,42 @@
+"""The state directories and backups that commit 022d613 wrote open whole."""
+
+import json
+import tarfile
+from pathlib import Path
+
+import httpx
+import pytest
+
+from orbitmesh.runtime.state_directory import read_host_evidence
+from tests.store.test_restores import run_command
+from tests.support.api_requests import parse_events
+from tests.support.cluster import start_cluster
+from tests.support.released_streams import MODEL_DIRECTORY
+
+DATA_DIRECTORY = Path(__file__).parents[1] / "data/release-022d613"
+
+
+@pytest.mark.parametrize("store", ["embedded", "etcd"])
+@pytest.mark.parametrize("source", ["embedded", "etcd"])
+def test_released_streams_replay_and_continue(tmp_path, source, store):
+    """The same store opens the state directory, and the other one loads the backup."""
+    directory = tmp_path / source
+    with tarfile.open(DATA_DIRECTORY / f"{source}.tar.xz") as archive:
+        archive.extractall(directory, filter="data")
+    assert read_host_evidence(directory / "state").revision > 0
+    if store != source:
+        run_command("restore", directory / "streams.backup", tmp_path / store / "state")
+    expected = json.loads((directory / "streams.json").read_bytes())
+    options = ("--store", store, "--set", "service.retention_s=1e10")
+    with start_cluster(tmp_path / store, MODEL_DIRECTORY, *options) as cluster:
+        assert httpx.get(f"{cluster.admin_url}/usage", timeout=60).json() == expected["usage"]
+        url = f"{cluster.station_urls[0]}/v1/completions"
+        for name, stream in expected["streams"].items():
+            resume = httpx.get(f"{url}/{stream['id']}?stream=true", timeout=60)
+            repetition = httpx.post(url, json=stream["body"], headers={"Idempotency-Key": name}, timeout=60)
+            *chunks, done = parse_events(resume.text)
+            assert (done, parse_events(repetition.text)) == ("[DONE]", [*chunks, done])
+            if name == "suspended":
+                assert len(chunks) == stream["body"]["max_tokens"]
+                del chunks[len(stream["chunks"]) :]
+            assert chunks == stream["chunks"]
