@@ -55,6 +55,11 @@ def test_text_that_is_no_call_is_kept(text):
     assert parse_pieces("hermes", text) == [(None, text)]
 
 
+def test_json_content_keeps_a_spelled_marker():
+    text = '{"a": "<|tool_call|>"}'
+    assert CallParser("granite", "none", ["<|tool_call|>"]).add_text(text, True) == [(text, None, None)]
+
+
 def test_arguments_are_released_before_the_call_ends():
     parser = CallParser("hermes")
     assert parser.add_text('<tool_call>{"name": "f", "arguments": {"a', False) == [('{"a', 0, "f")]

@@ -117,3 +117,15 @@ def test_options_of_version_1_are_still_read(station, client):
     options = {"version": 1, "is_chat": True, "created": completion["created"], "include_usage": False}
     stream.request = msgspec.structs.replace(stream.request, options=msgspec.json.encode(options))
     assert client.get(f"{CHAT_PATH}/{completion['id']}").json() == completion
+
+
+def test_echo_keeps_a_final_eos_token(station, client):
+    prompt = station.tokenizer.encode_text("<s> one</s>", False)
+    body = {"prompt": prompt, "echo": True, "max_tokens": 0, "logprobs": 0}
+    (choice,) = client.post("/v1/completions", json=body).json()["choices"]
+    assert (choice["text"], choice["logprobs"]["text_offset"]) == ("<s> one</s>", [0, 3, 7])
+
+
+def test_return_tokens_as_token_ids_is_refused(client):
+    response = client.post("/v1/completions", json={"prompt": "a", "return_tokens_as_token_ids": True})
+    assert_error(response, 400, "unsupported_value", "return_tokens_as_token_ids")

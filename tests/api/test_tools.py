@@ -2,6 +2,7 @@
 
 import httpx
 import pytest
+from msgspec.structs import replace
 
 from orbitmesh.model.call_formats import CALL_FORMATS
 from orbitmesh.model.checkpoint import load_checkpoint
@@ -25,6 +26,11 @@ EXPECTED_CALLS = [("get_weather", '{"city": "Oslo"}'), ("get_weather", '{"city":
 JSON_FORMAT = {"type": "json_schema", "json_schema": {"name": "a", "schema": WEATHER_FUNCTION["parameters"]}}
 REPLIES = {"text": "Hello", "json": '{"city": "Oslo"}', "object": '{"a": 1}'}
 REPLIES |= {"one": render_calls(CALLS[:1]), "two": render_calls(CALLS)}
+VERSION_2_OPTIONS = (
+    b'{"version":2,"is_chat":true,"created":1799502776,"include_usage":false,"include_continuous_usag'
+    b'e":false,"return_token_ids":false,"call_format":"hermes","echo_text":null,"omits_reply":false,"'
+    b'response_fields":null,"conversation":[],"is_background":false}'
+)
 
 
 def test_calls_are_equal_with_and_without_streaming(station, strict_client):
@@ -124,6 +130,70 @@ def test_a_marker_that_is_a_special_token_is_parsed(tiny_model_directory, tmp_pa
         (choice,) = httpx.post(station.url + CHAT_PATH, json=BODY).json()["choices"]
         assert station.saved_streams["s0"].reply[0][0] == station.tokenizer.find_special_id("<|tool_call|>")
     assert choice["message"]["tool_calls"][0]["function"]["name"] == "get_weather"
+
+
+@pytest.mark.parametrize(
+    ("skips_tokens", "expected_content"), [(True, "red blue"), (False, "red<s><|tool_call|> blue")]
+)
+def test_skip_special_tokens_applies_with_tools(
+    tiny_model_directory, tmp_path, skips_tokens, expected_content
+):
+    template = "{{ tools | tojson }}<|tool_call|>{% for m in messages %}{{ m.content }}{% endfor %}"
+    settings = {"chat_template": template, "additional_special_tokens": ["<|tool_call|>"]}
+    directory = create_byte_fallback_model(tiny_model_directory, tmp_path / "model", **settings)
+    with serve_fake_station(load_checkpoint(directory)) as station:
+        station.reply_text = "red<s><|tool_call|> blue" + CALL_FORMATS["granite"].render_calls(CALLS[:1])
+        body = BODY | {"skip_special_tokens": skips_tokens}
+        message = httpx.post(station.url + CHAT_PATH, json=body).json()["choices"][0]["message"]
+    assert (message["content"], len(message["tool_calls"])) == (expected_content, 1)
+
+
+def list_calls(choice):
+    return [tuple(call["function"].values()) for call in choice["message"].get("tool_calls", [])]
+
+
+@pytest.mark.parametrize("opener", ["reply", "template", "message"])
+def test_a_call_inside_reasoning_is_content(station, client, monkeypatch, opener):
+    body, reasoning = BODY, f"Maybe {render_calls(CALLS[:1])}? No.</think>"
+    if opener == "reply":
+        reasoning = "<think>" + reasoning
+    elif opener == "template":
+        backend = station.tokenizer._tokenizer
+        monkeypatch.setattr(backend, "chat_template", backend.chat_template + "<think>\n")
+    else:
+        messages = [*MESSAGES, {"role": "assistant", "content": "<think>Well."}]
+        body = BODY | {"messages": messages, "continue_final_message": True}
+    station.reply_text = reasoning + render_calls(CALLS[1:])
+    (choice,) = client.post(CHAT_PATH, json=body).json()["choices"]
+    assert (choice["message"]["content"], list_calls(choice)) == (reasoning, EXPECTED_CALLS[1:])
+
+
+def test_a_stream_with_options_of_version_2_keeps_its_calls(station, client):
+    station.reply_text = f"<think>{render_calls(CALLS)}</think>"
+    completion_id = client.post(CHAT_PATH, json=BODY).json()["id"]
+    stream = station.saved_streams["s0"]
+    stream.request = replace(stream.request, options=VERSION_2_OPTIONS)
+    assert list_calls(client.get(f"{CHAT_PATH}/{completion_id}").json()["choices"][0]) == EXPECTED_CALLS
+
+
+@pytest.mark.parametrize(
+    ("fields", "reply", "expected_content", "call_count"),
+    [
+        ({"response_format": JSON_FORMAT, "tools": []}, REPLIES["json"], REPLIES["json"], 0),
+        ({"tool_choice": "required"}, REPLIES["two"], None, 2),
+        ({"tools": [create_tool(strict=True)]}, "See. " + REPLIES["two"], "See. ", 2),
+        ({"tools": [create_tool(strict=True)]}, "A city. " + REPLIES["two"], "A ", 0),
+    ],
+)
+def test_a_stop_string_cuts_only_unconstrained_text(
+    station, client, fields, reply, expected_content, call_count
+):
+    station.reply_text = reply
+    (choice,) = client.post(CHAT_PATH, json=BODY | fields | {"stop": "city"}).json()["choices"]
+    assert (choice["message"]["content"], list_calls(choice)) == (
+        expected_content,
+        EXPECTED_CALLS[:call_count],
+    )
 
 
 UNENFORCEABLE = {"type": "object", "properties": {"a": {"type": "array", "uniqueItems": True}}}

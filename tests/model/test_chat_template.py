@@ -3,6 +3,7 @@
 import json
 import subprocess
 import sys
+from itertools import product
 
 import pytest
 import transformers
@@ -87,6 +88,29 @@ def test_control_tokens_in_users_text_stay_text(request, model_name, role, key):
     assert checkpoint.tokenizer.decode_tokens(forged_ids) == expected_text
 
 
+@pytest.mark.parametrize("expression", ["m.content", "m | tojson(ensure_ascii=true)", "m"])
+def test_markers_and_their_escapes_do_not_expose_a_control_token(create_directory, expression):
+    template = "{% for m in messages %}{{ " + expression + " }}{% endfor %}"
+    tokenizer = Tokenizer(create_directory(chat_template=template), frozenset())
+    for pieces in product(["\U000f0000", "\U000f0001", "</s>", "</", "s>"], repeat=4):
+        token_ids = tokenizer.encode_chat([{"role": "user", "content": "".join(pieces)}])
+        assert tokenizer.find_special_id("</s>") not in token_ids
+        assert tokenizer.decode_tokens(token_ids).count("</s>") >= pieces.count("</s>")
+
+
+@pytest.mark.parametrize(
+    ("template", "content"),
+    [
+        ("<{{ messages[0].content }}>", "a></s"),
+        ("{{ messages[0].content.replace('/think', '') }}", "<//thinks>"),
+    ],
+)
+def test_text_that_the_template_completes_to_a_control_token_is_refused(create_directory, template, content):
+    tokenizer = Tokenizer(create_directory(chat_template=template), frozenset())
+    with pytest.raises(UsageError, match="into the control token </s>"):
+        tokenizer.encode_chat([{"role": "user", "content": content}])
+
+
 def test_text_that_normalizes_to_a_control_token_is_refused(create_directory):
     path = create_directory() / "tokenizer.json"
     definition = json.loads(path.read_text()) | {"normalizer": {"type": "NFKC"}}
@@ -95,8 +119,9 @@ def test_text_that_normalizes_to_a_control_token_is_refused(create_directory):
     tokenizer = Tokenizer(path.parent, frozenset())
     token_ids = tokenizer.encode_chat([{"role": "user", "content": "<|turn|>"}])
     assert tokenizer.get_token_strings(token_ids).count("<|turn|>") == 2
-    with pytest.raises(UsageError, match="normalizes to the control token"):
-        tokenizer.encode_chat([{"role": "user", "content": "\uff1c|turn|\uff1e"}])
+    for content in ("\uff1c|turn|\uff1e", "</s>\uff1c|tu\U000f0000rn|\uff1e"):
+        with pytest.raises(UsageError, match="normalizes to the control token"):
+            tokenizer.encode_chat([{"role": "user", "content": content}])
 
 
 def test_assistant_content_keeps_its_control_tokens(tiny_model):

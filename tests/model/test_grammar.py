@@ -31,9 +31,7 @@ def create_matcher(checkpoint, grammar):
 
 
 def is_accepted(checkpoint, grammar, text):
-    matcher = create_matcher(checkpoint, grammar)
-    token_ids = [*checkpoint.tokenizer.encode_text(text, False), *checkpoint.config.eos_token_ids]
-    return all(matcher.compute_mask(token_ids[:index])[token_id] for index, token_id in enumerate(token_ids))
+    return accepts_pieces(checkpoint, grammar, [text])
 
 
 @pytest.mark.parametrize("model_name", ["tiny_model", "byte_fallback_model"])
@@ -86,6 +84,66 @@ def test_call_grammars_accept_only_the_chosen_replies(tiny_model, call_format):
         assert accepted == expected.split()
 
 
+def accepts_pieces(checkpoint, grammar, pieces):
+    """Each piece is encoded alone, so only a whole piece can be a special token."""
+    token_ids = [token_id for piece in pieces for token_id in checkpoint.tokenizer.encode_text(piece, False)]
+    token_ids += checkpoint.config.eos_token_ids
+    matcher = create_matcher(checkpoint, grammar)
+    return all(matcher.compute_mask(token_ids[:index])[token_id] for index, token_id in enumerate(token_ids))
+
+
+@pytest.mark.parametrize("marker", [["<|user|>"], ["<|us", "er|>"], ["<tool_call>"]])
+def test_every_spelling_of_every_marker_starts_a_constrained_call(tiny_model, marker):
+    call_format, functions = CallFormat(("<|user|>", "<tool_call>")), {"f": (SCHEMA, True)}
+    grammar = create_call_grammar(tiny_model.tokenizer, call_format, functions, False, allows_text=True)
+    for calls, expected in [(CALL, True), (CALL.replace("3", "300"), False), (f"{CALL}, {CALL}", False)]:
+        for text in ("", "See: "):
+            assert accepts_pieces(tiny_model, grammar, [text, *marker, f"[{calls}]"]) == expected
+
+
+@pytest.mark.parametrize(("reasoning", "start"), [("optional", "\n<think>"), ("open", "")])
+def test_only_calls_after_the_reasoning_are_constrained(tiny_model, reasoning, start):
+    call_format = CALL_FORMATS["hermes"]
+    valid, invalid = (call_format.render_calls([call]) for call in (CALL, CALL.replace("3", "300")))
+    grammar = create_call_grammar(
+        tiny_model.tokenizer, call_format, {"f": (SCHEMA, True)}, allows_text=True, reasoning=reasoning
+    )
+    for reply, expected in [(valid, True), ("No.", True), (invalid, False), (f"<think>{invalid}", False)]:
+        assert is_accepted(tiny_model, grammar, f"{start}{invalid}?</think>{reply}") == expected
+    assert is_accepted(tiny_model, grammar, f"a <think>{invalid}") == (reasoning == "open")
+
+
+@pytest.mark.parametrize(
+    ("schema", "valid_values", "invalid_values"),
+    [
+        (
+            {"type": "string", "format": "date"},
+            ["2024-02-29", "2000-02-29", "2023-02-28", "2023-12-29", "2023-03-29", "2023-02-19"],
+            ["2023-02-29", "1900-02-29", "2023-04-31"],
+        ),
+        (
+            {
+                "$ref": "#/components/a",
+                "components": {"a": {"type": ["string", "null"], "format": "date-time"}},
+            },
+            ["2024-02-29T10:00:59.5+01:00", None],
+            ["2023-02-29T10:00:00Z", "2023-02-28T10:00:60Z"],
+        ),
+        ({"type": "string", "format": "time"}, ["10:00:59Z"], ["10:00:60Z"]),
+        ({"type": "string", "format": "hostname"}, ["a.example"], ["a." * 127 + "a"]),
+        ({"type": "integer", "exclusiveMinimum": 2**53}, [2**53 + 10], [2**53]),
+        ({"type": "integer", "maximum": 2**60 - 1}, [2**60 - 1000], [2**60]),
+        ({"type": "integer", "minimum": 0, "maximum": 2**63 - 1}, [0, 2**62 + 1], [2**63]),
+        ({"enum": [2**53, 10**18, 3.141592653589793]}, [2**53, 10**18, 3.141592653589793], [2**53 + 1]),
+        ({"const": {"format": "date", "minProperties": 5}}, [{"format": "date", "minProperties": 5}], [{}]),
+        ({"type": "object", "required": ["a"], "minProperties": 2}, [{"a": 1, "b": 2}], [{"a": 1}]),
+    ],
+)
+def test_formats_and_large_numbers_allow_no_invalid_value(tiny_model, schema, valid_values, invalid_values):
+    grammar, values = create_json_grammar(schema), valid_values + invalid_values
+    assert [value for value in values if is_accepted(tiny_model, grammar, json.dumps(value))] == valid_values
+
+
 def create_nested_schema(depth):
     return {"type": "array", "items": create_nested_schema(depth - 1)} if depth else {}
 
@@ -100,6 +158,9 @@ def create_nested_schema(depth):
         ({"type": "integer", "minimum": 2, "maximum": 1}, "cannot be enforced"),
         ({"patternProperties": {f"^a{index}_.*$": {} for index in range(1500)}}, "s to compile"),
         ({"type": "integer", "multipleOf": 2**30}, "s to compile"),
+        ({"properties": {"id": {"enum": [1, 2**53 + 1]}}}, "9007199254740993 in enum would be rounded"),
+        ({"const": {"ids": [123456789.12345679]}}, "in const would be rounded"),
+        ({"type": "object", "minProperties": 2}, "a key could repeat"),
         ({"type": "text"}, "cannot be enforced"),
     ],
 )

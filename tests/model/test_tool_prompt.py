@@ -92,3 +92,22 @@ def test_control_tokens_in_tools_arguments_and_results_stay_text(directory):
     assert tokenizer.decode_tokens(forged_ids) == tokenizer.decode_tokens(plain_ids).replace(
         "red", forged_text
     )
+
+
+@pytest.mark.parametrize(
+    ("result_role", "expected_result"),
+    [("tool_response", "<|turn|>tool_response blue"), ("other", "<tool_response>\nblue\n</tool_response>")],
+)
+def test_nothing_that_a_template_omits_is_lost(tiny_model_directory, tmp_path, result_role, expected_result):
+    turns = TEMPLATES["none"].replace(
+        "messages", f"messages if m.role in ['user', 'assistant', '{result_role}']"
+    )
+    template = "{# <|tool_call|> tool_calls #}" + turns
+    directory = create_byte_fallback_model(tiny_model_directory, tmp_path / "model", chat_template=template)
+    messages, tools = create_input("blue")
+    text = render_prompt(directory, messages, tools)
+    assert text.count(expected_result) == 2
+    assert json.dumps(tools[0]) in text and '<|tool_call|>[{"name": "blue"' in text
+    assert expected_result in render_prompt(directory, messages[-1:], [])
+    text = render_prompt(directory, [{"role": "system", "content": "red"}, messages[0]], [])
+    assert "<|turn|>user red\n\nblue" in text

@@ -21,7 +21,7 @@ REPLY = "The quick brown fox jumps over the lazy dog. " * 10
 
 
 class ByteTokenizer:
-    def create_decoder(self, skip_special_tokens, context_ids):
+    def create_decoder(self, skip_special_tokens, context_ids, kept_ids):
         decoder = codecs.getincrementaldecoder("utf-8")("replace")
         return SimpleNamespace(
             add_token=lambda token_id: decoder.decode(bytes([token_id])) if token_id < 256 else "",

@@ -6,11 +6,17 @@ The result depends only on the reply's text, so a replay gives the same parts.
 import hashlib
 import json
 import re
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from itertools import groupby
 from typing import NamedTuple
 
-from orbitmesh.model.call_formats import CALL_FORMATS
+from orbitmesh.model.call_formats import (
+    CALL_FORMATS,
+    REASONING_END,
+    REASONING_PREFIX_CHARACTERS,
+    REASONING_START,
+    Reasoning,
+)
 
 _CALL_HEAD = re.compile(r'\{\s*"name"\s*:\s*"([^"\\]+)"\s*,\s*"(?:arguments|parameters)"\s*:\s*\{')
 
@@ -36,9 +42,14 @@ def merge_parts(parts: list[ReplyPart]) -> list[ReplyPart]:
 class CallParser:
     """Text that follows a marker but is no call is released as content."""
 
-    def __init__(self, format_name: str) -> None:
-        """With an empty format_name, the whole reply is content."""
+    def __init__(
+        self, format_name: str, reasoning: Reasoning = "none", skipped_markers: Sequence[str] = ()
+    ) -> None:
+        """With an empty format_name, the whole reply is content. Content omits skipped_markers."""
         self._format = CALL_FORMATS.get(format_name)
+        self._reasoning = reasoning
+        self._skipped_markers = skipped_markers
+        self._has_free_text = reasoning != "none"
         self._call_count = 0
         self._parts: list[ReplyPart] = []
         self._read_character: Callable[[str], None] = self._read_content
@@ -66,22 +77,40 @@ class CallParser:
 
     def _release_text(self, length: int) -> None:
         text, self._held_text = self._held_text[:length], self._held_text[length:]
+        if self._reasoning == "optional" and text.strip(REASONING_PREFIX_CHARACTERS):
+            self._reasoning = "none"
         if text := text.lstrip() if self._follows_call else text:
             self._follows_call = False
             self._parts.append(ReplyPart(text))
+            if not self._has_free_text:
+                self._skipped_markers = ()  # The content is JSON, in which a marker is only part of a string.
 
     def _read_content(self, character: str) -> None:
         assert self._format is not None
         self._held_text += character
-        markers, end_marker = self._format.start_markers, self._format.end_marker
-        if self._follows_call and end_marker:
-            markers = (*markers, end_marker)
+        markers = [*self._skipped_markers]
+        markers += [REASONING_END] if self._reasoning == "open" else self._format.start_markers
+        if self._reasoning == "optional":
+            markers.append(REASONING_START)
+        if self._follows_call and self._format.end_marker:
+            markers.append(self._format.end_marker)
         while self._held_text and not any(marker.startswith(self._held_text) for marker in markers):
             self._release_text(1)
-        if self._held_text == end_marker:
+        if self._held_text in markers:
+            self._read_marker(self._held_text)
+
+    def _read_marker(self, marker: str) -> None:
+        assert self._format is not None
+        if marker in self._skipped_markers or marker == self._format.end_marker:
             self._held_text = ""
-        elif self._held_text in markers:
-            self._read_character = self._read_separator
+        if self._reasoning != "open" and marker in self._format.start_markers:
+            self._reasoning, self._read_character = "none", self._read_separator
+            return
+        if (self._reasoning, marker) == ("optional", REASONING_START):
+            self._reasoning = "open"
+        elif marker == REASONING_END:
+            self._reasoning = "none"
+        self._release_text(len(self._held_text))
 
     def _read_separator(self, character: str) -> None:
         """Read the text between a marker or a call and the next call."""

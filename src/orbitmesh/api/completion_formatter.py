@@ -5,7 +5,7 @@ from typing import Any
 
 import msgspec
 
-from orbitmesh.api.call_parser import CallParser, ReplyPart, create_call_id
+from orbitmesh.api.call_parser import ReplyPart, create_call_id
 from orbitmesh.api.errors import ApiError
 from orbitmesh.api.formatting import (
     DONE_EVENT,
@@ -37,7 +37,7 @@ class CompletionFormatter(Formatter):
         super().__init__("chat" if options.is_chat else "completions", stream_id, request, options, model)
         self._starting_after = starting_after
         self._has_reached_start = starting_after < 0 or not needs_all_tokens(request)
-        self._parser = CallParser(options.call_format) if options.call_format else None
+        self._parser = self._create_call_parser() if options.call_format else None
         self._has_logprobs = request.sampling.top_logprob_count is not None
         has_columns = self._has_logprobs and not options.is_chat
         self._columns = CompletionLogprobs(model.tokenizer, request) if has_columns else None

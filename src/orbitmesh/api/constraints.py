@@ -1,19 +1,45 @@
 """Chooses the grammar and the call format for a request's tools and response_format."""
 
 from collections.abc import Callable
-from typing import Any
+from typing import Any, NamedTuple
+
+from msgspec.structs import replace
 
 from orbitmesh.api import schemas
 from orbitmesh.api.errors import ApiError
-from orbitmesh.model.call_formats import CALL_FORMATS
+from orbitmesh.model.call_formats import CALL_FORMATS, REASONING_END, REASONING_START, Reasoning
 from orbitmesh.model.grammar import GrammarError, create_call_grammar, create_json_grammar
 from orbitmesh.model.tokenizer import Tokenizer
+from orbitmesh.protocol.streams import StreamRequest
 
 _NO_PARAMETERS = {"type": "object", "additionalProperties": False}
+_PROMPT_SUFFIX_LENGTH = 16
+"""Enough tokens for REASONING_START and the whitespace after it."""
 
 
-def choose_constraints(body: schemas.GenerationBody, tokenizer: Tokenizer) -> tuple[dict[str, str], str]:
-    """Return the grammars by parameter, of which the last applies, and the call format's name, if any."""
+class Constraints(NamedTuple):
+    grammars: dict[str, str]
+    """By request parameter. The last one applies."""
+    call_format: str = ""
+    reasoning: Reasoning = "none"
+
+    def adapt_request(self, request: StreamRequest, tokenizer: Tokenizer) -> StreamRequest:
+        """Let no stop string cut constrained text, and keep the markers that CallParser reads in the text."""
+        if self.grammars and self.reasoning == "none":  # The reply has no free text.
+            request = replace(request, stop=())
+        if call_format := CALL_FORMATS.get(self.call_format):
+            markers = (*call_format.start_markers, call_format.end_marker, REASONING_START, REASONING_END)
+            token_ids = map(tokenizer.find_special_id, markers if request.skip_special_tokens else ())
+            request = replace(
+                request,
+                kept_token_ids=tuple(token_id for token_id in token_ids if token_id is not None),
+                constraint_markers=call_format.start_markers if self.grammars else (),
+            )
+        return request
+
+
+def choose_constraints(body: schemas.GenerationBody, tokenizer: Tokenizer, prompt: Any) -> Constraints:
+    """prompt is read only for a chat, whose prompt is token ids."""
     grammars: dict[str, str] = {}
 
     def add_grammar(parameter: str, create_grammar: Callable[[], str]) -> None:
@@ -26,19 +52,35 @@ def choose_constraints(body: schemas.GenerationBody, tokenizer: Tokenizer) -> tu
     if reply_schema is not None:
         add_grammar("response_format", lambda: create_json_grammar(reply_schema))
     if not isinstance(body, schemas.ChatBody) or not (functions := _select_functions(body)):
-        return grammars, ""
+        return Constraints(grammars)
     format_name = tokenizer.tool_prompt.format_name
     allows_text = body.tool_choice == "auto"
     allows_many_calls = body.parallel_tool_calls and isinstance(body.tool_choice, str)
     has_strict_function = any(is_strict for _, is_strict in functions.values())
+    reasoning: Reasoning = "none"
+    if allows_text and reply_schema is None:
+        reasoning = "open" if _opens_reasoning(body, tokenizer, prompt) else "optional"
     if grammars or has_strict_function or not (allows_text and allows_many_calls):
         add_grammar(
             "tools",
             lambda: create_call_grammar(
-                tokenizer, CALL_FORMATS[format_name], functions, allows_many_calls, allows_text, reply_schema
+                tokenizer,
+                CALL_FORMATS[format_name],
+                functions,
+                allows_many_calls,
+                allows_text,
+                reply_schema,
+                reasoning,
             ),
         )
-    return grammars, format_name
+    return Constraints(grammars, format_name, reasoning)
+
+
+def _opens_reasoning(body: schemas.ChatBody, tokenizer: Tokenizer, token_ids: list[int]) -> bool:
+    if body.continue_final_message:
+        content = body.messages[-1].create_template_input()["content"]
+        return content.lstrip().startswith(REASONING_START) and REASONING_END not in content
+    return tokenizer.decode_tokens(token_ids[-_PROMPT_SUFFIX_LENGTH:]).rstrip().endswith(REASONING_START)
 
 
 def _get_reply_schema(response_format: schemas.ResponseFormat | None) -> dict[str, Any] | None:

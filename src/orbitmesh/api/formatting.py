@@ -7,7 +7,9 @@ from typing import Any, Literal
 
 import msgspec
 
+from orbitmesh.api.call_parser import CallParser
 from orbitmesh.api.errors import ApiError
+from orbitmesh.model.call_formats import Reasoning
 from orbitmesh.model.tokenizer import Tokenizer
 from orbitmesh.protocol.streams import FinishReason, StreamRequest, Token
 from orbitmesh.scenario.nodes import NodeDirectory
@@ -28,7 +30,7 @@ DONE_EVENT = b"data: [DONE]\n\n"
 class ResponseOptions(msgspec.Struct, frozen=True, kw_only=True):
     """Saved with the request, so that a resume at any station gives the same chunks."""
 
-    version: int = 2
+    version: int = 3
     is_chat: bool = True
     created: int = 0
     include_usage: bool = False
@@ -45,6 +47,8 @@ class ResponseOptions(msgspec.Struct, frozen=True, kw_only=True):
     conversation: msgspec.Raw = msgspec.Raw(b"[]")
     """The input of /v1/responses as chat messages, for a later previous_response_id."""
     is_background: bool = False
+    # Version 2 lacks the following field.
+    reasoning: Reasoning = "none"
 
 
 def decode_options(request: StreamRequest) -> ResponseOptions:
@@ -86,6 +90,11 @@ class Formatter(ABC):
         self._request = request
         self._options = options
         self._model = model
+
+    def _create_call_parser(self) -> CallParser:
+        tokenizer, options = self._model.tokenizer, self._options
+        markers = [tokenizer.get_token_bytes(token_id).decode() for token_id in self._request.kept_token_ids]
+        return CallParser(options.call_format, options.reasoning, markers)
 
     @property
     @abstractmethod

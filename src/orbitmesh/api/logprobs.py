@@ -41,8 +41,7 @@ class CompletionLogprobs:
     def add_prompt(self, first_token: Token, prompt_text: str) -> None:
         """The prompt's first token has no log probability."""
         assert first_token.prompt_logprobs is not None
-        decoder = self._tokenizer.create_decoder()
-        lengths = [len(decoder.add_token(token_id)) for token_id in self._prompt_token_ids]
+        lengths = list(map(len, self._tokenizer.decode_prompt(self._prompt_token_ids)))
         # An added BOS token has text that prompt_text lacks.
         offset = min(0, len(prompt_text) - sum(lengths))
         all_logprobs = (None, *first_token.prompt_logprobs)

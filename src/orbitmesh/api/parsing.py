@@ -94,8 +94,8 @@ class RequestParser:
             prompts = list(body.prompt) if is_batch else [body.prompt]
         _check_choice_count(body, len(prompts))
         sampling = create_sampling_options(body, self._vocabulary_size)
-        grammars, call_format = choose_constraints(body, self._tokenizer)
-        grammar = next(reversed(grammars.values()), "")
+        constraints = choose_constraints(body, self._tokenizer, prompts[0])
+        grammar = next(reversed(constraints.grammars.values()), "")
         returns_prompt_logprobs = body.echo and sampling.top_logprob_count is not None
         sampling = replace(sampling, grammar=grammar, returns_prompt_logprobs=returns_prompt_logprobs)
         options = replace(
@@ -104,12 +104,14 @@ class RequestParser:
             include_usage=bool(body.stream_options.include_usage),
             include_continuous_usage=bool(body.stream_options.continuous_usage_stats),
             return_token_ids=body.return_token_ids,
-            call_format=call_format,
+            call_format=constraints.call_format,
+            reasoning=constraints.reasoning,
             omits_reply=body.max_tokens == 0 and not body.max_completion_tokens,
         )
         requests: list[StreamRequest] = []
         for prompt in prompts:
             request = self._create_request(prompt, body, sampling, options)
+            request = constraints.adapt_request(request, self._tokenizer)
             for choice_index in range(body.n):
                 requests.append(
                     replace(
@@ -124,7 +126,7 @@ class RequestParser:
                         sampling=replace(sampling, seed=offset_seed(sampling.seed, choice_index)),
                     )
                 )
-        return Generation(requests, body.n, body.stream, grammars)
+        return Generation(requests, body.n, body.stream, constraints.grammars)
 
     def _create_request(
         self, prompt: Any, body: schemas.GenerationBody, sampling: SamplingOptions, options: ResponseOptions
@@ -135,7 +137,7 @@ class RequestParser:
         max_tokens = self._resolve_max_tokens(body, len(token_ids), options)
         if body.echo:
             _check_prompt_logprob_count(sampling, len(token_ids))
-            text = prompt if isinstance(prompt, str) else self._tokenizer.decode_tokens(token_ids)
+            text = prompt if isinstance(prompt, str) else "".join(self._tokenizer.decode_prompt(token_ids))
             options = replace(options, echo_text=text)
         skips_special_tokens = (
             not body.ignore_eos if body.skip_special_tokens is None else body.skip_special_tokens
@@ -147,8 +149,7 @@ class RequestParser:
             stop=tuple(filter(None, [body.stop] if isinstance(body.stop, str) else body.stop)),
             return_trace=body.return_trace,
             options=msgspec.json.encode(options),
-            # A call's marker can be a special token, and the parser reads the text.
-            skip_special_tokens=skips_special_tokens and not options.call_format,
+            skip_special_tokens=skips_special_tokens,
             continues_prompt=not is_chat or body.continue_final_message,
             cache_salt=body.cache_salt and hashlib.sha256(body.cache_salt.encode()).hexdigest(),
         )

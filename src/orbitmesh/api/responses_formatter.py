@@ -6,7 +6,7 @@ from typing import Any
 
 import msgspec
 
-from orbitmesh.api.call_parser import CallParser, ReplyPart, create_call_id
+from orbitmesh.api.call_parser import ReplyPart, create_call_id
 from orbitmesh.api.errors import ApiError
 from orbitmesh.api.formatting import (
     DONE_EVENT,
@@ -36,7 +36,7 @@ class ResponsesFormatter(Formatter):
     ) -> None:
         super().__init__("responses", stream_id, request, options, model)
         self._starting_after: float = starting_after
-        self._parser = CallParser(options.call_format)
+        self._parser = self._create_call_parser()
         self._event_count = 0
         self._events: list[bytes] = []
         self._token_ids: list[int] = []

@@ -50,6 +50,7 @@ GENERATION_NEUTRAL_VALUES: NeutralValues = PROMPT_NEUTRAL_VALUES | {
     "prompt_logprobs": (),
     "repetition_detection": (),
     "return_prompt_text": (False,),
+    "return_tokens_as_token_ids": (False,),
     "return_weight_versions": (False,),
     "stop_token_ids": ([],),
     "stream_interval": (1,),

@@ -1,6 +1,15 @@
 """The notations in which models write function calls."""
 
 from dataclasses import dataclass
+from typing import Literal
+
+REASONING_START, REASONING_END = "<think>", "</think>"
+"""A call between these is only a draft, and stays text."""
+REASONING_PREFIX_CHARACTERS = " \n"
+"""Only these can precede REASONING_START in a reply."""
+
+Reasoning = Literal["none", "optional", "open"]
+"""A reply cannot start with reasoning, can start with it, or continues reasoning that its prompt opens."""
 
 
 @dataclass(frozen=True)

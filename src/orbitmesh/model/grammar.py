@@ -15,7 +15,14 @@ from llguidance import LLMatcher, LLParserLimits, LLTokenizer, TokenizerWrapper
 from numpy.typing import NDArray
 
 from orbitmesh.errors import UsageError
-from orbitmesh.model.call_formats import CallFormat
+from orbitmesh.model.call_formats import (
+    REASONING_END,
+    REASONING_PREFIX_CHARACTERS,
+    REASONING_START,
+    CallFormat,
+    Reasoning,
+)
+from orbitmesh.model.exact_schema import SCHEMA_MAP_KEYWORDS, narrow_schema
 from orbitmesh.model.tokenizer import Tokenizer
 
 MAX_GRAMMAR_BYTES = 32 * 1024
@@ -28,7 +35,6 @@ _HEADER = '%llguidance {"no_forcing": true}\n'
 # Unbounded whitespace lets a model fill max_tokens with it.
 _JSON_OPTIONS = {"whitespace_pattern": r"\x20|\n[\x20\t]{0,20}"}
 _ANNOTATION_KEYWORDS = frozenset({"description", "title", "examples", "default", "$comment", "x-guidance"})
-_SCHEMA_MAP_KEYWORDS = frozenset({"properties", "patternProperties", "$defs", "definitions"})
 _SCHEMA_KEYWORDS = frozenset({"items", "prefixItems", "additionalProperties", "anyOf", "allOf", "oneOf"})
 
 Schema = Mapping[str, Any]
@@ -49,10 +55,12 @@ def create_call_grammar(
     allows_many_calls: bool = True,
     allows_text: bool = False,
     reply_schema: Schema | None = None,
+    reasoning: Reasoning = "none",
 ) -> str:
     """functions maps a name to the schema of its arguments, and whether an unenforceable keyword is an error.
 
     allows_text also permits a reply without calls. With reply_schema, that reply is JSON of the schema.
+    Otherwise it can start with reasoning.
     """
     rules = [f"call: {' | '.join(f'call_{index}' for index in range(len(functions)))}"]
     for index, (name, (schema, is_strict)) in enumerate(functions.items()):
@@ -69,11 +77,33 @@ def create_call_grammar(
     elif reply_schema is not None:
         rules.append(f"start: {start} calls | {_render_schema(reply_schema, is_strict=True)}")
     else:
-        rules += ["start: TEXT | preamble calls", r"TEXT: /(.|\n)*/"]
-        # A marker that is text must end the TEXT lexeme, which would otherwise include it.
-        attribute = "[lazy]" if start.startswith('"') else ""
-        rules.append(f"preamble{attribute}: TEXT {start}")
+        rules += _create_text_rules(tokenizer, call_format, reasoning)
     return _join_rules(rules)
+
+
+def _create_text_rules(tokenizer: Tokenizer, call_format: CallFormat, reasoning: Reasoning) -> list[str]:
+    """Return the rules of a reply with free text. They recognize the markers that CallParser does."""
+    rules = [r"TEXT: /(.|\n)*/", "reply: TEXT | preamble calls"]
+    rules += _create_marker_rules(tokenizer, "preamble", "TEXT", call_format.start_markers)
+    if reasoning == "none":
+        return [*rules, "start: reply"]
+    rules += ["after_start: TEXT | reasoning reply"]
+    rules += _create_marker_rules(tokenizer, "reasoning", "TEXT", [REASONING_END])
+    if reasoning == "open":
+        return [*rules, "start: after_start"]
+    rules += [f"PREFIX: ({' | '.join(map(json.dumps, REASONING_PREFIX_CHARACTERS))})*"]
+    rules += _create_marker_rules(tokenizer, "reasoning_start", "PREFIX", [REASONING_START])
+    return [*rules, "start: reply | reasoning_start after_start"]
+
+
+def _create_marker_rules(tokenizer: Tokenizer, name: str, terminal: str, markers: Sequence[str]) -> list[str]:
+    """Match terminal up to the first of markers, either as a special token or spelled in ordinary ones."""
+    token_ids = [token_id for token_id in map(tokenizer.find_special_id, markers) if token_id is not None]
+    return [
+        f"{name}: spelled_{name}" + "".join(f" | {terminal} <[{token_id}]>" for token_id in token_ids),
+        # A lazy lexeme ends at its first match, and takes precedence over a TEXT that includes the marker.
+        f"spelled_{name}[lazy]: {terminal} ({' | '.join(map(json.dumps, markers))})",
+    ]
 
 
 class MaskSource(Protocol):
@@ -179,7 +209,11 @@ def _render_marker(tokenizer: Tokenizer, marker: str) -> str:
 def _render_schema(schema: Schema, is_strict: bool) -> str:
     _check_depth(schema, MAX_SCHEMA_DEPTH)
     options = {"x-guidance": _JSON_OPTIONS | {"lenient": not is_strict}}
-    return "%json " + json.dumps(_remove_annotations(schema) | options, separators=(",", ":"))
+    problems: list[str] = []
+    narrowed_schema = narrow_schema(_remove_annotations(schema), problems)
+    if problems and is_strict:
+        raise GrammarError(f"the schema cannot be enforced: {problems[0]}")
+    return "%json " + json.dumps(narrowed_schema | options, separators=(",", ":"))
 
 
 def _check_depth(value: Any, remaining_depth: int) -> None:
@@ -200,7 +234,7 @@ def _remove_annotations(schema: Any) -> Any:
     for key, value in result.items():
         if key in _SCHEMA_KEYWORDS:
             result[key] = _remove_annotations(value)
-        elif key in _SCHEMA_MAP_KEYWORDS and isinstance(value, dict):
+        elif key in SCHEMA_MAP_KEYWORDS and isinstance(value, dict):
             result[key] = {name: _remove_annotations(item) for name, item in value.items()}
     return result
 

@@ -50,12 +50,12 @@ class IncrementalDecoder:
         self,
         token_bytes: TokenBytes,
         eos_token_ids: Collection[int],
-        skip_special_tokens: bool,
+        skipped_ids: Collection[int],
         context_ids: Sequence[int],
     ) -> None:
         self._token_bytes = token_bytes
         self._eos_token_ids = eos_token_ids
-        self._skipped_ids = token_bytes.special_ids if skip_special_tokens else frozenset()
+        self._skipped_ids = skipped_ids
         self._utf8_decoder = codecs.getincrementaldecoder("utf-8")("replace")
         self._deferred_eos_id: int | None = None
         self._is_first = not context_ids

@@ -3,7 +3,8 @@
 import json
 import os
 import re
-from collections.abc import Iterable, Mapping, Sequence
+from collections import Counter
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -22,6 +23,9 @@ OPTIONAL_FILE_NAMES = [
 ]
 MARKER_CHARACTERS = "\U000f0000\U000f0001"
 """transformers puts these private-use characters around a control token that it must encode as text."""
+# A template escapes them if it writes a value as ASCII JSON or as a Python literal.
+_START_MARKER_PATTERN = r"\U000f0000|\\udb80\\udc00|\\U000f0000"
+_END_MARKER_PATTERN = r"\U000f0001|\\udb80\\udc01|\\U000f0001"
 
 
 class Tokenizer:
@@ -38,6 +42,13 @@ class Tokenizer:
         control_tokens = _find_control_tokens(self._tokenizer)
         spellings = sorted((token.content for token in control_tokens.values()), key=len, reverse=True)
         self._control_pattern = re.compile("|".join(map(re.escape, spellings)) or "(?!)")
+        self._marked_pattern = re.compile(
+            f"(?:{_START_MARKER_PATTERN})({self._control_pattern.pattern})(?:{_END_MARKER_PATTERN})"
+        )
+        delimiters = {character for spelling in spellings for character in (spelling[0], spelling[-1])}
+        self._delimiter_replacements = {
+            ord(character): "x" for character in delimiters if not character.isalnum()
+        }
         self._normalized_control_ids = {
             token_id
             for token_id, token in control_tokens.items()
@@ -81,18 +92,31 @@ class Tokenizer:
 
         if not self._tokenizer.chat_template:
             raise UsageError("the model has no chat template; use /v1/completions")
-        marked_messages = [self._mark_control_tokens(message) for message in messages]
-        marked_tools = self._mark_value(list(tools))
-        template_messages, template_tools = self.tool_prompt.adapt_input(marked_messages, marked_tools)
-        try:
-            text = self._tokenizer.apply_chat_template(
-                template_messages,
-                tools=template_tools,
+
+        def render_template(template_messages: Sequence[Any], template_tools: Sequence[Any]) -> str:
+            text: str = self._tokenizer.apply_chat_template(
+                list(template_messages),
+                tools=list(template_tools) or None,
                 tokenize=False,
                 add_generation_prompt=add_generation_prompt,
                 continue_final_message=continue_final_message,
             )
-            if marked_messages == list(messages) and marked_tools == list(tools):
+            return text
+
+        try:
+            text = self.tool_prompt.render_prompt(
+                render_template, *_map_user_text(self._mark_text, messages, tools)
+            )
+            # Text without the first and last characters of control tokens cannot become part of one.
+            inert_input = _map_user_text(
+                lambda text: text.translate(self._delimiter_replacements), messages, tools
+            )
+            if inert_input != (list(messages), list(tools)):
+                self._check_control_tokens(
+                    text, self.tool_prompt.render_prompt(render_template, *inert_input)
+                )
+            text, marked_count = self._marked_pattern.subn(r"\1".join(MARKER_CHARACTERS), text)
+            if not marked_count:
                 return self.encode_text(text, add_special_tokens)
             _check_unicode(text)
             token_ids = encode_marked_chat(self._tokenizer, text)
@@ -113,11 +137,18 @@ class Tokenizer:
         decoder = self.create_decoder(skip_special_tokens, context_ids)
         return "".join(map(decoder.add_token, token_ids)) + decoder.flush()
 
+    def decode_prompt(self, token_ids: Sequence[int]) -> list[str]:
+        """Return the text that each token adds. Unlike in a reply, a final EOS token has text."""
+        decoder = IncrementalDecoder(self._token_bytes, (), (), ())
+        texts = list(map(decoder.add_token, token_ids))
+        return [*texts[:-1], texts[-1] + decoder.flush()]
+
     def create_decoder(
-        self, skip_special_tokens: bool = False, context_ids: Sequence[int] = ()
+        self, skip_special_tokens: bool = False, context_ids: Sequence[int] = (), kept_ids: Iterable[int] = ()
     ) -> IncrementalDecoder:
-        """context_ids are the tokens whose text the decoded text continues."""
-        return IncrementalDecoder(self._token_bytes, self.eos_token_ids, skip_special_tokens, context_ids)
+        """context_ids are the tokens whose text the decoded text continues. kept_ids are never skipped."""
+        skipped_ids = self.special_ids.difference(kept_ids) if skip_special_tokens else frozenset()
+        return IncrementalDecoder(self._token_bytes, self.eos_token_ids, skipped_ids, context_ids)
 
     def get_token_strings(self, token_ids: Iterable[int]) -> list[str | None]:
         """Return each token as the vocabulary spells it."""
@@ -131,39 +162,61 @@ class Tokenizer:
         token_id: int | None = self._backend.token_to_id(spelling)
         return token_id if token_id in self.special_ids else None
 
-    def _mark_control_tokens(self, message: Mapping[str, Any]) -> dict[str, Any]:
-        """sanitize_control_tokens would also mark an assistant's content, which must re-encode unchanged."""
-        return {
-            key: value if (message["role"], key) == ("assistant", "content") else self._mark_value(value)
-            for key, value in message.items()
-        }
-
-    def _mark_value(self, value: Any) -> Any:
-        """Unlike mark_control_tokens, this also marks keys, which users choose in schemas and arguments."""
-        if isinstance(value, dict):
-            return {self._mark_text(key): self._mark_value(item) for key, item in value.items()}
-        if isinstance(value, list):
-            return [self._mark_value(item) for item in value]
-        return self._mark_text(value) if isinstance(value, str) else value
+    def _check_control_tokens(self, text: str, inert_text: str) -> None:
+        """A template can complete a control token, if it joins a user's text to other text or edits it."""
+        counts, inert_counts = (
+            Counter(self._control_pattern.findall(self._marked_pattern.sub("\n", item)))
+            for item in (text, inert_text)
+        )
+        if extra_counts := counts - inert_counts:
+            raise UsageError(
+                f"the chat template turns messages into the control token {min(extra_counts)}; remove it"
+            )
 
     def _mark_text(self, text: str) -> str:
         from transformers.utils.chat_template_utils import mark_control_tokens
 
+        # Marking comes first, because it removes the text's own markers, and so joins their neighbors.
+        if self._control_pattern.search(text):
+            text = str(mark_control_tokens(text, self._control_pattern))
         if self._normalized_control_ids:
             # A normalizer such as NFKC can make a control token of other characters, which get no markers.
             token_ids = self.encode_text(self._control_pattern.sub("\n", text), add_special_tokens=False)
             if control_ids := self._normalized_control_ids.intersection(token_ids):
                 token = self._backend.id_to_token(min(control_ids))
                 raise UsageError(f"messages has text that normalizes to the control token {token}; remove it")
-        if not self._control_pattern.search(text):
-            return text
-        return str(mark_control_tokens(text, self._control_pattern))
+        return text
 
     def _add_special_tokens(self, token_ids: list[int]) -> list[int]:
         """Surround token_ids with the tokens that the post-processor puts around any text."""
         sample = self._backend.encode("a")
         indices = [index for index, sequence in enumerate(sample.sequence_ids) if sequence is not None]
         return [*sample.ids[: indices[0]], *token_ids, *sample.ids[indices[-1] + 1 :]]
+
+
+def _map_user_text(
+    convert_text: Callable[[str], str], messages: Sequence[Mapping[str, Any]], tools: Sequence[Any]
+) -> tuple[list[Any], list[Any]]:
+    """Convert all strings but an assistant's content, which must re-encode unchanged.
+
+    That includes keys, which users choose in schemas and arguments.
+    """
+
+    def convert_value(value: Any) -> Any:
+        if isinstance(value, dict):
+            return {convert_text(key): convert_value(item) for key, item in value.items()}
+        if isinstance(value, list):
+            return [convert_value(item) for item in value]
+        return convert_text(value) if isinstance(value, str) else value
+
+    converted_messages = [
+        {
+            key: value if (message["role"], key) == ("assistant", "content") else convert_value(value)
+            for key, value in message.items()
+        }
+        for message in messages
+    ]
+    return converted_messages, convert_value(list(tools))
 
 
 def _load_tokenizer(directory: Path) -> Any:

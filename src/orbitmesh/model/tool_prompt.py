@@ -3,22 +3,24 @@
 import hashlib
 import json
 import re
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from typing import Any
 
 from orbitmesh.model.call_formats import CALL_FORMATS, find_call_format_name
 
 Message = Mapping[str, Any]
+RenderTemplate = Callable[[Sequence[Message], Sequence[Any]], str]
+"""Applies the chat template to messages and tools."""
 
 _MISTRAL_ID_LENGTH = 9
-_INSTRUCTIONS = (
-    "These functions are available:\n{tools}\nTo call one, write:\n"
-    '<tool_call>\n{{"name": NAME, "arguments": JSON_OBJECT}}\n</tool_call>\n\n'
-)
+_INSTRUCTIONS = "These functions are available:\n{tools}\nTo call one, write:\n{call}\n\n"
+_EXAMPLE_CALL = '{"name": NAME, "arguments": JSON_OBJECT}'
+_SENTINEL = "sentinel7f3a9c1e"
+"""Replaces a part of the input in a trial rendering, which shows whether the template omits that part."""
 
 
 class ToolPrompt:
-    """A template without a known call format gets instructions for the Hermes format, as ordinary text."""
+    """What a template omits is rendered as ordinary text, in the Hermes format if the template names none."""
 
     def __init__(self, chat_template: str) -> None:
         native_name = find_call_format_name(chat_template)
@@ -26,23 +28,40 @@ class ToolPrompt:
         self._renders_tools = native_name is not None
         self._renders_calls = self._renders_tools and "tool_calls" in chat_template
 
-    def adapt_input(
-        self, messages: Sequence[Message], tools: Sequence[Any]
-    ) -> tuple[list[Message], list[Any] | None]:
-        """Return the template's messages and tools."""
-        if not tools and not any("tool_calls" in message for message in messages):
-            return list(messages), None
-        if not self._renders_calls:
-            messages = [self._inline_calls(message) for message in messages]
-        elif self.format_name == "mistral":
+    def render_prompt(self, render: RenderTemplate, messages: Sequence[Message], tools: Sequence[Any]) -> str:
+        template_tools = tools if self._renders_tools else ()
+        uses_functions = tools or any("tool_calls" in message for message in messages)
+
+        def is_rendered(messages: Sequence[Message], role: str, key: str = "content") -> bool:
+            trial = [
+                _insert_sentinels(message, key) if message["role"] == role else message
+                for message in messages
+            ]
+            count = str(trial).count(_SENTINEL) - str(messages).count(_SENTINEL)
+            return count <= 0 or render(trial, template_tools).count(_SENTINEL) >= count
+
+        if self._renders_calls and self.format_name == "mistral":
             messages = [_shorten_ids(message) for message in messages]
-        if self._renders_tools:
-            return list(messages), list(tools) or None
-        adapted = _convert_results(messages)
-        if tools:
-            instructions = _INSTRUCTIONS.format(tools="\n".join(map(_encode_json, tools)))
-            adapted[0] = {**adapted[0], "content": instructions + adapted[0]["content"]}
-        return adapted, None
+        if not (self._renders_calls and is_rendered(messages, "assistant", "tool_calls")):
+            messages = [self._inline_calls(message) for message in messages]
+        if uses_functions and not self._renders_tools:
+            messages = _convert_results(messages)
+        elif not is_rendered(messages, "tool"):
+            # Granite 3.0 has this name for the role.
+            renamed = [
+                {**item, "role": "tool_response"} if item["role"] == "tool" else item for item in messages
+            ]
+            messages = renamed if is_rendered(renamed, "tool_response") else _convert_results(messages)
+        if not is_rendered(messages, "system"):
+            messages = _convert_system_messages(messages)
+        trial_tools = [_rename_function(tool) for tool in template_tools]
+        if trial_tools and _SENTINEL not in render(messages, trial_tools):
+            template_tools = ()
+        if tools and not template_tools:
+            call = CALL_FORMATS[self.format_name].render_calls([_EXAMPLE_CALL])
+            instructions = _INSTRUCTIONS.format(tools="\n".join(map(_encode_json, tools)), call=call)
+            messages = [{**messages[0], "content": instructions + messages[0]["content"]}, *messages[1:]]
+        return render(messages, template_tools)
 
     def _inline_calls(self, message: Message) -> Message:
         if "tool_calls" not in message:
@@ -50,6 +69,16 @@ class ToolPrompt:
         calls = [_encode_json(call["function"]) for call in message["tool_calls"]]
         content = message["content"] + CALL_FORMATS[self.format_name].render_calls(calls)
         return {key: value for key, value in message.items() if key != "tool_calls"} | {"content": content}
+
+
+def _insert_sentinels(message: Message, key: str) -> Message:
+    if not message.get(key):
+        return message
+    return {**message, key: list(map(_rename_function, message[key])) if key == "tool_calls" else _SENTINEL}
+
+
+def _rename_function(tool_or_call: Mapping[str, Any]) -> dict[str, Any]:
+    return {**tool_or_call, "function": {**tool_or_call["function"], "name": _SENTINEL}}
 
 
 def _encode_json(value: Any) -> str:
@@ -67,6 +96,19 @@ def _convert_results(messages: Sequence[Message]) -> list[Message]:
             message = {"role": "user", "content": content}
         converted.append(message)
     return converted
+
+
+def _convert_system_messages(messages: Sequence[Message]) -> list[Message]:
+    """Make each one the start of the following user message, or otherwise a user message of its own."""
+    converted: list[Message] = []
+    for message in reversed(messages):
+        if message["role"] == "system":
+            if converted and converted[-1]["role"] == "user":
+                following = converted.pop()
+                message = {**following, "content": f"{message['content']}\n\n{following['content']}"}
+            message = {**message, "role": "user"}
+        converted.append(message)
+    return converted[::-1]
 
 
 def _shorten_ids(message: Message) -> Message:

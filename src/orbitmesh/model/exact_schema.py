@@ -1,0 +1,91 @@
+"""Narrows or refuses the JSON schema keywords that llguidance accepts, but enforces only approximately."""
+
+import math
+import reprlib
+from decimal import Decimal
+from typing import Any
+
+MAX_EXACT_INTEGER = 2**53
+"""llguidance converts a schema's numbers to float64."""
+MAX_EXACT_POWER_OF_TEN = 22
+
+SCHEMA_MAP_KEYWORDS = frozenset({"properties", "patternProperties", "$defs", "definitions"})
+_INWARD_DIRECTION_BY_BOUND = {"minimum": 1, "exclusiveMinimum": 1, "maximum": -1, "exclusiveMaximum": -1}
+
+_MULTIPLE_OF_FOUR = "(0[48]|[2468][048]|[13579][26])"
+# 29 February requires a leap year.
+_DATE_PATTERN = (
+    f"(....-(1....|0[^2]...|02-[01].|02-2[0-8])|(..{_MULTIPLE_OF_FOUR}|{_MULTIPLE_OF_FOUR}00)-02-29)"
+)
+# A leap second is valid only at the end of certain days, so none is allowed.
+_TIME_PATTERN = "..:..:[0-5]"
+_EXTRA_SCHEMA_BY_FORMAT: dict[str, dict[str, Any]] = {
+    "date": {"pattern": f"^{_DATE_PATTERN}"},
+    "time": {"pattern": f"^{_TIME_PATTERN}"},
+    "date-time": {"pattern": f"^{_DATE_PATTERN}.{_TIME_PATTERN}"},
+    "hostname": {"maxLength": 253},
+}
+
+
+def narrow_schema(schema: Any, problems: list[str]) -> Any:
+    """Return a schema that allows no invalid value, but for the keywords that it omits and adds to problems.
+
+    Unknown keywords are visited too, because $ref can point into them.
+    """
+    if isinstance(schema, list):
+        return [narrow_schema(item, problems) for item in schema]
+    if not isinstance(schema, dict):
+        return schema
+    result: dict[str, Any] = {}
+    for key, value in schema.items():
+        if problem := _find_problem(schema, key):
+            problems.append(problem)
+        elif key in _INWARD_DIRECTION_BY_BOUND and isinstance(value, int | float):
+            result[key] = _narrow_bound(value, _INWARD_DIRECTION_BY_BOUND[key])
+        elif key in SCHEMA_MAP_KEYWORDS and isinstance(value, dict):
+            result[key] = {name: narrow_schema(item, problems) for name, item in value.items()}
+        else:
+            result[key] = value if key in ("const", "enum") else narrow_schema(value, problems)
+    extra_schema, schemas = _EXTRA_SCHEMA_BY_FORMAT.get(str(schema.get("format"))), result.get("allOf", [])
+    if extra_schema and isinstance(schemas, list):
+        result["allOf"] = [*schemas, extra_schema]
+    return result
+
+
+def _find_problem(schema: dict[str, Any], key: str) -> str | None:
+    value = schema[key]
+    if key in ("const", "enum") and (numbers := _list_inexact_numbers(value)):
+        return f"the number {reprlib.repr(numbers[0])} in {key} would be rounded; use a string"
+    if key == "minProperties" and isinstance(value, int | float):
+        # Only keys that the schema does not list can repeat, and llguidance counts each repetition.
+        can_repeat_keys = schema.get("additionalProperties") is not False or "patternProperties" in schema
+        required = schema.get("required")
+        max_count = 1 + (len(set(map(str, required))) if isinstance(required, list) else 0)
+        if can_repeat_keys and value > max_count:
+            return (
+                f"minProperties is {reprlib.repr(value)}, but a key could repeat; list more keys in required"
+            )
+    return None
+
+
+def _list_inexact_numbers(value: Any) -> list[float]:
+    if isinstance(value, dict | list):
+        items = value.values() if isinstance(value, dict) else value
+        return [number for item in items for number in _list_inexact_numbers(item)]
+    if isinstance(value, float):
+        # The JSON parser multiplies or divides the digits by a power of ten, each as a float64.
+        _, digits, exponent = Decimal(repr(value)).as_tuple()
+        is_exact = (
+            int("".join(map(str, digits))) <= MAX_EXACT_INTEGER
+            and abs(int(exponent)) <= MAX_EXACT_POWER_OF_TEN
+        )
+    else:
+        is_exact = not isinstance(value, int) or (abs(value) < 2**63 and float(value) == value)
+    return [] if is_exact else [value]
+
+
+def _narrow_bound(bound: float, direction: int) -> float:
+    """Parsing and printing each round a large bound by up to one unit in the last place."""
+    if not MAX_EXACT_INTEGER <= abs(bound) <= 2**63:  # llguidance allows no number beyond 64 bits there.
+        return bound
+    return int(bound) + direction * 2 * int(math.ulp(bound))
