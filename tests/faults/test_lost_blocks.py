@@ -32,22 +32,25 @@ def get_expert_hosts(cluster, layer):
     ("placement", "layer", "prompt_length"),
     [
         ("mesh", 3, 200),
+        ("mesh", 3, 2000),
         ("mesh", 0, 200),
         ("bands", 3, 200),
+        ("bands", 3, 2000),
         ("bands", 0, 200),
+        ("spacemoe", 3, 200),
+        ("spacemoe", 3, 2000),
         ("spacemoe", 2, 200),
         ("spacemoe", 2, 2000),
     ],
 )
 def test_stalled_prefill_is_refused(tiny_model, placement, layer, prompt_length):
-    """A remote expert of the last layer would not do: positions that do not choose it still finish."""
     stages = "service.ring_count=4" if placement == "bands" else "service.stage_count=4"
     cluster = start_cluster(tiny_model, placement, "board.gflops=7.28", stages)
     stream = open_stream(cluster, create_token_ids(prompt_length), 10)
     cluster.run_for(1)
     assert not stream.tokens
     cluster.inject("kill", get_expert_hosts(cluster, layer))
-    stream.wait_for_end(12)
+    stream.wait_for_end(10)
     assert stream.error.code == "generation_stalled"
     assert count_healthy_stations(cluster) == 0
 

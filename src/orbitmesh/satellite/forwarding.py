@@ -59,7 +59,10 @@ class Forwarder:
             ):
                 self._report_progress(visit, 0)
         else:
-            self._report_progress(visit, header.position + len(header.token_ids))
+            # A pass can overtake one that waits for a lost expert. The last one ends a prefill-only run.
+            row_count = header.position + len(header.token_ids)
+            if row_count >= run.credit.end_position or visit.is_oldest():
+                self._report_progress(visit, row_count)
 
     def start_next_pass(self, run: Run, is_sharded: bool) -> None:
         """Start the head stage's pending pass if the station's credit covers it."""
