@@ -1,0 +1,17 @@
+# Bug 113: a template dropped tool results
+
+**Found by** the independent inputs test. With the roles of Granite 3.0's template, two requests with different results had the same prompt.
+
+**Cause.** A template that named a call marker was assumed to render the role `tool`. The same assumption applied to tools and calls, and nothing checked system messages either.
+
+**Fix.** Each request that has such a part is first rendered with a sentinel in its place. If the sentinel is missing, results get the role `tool_response` or become user messages, calls become
+content, tools become instructions, and a system message starts the next user message.
+
+The first version refused a chat whose system message was omitted. That would break every conversation with such a template, although its text can be delivered.
+
+**Test.** `test_nothing_that_a_template_omits_is_lost`, which fails on 022d613. A prompt with all four parts has the same tokens as before in the published template of Granite 3.1.
+The download of Granite 3.0 failed, so its own template was not tried.
+
+**Rerun.** The reproduction script `granite_30_tool_result_dropped` exits 0, and both prompts have their result.
+
+**Cost.** Up to five more renderings, and a prompt that differs from that of `transformers` where this omits input.
