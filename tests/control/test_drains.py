@@ -16,11 +16,17 @@ LANES = ("service.layout=lanes", "board.gflops=7.28")
 
 def set_drained_nodes(cluster, nodes, revision=1):
     record = msgspec.msgpack.encode(DrainRecord(revision, {"operator": frozenset(nodes)}))
-    key = get_deployment_keys(cluster.initial_plan, cluster.context, "mesh").drains_key
+    key = get_deployment_keys(
+        cluster.initial_plan, cluster.context, cluster.get_status()["placement"]
+    ).drains_key
     stations = cluster.nodes.stations
     cluster.execute_transactions(stations[0], [Transaction(writes=add_checksums({key: record}))], bool)
     cluster.wait_until(
-        lambda: cluster.sum_statuses("drain_revision", stations) == revision * len(stations), 3
+        lambda: all(
+            node and node.get_status()["drain_revision"] == revision
+            for node in map(cluster.get_node, stations)
+        ),
+        3,
     )
 
 

@@ -177,7 +177,10 @@ class Endpoints:
         )
 
     def _describe_models(self) -> dict[str, dict[str, Any]]:
-        names = (self._get_served_model(model).name for model in self._station.models.list_models())
+        """An earlier model that has the new one's name is listed as NAME@FINGERPRINT."""
+        names: list[str] = []
+        for model in map(self._get_served_model, self._station.models.list_models()):
+            names.append(f"{model.name}@{model.fingerprint}" if model.name in names else model.name)
         return {name: {"id": name, **self._model_fields} for name in names}
 
     def _add_result_events(

@@ -13,6 +13,7 @@ from orbitmesh.protocol.control_messages import (
     SatelliteReport,
     StationReport,
 )
+from orbitmesh.protocol.lane_records import LaneRecord
 from orbitmesh.routing.network import Network
 
 SATELLITE_PROBE_DELAY_S = REPORT_INTERVAL_S + 5.0
@@ -22,6 +23,8 @@ OUTAGE_TIMEOUT_S = 300.0
 """Replaces SATELLITE_TIMEOUT_S while more satellites are silent than a failure domain has. They probably
 share one cause and return together, and a repair would only move their roles onto other lanes' boards."""
 STATION_TIMEOUT_S = 15.0
+REPORT_LIFETIME_S = 5.0
+"""An older report is no evidence that a satellite works now."""
 MAX_FAILED_SHARE = 0.5
 """More silent satellites than this indicate a ground outage, which no new plan can repair."""
 PROBE_INTERVAL_S = 4.0
@@ -86,6 +89,23 @@ class Fleet:
         domains = {self._domains[satellite] for satellite in self.failed_satellites - self._dead_satellites}
         silent = self._get_silent_satellites(SATELLITE_TIMEOUT_S - SATELLITE_PROBE_DELAY_S)
         return self.failed_satellites.union(item for item in silent if self._domains[item] in domains)
+
+    def find_unready_satellites(self, records: Iterable[LaneRecord]) -> frozenset[int]:
+        """Return the satellites that have failed, have missed a report, or lack a committed plan's blocks."""
+        return self.failed_satellites.union(
+            self._get_silent_satellites(SATELLITE_PROBE_DELAY_S),
+            (
+                satellite
+                for record in records
+                for satellite in record.plan.satellite_blocks
+                if self.get_missing_bytes(satellite, record.plan)
+            ),
+        )
+
+    def find_stale_satellites(self) -> frozenset[int]:
+        """Return the satellites that have reported no plan within REPORT_LIFETIME_S."""
+        unknown = (satellite for satellite in self._satellite_times if not self._held_lanes.get(satellite))
+        return frozenset(self._get_silent_satellites(REPORT_LIFETIME_S)).union(unknown)
 
     def get_missing_bytes(self, satellite: int, plan: LanePlan) -> int | None:
         """Return the bytes of plan that satellite lacked in its last report, or None if it lacked plan."""

@@ -8,6 +8,7 @@ from dataclasses import dataclass, field
 from typing import Any
 
 from orbitmesh.controller.fleet import Fleet
+from orbitmesh.controller.lease import LEADERSHIP_TIMEOUT_S
 from orbitmesh.placement.plan import LanePlan
 from orbitmesh.protocol.lane_records import ROLLOUT_PHASES, LaneRecord, Phase
 from orbitmesh.scenario.nodes import NodeDirectory
@@ -44,6 +45,7 @@ class MigrationTracker:
         self._records: dict[int, LaneRecord] = {}
         self._migrations: dict[int, Migration] = {}
         self._history: deque[dict[str, Any]] = deque(maxlen=HISTORY_LENGTH)
+        self._advance_time = -math.inf
         self.abandon_times: dict[int, float] = {}
         """By lane, the Fleet.time at which its last migration was abandoned."""
 
@@ -63,8 +65,12 @@ class MigrationTracker:
                 logger.info("lane %d in epoch %d is %s", lane, record.plan.epoch, record.phase)
                 self._migrations[lane] = Migration(record, self._fleet.time)
 
-    def advance_migrations(self) -> list[LaneRecord]:
+    def advance_migrations(self, now: float) -> list[LaneRecord]:
         """Return the next record of every lane whose phase is complete or has timed out."""
+        if now - self._advance_time >= LEADERSHIP_TIMEOUT_S:
+            for migration in self._migrations.values():
+                migration.ready_time = math.inf  # The lane may have been in use since the previous call.
+        self._advance_time = now
         records = (self._advance_migration(migration) for migration in self._migrations.values())
         return [record for record in records if record]
 

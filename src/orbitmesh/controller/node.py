@@ -12,7 +12,7 @@ from orbitmesh.controller.rollout import RolloutDriver
 from orbitmesh.controller.scheduler import MigrationScheduler
 from orbitmesh.placement.plan import LanePlan, Plan
 from orbitmesh.protocol.context import NodeContext
-from orbitmesh.protocol.control_messages import SatelliteReport, StationReport
+from orbitmesh.protocol.control_messages import SatelliteReport, StationReport, UnreadySatellites
 from orbitmesh.protocol.environment import Environment
 from orbitmesh.routing.network import Network
 from orbitmesh.station.model_loads import ModelLoadTable
@@ -77,13 +77,21 @@ class Controller:
         if token and self._store.prepare_write(token):
             store = self._store
             store.poll_requests()
-            records = self._tracker.advance_migrations()
-            records += self._rollout.advance_rollout(store.rollout, store.records, store.drained_nodes)
-            # A repair could put blocks of two models on one satellite.
-            if not store.rollout.list_pending_lanes(store.records.values()):
-                records += self._scheduler.start_migrations(
-                    store.records, self._tracker.abandon_times, now, store.assign_epoch
-                )
+            records = self._tracker.advance_migrations(now)
+            is_rollout_pending = bool(store.rollout.list_pending_lanes(store.records.values()))
+            if is_rollout_pending:
+                unready = self._fleet.find_unready_satellites(store.records.values())
+                self._network.send_to_stations(UnreadySatellites(unready))
+            # Each decides by the stored records, so only one of them changes lanes in a tick.
+            switches = self._rollout.advance_rollout(store.rollout, store.records, store.drained_nodes)
+            records += switches or self._scheduler.start_migrations(
+                store.records,
+                self._tracker.abandon_times,
+                now,
+                store.assign_epoch,
+                store.drained_nodes,
+                is_rollout_pending,
+            )
             if records:
                 store.write_records(records)
         self._fleet.send_polls()

@@ -18,7 +18,15 @@ from orbitmesh.protocol.lane_records import (
     encode_first_plan,
     verify_values,
 )
-from orbitmesh.protocol.rollouts import ROLLOUT_KEY, Rollout, decode_rollout, select_rollout
+from orbitmesh.protocol.rollouts import (
+    MODEL_PREFIX,
+    ROLLOUT_KEY,
+    Rollout,
+    decode_models,
+    decode_rollout,
+    rebuild_rollout,
+    select_rollout,
+)
 from orbitmesh.protocol.transactions import Transaction, TransactionResult
 
 RELOAD_INTERVAL_S = 60.0
@@ -49,7 +57,10 @@ class RecordStore:
         self.drained_nodes: frozenset[int] = frozenset()
         self._conditions: dict[str, bytes | None] = {}
         """The values that the store had at the last read or write. Empty when a reload is needed."""
+        self._request_values: dict[str, bytes | None] = {}
+        """The stored rollout and drains. A write that was decided before they changed fails."""
         self._last_epoch = 0
+        self._read_token = b""
         self._reload_time = 0.0
         self._is_busy = False
 
@@ -60,8 +71,9 @@ class RecordStore:
         if self._conditions.get(OWNER_KEY) == token and self._environment.now < self._reload_time:
             return True
         self._is_busy = True
+        prefixes = (DEPLOYMENT_KEY, LAST_EPOCH_KEY, ROLLOUT_KEY, MODEL_PREFIX, self._keys.prefix)
         self._environment.request_store(
-            [Transaction(read_prefixes=(DEPLOYMENT_KEY, LAST_EPOCH_KEY, ROLLOUT_KEY, self._keys.prefix))],
+            [Transaction(read_prefixes=prefixes)],
             lambda results: self._handle_read(token, results),
         )
         return False
@@ -69,8 +81,7 @@ class RecordStore:
     def poll_requests(self) -> None:
         """Read the operator's rollout and drains, which launchers write."""
         self._environment.request_store(
-            [Transaction(read_prefixes=(ROLLOUT_KEY, self._keys.drains_key))],
-            lambda results: self._apply_requests(verify_values(results[0].values)[0] if results else {}),
+            [Transaction(read_prefixes=(ROLLOUT_KEY, self._keys.drains_key))], self._handle_poll
         )
 
     def assign_epoch(self, plan: LanePlan) -> LanePlan:
@@ -81,7 +92,15 @@ class RecordStore:
     def write_records(self, records: Sequence[LaneRecord]) -> None:
         self._write_values(self._encode_records(records, _get_revisions(self.records)), self._handle_write)
 
-    def _apply_requests(self, payloads: Mapping[str, bytes]) -> None:
+    def _handle_poll(self, results: list[TransactionResult] | None) -> None:
+        if results:
+            payloads, damaged_keys = verify_values(results[0].values)
+            self._apply_requests(results[0].values, payloads)
+            if damaged_keys:
+                self._reload_time = self._environment.now
+
+    def _apply_requests(self, values: Mapping[str, bytes], payloads: Mapping[str, bytes]) -> None:
+        self._request_values = {key: values.get(key) for key in (ROLLOUT_KEY, self._keys.drains_key)}
         if ROLLOUT_KEY in payloads:
             self.rollout = select_rollout(decode_rollout(payloads[ROLLOUT_KEY]), self._keys.deployment)
         if self._keys.drains_key in payloads:
@@ -110,8 +129,17 @@ class RecordStore:
         self._conditions[OWNER_KEY] = token
         self._reload_time = self._environment.now + RELOAD_INTERVAL_S
         payloads, damaged_keys = verify_values(values)
-        self._apply_requests(payloads)
+        if token != self._read_token:
+            self._read_token, self.rollout = token, Rollout()  # It may have changed in another leader's term.
+        self._apply_requests(values, payloads)
         records = self._keys.decode_records(payloads)
+        intact = [item for lane, item in records.items() if self._keys.get_lane_key(lane) not in damaged_keys]
+        is_lost = ROLLOUT_KEY in damaged_keys and not self.rollout.deployment
+        if is_lost or not self.rollout.covers_lanes(intact):
+            entries = decode_models(payloads, damaged_keys)
+            self.rollout = rebuild_rollout(self._keys.deployment, intact, entries)
+            damaged_keys.append(ROLLOUT_KEY)
+        damaged_keys = sorted({key for key in damaged_keys if not key.startswith(MODEL_PREFIX)})
         epochs = [plan.epoch for item in records.values() for plan in (item.plan, item.other_plan) if plan]
         self._last_epoch = max(self._last_epoch, int(payloads.get(LAST_EPOCH_KEY, 0)), *epochs)
         if damaged_keys or self._keys.first_plan_key not in payloads:
@@ -140,12 +168,18 @@ class RecordStore:
         if ROLLOUT_KEY in damaged_keys:
             writes[ROLLOUT_KEY] = msgspec.msgpack.encode(self.rollout)
         new_records = [
-            LaneRecord(lane)
+            LaneRecord(msgspec.structs.replace(lane, model=self._choose_model(lane, records)))
             for lane in plan
             if lane.lane not in records or keys.get_lane_key(lane.lane) in damaged_keys
         ]
         revisions = _get_revisions(self.records) | _get_revisions(records)
         return writes | self._encode_records(new_records, revisions | keys.decode_revisions(payloads))
+
+    def _choose_model(self, plan: LanePlan, records: Mapping[int, LaneRecord]) -> str:
+        """Return the rollout's target, or the model of another lane that has blocks on a satellite of plan."""
+        satellites = plan.satellite_blocks.keys()
+        sharing = (item.plan for item in records.values() if satellites & item.plan.satellite_blocks.keys())
+        return next((other.model for other in sharing if other.lane != plan.lane), self.rollout.target_model)
 
     def _write_values(
         self, payloads: dict[str, bytes], handle_success: Callable[[dict[str, bytes]], None]
@@ -158,7 +192,8 @@ class RecordStore:
 
         self._is_busy = True
         self._environment.request_store(
-            [Transaction(conditions=self._conditions, writes=add_checksums(payloads))], handle_results
+            [Transaction(conditions=self._conditions | self._request_values, writes=add_checksums(payloads))],
+            handle_results,
         )
 
     def _request_reload(self, _payloads: dict[str, bytes]) -> None:

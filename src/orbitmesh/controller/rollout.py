@@ -1,6 +1,6 @@
 """Empties one lane at a time and switches it to the rollout's model (journal/rollout.md)."""
 
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Mapping, Set
 
 from msgspec.structs import replace
 
@@ -9,6 +9,7 @@ from orbitmesh.controller.migrations import MigrationTracker
 from orbitmesh.placement.plan import LanePlan, find_sharing_lanes
 from orbitmesh.protocol.lane_records import ROLLOUT_PHASES, LaneRecord
 from orbitmesh.protocol.rollouts import Rollout
+from orbitmesh.protocol.serving_lanes import list_serving_lanes
 from orbitmesh.station.model_loads import ModelLoadTable, get_stream_limit
 
 RESUME_GRACE_PERIOD_S = 30.0
@@ -19,7 +20,7 @@ station can still resume."""
 class RolloutDriver:
     """Derives the next records from the stored ones and the reports, so any leader can continue.
 
-    A satellite holds one model, so lanes that share a satellite switch together.
+    A satellite holds one model, so lanes that share a satellite switch together, as a group.
     """
 
     def __init__(
@@ -34,6 +35,9 @@ class RolloutDriver:
         self._tracker = tracker
         self._loads = loads
         self._assign_epoch = assign_epoch
+        self._records: Mapping[int, LaneRecord] = {}
+        self._drained_nodes: frozenset[int] = frozenset()
+        self._unready_satellites: frozenset[int] = frozenset()
 
     def advance_rollout(
         self, rollout: Rollout, records: Mapping[int, LaneRecord], drained_nodes: frozenset[int]
@@ -47,44 +51,94 @@ class RolloutDriver:
             return []
         if self._fleet.is_outage:
             self.waiting_reason = "most satellites are silent"
-            return []
-        if closed:
-            return self._advance_switch(closed, records)
-        return self._begin_switch(model, min(pending_lanes), records, drained_nodes)
+            return [LaneRecord(record.plan) for record in closed if record.phase == "emptying"]
+        self._records, self._drained_nodes = records, drained_nodes
+        self._unready_satellites = self._fleet.find_unready_satellites(records.values())
+        return self._advance_switch(closed) if closed else self._begin_switch(model, pending_lanes)
 
     def _reverse_switch(self, record: LaneRecord, model: str) -> LaneRecord:
         if record.phase == "emptying":
             return LaneRecord(record.plan)
         return LaneRecord(record.plan, "switching", self._assign_epoch(replace(record.plan, model=model)))
 
-    def _begin_switch(
-        self, model: str, lane: int, records: Mapping[int, LaneRecord], drained_nodes: frozenset[int]
-    ) -> list[LaneRecord]:
-        plans = [record.plan for record in records.values()]
-        group = find_sharing_lanes(plans, records[lane].plan)
-        others = [plan for plan in plans if plan not in group and plan.can_serve_without(drained_nodes)]
-        old_model, counts = records[lane].plan.model, self._loads.count_streams()
-        if any(record.phase != "serving" for record in records.values()):
-            self.waiting_reason = "an earlier migration is in progress"
-        elif not others:
-            self.waiting_reason = f"no other lane could serve while lane {lane} switches"
-        elif 0 < get_stream_limit(others, old_model, counts) < counts[old_model]:
-            self.waiting_reason = f"the old model's {counts[old_model]} streams still need lane {lane}"
-        else:
+    def _begin_switch(self, model: str, pending_lanes: list[int]) -> list[LaneRecord]:
+        """Lanes that cannot serve go first, so that the old model's last lane is one that works."""
+        plans = [record.plan for record in self._records.values()]
+        serving_lanes = {plan.lane for plan in self._list_other_lanes([], self._unready_satellites)}
+        for lane in sorted(pending_lanes, key=lambda lane: (lane in serving_lanes, lane)):
+            group = find_sharing_lanes(plans, self._records[lane].plan)
+            if reason := self._find_migration(group) or self._find_service_loss(group):
+                self.waiting_reason = self.waiting_reason or reason
+                continue
+            self.waiting_reason = self._find_overload(group) if lane in serving_lanes else None
+            if self.waiting_reason or not self._confirm_other_lane(group):
+                break
             return [
                 LaneRecord(plan, "emptying", self._assign_epoch(replace(plan, model=model))) for plan in group
             ]
         return []
 
-    def _advance_switch(
-        self, closed: list[LaneRecord], records: Mapping[int, LaneRecord]
-    ) -> list[LaneRecord]:
+    def _advance_switch(self, closed: list[LaneRecord]) -> list[LaneRecord]:
         ready_s = min(self._tracker.get_ready_duration(record.plan.lane) for record in closed)
         if closed[0].phase == "switching":
             return [LaneRecord(record.other_plan or record.plan) for record in closed] if ready_s >= 0 else []
-        is_last = all(item in closed for item in records.values() if item.plan.model == closed[0].plan.model)
-        if ready_s >= (RESUME_GRACE_PERIOD_S if is_last else 0):
+        group = [record.plan for record in closed]
+        self.waiting_reason = self._find_service_loss(group)
+        if self.waiting_reason:
+            return [LaneRecord(plan) for plan in group]
+        is_last = self._is_last_group(group)
+        if ready_s < (RESUME_GRACE_PERIOD_S if is_last else 0):
+            self.waiting_reason = "the old model's last streams must end" if is_last else None
+        elif self._confirm_other_lane(group):
             return [replace(record, phase="switching") for record in closed]
-        if is_last:
-            self.waiting_reason = "the old model's last streams must end"
         return []
+
+    def _find_migration(self, group: list[LanePlan]) -> str | None:
+        satellites = {satellite for plan in group for satellite in plan.satellite_blocks}
+        is_migrating = any(
+            plan and not satellites.isdisjoint(plan.satellite_blocks)
+            for record in self._records.values()
+            if record.phase != "serving"
+            for plan in (record.plan, record.other_plan)
+        )
+        return "an earlier migration is in progress" if is_migrating else None
+
+    def _find_service_loss(self, group: list[LanePlan]) -> str | None:
+        """Some lane must serve without group, and one of its model, unless group retires that model."""
+        lane, model = group[0].lane, group[0].model
+        if not (others := self._list_other_lanes(group, self._unready_satellites)):
+            return f"no other lane could serve while lane {lane} switches"
+        if any(plan.model == model for plan in others) or self._is_last_group(group):
+            return None
+        reopened = {**self._records, **{plan.lane: LaneRecord(plan) for plan in group}}
+        serving = list_serving_lanes(reopened.values(), self._drained_nodes, self._unready_satellites)
+        if any(plan.model == model for plan in serving):
+            return f"no other lane could serve the old model while lane {lane} switches"
+        return None
+
+    def _find_overload(self, group: list[LanePlan]) -> str | None:
+        model, counts = group[0].model, self._loads.count_streams()
+        others = self._list_other_lanes(group, self._unready_satellites)
+        if 0 < get_stream_limit(others, model, counts) < counts[model]:
+            return f"the old model's {counts[model]} streams still need lane {group[0].lane}"
+        return None
+
+    def _confirm_other_lane(self, group: list[LanePlan]) -> bool:
+        """Return whether recent reports show that a lane serves without group. Otherwise poll one."""
+        others = self._list_other_lanes(group, self._unready_satellites)
+        candidate = max(others, key=lambda plan: (plan.model == group[0].model, plan.lane))
+        stale = self._fleet.find_stale_satellites() - self._unready_satellites
+        confirmed = self._list_other_lanes(group, self._unready_satellites | stale)
+        if any(plan.model == candidate.model for plan in confirmed):
+            return True
+        self._fleet.request_polls(candidate.named_satellites & stale)
+        self.waiting_reason = f"the satellites of lane {candidate.lane} must report first"
+        return False
+
+    def _is_last_group(self, group: list[LanePlan]) -> bool:
+        return len(group) == sum(record.plan.model == group[0].model for record in self._records.values())
+
+    def _list_other_lanes(self, group: list[LanePlan], failed: Set[int]) -> list[LanePlan]:
+        lanes = {plan.lane for plan in group}
+        others = (record for lane, record in self._records.items() if lane not in lanes)
+        return list_serving_lanes(others, self._drained_nodes, failed)

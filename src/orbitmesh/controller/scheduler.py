@@ -10,6 +10,7 @@ from orbitmesh.placement.planner import fits_during_move, revise_lane
 from orbitmesh.placement.rebalance import is_returning_home
 from orbitmesh.protocol.context import NodeContext
 from orbitmesh.protocol.lane_records import CLOSED_PHASES, LaneRecord, Phase
+from orbitmesh.protocol.serving_lanes import list_serving_lanes
 
 REVISIONS_PER_TICK = 2
 """Calls of revise_lane in one tick, few enough that the lease is renewed on time."""
@@ -40,16 +41,20 @@ class MigrationScheduler:
         abandon_times: Mapping[int, float],
         time: float,
         assign_epoch: Callable[[LanePlan], LanePlan],
+        drained_nodes: frozenset[int],
+        is_rollout_pending: bool,
     ) -> list[LaneRecord]:
         """Return the first record of each migration that starts now. time is the time into the orbit."""
         records = dict(records)
         started = []
-        for proposal in self._iterate_proposals(records, abandon_times, time):
+        for proposal in self._iterate_proposals(
+            records, abandon_times, time, drained_nodes, is_rollout_pending
+        ):
             lane = proposal.lane
             if not self._can_start(records, proposal):
                 continue
             is_fitting = fits_during_move(_get_plan(records), proposal, self._context.costs)
-            if is_fitting or self._can_close_lane(records):
+            if is_fitting or self._can_close_lane(records, lane, drained_nodes):
                 phase: Phase = "preparing" if is_fitting else "draining"
                 records[lane] = LaneRecord(records[lane].plan, phase, assign_epoch(proposal))
                 started.append(records[lane])
@@ -57,10 +62,19 @@ class MigrationScheduler:
         return started
 
     def _iterate_proposals(
-        self, records: Mapping[int, LaneRecord], abandon_times: Mapping[int, float], time: float
+        self,
+        records: Mapping[int, LaneRecord],
+        abandon_times: Mapping[int, float],
+        time: float,
+        drained_nodes: frozenset[int],
+        is_rollout_pending: bool,
     ) -> Iterator[LanePlan]:
-        """Yield the explicit proposals, then the planner's. records may change between items."""
-        yield from list(self._proposals.values())
+        """Yield the explicit proposals, then the planner's. records may change between items.
+
+        A rollout postpones all but the repairs of fixed lanes, on which it may depend.
+        """
+        if not is_rollout_pending:
+            yield from list(self._proposals.values())
         context, fleet = self._context, self._fleet
         if fleet.is_outage:
             return
@@ -71,6 +85,10 @@ class MigrationScheduler:
             and lane not in self._proposals
             and fleet.time - abandon_times.get(lane, -math.inf) >= ABANDON_BACKOFF_S
             and fleet.time - self._revision_times.get(lane, 0.0) >= (interval_s := self._get_interval(record))
+            and (
+                not is_rollout_pending
+                or (interval_s == REPAIR_INTERVAL_S and record.plan.decode_mode != "band")
+            )
         )
         for _, _, lane in due_lanes[:REVISIONS_PER_TICK]:
             self._revision_times[lane] = fleet.time
@@ -83,6 +101,7 @@ class MigrationScheduler:
                 self._activations.get_counts(),
                 fleet.get_unavailable_satellites(),
                 time,
+                _find_excluded_satellites(records, lane, drained_nodes),
             )
             if proposal:
                 yield proposal
@@ -107,11 +126,30 @@ class MigrationScheduler:
             fits_during_move(_get_plan(records) + changing_plans, proposal, self._context.costs)
         )
 
-    @staticmethod
-    def _can_close_lane(records: Mapping[int, LaneRecord]) -> bool:
+    def _can_close_lane(
+        self, records: Mapping[int, LaneRecord], lane: int, drained_nodes: frozenset[int]
+    ) -> bool:
         """Check that the streams of one more closed lane would have other lanes to move to."""
         limit = min(MAX_CLOSED_LANE_COUNT, math.ceil((len(records) - 1) / MIN_LANES_PER_CLOSED_LANE))
-        return sum(record.phase in CLOSED_PHASES for record in records.values()) < limit
+        if sum(record.phase in CLOSED_PHASES for record in records.values()) >= limit:
+            return False
+        unready = self._fleet.find_unready_satellites(records.values())
+        others = [record for record in records.values() if record.plan.lane != lane]
+        models_before, models_after = (
+            {plan.model for plan in list_serving_lanes(items, drained_nodes, unready)}
+            for items in (records.values(), others)
+        )
+        return models_before == models_after
+
+
+def _find_excluded_satellites(
+    records: Mapping[int, LaneRecord], lane: int, drained_nodes: frozenset[int]
+) -> frozenset[int]:
+    """Return the nodes that lane must not gain: they would close it, or hold blocks of two models."""
+    current = records[lane].plan
+    plans = (plan for record in records.values() for plan in (record.plan, record.other_plan) if plan)
+    holders = (plan.satellite_blocks for plan in plans if plan.model != current.model)
+    return drained_nodes.union(*holders).difference(current.satellite_blocks)
 
 
 def _get_plan(records: Mapping[int, LaneRecord]) -> Plan:

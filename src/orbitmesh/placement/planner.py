@@ -87,11 +87,13 @@ def revise_lane(
     activations: IntArray,
     failed_satellites: frozenset[int],
     time: float,
+    excluded_nodes: frozenset[int] = frozenset(),
 ) -> LanePlan | None:
     """Return a better plan for lane, with its epoch unchanged, or None to keep the present one.
 
     In order of priority: repair or restore roles, move experts, replace stale backup hosts. The stages'
     step ranges never change. The single-lane baselines are repaired but keep their expert assignment.
+    excluded_nodes work and relay, but get no blocks.
     """
     current = revised = plan[lane]
     if current.decode_mode == "band":
@@ -110,13 +112,14 @@ def revise_lane(
     if not (is_repair or can_rebalance or is_stale):
         return None
     topology = Topology(scenario, contact_plan)
+    unavailable = failed_satellites | excluded_nodes.intersection(range(topology.satellite_count))
     if is_repair:
-        revised = LaneRepair(plan, lane, topology, costs, failed_satellites).create_lane() or current
+        revised = LaneRepair(plan, lane, topology, costs, unavailable).create_lane() or current
     elif can_rebalance:
         forecaster = LaneForecaster(contact_plan, costs, activations, scenario.service.overlap)
         token_time_s = forecaster.estimate_lane(current, time).token_time_s
         mover = ExpertMover(plan, lane, topology, costs, activations)
-        revised = mover.create_lane(failed_satellites, token_time_s)
+        revised = mover.create_lane(unavailable, token_time_s)
     if revised != current or is_stale:
         backup_hosts = BackupFinder(plan, topology).find_backups(revised, failed_satellites)
         revised = msgspec.structs.replace(revised, backup_hosts=backup_hosts)

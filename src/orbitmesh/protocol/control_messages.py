@@ -94,6 +94,13 @@ class ModelLoads(Message):
     """By model."""
 
 
+class UnreadySatellites(Message):
+    """From the leading controller to every station, during a rollout."""
+
+    satellites: frozenset[int]
+    """Those that are silent or lack blocks."""
+
+
 class ChunkRequest(Message):
     block_id: str
     chunk_count: int
@@ -126,6 +133,7 @@ ControlMessage = (
     | ReadinessReply
     | StationReport
     | ModelLoads
+    | UnreadySatellites
     | ChunkRequest
     | BlockChunk
     | BlockUnavailable

@@ -1,6 +1,6 @@
 """The store's record of the latest rollout, which launchers write and controllers and stations follow."""
 
-from collections.abc import Iterable, Mapping
+from collections.abc import Collection, Iterable, Mapping
 from typing import Literal
 
 import msgspec
@@ -33,6 +33,10 @@ class Rollout(msgspec.Struct, frozen=True):
     @property
     def target_model(self) -> str:
         return self.model if self.intent == "running" else self.previous_model
+
+    def covers_lanes(self, records: Iterable[LaneRecord]) -> bool:
+        """Return False if a lane has a third model, which shows that a later record has been lost."""
+        return all(record.plan.model in (self.model, self.previous_model) for record in records)
 
     def list_pending_lanes(self, records: Iterable[LaneRecord]) -> list[int]:
         """Return the lanes that do not serve target_model yet."""
@@ -67,6 +71,29 @@ def decode_models(payloads: Mapping[str, bytes], damaged_keys: Iterable[str]) ->
 
 def create_placeholder_entry(digest: str) -> ModelEntry:
     return ModelEntry(f"model-{digest[:12]}", "")
+
+
+def rebuild_rollout(
+    deployment: str, records: Collection[LaneRecord], entries: Mapping[str, ModelEntry]
+) -> Rollout:
+    """Return a record that continues in the direction of the lanes' latest change."""
+    plans = sorted(
+        (record.phase in ROLLOUT_PHASES, plan.epoch, plan.model)
+        for record in records
+        for plan in (record.plan, record.other_plan)
+        if plan
+    )
+    models = list(dict.fromkeys(model for _, _, model in reversed(plans))) or [FIRST_MODEL]
+    if models == [FIRST_MODEL]:
+        return Rollout()
+    warning = f"{ROLLOUT_KEY} was damaged, and is rebuilt from the lanes; cancel if this is the wrong model"
+    return Rollout(
+        deployment,
+        model=models[0],
+        previous_model=models[-1],
+        error=warning if len(models) > 1 else None,
+        models={key: entries.get(key) or create_placeholder_entry(key) for key in reversed(models) if key},
+    )
 
 
 def select_rollout(rollout: Rollout, deployment: str) -> Rollout:

@@ -10,7 +10,7 @@ from prometheus_client.registry import Collector
 from orbitmesh.emulation.faults import NodeState
 
 PREFIX = "orbitmesh:"
-NODE_STATES = (*get_args(NodeState), "starting", "isolated", "unreachable", "dead")
+NODE_STATES = (*get_args(NodeState), "starting", "isolated", "unresponsive", "unreachable", "dead")
 
 _NODE_METRICS = (
     (GaugeMetricFamily, "satellite_kv_bytes", "kv_bytes", "KV memory reserved by running streams."),

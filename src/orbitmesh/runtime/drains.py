@@ -3,17 +3,19 @@
 import asyncio
 import logging
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 
 import msgspec
 from pydantic import BaseModel, ConfigDict, Field
 
 from orbitmesh.errors import UsageError
 from orbitmesh.protocol.drains import DrainRecord, decode_drain_record
-from orbitmesh.protocol.lane_records import add_checksums, verify_values
+from orbitmesh.protocol.lane_records import LaneRecord, add_checksums, verify_values
+from orbitmesh.protocol.serving_lanes import list_serving_lanes
 from orbitmesh.protocol.transactions import Transaction
 from orbitmesh.runtime.cluster import Cluster
 from orbitmesh.runtime.layout import Layout, find_host
+from orbitmesh.scenario.nodes import NodeDirectory
 from orbitmesh.store.interface import StoreClient, StoreUnavailableError
 
 logger = logging.getLogger(__name__)
@@ -33,6 +35,28 @@ class DrainRequest(BaseModel):
     nodes: tuple[str, ...] = ()
     host: str | None = None
     timeout_s: float = Field(default=600.0, ge=0, le=86_400)
+
+
+def check_drain(
+    records: Collection[LaneRecord],
+    nodes: NodeDirectory,
+    failed: frozenset[int],
+    before: frozenset[int],
+    after: frozenset[int],
+) -> None:
+    """Raise UsageError unless a station and a lane serve once the drained nodes change from before to after.
+
+    Where the failed nodes have stopped the service already, it must return when they recover.
+    """
+    is_station_outage = (before | failed).issuperset(nodes.stations)
+    if (after if is_station_outage else after | failed).issuperset(nodes.stations):
+        raise UsageError("the drain would leave no station in service")
+    is_lane_outage = not list_serving_lanes(records, before, failed)
+    if not list_serving_lanes(records, after, nodes.dead_satellites if is_lane_outage else failed):
+        raise UsageError(
+            "the drain would leave no lane in service; "
+            "any other lane is drained, has lost satellites, or is closed for a rollout or a repair"
+        )
 
 
 class Drains:
@@ -101,15 +125,22 @@ class Drains:
         host = find_host(self._layout.hosts, request.host)
         return nodes.union(node for node in drainable if self._layout.node_hosts.get(node) == host)
 
-    def _check_remaining_service(self, drained: frozenset[int]) -> None:
-        if drained.issuperset(self._nodes.stations):
-            raise UsageError("the drain would leave no station in service")
-        unavailable = drained | self._nodes.dead_satellites
-        if not any(
-            plan.can_serve_without(unavailable if plan.decode_mode == "band" else drained)
-            for plan in self._cluster.plans.get_current_plans()
-        ):
-            raise UsageError("the drain would leave no lane in service")
+    async def _check_remaining_service(
+        self, before: frozenset[int], after: frozenset[int]
+    ) -> dict[str, bytes | None]:
+        """Take the drained nodes, and return the condition that no lane has changed since this check."""
+        keys = self._cluster.plans.keys
+        (result,) = await self._store.execute([Transaction(read_prefixes=(keys.prefix,))])
+        records = keys.decode_records(verify_values(result.values)[0])
+        failed = frozenset(
+            node
+            for node, status in self._cluster.get_node_statuses().items()
+            if status.state != "running"
+            or status.report.details.get("missing_block_count")
+            or self._cluster.local_host.faults.get_link_faults(node).is_isolated
+        )
+        check_drain(records.values(), self._nodes, failed, before, after)
+        return {keys.revisions_key: result.values.get(keys.revisions_key)}
 
     def _list_obstacles(self, record: DrainRecord) -> list[str]:
         """A station that is killed, or whose host is lost, has no streams."""
@@ -137,9 +168,10 @@ class Drains:
             if owners == record.nodes_by_owner:
                 return
             new_record = DrainRecord(record.revision + 1, owners)
+            conditions = {self._key: value}
             if not new_record.nodes <= record.nodes:
-                self._check_remaining_service(new_record.nodes)
+                conditions |= await self._check_remaining_service(record.nodes, new_record.nodes)
             writes = add_checksums({self._key: msgspec.msgpack.encode(new_record)})
-            (result,) = await self._store.execute([Transaction(conditions={self._key: value}, writes=writes)])
+            (result,) = await self._store.execute([Transaction(conditions=conditions, writes=writes)])
             if result.succeeded:
                 return

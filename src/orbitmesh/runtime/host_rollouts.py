@@ -11,7 +11,7 @@ from orbitmesh.errors import UsageError
 from orbitmesh.model.checkpoint import Checkpoint, load_checkpoint
 from orbitmesh.model.hub import resolve_source
 from orbitmesh.protocol.lane_records import DeploymentKeys, add_checksums
-from orbitmesh.protocol.rollouts import ModelEntry, Rollout, encode_models
+from orbitmesh.protocol.rollouts import ROLLOUT_KEY, ModelEntry, Rollout, encode_models
 from orbitmesh.protocol.transactions import Transaction
 from orbitmesh.runtime.cluster import Cluster
 from orbitmesh.runtime.model_files import ModelFiles
@@ -67,7 +67,7 @@ class HostRollouts:
         while True:
             await asyncio.sleep(POLL_INTERVAL_S)
             try:
-                if self._plans.records:
+                if self._plans.records and not self._plans.is_rollout_damaged:
                     await self._save_model_entries()
                     await self._discard_foreign_rollout()
                     await self._load_missing_models()
@@ -131,6 +131,8 @@ class HostRollouts:
                 return
             if not self._plans.records:
                 raise UsageError("the cluster is still starting; wait for its 'ready' line")
+            if self._plans.is_rollout_damaged:
+                raise UsageError(f"{ROLLOUT_KEY} is damaged; retry when a leading controller has rebuilt it")
             await self._discard_foreign_rollout()
             transaction = create_rollout_transaction(self._plans, create_rollout())
             is_written = (await self._store.execute([transaction]))[0].succeeded

@@ -225,7 +225,7 @@ class Launcher:
             node: status
             for node, status in self._cluster.get_node_statuses().items()
             if status.state == "starting"
-            or (status.state == "running" and not status.is_ready and node not in omitted)
+            or (status.state in ("running", "unresponsive") and not status.is_ready and node not in omitted)
         }
 
     def _get_unready_reason(self) -> str:

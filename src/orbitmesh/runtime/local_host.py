@@ -4,6 +4,7 @@ import asyncio
 import logging
 import os
 import socket
+import time
 from collections import OrderedDict
 
 import msgspec
@@ -21,6 +22,8 @@ logger = logging.getLogger(__name__)
 
 FAULT_RETENTION_S = 5.0
 """Other hosts still learn of a fault for this long after its end, so that they miss no short one."""
+STATUS_TIMEOUT_S = 10.0
+"""A running node whose last status is this old is unresponsive. A store publishes only one."""
 
 
 class HostReport(msgspec.Struct, frozen=True):
@@ -106,6 +109,9 @@ class LocalHost:
             return NodeStatus(state)
         if status is None or status.pid != pid:
             return NodeStatus("starting" if state == "running" else state, pid)
+        is_stale = time.monotonic() - status.creation_time > STATUS_TIMEOUT_S and node not in self._stores
+        if is_stale and state == status.state == "running":
+            return msgspec.structs.replace(status, state="unresponsive")
         return status if state == "running" else msgspec.structs.replace(status, state=state, is_ready=False)
 
     def have_nodes_prepared(self) -> bool:

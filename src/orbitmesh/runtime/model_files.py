@@ -7,7 +7,7 @@ import hashlib
 import logging
 import os
 import shutil
-from collections.abc import Collection, Iterator
+from collections.abc import Collection, Iterable, Iterator
 from contextlib import suppress
 from pathlib import Path
 from typing import BinaryIO
@@ -56,10 +56,20 @@ class ModelFiles(ModelLibrary):
 
     def add_catalog(self, model: str, catalog: BlockCatalog) -> None:
         """Raises OSError."""
+        self.add_file(model, self._iterate_content(self._get_path(model).name, catalog))
+
+    def read_range(self, model: str, start: int, byte_count: int) -> bytes:
+        """Return part of the model's file, or nothing if this launcher lacks the model."""
+        file = self._sealed_files.get(model)
+        return os.pread(file.fileno(), byte_count, start) if file else b""
+
+    def add_file(self, model: str, chunks: Iterable[bytes]) -> None:
+        """Raises OSError, or ValueError for a wrong digest."""
         path = self._get_path(model)
         temporary_path = path.with_suffix(".partial")
         self._directory.mkdir(exist_ok=True)
-        with create_sealed_file(self._iterate_content(path.name, catalog)) as sealed_file:
+        with create_sealed_file(chunks) as sealed_file:
+            _verify_digest(path.name, sealed_file)
             try:
                 with temporary_path.open("wb") as file:
                     shutil.copyfileobj(sealed_file, file)

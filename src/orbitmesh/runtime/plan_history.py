@@ -30,6 +30,13 @@ class PlanHistory:
     def rollout_value(self) -> bytes | None:
         return self._values.get(ROLLOUT_KEY)
 
+    @property
+    def is_rollout_damaged(self) -> bool:
+        """Whether the leading controller must rebuild the stored record first."""
+        value = self.rollout_value
+        has_wrong_checksum = value is not None and bool(verify_values({ROLLOUT_KEY: value})[1])
+        return has_wrong_checksum or not self.rollout.covers_lanes(self.records.values())
+
     def create_revision_transaction(self) -> Transaction:
         return Transaction(read_prefixes=(self.keys.revisions_key, ROLLOUT_KEY))
 

@@ -25,13 +25,14 @@ def start_rollout(deployment: Deployment, plans: PlanHistory, checkpoint: Checkp
     """Return the record that rolls checkpoint out. Raises UsageError."""
     first, rollout, digest = deployment.checkpoint, plans.rollout, checkpoint.identity.weights_digest
     model, lanes = first.identity.get_model_id(digest), plans.get_current_plans()
+    entry = ModelEntry(checkpoint.config.name, source)
     if is_rollout_pending(plans):
         if model != rollout.model:
             raise UsageError(
                 f"model {source}: the rollout of {_get_entry(deployment, rollout, rollout.model).name} still "
                 "changes lanes; wait for its end, or for the end of `orbitmesh deploy --cancel`"
             )
-        return replace(rollout, intent="running", error=None)
+        return replace(rollout, intent="running", error=None, models=rollout.models | {digest: entry})
     if model != rollout.target_model and len(find_sharing_lanes(lanes, lanes[0])) == len(lanes):
         raise UsageError(
             f"model {source}: a rollout needs two lanes without a common satellite, so that one serves while "
@@ -40,7 +41,7 @@ def start_rollout(deployment: Deployment, plans: PlanHistory, checkpoint: Checkp
     models = {first.identity.weights_digest: _get_entry(deployment, rollout, FIRST_MODEL)} | rollout.models
     for key in (first.identity.get_weights_digest(rollout.target_model), digest):
         models[key] = models.pop(key, ModelEntry("", ""))
-    models[digest] = ModelEntry(checkpoint.config.name, source)
+    models[digest] = entry
     models = dict(list(models.items())[-MAX_MODEL_COUNT:])
     return Rollout(plans.keys.deployment, model, rollout.target_model, models=models)
 

@@ -1,6 +1,7 @@
 """The body of GET /status, for both drivers."""
 
 import math
+from time import monotonic
 from typing import Any, Literal
 
 import msgspec
@@ -13,13 +14,15 @@ from orbitmesh.runtime.rollouts import describe_rollout
 
 
 class NodeStatus(msgspec.Struct, frozen=True):
-    state: NodeState | Literal["starting", "unreachable"]
+    state: NodeState | Literal["starting", "unresponsive", "unreachable"]
     pid: int | None = None
     incarnation: int = 0
     """Differs after each restart."""
     report: NodeReport = NodeReport()
     is_ready: bool = False
     """Whether the node has started and, if it is a station, can serve."""
+    creation_time: float = msgspec.field(default_factory=monotonic)
+    """By the monotonic clock of the node's host."""
 
 
 class StatusBuilder:

@@ -24,6 +24,8 @@ LINK_SHARE = 0.4
 CHUNK_TIMEOUT_S = 1.0
 PENDING_RETRY_INTERVAL_S = 0.25
 """A holder that is itself waiting for a block is asked again after this time."""
+PENDING_TIMEOUT_S = 60.0
+"""After this time without the block, the next source is asked instead."""
 
 
 @dataclass
@@ -37,6 +39,7 @@ class Transfer:
     has_progressed: bool = False
     """Whether a chunk has arrived since the last timeout."""
     progress_time: float = 0.0
+    source_start_time: float = 0.0
 
 
 class BlockFetcher:
@@ -132,7 +135,7 @@ class BlockFetcher:
         now = self._environment.now
         source = self._sources[transfer.block_id][0]
         if source != transfer.source:
-            transfer.source = source
+            transfer.source, transfer.source_start_time = source, now
             transfer.pending_indexes.clear()
             transfer.has_progressed = False
         if now >= self._next_request_time and self._can_request(transfer):
@@ -208,6 +211,9 @@ class BlockFetcher:
             if message.block_id in self._sources:
                 self._remove_sources({source}, [message.block_id])
         elif transfer and (transfer.block_id, transfer.source) == (message.block_id, source):
+            if self._environment.now >= transfer.source_start_time + PENDING_TIMEOUT_S:
+                self._remove_sources({source}, [message.block_id])
+                return
             transfer.pending_indexes.clear()
             transfer.has_progressed = True
             self._next_request_time = self._environment.now + PENDING_RETRY_INTERVAL_S

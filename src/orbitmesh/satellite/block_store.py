@@ -60,7 +60,9 @@ class BlockStore:
         if model != self.model or block_id not in self.blocks:
             return None
         data = self._disk.read_file_range(BLOCK_FILE_PREFIX + block_id, start, end)
-        return data if len(data) == end - start else None  # A full disk has dropped the file.
+        if len(data) == end - start:
+            return data
+        return self.blocks[block_id].view("uint8")[start:end].tobytes()  # A full disk has dropped the file.
 
     def _read_file(self, block_id: str) -> bytes:
         return self._disk.read_file(BLOCK_FILE_PREFIX + block_id) or b""

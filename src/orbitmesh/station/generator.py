@@ -78,6 +78,7 @@ class Generator:
         generated_token_ids: Sequence[int],
         listener: GenerationListener,
     ) -> GenerationBase:
+        self.models.record_request(request.model)
         generation_type = BandGeneration if self._context.group_model else Generation
         prompt_length = len(request.prompt_token_ids)
         recorder = TimelineRecorder(self._environment, stream_id, prompt_length, self.changed_recorders)
@@ -109,7 +110,7 @@ class Generator:
     def _is_lane_needed(self, plan: LanePlan) -> bool:
         """Return whether a stream depends on the lane's satellites, or has no other lane of its model."""
         is_last = plan.lane not in self._directory.draining_lanes
-        return any(
+        return self.models.is_retirement_delayed(plan.model) or any(
             is_last or not plan.satellite_blocks.keys().isdisjoint(generation.list_satellites())
             for generation in self._running
             if generation.request.model == plan.model and not generation.is_stopped

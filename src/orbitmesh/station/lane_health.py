@@ -63,6 +63,8 @@ class LaneHealth:
             for block_id, hosts in self._iterate_missing_blocks(plan):
                 states = ", ".join(self._describe_host(plan, host) for host in hosts)
                 return f"no lane is complete; lane {plan.lane} lacks {block_id}: {states}"
+            if not self._is_complete(plan):
+                return f"no lane is complete; band {plan.lane} has no two adjacent columns that are ready"
         return "no lane is open and has replied"
 
     def _record_token(self, _satellite: int, _report: TokenReport) -> None:
@@ -71,10 +73,9 @@ class LaneHealth:
     def _record_reply(self, satellite: int, reply: ReadinessReply) -> None:
         now, plan = self._environment.now, self._asked_plans.get(reply.plan_digest)
         self._replies[reply.plan_digest, satellite] = (now, reply.is_ready)
-        if plan and now >= self._renewal_time and not any(self._iterate_missing_blocks(plan)):
+        if plan and now >= self._renewal_time and self._is_complete(plan):
             if plan.decode_mode == "band":
-                pairs = [self._find_ready_pair(plan, stage.members) for stage in plan.stages]
-                self._ready_pairs = {plan.digest: [member for pair in pairs for member in pair]}
+                self._ready_pairs = {plan.digest: self._find_ready_columns(plan)}
             request_count = len(self._list_renewal_hosts(plan))
             self._renewal_time = now + max(MIN_RENEWAL_S, request_count / MAX_REQUESTS_PER_S)
             self._lane_index = plan.lane
@@ -107,7 +108,23 @@ class LaneHealth:
         return self._ready_pairs.get(plan.digest) or list(plan.satellite_blocks)
 
     def _is_ready(self, plan: LanePlan, host: int) -> bool:
-        return self._replies.get((plan.digest, host), (0.0, False))[1]
+        return not self._is_drained(plan, host) and self._replies.get((plan.digest, host), (0.0, False))[1]
+
+    def _is_drained(self, plan: LanePlan, host: int) -> bool:
+        """A drained satellite still computes as another lane's backup host."""
+        return host in self._directory.drained_nodes and host in plan.stage_indexes
+
+    def _is_complete(self, plan: LanePlan) -> bool:
+        if plan.decode_mode == "band":
+            return bool(self._find_ready_columns(plan))
+        return not any(self._iterate_missing_blocks(plan))
+
+    def _find_ready_columns(self, plan: LanePlan) -> list[int]:
+        """Return, ring by ring, the members of two adjacent columns that are all ready, or []."""
+        for columns in pairwise(zip(*(stage.members for stage in plan.stages), strict=True)):
+            if all(self._is_ready(plan, member) for column in columns for member in column):
+                return [member for pair in zip(*columns, strict=True) for member in pair]
+        return []
 
     def _find_ready_pair(self, plan: LanePlan, hosts: tuple[int, ...]) -> tuple[int, ...]:
         """Return two adjacent ready hosts, or ()."""
@@ -125,7 +142,7 @@ class LaneHealth:
 
     def _describe_host(self, plan: LanePlan, host: int) -> str:
         state = "lacks blocks or the plan" if (plan.digest, host) in self._replies else "does not reply"
-        return f"{self._nodes.get_name(host)} {state}"
+        return f"{self._nodes.get_name(host)} {'is drained' if self._is_drained(plan, host) else state}"
 
 
 def _get_host_groups(plan: LanePlan) -> HostGroups:

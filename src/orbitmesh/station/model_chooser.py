@@ -1,17 +1,21 @@
 """Which model a new stream gets, and which models' streams can replay or continue."""
 
+import math
 from collections import Counter
 from collections.abc import Callable
 
 from orbitmesh.placement.plan import LanePlan
 from orbitmesh.protocol.context import NodeContext
-from orbitmesh.protocol.control_messages import ModelLoads
+from orbitmesh.protocol.control_messages import ModelLoads, UnreadySatellites
 from orbitmesh.protocol.environment import Environment
 from orbitmesh.protocol.streams import StreamRequest
 from orbitmesh.routing.network import Network
 from orbitmesh.station.model_loads import ModelLoadTable, get_stream_limit
 from orbitmesh.station.plan_directory import POLL_INTERVAL_S, PlanDirectory
 from orbitmesh.station.prefix_index import PrefixIndex
+
+REQUEST_LIFETIME_S = 2.0
+"""A request counts as use of its model for this long, so that the controller's tick cannot miss it."""
 
 
 class ModelChooser:
@@ -32,6 +36,9 @@ class ModelChooser:
         self._prefixes = prefixes
         self._count_streams = count_streams
         self._loads = ModelLoadTable(environment, network)
+        self._unready_satellites: frozenset[int] = frozenset()
+        self._old_model_request_time = -math.inf
+        network.subscribe(UnreadySatellites, self._record_unready_satellites)
         environment.call_at(environment.now, self._report_loads)
 
     @property
@@ -65,6 +72,18 @@ class ModelChooser:
             for lane, plan in directory.lanes.items()
         )
 
+    def record_request(self, model: str) -> None:
+        """Call for each new stream and each resume, also if it is refused."""
+        if model != self._directory.rollout.target_model:
+            self._old_model_request_time = self._environment.now
+
+    def is_retirement_delayed(self, model: str) -> bool:
+        """Return whether the last lanes of model are closing, and a client has just asked for it."""
+        directory = self._directory
+        return self._environment.now < self._old_model_request_time + REQUEST_LIFETIME_S and all(
+            lane in directory.rollout_phases for lane, plan in directory.lanes.items() if plan.model == model
+        )
+
     def choose_model(self, request: StreamRequest) -> str:
         """Return the model with the fewest streams per lane, unless the preferred one has room."""
         rollout = self._directory.rollout
@@ -83,14 +102,18 @@ class ModelChooser:
         return min(lane_counts, key=lambda model: (counts[model] + 1) / lane_counts[model])
 
     def _list_lasting_lanes(self) -> list[LanePlan]:
-        """Return the open lanes, without the one that the rollout empties now or will empty next."""
+        """Return the working lanes, without the one that the rollout empties now or will empty next."""
         directory = self._directory
-        closed_lanes = directory.draining_lanes.union(directory.rollout_phases)
-        lanes = [plan for lane, plan in directory.lanes.items() if lane not in closed_lanes]
+        lanes = directory.list_serving_lanes(self._unready_satellites) or directory.list_serving_lanes(
+            frozenset()
+        )
         old_lanes = [plan for plan in lanes if plan.model != directory.rollout.target_model]
         if old_lanes and len(lanes) > 1 and not directory.rollout_phases:
             lanes.remove(old_lanes[0])
         return lanes
+
+    def _record_unready_satellites(self, _controller: int, message: UnreadySatellites) -> None:
+        self._unready_satellites = message.satellites
 
     def _report_loads(self) -> None:
         self._environment.call_at(self._environment.now + POLL_INTERVAL_S, self._report_loads)

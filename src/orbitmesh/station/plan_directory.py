@@ -25,6 +25,7 @@ from orbitmesh.protocol.rollouts import (
     decode_rollout,
     select_rollout,
 )
+from orbitmesh.protocol.serving_lanes import list_serving_lanes
 from orbitmesh.protocol.transactions import Transaction, TransactionResult
 from orbitmesh.routing.network import Network
 from orbitmesh.satellite.block_server import BlockServer
@@ -93,6 +94,9 @@ class PlanDirectory:
         """Return whether lane is emptying, and its streams should not move yet."""
         start_time = self._emptying_times.get(lane)
         return start_time is not None and self._environment.now < start_time + MOVE_DELAY_S
+
+    def list_serving_lanes(self, failed_satellites: frozenset[int]) -> list[LanePlan]:
+        return list_serving_lanes(self._records.values(), self.drained_nodes, failed_satellites)
 
     def get_status(self) -> dict[str, Any]:
         return {
