@@ -63,6 +63,12 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "A migration makes no progress."
+      - alert: OrbitmeshBlocksMissing
+        expr: orbitmesh:satellite_missing_blocks > 0 and changes(orbitmesh:satellite_missing_blocks[5m]) == 0
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.node }} gets none of its missing blocks."
       - alert: OrbitmeshHostOverloaded
         expr: orbitmesh:lateness_p99_seconds > 0.012
         for: 5m

@@ -21,9 +21,11 @@ LAYOUTS = {
 }
 
 
-def start_cluster(directory, checkpoint, layout="lanes"):
+def start_cluster(directory, checkpoint, layout="lanes", other_arguments=(), environment=None):
     arguments = [f"--set={value}" for value in (*SHELL, *SMALL_BLOCKS, *LAYOUTS[layout])]
-    return RunningCluster(directory, checkpoint.directory, arguments)
+    return RunningCluster(
+        directory, checkpoint.directory, [*arguments, *other_arguments], environment=environment
+    )
 
 
 def run_command(cluster, *arguments):

@@ -2,6 +2,8 @@
 
 import hashlib
 
+import msgspec
+
 from orbitmesh.placement.plan import Plan
 from orbitmesh.protocol.context import NodeContext
 from orbitmesh.protocol.lane_records import (
@@ -11,6 +13,7 @@ from orbitmesh.protocol.lane_records import (
     add_checksums,
     encode_first_plan,
 )
+from orbitmesh.protocol.rollouts import ROLLOUT_KEY, RolloutSnapshot
 from orbitmesh.protocol.transactions import Transaction
 
 
@@ -21,7 +24,7 @@ def get_deployment_keys(initial_plan: Plan, context: NodeContext, placement: str
 
 
 def create_bootstrap_transactions(
-    initial_plan: Plan, context: NodeContext, placement: str
+    initial_plan: Plan, context: NodeContext, placement: str, snapshot: RolloutSnapshot | None = None
 ) -> list[Transaction]:
     """Return idempotent transactions that select the deployment and, in a new store, commit initial_plan.
 
@@ -30,9 +33,20 @@ def create_bootstrap_transactions(
     """
     keys = get_deployment_keys(initial_plan, context, placement)
     last_epoch = max(lane_plan.epoch for lane_plan in initial_plan)
+    rollout_transactions = []
+    if snapshot and snapshot.rollout.deployment == keys.deployment:
+        initial_plan = tuple(
+            msgspec.structs.replace(
+                plan, model=snapshot.lane_models.get(plan.lane, snapshot.rollout.target_model)
+            )
+            for plan in initial_plan
+        )
+        writes = add_checksums({ROLLOUT_KEY: msgspec.msgpack.encode(snapshot.rollout)})
+        rollout_transactions.append(Transaction(conditions={ROLLOUT_KEY: None}, writes=writes))
     return [
         # This is first, because an epoch counter without DEPLOYMENT_KEY marks an unfinished restore.
         Transaction(writes=add_checksums({DEPLOYMENT_KEY: keys.deployment.encode()})),
+        *rollout_transactions,
         Transaction(
             conditions={LAST_EPOCH_KEY: None},
             writes=add_checksums(

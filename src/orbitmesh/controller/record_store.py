@@ -176,7 +176,7 @@ class RecordStore:
         return writes | self._encode_records(new_records, revisions | keys.decode_revisions(payloads))
 
     def _choose_model(self, plan: LanePlan, records: Mapping[int, LaneRecord]) -> str:
-        """Return the rollout's target, or the model of another lane that has blocks on a satellite of plan."""
+        """Return the rollout's target, or the model of a lane that shares a satellite with plan."""
         satellites = plan.satellite_blocks.keys()
         sharing = (item.plan for item in records.values() if satellites & item.plan.satellite_blocks.keys())
         return next((other.model for other in sharing if other.lane != plan.lane), self.rollout.target_model)

@@ -47,6 +47,13 @@ class Rollout(msgspec.Struct, frozen=True):
         ]
 
 
+class RolloutSnapshot(msgspec.Struct, frozen=True):
+    """What a state directory remembers, so that a new store continues with the same models."""
+
+    rollout: Rollout
+    lane_models: dict[int, str]
+
+
 def decode_rollout(payload: bytes | None) -> Rollout:
     return msgspec.msgpack.decode(payload, type=Rollout) if payload else Rollout()
 

@@ -85,6 +85,7 @@ class Cluster:
             "event_count": int(histogram.sum()),
             "store_error": self.store_error,
             "api_keys_error": self.keys.error or self._find_key_mismatch(),
+            "model_errors": [report.model_error for report in reports.values() if report.model_error],
             "station_urls": self.get_station_urls(),
             "host_cpu_cores": sum(report.cpu_usage.recent_cores for report in reports.values()),
             **summarize_usages(list(self._cpu_usages.values())),

@@ -21,6 +21,7 @@ from orbitmesh.placement.plan import Plan
 from orbitmesh.placement.planner import create_plan
 from orbitmesh.protocol.context import NodeContext
 from orbitmesh.protocol.environment import Disk, Environment, Node
+from orbitmesh.protocol.rollouts import RolloutSnapshot
 from orbitmesh.protocol.transactions import Transaction
 from orbitmesh.satellite.bands.node import BandSatellite
 from orbitmesh.satellite.bands.pass_memory import StepKernels
@@ -54,8 +55,8 @@ class Deployment:
     def preload_satellite(self, satellite: int, disk: Disk) -> None:
         preload_disk(disk, satellite, self.initial_plan, self.checkpoint)
 
-    def create_bootstrap_transactions(self) -> list[Transaction]:
-        return create_bootstrap_transactions(self.initial_plan, self.context, self.placement)
+    def create_bootstrap_transactions(self, snapshot: RolloutSnapshot | None = None) -> list[Transaction]:
+        return create_bootstrap_transactions(self.initial_plan, self.context, self.placement, snapshot)
 
     def add_model(self, checkpoint: Checkpoint) -> str:
         """Give this host's nodes the blocks of another model, and return its id. Raises UsageError."""

@@ -11,9 +11,11 @@ from orbitmesh.errors import UsageError
 from orbitmesh.model.checkpoint import Checkpoint, load_checkpoint
 from orbitmesh.model.hub import resolve_source
 from orbitmesh.protocol.lane_records import DeploymentKeys, add_checksums
-from orbitmesh.protocol.rollouts import ROLLOUT_KEY, ModelEntry, Rollout, encode_models
+from orbitmesh.protocol.rollouts import ROLLOUT_KEY, ModelEntry, Rollout, RolloutSnapshot, encode_models
 from orbitmesh.protocol.transactions import Transaction
 from orbitmesh.runtime.cluster import Cluster
+from orbitmesh.runtime.layout import Layout
+from orbitmesh.runtime.model_exchange import ModelExchange
 from orbitmesh.runtime.model_files import ModelFiles
 from orbitmesh.runtime.rollouts import (
     create_rollout_transaction,
@@ -40,15 +42,18 @@ class DeploymentRequest(BaseModel):
 class HostRollouts:
     """Methods raise UsageError for a bad request, and StoreUnavailableError."""
 
-    def __init__(self, cluster: Cluster, state: StateDirectory, store: StoreClient, host_name: str) -> None:
+    def __init__(self, cluster: Cluster, state: StateDirectory, store: StoreClient, layout: Layout) -> None:
         assert isinstance(cluster.deployment.context.models, ModelFiles)
         self._files = cluster.deployment.context.models
         self._deployment = cluster.deployment
         self._plans = cluster.plans
         self._state = state
         self._store = store
-        self._host_name = host_name
+        self._host_name = layout.local_host.name
+        self._local_host = cluster.local_host
+        self.exchange = ModelExchange(self._files, layout)
         self._saved_models: dict[str, ModelEntry] = {}
+        self._saved_snapshot = state.manifest.rollout_snapshot
         self._lock = asyncio.Lock()
         """Held while the model files may differ from the record."""
 
@@ -68,9 +73,9 @@ class HostRollouts:
             await asyncio.sleep(POLL_INTERVAL_S)
             try:
                 if self._plans.records and not self._plans.is_rollout_damaged:
-                    await self._save_model_entries()
                     await self._discard_foreign_rollout()
                     await self._load_missing_models()
+                    await self._save_model_entries()
             except (UsageError, StoreUnavailableError, OSError) as error:
                 logger.error("cannot follow the rollout: %s", error)
                 await asyncio.sleep(RETRY_INTERVAL_S)
@@ -90,10 +95,8 @@ class HostRollouts:
 
     async def _load_missing_models(self) -> None:
         async with self._lock:
-            rollout, manifest = self._plans.rollout, self._state.manifest
-            if rollout.deployment and manifest.rollout_deployment != rollout.deployment:
-                manifest.rollout_deployment = rollout.deployment
-                self._state.save_manifest()
+            rollout = self._plans.rollout
+            self._save_snapshot(rollout)
             models = [rollout.target_model]
             if is_rollout_pending(self._plans):
                 models += [plan.model for plan in self._plans.get_current_plans()]
@@ -101,6 +104,17 @@ class HostRollouts:
             for model in dict.fromkeys(models):
                 if not self._files.has_model(model):
                     await self._load_recorded_model(rollout, model)
+            self._local_host.model_error = None
+
+    def _save_snapshot(self, rollout: Rollout) -> None:
+        snapshot = RolloutSnapshot(
+            rollout, {plan.lane: plan.model for plan in self._plans.get_current_plans()}
+        )
+        if rollout.deployment and snapshot != self._saved_snapshot:
+            self._state.manifest.rollout_deployment = rollout.deployment
+            self._state.manifest.rollout_snapshot = snapshot
+            self._state.save_manifest()
+            self._saved_snapshot = snapshot
 
     async def _load_recorded_model(self, rollout: Rollout, model: str) -> None:
         source = rollout.models[model].source
@@ -109,7 +123,10 @@ class HostRollouts:
             if not self._files.has_model(model):
                 raise UsageError(f"model {source} has other weights than when it was deployed; restore them")
         except UsageError as error:
-            message = f"host {self._host_name!r}: {error}"
+            if await self.exchange.fetch_model(model):
+                logger.warning("copied the model from another host, because: %s", error)
+                return
+            message = self._local_host.model_error = f"host {self._host_name!r}: {error}"
             if model == rollout.model and is_rollout_pending(self._plans):
                 await self._update_record(lambda: stop_rollout(self._plans, message))
             raise

@@ -91,6 +91,7 @@ def _open_model_files(deployment: Deployment, state: StateDirectory, files: Mode
             deployment.checkpoint.config.name,
         )
         state.manifest.preloaded_digest = state.manifest.rollout_deployment = ""
+        state.manifest.rollout_snapshot = None
     return replace(deployment, context=replace(deployment.context, models=files))
 
 
@@ -122,13 +123,15 @@ class Launcher:
             asyncio.get_running_loop().add_signal_handler(signal_number, signals.put_nowait, signal_number)
         store = self._programs.store.create_client()
         drains = Drains(self._cluster, self._layout, store)
-        rollouts = HostRollouts(self._cluster, self._programs.state, store, self._layout.local_host.name)
+        rollouts = HostRollouts(self._cluster, self._programs.state, store, self._layout)
         ports = self._programs.ports
         api_key = self._cluster.keys.dashboard_key
         coroutines = [
             self._local_host.send_commands(),
             self._local_host.watch_supervisor(),
-            self._cluster.exchange.exchange_states(self._programs.store.create_report_route),
+            self._cluster.exchange.exchange_states(
+                self._programs.store.create_report_route, rollouts.exchange.create_route
+            ),
             serve_admin_api(
                 self._cluster, drains, rollouts, socket.create_server(ports.admin_address), api_key
             ),
@@ -169,7 +172,9 @@ class Launcher:
         )
         is_rejoining = clock.is_started
         digest = self._layout.get_preload_digest(cluster.deployment.get_digest())
-        self._local_host.start_nodes(not is_rejoining and state.manifest.preloaded_digest != digest)
+        # A preload would replace a rollout's blocks with those of --model.
+        may_preload = not (is_rejoining or state.manifest.rollout_deployment)
+        self._local_host.start_nodes(may_preload and state.manifest.preloaded_digest != digest)
         await wait_until(self._local_host.have_nodes_prepared, "the node processes")
         await wait_until(
             lambda: self._is_store_usable,
@@ -256,7 +261,8 @@ class Launcher:
 
     async def _bootstrap_store(self, store: StoreClient) -> None:
         await self._programs.store.apply_operator_decisions(store, self._cluster.clock.is_started)
-        await store.execute(self._cluster.deployment.create_bootstrap_transactions())
+        snapshot = self._programs.state.manifest.rollout_snapshot
+        await store.execute(self._cluster.deployment.create_bootstrap_transactions(snapshot))
         self._is_store_bootstrapped = self._is_store_usable = True
 
     def _report_store_error(self, error: StoreUnavailableError) -> None:

@@ -31,6 +31,7 @@ class HostReport(msgspec.Struct, frozen=True):
     station_urls: dict[int, str]
     lateness_counts: list[int]
     cpu_usage: CpuUsage
+    model_error: str | None
 
 
 class LocalHost:
@@ -41,6 +42,8 @@ class LocalHost:
         self.cleared_fault_ids: OrderedDict[str, None] = OrderedDict()
         """The latest ones, so that a host that was unreachable does not bring a cleared fault back."""
         self.has_started_nodes = False
+        self.model_error: str | None = None
+        """Why this host lacks a deployed model."""
         self._end_timers: dict[str, asyncio.TimerHandle] = {}
         self._programs = programs
         self._shared = programs.shared
@@ -138,6 +141,7 @@ class LocalHost:
             station_urls=self.get_station_urls(),
             lateness_counts=self._shared.get_lateness_histogram().tolist(),
             cpu_usage=self._cpu_meter.usage,
+            model_error=self.model_error,
         )
 
     def sample_cpu_time(self) -> None:

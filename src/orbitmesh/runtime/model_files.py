@@ -70,6 +70,7 @@ class ModelFiles(ModelLibrary):
         self._directory.mkdir(exist_ok=True)
         with create_sealed_file(chunks) as sealed_file:
             _verify_digest(path.name, sealed_file)
+            sealed_file.seek(0)
             try:
                 with temporary_path.open("wb") as file:
                     shutil.copyfileobj(sealed_file, file)

@@ -70,15 +70,15 @@ class PeerExchange:
         silence_s = time.monotonic() - self._reply_times.get(host.name, -math.inf)
         return silence_s < self._poll_interval_s + PEER_TIMEOUT_S
 
-    async def exchange_states(self, create_other_route: Callable[[bytes], web.RouteDef]) -> None:
-        """Serve and poll until canceled. create_other_route receives the cluster key."""
+    async def exchange_states(self, *route_factories: Callable[[bytes], web.RouteDef]) -> None:
+        """Serve and poll until canceled. Each of route_factories receives the cluster key."""
         cluster_key = self._layout.cluster_key
         if not self.peers or cluster_key is None:
             return
         app = web.Application(client_max_size=MAX_REQUEST_BYTES)
         state_route = create_signed_route(cluster_key, STATE_PATH, self._serve_state)
         timeline_route = create_signed_route(cluster_key, TIMELINES_PATH, self._serve_timelines)
-        app.add_routes([state_route, timeline_route, create_other_route(cluster_key)])
+        app.add_routes([state_route, timeline_route, *(create(cluster_key) for create in route_factories)])
         runner = web.AppRunner(app, access_log=None, shutdown_timeout=0.1)
         await runner.setup()
         try:

@@ -14,6 +14,7 @@ from pathlib import Path
 import msgspec
 
 from orbitmesh.errors import UsageError
+from orbitmesh.protocol.rollouts import RolloutSnapshot
 from orbitmesh.runtime.disks import replace_file
 from orbitmesh.runtime.options import EMBEDDED_STORE, MANAGED_ETCD_STORE
 from orbitmesh.store.etcd_members import DATA_DIRECTORY_NAME
@@ -45,6 +46,7 @@ class Manifest(msgspec.Struct):
     """The --store of the last start that reached its store. Version 1 did not record it."""
     rollout_deployment: str = ""
     """The deployment in which a rollout may have replaced the preloaded blocks."""
+    rollout_snapshot: RolloutSnapshot | None = None
 
 
 class StoreAccess(msgspec.Struct):

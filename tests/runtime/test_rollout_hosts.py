@@ -1,0 +1,86 @@
+"""A deployed model outlasts the loss of its source and of the store, and the addition of hosts."""
+
+import json
+import shutil
+import subprocess
+import sys
+
+import httpx
+
+from orbitmesh.runtime.backups import create_backup
+from orbitmesh.runtime.ports import find_free_ports
+from tests.runtime.test_hosts import CLUSTER_KEY, write_cluster_file
+from tests.runtime.test_rollout_processes import create_completion, replay_completion, start_cluster
+from tests.support.cluster import REQUEST_TIMEOUT_S, wait_until
+
+SETTINGS = ("constellation.plane_count=2", "constellation.raan_spread_deg=10", "ground.rate_mbit_s=1000")
+ARGUMENTS = [f"--set={value}" for value in SETTINGS]
+
+
+def complete_rollout(tiny_model, next_model, directory):
+    """Deploy, back up, stop and delete the source. Return a completion of tiny_model."""
+    source = shutil.copytree(next_model.directory, directory / "next-model")
+    with start_cluster(directory, tiny_model, other_arguments=ARGUMENTS) as cluster:
+        cluster.wait_until_ready()
+        result = create_completion(cluster, [tiny_model])
+        httpx.post(f"{cluster.admin_url}/deployments", json={"model": str(source)}, timeout=REQUEST_TIMEOUT_S)
+        wait_until(lambda: cluster.get_status()["deployment"]["state"] == "complete", 240, 0.5)
+        create_backup(cluster.state_directory, directory / "backup")
+        path = cluster.state_directory / "state.json"
+        wait_until(lambda: all(json.loads(path.read_text())["rollout_snapshot"]["lane_models"].values()))
+    shutil.rmtree(source)
+    return result
+
+
+def get_service(cluster):
+    return httpx.get(f"{cluster.admin_url}/status?service=true", timeout=REQUEST_TIMEOUT_S).json()["service"]
+
+
+def test_deployed_model_outlasts_the_store_and_reaches_new_hosts(tiny_model, next_model, tmp_path):
+    directory, old_result = tmp_path, complete_rollout(tiny_model, next_model, tmp_path)
+    shutil.rmtree(directory / "state" / "store-0")
+    subprocess.run(
+        [
+            sys.executable,
+            "-m",
+            "orbitmesh",
+            "restore",
+            directory / "backup",
+            "--state-directory",
+            directory / "state",
+        ],
+        check=True,
+    )
+    with start_cluster(directory, tiny_model, other_arguments=ARGUMENTS) as cluster:
+        cluster.wait_until_ready()
+        create_completion(cluster, [next_model])
+        assert replay_completion(cluster, old_result) == old_result
+        assert cluster.get_status()["migrated_bytes"] == 0
+
+    cluster_file = write_cluster_file(directory, find_free_ports(32, range(12_000, 16_000)))
+
+    def start_host(name):
+        arguments = [*ARGUMENTS, "--cluster", str(cluster_file), "--host", name]
+        host_directory = directory if name == "a" else directory / name
+        return start_cluster(
+            host_directory, tiny_model, "lanes", arguments, {"ORBITMESH_CLUSTER_KEY": CLUSTER_KEY}
+        )
+
+    with start_host("a") as first, start_host("b") as second, start_host("c") as third:
+        for host in (first, second, third):
+            host.wait_until_ready()
+
+        def have_satellites_fetched():
+            details = [
+                node["details"] for node in first.get_status()["nodes"] if node["details"].get("epochs")
+            ]
+            return all(item["model"] and not item["missing_block_count"] for item in details)
+
+        wait_until(have_satellites_fetched, 120, 0.5)
+        assert first.get_node("sat-00-00")["details"]["migrated_bytes"] == 0
+        create_completion(first, [next_model])
+
+    shutil.rmtree(directory / "state" / "models")
+    with start_cluster(directory, tiny_model, other_arguments=ARGUMENTS) as cluster:
+        wait_until(lambda: "cannot follow the rollout" in cluster.log_path.read_text())
+        assert str(directory / "next-model") in get_service(cluster)["causes"][0]
