@@ -18,13 +18,13 @@ def count_moved_streams(checkpoint, stream_count):
         StreamRequirements(key, 20, 64, 0, 0, -1, False, None, None, "") for key in range(stream_count)
     ]
     scheduler.record_requirements(station, StationRequirements(streams, ()), 0.0)
-    scheduler.schedule(0.0)
+    list(scheduler.schedule(0.0))
     assert len(scheduler.get_placements(station)) == stream_count
     closed_bands.clear()
     for satellite, neighbor in itertools.pairwise(scheduler.view.members[0, 0].tolist()):
         scheduler.record_links(LinkReport(satellite, 0.1, (neighbor,), ()), 0.1)
     for now in (0.1, 0.2, 0.3, 0.4):
-        scheduler.schedule(now)
+        list(scheduler.schedule(now))
     return sum(placement.lane.band != 0 for placement in scheduler.get_placements(station).values())
 
 

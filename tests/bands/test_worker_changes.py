@@ -32,7 +32,7 @@ def test_running_prompts_spread_over_the_boards_that_return(tiny_model):
     def collect_workers(now):
         """Return the workers of all prompts, as one set per pipeline index."""
         scheduler.view.refresh_links(now)
-        scheduler.schedule(now)
+        list(scheduler.schedule(now))
         placements = scheduler.get_placements(station).values()
         pipelines_by_index = zip(*(placement.workers for placement in placements), strict=True)
         return [set().union(*pipelines) for pipelines in pipelines_by_index]

@@ -50,3 +50,27 @@ def test_stream_ids_come_from_the_operating_systems_random_source(tiny_model):
         return GroundDriver(0, deployment, shared, endpoint, MemoryDisk(), None)
 
     assert isinstance(asyncio.run(create_driver()).environment.random, SystemRandom)
+
+
+def test_work_in_steps_lets_the_event_loop_run_between_them(tiny_model):
+    deployment = create_probe_deployment(tiny_model)
+    book, shared = AddressBook(create_inboxes([0]), {}, None), SharedMemory(deployment.scenario, 1)
+    events = []
+
+    async def run_driver():
+        shared.clock.advance_time(0)
+        endpoint = DatagramEndpoint(0, None, book, shared.clock)
+        driver = GroundDriver(0, deployment, shared, endpoint, MemoryDisk(), None)
+
+        def run_step():
+            events.append("step")
+            driver.environment.call_after_events(run_step)
+
+        driver.enter_node(run_step)
+        for _ in range(5):
+            driver.enter_node(events.append, "request")
+            await asyncio.sleep(0)
+        driver.failure.cancel()
+
+    asyncio.run(run_driver())
+    assert events[:10] == ["step", "request"] * 5

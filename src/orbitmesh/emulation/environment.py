@@ -77,6 +77,8 @@ class EmulatedEnvironment(NodeClock):
         """A driver with a compiled loop replaces this."""
         self.create_mask_source: MaskSourceFactory = GrammarMatcher
         """The driver of a satellite's process replaces this."""
+        self.call_after_events: Callable[[Callable[[], None]], object] = self.call_now
+        """A driver with I/O of its own replaces this."""
         self.get_utilization = self._board.get_utilization
         self.transmit_frame = self.links.transmit_frame
         self.reserve_frame = self.links.reserve_frame
@@ -88,6 +90,9 @@ class EmulatedEnvironment(NodeClock):
     @property
     def wall_time(self) -> float:
         return self._driver.get_wall_time(self)
+
+    def call_now(self, callback: Callable[[], None]) -> None:
+        self.call_at(self.now, callback)
 
     def send_terrestrial(self, destination: int, payload: bytes) -> None:
         self._terrestrial.send_payload(destination, payload)

@@ -296,6 +296,8 @@ class StreamRequirements(msgspec.Struct, array_like=True, gc=False):
     model: str = FIRST_MODEL
     weight: float = 1.0
     """That of the scope's account."""
+    full_satellites: tuple[int, ...] = ()
+    """Those that have refused the stream's rows for lack of KV memory since it last decoded."""
 
     @property
     def reserved_count(self) -> int:

@@ -118,6 +118,8 @@ class RunRejected(Message):
 
     run_id: int
     epoch: int
+    is_memory_full: bool = False
+    """On bands, whether KV memory is all that the sender lacks."""
 
 
 class RunFailed(Message):

@@ -54,6 +54,8 @@ class Environment(Protocol):
     """
     create_mask_source: MaskSourceFactory
     """A real satellite computes a grammar's masks in a child process. In the simulator they take no time."""
+    call_after_events: Callable[[Callable[[], None]], object]
+    """Calls its argument after due timers and waiting I/O, which long work in steps must not delay."""
     send_loan_shares: Callable[[int, int, int, float], int]
     """A cheaper reserve_burst for a step loan's outbox. Returns how many shares it has sent, which may be 0.
 

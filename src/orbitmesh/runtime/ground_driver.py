@@ -43,6 +43,9 @@ class GroundDriver(ProcessDriver):
         self._passive_frames: list[tuple[float, int, bytes]] = []
         """A heap of (arrival time, source, payload). As timers, they would each cost a wake-up."""
         self._wake_time: float | None = None
+        self.environment.call_after_events = lambda callback: self._loop.call_soon(
+            self._run_callback, callback
+        )
         self._loop.call_soon(self._handle_wake)
         for descriptor in endpoint.list_wake_descriptors():
             self._loop.add_reader(descriptor, self._handle_wake)
@@ -82,6 +85,10 @@ class GroundDriver(ProcessDriver):
                 self.environment.store_refusal = str(error)
             results = None
         self.enter_node(callback, results)
+
+    def _run_callback(self, callback: Callable[[], None]) -> None:
+        self.enter_node(self.environment.call_now, callback)
+        self._run_events()
 
     def _run_events(self) -> None:
         if self.failure.done():

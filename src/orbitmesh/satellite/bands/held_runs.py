@@ -135,27 +135,30 @@ class HeldRuns:
             return
         if request.prefill:
             request = replace(request, layers=request.prefill.list_layers(self._environment.node_id))
-        run = self.runs.get(request.run_id)
-        if run is None or request.request_number > run.request.request_number:
+        known = self.runs.get(request.run_id)
+        run: HeldRun | RunRejected
+        if known is None or request.request_number > known.request.request_number:
             run = self._open_run(station, request)
-        if run is None:
-            self._network.send(station, RunRejected(request.run_id, 0))
+        else:
+            run = known
+        if isinstance(run, RunRejected):
+            self._network.send(station, run)
         else:
             run.activity_time = self._environment.now
             self._report_rows(run, is_overdue=False)
 
-    def _open_run(self, station: int, request: HoldRows) -> HeldRun | None:
+    def _open_run(self, station: int, request: HoldRows) -> HeldRun | RunRejected:
         """Start the run, or apply a later request to it."""
         block_ids, catalog = map(steps.get_attention_block_id, request.layers), self._inventory.catalog
         if catalog is None or request.model != self._inventory.model:
-            return None
+            return RunRejected(request.run_id, 0)
         if not self._inventory.get_ready_plans() or any(
             self._inventory.get_block(key) is None for key in block_ids
         ):
-            return None
+            return RunRejected(request.run_id, 0)
         stream = self._cache.acquire_stream(request, request.layers)
         if stream is None:
-            return None
+            return RunRejected(request.run_id, 0, is_memory_full=True)
         run = self.runs.get(request.run_id)
         new_layers = [layer for layer in request.layers if run is None or layer not in run.request.layers]
         if run is None:
@@ -167,7 +170,7 @@ class HeldRuns:
             run.request = request
         if not self.record_tokens(run, 0, request.token_ids):
             self._close_run(run, is_handover=True)
-            return None
+            return RunRejected(request.run_id, 0)
         if request.prefill:
             run.sources += _list_worker_sources(request, request.prefill, new_layers)
         elif request.source:

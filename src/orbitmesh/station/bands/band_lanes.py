@@ -11,6 +11,7 @@ from orbitmesh.protocol.band_messages import Lane, Placement, StreamRequirements
 from orbitmesh.station.bands import lane_search
 from orbitmesh.station.bands.fleet_view import FleetView
 from orbitmesh.station.bands.lane_search import ANY_HOME, LANE_DTYPE, Records
+from orbitmesh.station.bands.row_budget import RowBudget
 
 LOOKAHEAD_TOKEN_COUNT = 50
 """A lane is arranged for the context that it will have after this many tokens."""
@@ -70,12 +71,15 @@ class ScheduledLane:
 
 
 class BandLanes:
-    def __init__(self, band: int, view: FleetView, model: GroupModel, pricings: Records) -> None:
+    def __init__(
+        self, band: int, view: FleetView, model: GroupModel, pricings: Records, budget: RowBudget
+    ) -> None:
         self.lanes: list[ScheduledLane] = []
         """In the order of their columns."""
         self._band = band
         self._view = view
         self._model = model
+        self._budget = budget
         self._pricings = pricings
         self._members = view.members[band]
         self._mirror_count = int(pricings["mirror_count"][0])
@@ -177,7 +181,9 @@ class BandLanes:
         self, ending_delay_s: float = np.inf
     ) -> tuple[Records, FloatArray, FloatArray, FloatArray, Records]:
         delays = self._view.get_planning_delays(self._band, ending_delay_s)
-        link_ends_s = self._view.link_ends_s[self._band]
+        is_connected = self._view.get_usable()[self._members].any(axis=0)
+        link_ends_s = self._view.link_ends_s[self._band].copy()
+        link_ends_s[~(is_connected[:-1] & is_connected[1:])] = lane_search.LOST_COLUMN_END_S
         return self._pricings, self._model.layer_times, delays, link_ends_s, self._describe_loads(self.lanes)
 
     def _describe_loads(self, lanes: list[ScheduledLane]) -> Records:
@@ -192,7 +198,11 @@ class BandLanes:
     def _find_rows(self, lane: ScheduledLane) -> np.ndarray:
         """Return whether each member could compute the lane's passes now, [ring, column]."""
         has_rows = self._view.get_usable().copy()
-        for stream in lane.list_decoding_streams():
+        decoding_streams = lane.list_decoding_streams()
+        for stream in lane.streams:
+            if stream not in decoding_streams:
+                has_rows &= self._budget.find_room(stream.requirements)
+        for stream in decoding_streams:
             is_ready = np.zeros(len(has_rows), bool)
             is_ready[list(stream.requirements.ready_holders or ())] = True
             has_rows &= is_ready

@@ -107,6 +107,7 @@ class BandGeneration(GenerationBase):
         """The rows that are being recomputed. The lane tries one more copy meanwhile, as they may return."""
         self._job: PrefillJob | None = None
         self._job_number = 0
+        self._full_satellites: set[int] = set()
         self._ready_holders: tuple[int, ...] | None = None
         self._vacancy_deadline = math.inf
         self._cached_count: int | None = len(self.token_ids) - 1
@@ -160,6 +161,7 @@ class BandGeneration(GenerationBase):
             self.request.scope,
             self._job.list_finished_counts() if self._job else (),
             self.request.model,
+            full_satellites=tuple(sorted(self._full_satellites)),
         )
 
     @fail_on_exception
@@ -221,6 +223,8 @@ class BandGeneration(GenerationBase):
         extension_s = 0.0 if self._stalls.has_token else self._services.window.host_delay_s
         if failed := self._holders.run.check_replies(extension_s, is_idle=not is_decoding):
             self._services.report_change(failed)
+        if self._job:
+            self._job.renew_leases(now)
         if self._job and self.phase is Phase.PREFILLING:
             self._job.repeat_plan_if_silent(now - extension_s)
         if may_restart and self.needs_recovery(extension_s):
@@ -241,7 +245,7 @@ class BandGeneration(GenerationBase):
                 self.fail(reply.error)
         elif isinstance(reply, RunRejected):
             if self._placement and any(satellite in group for group in self._placement.lane.groups):
-                self._services.report_change([satellite])
+                self._report_rejection(satellite, reply)
         elif isinstance(reply, HolderAbsent):
             self._holders.record_absence(reply.satellite)
         elif isinstance(reply, RowsHeld):
@@ -256,7 +260,7 @@ class BandGeneration(GenerationBase):
         if isinstance(reply, RunFailed):
             self.fail(reply.error)
         elif isinstance(reply, RunRejected):
-            self._services.report_change([satellite])
+            self._report_rejection(satellite, reply)
             self._restart_prefill([satellite])
         elif isinstance(reply, RowsHeld):
             self._record_worker_copy(job, satellite, reply.total_row_count)
@@ -267,6 +271,12 @@ class BandGeneration(GenerationBase):
         elif isinstance(reply, PrefillProgress | PromptLogprobs):
             self._handle_progress(job, reply)
         self._advance_phase()
+
+    def _report_rejection(self, satellite: int, reply: RunRejected) -> None:
+        """A satellite without memory for this stream still serves the others."""
+        if reply.is_memory_full:
+            self._full_satellites.add(satellite)
+        self._services.report_change(() if reply.is_memory_full else [satellite])
 
     def _record_lane_copy(self, satellite: int, row_count: int) -> None:
         if self._holders.progress.record_count(satellite, row_count):
@@ -503,6 +513,7 @@ class BandGeneration(GenerationBase):
         self._announce_prefixes()
         self._enter_phase(Phase.DECODING)
         self._holders.start_mirroring(position)
+        self._full_satellites.clear()
         self._close_job()
         self._source = None
         self._record_progress("first_pass", len(self.token_ids))

@@ -32,6 +32,8 @@ LANE_DTYPE: Final = np.dtype(
     [("context", np.float64), ("stream_count", np.float64), ("remaining_s", np.float64), ("home", np.int64)]
 )
 ANY_HOME: Final = -1
+LOST_COLUMN_END_S: Final = -np.inf
+"""In link_ends_s, marks a link to a column that is lost in every ring, and so may partition the network."""
 
 COST_SCALE: Final = 0.026
 """A token time that is longer by this share of the reference costs e times as much."""
@@ -83,9 +85,12 @@ def _price_homes(
     for start in range(len(delays)):
         if lane.home != ANY_HOME and abs(start - lane.home) > max(pricing.mirror_count, 1):
             continue
+        if start != lane.home and link_ends_s[start] == LOST_COLUMN_END_S:
+            continue  # Later lanes would otherwise push this one across a lost plane, column by column.
         layer_s = predict_layer_time(pricing, layer_times, 2, delays[start], lane.context)
         pair_cost = lane.stream_count * _price_token(pricing, pricing.layer_count * layer_s)
-        extra_cost = lane.stream_count * POLE_COST * max(1 - link_ends_s[start] / lane.remaining_s, 0.0)
+        end_s = max(link_ends_s[start], 0.0)
+        extra_cost = lane.stream_count * POLE_COST * max(1 - end_s / lane.remaining_s, 0.0)
         distance = 0 if lane.home == ANY_HOME else abs(start - lane.home)
         cost = pair_cost + extra_cost + CHANGE_COST * distance
         costs[start, PAIR] = cost + NO_FALLBACK_COST * lane.stream_count

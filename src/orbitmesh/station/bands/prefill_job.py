@@ -7,6 +7,7 @@ from msgspec.structs import replace
 from orbitmesh.protocol.band_messages import HoldRows, PrefillPlan, WorkerChain, Workers
 from orbitmesh.protocol.context import NodeContext
 from orbitmesh.protocol.data_messages import CloseRun, RowSource
+from orbitmesh.station.bands.holder_set import LEASE_RENEWAL_S
 from orbitmesh.station.bands.run_directory import ReplyHandler, RunDirectory, RunOwner, create_hold_request
 from orbitmesh.station.bands.worker_choice import choose_chunk_size
 from orbitmesh.station.prefill_progress import PrefillProgressFilter
@@ -38,7 +39,7 @@ class PrefillJob:
         """Of this job alone, which is not restarted while it repeats the work of an earlier one."""
         self._directory = directory
         self._owner = owner
-        self._report_time = directory.environment.now
+        self._report_time = self._renewal_time = directory.environment.now
         chunk_size = choose_chunk_size(context, (len(token_ids) - self.start_position) / len(workers))
         slack_s = max(deadline - directory.environment.now, 0.0)
         self._plan = PrefillPlan(0, workers, chunk_size, slack_s, workers[0][0], self.start_position)
@@ -121,6 +122,12 @@ class PrefillJob:
     def repeat_plan_if_silent(self, now: float) -> None:
         if now > self._report_time + SILENCE_TIMEOUT_S:
             self._report_time, self._plan = now, replace(self._plan, version=self._plan.version + 1)
+            self._send_plan(list(self._receivers))
+
+    def renew_leases(self, now: float) -> None:
+        """A worker whose layer is finished has no traffic, and would close the run and forget its work."""
+        if now > self._renewal_time + LEASE_RENEWAL_S:
+            self._renewal_time = now
             self._send_plan(list(self._receivers))
 
     def close(self, lost_satellites: Collection[int], is_handover: bool) -> None:

@@ -2,12 +2,13 @@
 
 import math
 from collections import Counter
-from collections.abc import Callable, Container, Mapping
+from collections.abc import Callable, Container, Iterator, Mapping
 from itertools import chain
 from random import Random
 
 import numpy as np
 
+from orbitmesh.orbit.geometry import FloatArray
 from orbitmesh.placement.plan import LanePlan
 from orbitmesh.placement.step_times import get_chunk_time
 from orbitmesh.protocol.band_messages import (
@@ -22,12 +23,13 @@ from orbitmesh.station.bands.band_lanes import BLOCKED_SEAT_COST, BandLanes, Sch
 from orbitmesh.station.bands.fleet_view import PLANNING_HORIZON_S, FleetView
 from orbitmesh.station.bands.lane_search import ANY_HOME, PRICING_DTYPE
 from orbitmesh.station.bands.prefill_sharing import PrefillQueue, find_backlogged_scopes
+from orbitmesh.station.bands.row_budget import RowBudget, count_member_layers
 from orbitmesh.station.bands.worker_choice import WorkerChooser
 
 STATION_COST_PER_S = 3.0
 """The cost of the route delay between a lane and its station. A long route has more changing detours."""
 NO_ROUTE_DELAY_S = 1e4
-"""A seat that the station cannot reach costs more than any other, and one that it will soon lose, half."""
+"""A seat that the station will soon lose costs as much as half this delay, which is more than any other."""
 COPY_COST_PER_ROW_S = 0.012
 """The cost of copying one position's rows over one second of route delay."""
 RECOVERY_COST_PER_S = 200.0
@@ -38,16 +40,20 @@ MOVING_SHARE = 0.02
 MIN_MOVE_LIMIT = 4
 """At most that share of the streams, or this many, move by choice at once. A move copies all rows to every
 holder, so unlimited moves overload the links and hosts, which causes more (journal/overload.md)."""
+RECOVERING_SHARE = 0.04
+MIN_RECOVERY_LIMIT = 16
+"""A resume is seated only while fewer than that share of the streams, or this many, rebuild their rows.
+More would congest the links and hosts until the rebuilds time out and start again."""
 PRICED_BACKLOG_S = 0.5
 """The prefill backlog at which an idle board costs service.spare_price."""
 PRICE_SMOOTHING_S = 10.0
-MIRROR_MEMORY_SHARE = 0.9
-"""Mirrors leave the rest of the KV memory to new members and to prefill."""
 WORKER_REVIEW_INTERVAL_S = 0.5
 """The workers of running prompts are reconsidered this often."""
 
 
 class BandScheduler:
+    """review_band and schedule yield after each search. Until they end, no requirements may be recorded."""
+
     def __init__(
         self,
         context: NodeContext,
@@ -65,14 +71,15 @@ class BandScheduler:
         self._closed_bands = closed_bands
         self._random = random
         self._ring_count = len(self._plan.stages)
-        self._row_limit = get_row_limit(context, self._plan)
         axes = (model.delays[0], model.delays[1] - model.delays[0], model.context_step)
         times = (context.model.shape.layer_count, model.get_fixed_time(), model.get_typical_token_time())
         self._pricings = np.array([(*times, *axes, 0.0, service.mirror_count)], PRICING_DTYPE)
-        self._bands = [BandLanes(band, self.view, model, self._pricings) for band in range(len(plans))]
         self._streams: dict[int, dict[int, ScheduledStream]] = {}
         """By station and key."""
-        self._pinned_rows = np.zeros(self.view.satellite_count, np.int64)
+        self._budget = RowBudget(context, self._plan, self.view.satellite_count)
+        self._bands = [
+            BandLanes(band, self.view, model, self._pricings, self._budget) for band in range(len(plans))
+        ]
         self._stale_homes: set[int] = set()
         self._stale_groups: set[int] = set()
         self._detoured_lanes: dict[int, list[ScheduledLane]] = {}
@@ -83,10 +90,15 @@ class BandScheduler:
         """The searches for a better seat that remain until the next call of schedule."""
         self._worker_review_time = -math.inf
         self._next_band = 0
-        self._workers = WorkerChooser(context, self.view, self._plan, self._list_closed_bands)
+        self._workers = WorkerChooser(context, self.view, self._plan, self._list_closed_bands, self._budget)
         self._position_s = get_chunk_time(context.costs, 1)
         self._price_time = now
         self.free_seat_count = 0
+        self._is_full = False
+        self._resuming_scopes: set[str] = set()
+        """The API keys with a resume that waits for the recovery limit, and precedes their new prompts."""
+        self._full_stations: set[int] = set()
+        """The stations that reach only a part of the shell, in which one of their streams found no seat."""
         self._backlogged_scopes: tuple[str, ...] | None = ()
 
     def record_links(self, report: LinkReport, now: float) -> None:
@@ -107,19 +119,18 @@ class BandScheduler:
             stream = streams.pop(key)
             for lane in (stream.lane, stream.next_lane):
                 self._leave_lane(stream, lane)
-            self._set_holders(stream, set())
+            self._budget.remove_stream(key)
         for requirements in message.streams:
             if (known := streams.get(requirements.key)) is None:
                 streams[requirements.key] = self._adopt_stream(station, requirements)
                 continue
             if requirements.ready_holders != known.requirements.ready_holders:
                 self._stale_groups.update(lane.band for lane in (known.lane, known.next_lane) if lane)
-            if added_count := requirements.reserved_count - known.requirements.reserved_count:
-                self._pinned_rows[list(known.holders)] += added_count
+            self._budget.record_requirements(requirements)
             known.requirements = requirements
             known.is_reseated = known.is_reseated and requirements.ready_holders is None
 
-    def review_band(self, is_move_delayed: Callable[[int], bool]) -> None:
+    def review_band(self, is_move_delayed: Callable[[int], bool]) -> Iterator[None]:
         """Have the next call of schedule rearrange the next band in turn, and move streams off a bad lane."""
         self._next_band = (self._next_band + 1) % len(self._bands)
         band = self._bands[self._next_band]
@@ -133,31 +144,35 @@ class BandScheduler:
             move_stream = self._seat_stream if is_closed else self._try_move
             if sum(move_stream(stream, saving - MOVE_GAIN) for stream in leaving) and not is_closed:
                 break
+            if leaving:
+                yield
+        yield
 
-    def schedule(self, now: float) -> None:
+    def schedule(self, now: float) -> Iterator[None]:
         """Bring every stream's placement up to date."""
         streams = [stream for streams in self._streams.values() for stream in streams.values()]
-        seat_counts = Counter(item.requirements.scope for item in streams if item.lane)
-        waiting = sorted(
-            (item for item in streams if item.lane is None),
-            key=lambda item: (seat_counts[item.requirements.scope], not item.requirements.is_resume),
-        )
-        is_full = not all(self._seat_stream(stream, np.inf) for stream in waiting)
+        yield from self._seat_waiting_streams(streams)
         lost_lanes = [
             lane for index in sorted(self._stale_homes) for lane in self._bands[index].list_lost_lanes()
         ]
+        # A link report during this call marks its bands for the next one.
+        stale_homes, self._stale_homes = self._stale_homes, set()
         for lane in lost_lanes:
             for stream in [item for item in lane.streams if item.next_lane is None]:
                 self._seat_stream(stream, np.inf, RECOVERY_COST_PER_S)
-        self._move_delayed_streams(streams)
+                yield
+        yield from self._move_delayed_streams(streams)
+        route_delays = {station: self.view.get_route_delays(station) for station in self._streams}
         for stream in streams:
             if stream.next_lane:
                 self._finish_move(stream)
-            elif stream.lane and stream.requirements.ready_holders is None:
-                self._leave_unreachable_lane(stream)
-        for index in sorted(self._stale_homes | self._stale_groups):
+            elif self._has_unusable_seat(stream, route_delays[stream.station]):
+                self._seat_stream(stream, np.inf)
+                yield
+        stale_groups, self._stale_groups = self._stale_groups, set()
+        for index in sorted(stale_homes | stale_groups):
             band = self._bands[index]
-            if index in self._stale_homes:
+            if index in stale_homes:
                 band.update_homes()
             band.update_groups()
             for lane in band.lanes:
@@ -165,17 +180,20 @@ class BandScheduler:
                     self._update_holders(stream)
             self._detoured_lanes[index] = band.list_detoured_lanes()
             self._blocked_streams.update(band.list_blocked_streams())
-        self._stale_homes, self._stale_groups = set(), set()
-        self._update_workers([stream for stream in streams if stream.lane], now)
+            yield
+        streams = [stream for stream in streams if stream.lane]
+        yield from self._update_workers(streams, now)
         position_s = self._position_s / max(self._workers.idle_board_count, 1.0)
         self._update_price(position_s * sum(stream.requirements.prefill_count for stream in streams), now)
         self._backlogged_scopes = find_backlogged_scopes((item.requirements for item in streams), position_s)
-        self.free_seat_count = 0 if is_full else self._count_free_seats(len(streams))
+        self.free_seat_count = 0 if self._is_full else self._count_free_seats(len(streams))
 
-    def create_message(self, placements: dict[int, Placement]) -> Placements:
+    def create_message(self, station: int, placements: dict[int, Placement]) -> Placements:
         scopes = self._backlogged_scopes
-        seat_count = 0 if scopes is None else self.free_seat_count
-        return Placements(placements, seat_count, scopes or (), self.view.get_lost())
+        seat_count = 0 if scopes is None or station in self._full_stations else self.free_seat_count
+        is_full = self._is_full and scopes is not None
+        scopes = tuple(sorted(self._resuming_scopes.union(scopes or ())))
+        return Placements(placements, seat_count, scopes, self.view.get_lost(), is_full)
 
     def get_placements(self, station: int) -> dict[int, Placement]:
         """Return those that differ from what the station last said that it has."""
@@ -201,6 +219,7 @@ class BandScheduler:
             return stream
         stream.workers, stream.job_number = placement.workers, placement.job_number
         stream.prefill_deadline = placement.prefill_deadline
+        self._set_holders(stream, set(chain(*placement.holders)))
         band = self._bands[placement.lane.band]
         lane = next((lane for lane in band.lanes if lane.lane_id == placement.lane.lane_id), None)
         if lane is None:
@@ -217,18 +236,48 @@ class BandScheduler:
             self._stale_homes.add(lane.band)
         return stream
 
-    def _move_delayed_streams(self, streams: list[ScheduledStream]) -> None:
+    def _seat_waiting_streams(self, streams: list[ScheduledStream]) -> Iterator[None]:
+        seated = [stream.requirements for stream in streams if stream.lane]
+        seat_counts = Counter(item.scope for item in seated)
+        recovering_count = sum(item.is_resume and item.ready_holders is None for item in seated)
+        recovery_limit = max(MIN_RECOVERY_LIMIT, RECOVERING_SHARE * len(seated))
+        resuming_scopes, full_stations = set(), set()
+        shares: dict[ScheduledStream, float] = {}
+        waiting = (stream for stream in streams if stream.lane is None)
+        for stream in sorted(waiting, key=lambda item: not item.requirements.is_resume):
+            shares[stream] = seat_counts[stream.requirements.scope] / stream.requirements.weight
+            seat_counts[stream.requirements.scope] += 1
+        for stream in sorted(shares, key=shares.__getitem__):
+            if stream.requirements.is_resume and recovering_count >= recovery_limit:
+                resuming_scopes.add(stream.requirements.scope)
+                continue
+            if self._seat_stream(stream, np.inf):
+                recovering_count += stream.requirements.is_resume
+            else:
+                full_stations.add(stream.station)
+            yield
+        self._resuming_scopes, self._full_stations = resuming_scopes, full_stations
+        self._is_full = any(
+            np.isfinite(self.view.get_route_delays(station)[self.view.get_usable()]).all()
+            for station in full_stations
+        )
+
+    def _move_delayed_streams(self, streams: list[ScheduledStream]) -> Iterator[None]:
         """Move streams off detours and blocked seats, those with the fewest rows first."""
         moving_count = sum(bool(stream.next_lane) or stream.is_reseated for stream in streams)
         self._move_quota = max(MIN_MOVE_LIMIT, int(MOVING_SHARE * len(streams))) - moving_count
         detoured_lanes = set(chain(*self._detoured_lanes.values()))
         for stream in sorted(streams, key=lambda item: item.requirements.context_length):
+            if self._move_quota <= 0:
+                break
             if stream.lane in detoured_lanes and stream.next_lane is None:
                 self._try_move(stream, np.inf)
+                yield
             elif stream in self._blocked_streams and (
                 stream.next_lane or stream.requirements.ready_holders is None
             ):
                 self._try_move(stream, BLOCKED_SEAT_COST)
+                yield
         self._detoured_lanes.clear()
         self._blocked_streams.clear()
 
@@ -241,7 +290,7 @@ class BandScheduler:
     def _seat_stream(self, stream: ScheduledStream, max_cost: float, delay_cost: float = 0.0) -> bool:
         """Give the stream its cheapest seat, as its lane or its next one, if that costs under max_cost."""
         requirements = stream.requirements
-        costs = STATION_COST_PER_S * np.minimum(self.view.get_route_delays(stream.station), NO_ROUTE_DELAY_S)
+        costs = STATION_COST_PER_S * self.view.get_route_delays(stream.station)
         is_leaving = self.view.get_route_delays(stream.station, PLANNING_HORIZON_S) == np.inf
         costs += STATION_COST_PER_S * NO_ROUTE_DELAY_S / 2 * is_leaving
         anchor = (
@@ -251,7 +300,7 @@ class BandScheduler:
             row_count = requirements.context_length - requirements.prefill_count
             delay_cost += COPY_COST_PER_ROW_S * row_count
             costs += delay_cost * np.minimum(self.view.get_route_delays(anchor), 1.0)
-        costs[self._pinned_rows + requirements.reserved_count > self._row_limit] = np.inf
+        costs[~self._budget.find_room(requirements)] = np.inf
         column_costs = costs[self.view.members].max(axis=1)
         column_costs = np.maximum(column_costs[:, :-1], column_costs[:, 1:])
         bands = [band for band in range(len(self._bands)) if self._can_serve(band, requirements.model)]
@@ -281,17 +330,20 @@ class BandScheduler:
             self._leave_lane(stream, stream.next_lane)
             previous, stream.lane, stream.next_lane = stream.lane, lane, None
         self._leave_lane(stream, previous)
+        # The next search must see this seat's memory, although the groups are chosen only later.
+        pairs = self.view.members[band, :, lane.home : lane.home + 2]
+        self._budget.set_holders(requirements, stream.holders.union(pairs.ravel().tolist()))
         self._bands[band].update_homes()
         self._stale_groups.add(band)
         return True
 
-    def _leave_unreachable_lane(self, stream: ScheduledStream) -> None:
+    def _has_unusable_seat(self, stream: ScheduledStream, route_delays: FloatArray) -> bool:
         """A lost plane parts the shell, and a station's links pass from one part to the other."""
-        if (
-            stream.holders
-            and self.view.get_route_delays(stream.station)[list(stream.holders)].min() == np.inf
-        ):
-            self._seat_stream(stream, STATION_COST_PER_S * NO_ROUTE_DELAY_S)
+        if not (stream.lane and stream.lane.message) or stream.requirements.ready_holders is not None:
+            return False
+        members = list(chain(*stream.lane.message.groups))
+        is_unreachable = route_delays[members].min() == np.inf
+        return bool(is_unreachable) or not set(members).isdisjoint(stream.requirements.full_satellites)
 
     def _finish_move(self, stream: ScheduledStream) -> None:
         lane, ready_holders = stream.next_lane, stream.requirements.ready_holders
@@ -323,24 +375,19 @@ class BandScheduler:
     def _update_holders(self, stream: ScheduledStream) -> None:
         """Members always hold the rows, and a mirror does while it has the memory."""
         holders, is_usable = set(), self.view.get_usable()
-        limit = MIRROR_MEMORY_SHARE * self._row_limit - stream.requirements.reserved_count
         for lane in filter(None, (stream.lane, stream.next_lane)):
             member_count = sum(end - first for first, end in lane.spans)
             for index, satellite in enumerate(self._bands[lane.band].list_window(lane)):
-                has_room = self._pinned_rows[satellite] <= (
-                    self._row_limit if satellite in stream.holders else limit
-                )
-                if index < member_count or (has_room and is_usable[satellite]):
+                if index < member_count or (
+                    is_usable[satellite] and self._budget.can_mirror(stream.requirements, satellite)
+                ):
                     holders.add(satellite)
         self._set_holders(stream, holders)
         self._update_placement(stream)
 
     def _set_holders(self, stream: ScheduledStream, holders: set[int]) -> None:
-        for satellite in holders ^ stream.holders:
-            self._pinned_rows[satellite] += stream.requirements.reserved_count * (
-                1 if satellite in holders else -1
-            )
         stream.holders = holders
+        self._budget.set_holders(stream.requirements, holders)
 
     def _update_placement(self, stream: ScheduledStream) -> None:
         if stream.lane and stream.lane.message:
@@ -373,7 +420,7 @@ class BandScheduler:
                 start_times += [start_s] * len(group)
         self._workers.reset_timetable(satellites, start_times)
 
-    def _update_workers(self, streams: list[ScheduledStream], now: float) -> None:
+    def _update_workers(self, streams: list[ScheduledStream], now: float) -> Iterator[None]:
         for stream in streams:
             requirements = stream.requirements
             if stream.workers and (
@@ -404,8 +451,10 @@ class BandScheduler:
             stream.workers, remaining_s = self._workers.place_job(
                 stream.requirements, origin, stream.workers, is_review
             )
+            self._budget.add_workers(stream.requirements, stream.workers)
             stream.prefill_end_time = now + remaining_s
             self._update_placement(stream)
+            yield
 
     def _update_price(self, backlog_s: float, now: float) -> None:
         """An idle board is worth more the longer the idle boards need for the admitted prompts."""
@@ -420,5 +469,4 @@ class BandScheduler:
 
 def get_row_limit(context: NodeContext, plan: LanePlan) -> int:
     """Return the number of positions whose rows fit a member's KV memory."""
-    layer_count = max(len(plan.get_attention_layers(stage)) for stage in plan.stages)
-    return context.costs.kv_capacity_bytes // (layer_count * context.costs.kv_row_bytes)
+    return context.costs.kv_capacity_bytes // (count_member_layers(plan) * context.costs.kv_row_bytes)

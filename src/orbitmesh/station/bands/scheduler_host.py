@@ -1,6 +1,8 @@
 """Runs the scheduler on one station: the last one that can. Losing it, or having two, costs only time."""
 
 import math
+from collections.abc import Iterator
+from functools import partial
 
 from orbitmesh.placement.plan import Stage
 from orbitmesh.protocol.band_messages import (
@@ -55,6 +57,10 @@ class SchedulerHost:
         self._sent_placements: dict[int, Placements] = {}
         self._sent_losses: frozenset[int] = frozenset()
         self._is_scheduled = False
+        self._pass: Iterator[None] | None = None
+        """The rest of the scheduler's present pass."""
+        self._requirements: dict[int, StationRequirements] = {}
+        """By station, the latest that have arrived since the start of that pass."""
         self._outages = OutageNotices(environment, context, network)
         self._silences = SilenceFilter(environment, self._record_links)
         self._direct_reports: dict[int, tuple[float, LinkReport]] = {}
@@ -99,8 +105,13 @@ class SchedulerHost:
         if self._scheduler:
             self._station_times[station] = self._environment.now
             self._sent_placements.pop(station, None)
-            self._scheduler.record_requirements(station, message, self._environment.now)
-            self._request_schedule()
+            self._queue_requirements(station, message)
+
+    def _queue_requirements(self, station: int, message: StationRequirements) -> None:
+        if previous := self._requirements.get(station):
+            message = StationRequirements(message.streams, previous.suspects + message.suspects)
+        self._requirements[station] = message
+        self._request_schedule()
 
     def _send_heartbeats(self) -> None:
         environment, now = self._environment, self._environment.now
@@ -114,16 +125,17 @@ class SchedulerHost:
                 self._context, self._directory.lanes, self._directory.draining_lanes, environment.random, now
             )
             self._start_time = self._refresh_time = self._review_time = now
+            self._requirements.clear()
             self._repeat_silences(environment.node_id)
         if now >= self._refresh_time + REFRESH_INTERVAL_S - HEARTBEAT_INTERVAL_S / 2:
             self._refresh_time = now
             self._scheduler.view.refresh_links(now)
         for station in [key for key, time in self._station_times.items() if now > time + STATION_TIMEOUT_S]:
             del self._station_times[station]
-            self._scheduler.record_requirements(station, StationRequirements([], ()), now)
+            self._queue_requirements(station, StationRequirements([], ()))
         self._outages.announce_outage(self._scheduler.view.find_silent_satellites())
         for station in self._context.nodes.stations:
-            self._network.send(station, self._scheduler.create_message({}))
+            self._network.send(station, self._scheduler.create_message(station, {}))
 
     def _request_schedule(self) -> None:
         if not self._is_scheduled:
@@ -133,19 +145,34 @@ class SchedulerHost:
             self._environment.call_at(time, self._run_scheduler)
 
     def _run_scheduler(self) -> None:
-        self._is_scheduled, now = False, self._environment.now
-        if (scheduler := self._scheduler) is None:
+        self._is_scheduled = False
+        if self._pass is not None:
+            self._request_schedule()
+        elif self._scheduler is not None:
+            self._pass = self._create_pass(self._scheduler, self._environment.now)
+            self._advance_pass(self._scheduler)
+
+    def _advance_pass(self, scheduler: BandScheduler) -> None:
+        """Run one search. The station's timers, errors and heartbeats do not wait for the next one."""
+        for _ in self._pass if self._pass and scheduler is self._scheduler else ():
+            self._environment.call_after_events(partial(self._advance_pass, scheduler))
             return
+        self._pass = None
+
+    def _create_pass(self, scheduler: BandScheduler, now: float) -> Iterator[None]:
+        for station in list(self._requirements):
+            scheduler.record_requirements(station, self._requirements.pop(station), now)
+            yield
         scheduler.record_drains(self._directory.drained_nodes)
         review_s = REVIEW_INTERVAL_S / len(self._directory.lanes)
         self._review_time = max(self._review_time, now - REVIEW_INTERVAL_S)
         while self._review_time + review_s <= now:
             self._review_time += review_s
-            scheduler.review_band(self._directory.is_move_delayed)
-        scheduler.schedule(now)
+            yield from scheduler.review_band(self._directory.is_move_delayed)
+        yield from scheduler.schedule(now)
         previous_losses, self._sent_losses = self._sent_losses, scheduler.view.get_lost()
         for station in self._station_times:
-            message = scheduler.create_message(scheduler.get_placements(station))
+            message = scheduler.create_message(station, scheduler.get_placements(station))
             is_new = message.placements and message != self._sent_placements.get(station)
             if is_new or message.lost_satellites != previous_losses:
                 self._sent_placements[station] = message

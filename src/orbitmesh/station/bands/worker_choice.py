@@ -11,6 +11,7 @@ from orbitmesh.placement.plan import NO_QUARTER, LanePlan
 from orbitmesh.protocol.band_messages import StreamRequirements, Workers
 from orbitmesh.protocol.context import NodeContext
 from orbitmesh.station.bands.fleet_view import FleetView
+from orbitmesh.station.bands.row_budget import RowBudget
 from orbitmesh.station.bands.worker_search import (
     NO_ROUTE_COST,
     NO_WORKER,
@@ -57,11 +58,13 @@ class WorkerChooser:
         view: FleetView,
         plan: LanePlan,
         list_closed_bands: Callable[[str], list[int]],
+        budget: RowBudget,
     ) -> None:
         """list_closed_bands returns the bands that cannot compute a model."""
         assert context.group_model is not None
         self._context = context
         self._view = view
+        self._budget = budget
         self._list_closed_bands = list_closed_bands
         self._hop_s = 2 * context.group_model.get_hop_time()
         self._rings = np.full(view.satellite_count, -1)
@@ -85,6 +88,7 @@ class WorkerChooser:
         self._second_stops = np.where(self._first_stops < len(stops) - 1, self._first_stops + 1, -2)
         self._stops = np.zeros(len(stops), STOP_DTYPE)
         self._stops["ring"] = np.array(rings)[self._layers]
+        self._stops["holds_rows"] = self._is_first
         self._stops["adds_quarter"][1:] = np.diff(self._stops["ring"]) == 0
         widths = FIRST_SLOT_POSITION_COUNT * self._time_position(0)[0] * SLOT_GROWTH ** np.arange(SLOT_COUNT)
         self._edges = np.append(0.0, widths.cumsum())
@@ -146,6 +150,7 @@ class WorkerChooser:
             self._rings,
             self._missing_quarters,
             extra_costs,
+            self._budget.count_fitting_layers(requirements),
             np.array([weights], WEIGHTS_DTYPE),
             stops,
             origin,

@@ -17,6 +17,7 @@ from orbitmesh.station.bands.lane_search import Records
 STOP_DTYPE: Final = np.dtype(
     [
         ("ring", np.int64),
+        ("holds_rows", np.bool_),  # Whether the worker reserves KV memory for the stop's layer.
         ("adds_quarter", np.bool_),  # Whether the worker must hold the quarter that the previous one lacks.
         ("has_started", np.bool_),  # Whether chunks have already passed this stop.
         ("work_s", np.float64),  # The remaining board time in each pipeline.
@@ -35,6 +36,7 @@ WEIGHTS_DTYPE: Final = np.dtype(
 NO_WORKER: Final = -1
 MIN_FREE_SHARE: Final = 1e-6
 NO_ROUTE_COST: Final = 1e9
+NO_MEMORY_COST: Final = NO_ROUTE_COST / 10
 
 
 @compile_cached
@@ -84,6 +86,7 @@ def place_stops(
     rings: IntArray,
     missing_quarters: IntArray,
     extra_costs: FloatArray,
+    free_layer_counts: IntArray,
     weights: Records,
     stops: Records,
     origin: int,
@@ -91,7 +94,7 @@ def place_stops(
 ) -> float:
     """Give each stop in workers [pipeline, stop] the board that would finish it first, and reserve that time.
 
-    rings, missing_quarters and extra_costs are by satellite. An entry of workers is NO_WORKER or the present
+    The four arrays from rings on are by satellite. An entry of workers is NO_WORKER or the present
     worker, whose replacement holds the same quarters. Return the time at which the job ends.
     """
     weight = weights[0]
@@ -122,6 +125,8 @@ def place_stops(
                     if rings[other] == stop.ring and has_blocks:
                         leave_times = _time_stop(timetable[other], edges, stop, first_s, last_s)
                         costs[other] = sum(leave_times) / 2 + extra_costs[other]
+                        if stop.holds_rows and free_layer_counts[other] <= 0:
+                            costs[other] += NO_MEMORY_COST
             if costs.min() < best_cost:
                 delays = _search_delays(graph, link_delays, previous)
                 costs += weight.hop_weight * delays
@@ -129,6 +134,7 @@ def place_stops(
                     costs += weight.peer_weight * _search_delays(graph, link_delays, workers[0, index])
                 if costs.min() < best_cost:
                     worker = workers[pipeline, index] = costs.argmin()
+                    free_layer_counts[worker] -= stop.holds_rows
                     hop_s = min(delays[worker], edges[1])
             first_times[pipeline], last_times[pipeline] = _time_stop(
                 timetable[worker], edges, stop, first_s + hop_s, last_s + hop_s
@@ -140,5 +146,5 @@ def place_stops(
 def compile_worker_search(graph: LinkGraph) -> None:
     """Compile now, so that a station that becomes the scheduler does not wait for the compiler."""
     floats, integers = np.zeros(1), np.zeros(1, np.int64)
-    tables = (np.ones((1, 1)), floats, graph, floats, integers, integers, floats)
+    tables = (np.ones((1, 1)), floats, graph, floats, integers, integers, floats, integers)
     place_stops(*tables, np.zeros(1, WEIGHTS_DTYPE), np.zeros(0, STOP_DTYPE), 0, np.zeros((1, 0), np.int64))

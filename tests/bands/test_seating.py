@@ -1,0 +1,131 @@
+"""Which streams get a seat and workers, and which must wait or be refused."""
+
+from random import Random
+
+import pytest
+from msgspec.structs import replace
+
+from orbitmesh.protocol.band_messages import LinkReport, PrefillChunk, StationRequirements, StreamRequirements
+from orbitmesh.protocol.data_messages import RunRejected
+from orbitmesh.satellite.kv_cache import KvCache
+from orbitmesh.satellite.run_lease import RUN_LEASE_S, SWEEP_INTERVAL_S
+from orbitmesh.station.bands.scheduler import BandScheduler
+from orbitmesh.station.bands.worker_choice import WorkerChooser
+from tests.support.mesh_client import create_token_ids, filter_messages, open_stream, record_messages
+from tests.support.mesh_cluster import BANDS, start_mesh
+
+
+class SchedulerDriver:
+    def __init__(self, checkpoint, *overrides, closed_bands=()):
+        self.cluster = cluster = start_mesh(checkpoint, None, *BANDS, *overrides)
+        plans = dict(enumerate(cluster.get_current_plan()))
+        self.scheduler = BandScheduler(cluster.context, plans, closed_bands, Random(0), cluster.now)
+
+    def place_streams(self, streams, station_index=0, suspects=()):
+        station, now = self.cluster.nodes.stations[station_index], self.cluster.now
+        self.scheduler.record_requirements(station, StationRequirements(streams, suspects), now)
+        list(self.scheduler.schedule(now))
+        return self.scheduler.get_placements(station)
+
+    def report_silence(self, satellites):
+        now, get_neighbors = self.cluster.now, self.cluster.context.contact_plan.get_neighbors
+        for reporter in set(self.cluster.nodes.satellites) - set(satellites):
+            silent = tuple(set(get_neighbors(reporter)) & set(satellites))
+            self.scheduler.record_links(LinkReport(reporter, now, silent, silent), now)
+
+
+def create_requirements(key, is_resume=False, context_length=20):
+    return StreamRequirements(
+        key, context_length, context_length + 40, 0, 0, -1, is_resume, None, None, "key"
+    )
+
+
+def test_no_stream_is_seated_beyond_a_lost_plane(tiny_model):
+    driver = SchedulerDriver(tiny_model, "emulation.start_time_s=92")
+    driver.report_silence(range(16, 24))
+    placements = driver.place_streams([create_requirements(key) for key in range(40)])
+    members = {key for item in placements.values() for group in item.lane.groups for key in group}
+    assert placements and min(members) >= 24
+    first, second = (driver.scheduler.create_message(key, {}) for key in driver.cluster.nodes.stations[:2])
+    assert first.free_seat_count == 0 < second.free_seat_count
+
+
+def test_stream_that_fits_nowhere_blocks_no_other(tiny_model):
+    driver = SchedulerDriver(tiny_model, "board.kv_memory_mb=70")
+    streams = [create_requirements(key, context_length=length) for key, length in enumerate((8000, 20))]
+    assert list(driver.place_streams(streams)) == [1]
+
+
+def test_resumes_are_seated_in_turn_and_before_new_prompts(tiny_model):
+    driver = SchedulerDriver(tiny_model, "constellation.plane_count=20", "constellation.raan_spread_deg=100")
+    resumes = [create_requirements(key, is_resume=True) for key in range(24)]
+    placements = driver.place_streams(resumes)
+    assert sorted(placements) == list(range(16))
+    message = driver.scheduler.create_message(driver.cluster.nodes.stations[1], {})
+    assert message.backlogged_scopes == ("key",) and message.free_seat_count > 0
+    resumes[0] = replace(resumes[0], ready_holders=sum(placements[0].holders, ()))
+    assert sorted(driver.place_streams(resumes)) == list(range(17))
+
+
+def test_prompts_that_fill_the_memory_run_once_or_are_refused(tiny_model, monkeypatch):
+    cluster = start_mesh(tiny_model, None, *BANDS, "board.kv_memory_mb=16", "service.context_limit=256")
+    rejections = record_messages(monkeypatch, RunRejected)
+    streams = [
+        open_stream(cluster, create_token_ids(150 + 5 * seed, seed), 10, seed % 3) for seed in range(18)
+    ]
+    for stream in streams:
+        stream.wait_for_end()
+    assert {stream.error.code for stream in streams if stream.error} <= {"overloaded"}
+    assert sum(stream.error is None for stream in streams) >= 8
+    assert len(rejections) < len(streams) / 2  # A released holder keeps its rows for a few seconds.
+
+
+@pytest.mark.parametrize("is_worker", [False, True])
+def test_satellite_without_memory_is_avoided_and_not_suspected(tiny_model, monkeypatch, is_worker):
+    """The scheduler does not know the rows of a station that it has lost."""
+    cluster, full_caches, acquire_stream = start_mesh(tiny_model, None, *BANDS), [], KvCache.acquire_stream
+
+    def acquire_unless_full(cache, request, layers):
+        if not full_caches and (request.prefill is not None) == is_worker:
+            full_caches.append(cache)
+        return None if cache in full_caches else acquire_stream(cache, request, layers)
+
+    monkeypatch.setattr(KvCache, "acquire_stream", acquire_unless_full)
+    reports = record_messages(monkeypatch, StationRequirements)
+    open_stream(cluster, create_token_ids(30), 3).check_reply()
+    assert full_caches and not any(report.suspects for report in reports)
+
+
+def test_finished_layers_are_not_computed_again_while_a_later_one_is_slow(tiny_model, monkeypatch):
+    cluster, first_layer_positions = start_mesh(tiny_model, None, *BANDS), []
+    end_time = cluster.now + RUN_LEASE_S + 3 * SWEEP_INTERVAL_S
+
+    def delay_last_layer(network, destination, message):
+        if isinstance(message, PrefillChunk) and message.task == 3:
+            first_layer_positions.append(message.position)
+        if not (isinstance(message, PrefillChunk) and message.task == 9):
+            return True
+        time = end_time + 0.6 if message.end_position == 99 else end_time - 0.46 * (96 - message.position)
+        arguments = (network._node_id, send, network, destination, message)
+        cluster.call_at(max(time, cluster.now), cluster.call_node, *arguments)
+        return False
+
+    send = filter_messages(monkeypatch, delay_last_layer)
+    open_stream(cluster, create_token_ids(100), 1).check_reply()
+    assert cluster.now > end_time and len(first_layer_positions) == len(set(first_layer_positions)) > 0
+
+
+def test_no_event_of_the_schedulers_station_places_more_than_one_prompt(tiny_model, monkeypatch):
+    cluster, place_job, pending_counts = start_mesh(tiny_model, None, *BANDS), WorkerChooser.place_job, []
+    pending = []
+
+    def place_and_set_timer(*arguments):
+        pending_counts.append(len(pending))
+        pending.append(None)
+        cluster.call_at(cluster.now, pending.pop)
+        return place_job(*arguments)
+
+    monkeypatch.setattr(WorkerChooser, "place_job", place_and_set_timer)
+    for stream in [open_stream(cluster, create_token_ids(20, seed), 2) for seed in range(6)]:
+        stream.check_reply()
+    assert len(pending_counts) >= 6 and not any(pending_counts)
