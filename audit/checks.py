@@ -12,8 +12,6 @@ from audit.sampling import Report
 from audit.traces import TraceChecker
 
 MAX_GAP_S = 10.0
-MAX_PREFILL_ERROR_DELAY_S = 12.0
-"""10 s without progress, and 2 s for the isolation to take effect and the error to arrive."""
 MAX_LEADERLESS_S = 15.0
 MAX_RESTART_S = 10.0
 STATUS_DELAY_S = 2.0
@@ -128,9 +126,12 @@ def check_no_truncation(record: Record) -> Iterator[str]:
 
 
 def check_gaps(record: Record) -> Iterator[str]:
-    """From a connection's first new token, no gap exceeds 10 s, unless the station is paused by then."""
+    """Once a stream has a token, no connection waits for over 10 s, unless its station is paused."""
     for stream, connection in record.iterate_connections():
-        times_s = [token.time_s for token in stream.list_new_tokens(connection)]
+        times_s, opened_s = [token.time_s for token in connection.tokens], connection.opened_s
+        if any(item.tokens and item.tokens[0].time_s < opened_s for item in stream.connections):
+            is_paused = _has_station_fault(record, connection, "pause", opened_s, opened_s)
+            times_s.insert(0, (connection.accepted_s or connection.ended_s) if is_paused else opened_s)
         for start_s, end_s in pairwise([*times_s, connection.ended_s]):
             due_s = start_s + MAX_GAP_S
             if end_s > due_s and not _has_station_fault(record, connection, "pause", due_s, due_s):
@@ -153,12 +154,12 @@ def check_responsiveness(record: Record) -> Iterator[str]:
 
 
 def check_prefill_timeout(record: Record) -> Iterator[str]:
-    """A connection that is open when all satellites are lost ends in an error after about 10 s."""
+    """A connection that is open when all satellites are lost ends in an error within 10 s."""
     assert record.outage
     for stream, connection in record.iterate_connections():
         if connection.accepted_s and connection.accepted_s < record.outage.start_s < connection.ended_s:
             delay_s = connection.ended_s - record.outage.start_s
-            if connection.ending not in ("error", "done") or delay_s > MAX_PREFILL_ERROR_DELAY_S:
+            if connection.ending not in ("error", "done") or delay_s > MAX_GAP_S:
                 yield f"{_describe(record, stream, connection)} waited {delay_s:.1f} s without satellites"
 
 

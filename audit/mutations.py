@@ -89,6 +89,11 @@ def delay_ending(_record: Record, stream: Stream) -> None:
     stream.connections[0].ended_s += 13
 
 
+def add_hung_resume(record: Record, stream: Stream) -> None:
+    start_s = max(connection.ended_s for _, connection in record.iterate_connections())
+    stream.connections.append(Connection("read", 0, 1, start_s, start_s, start_s + 11))
+
+
 def accept_other_body(_record: Record, stream: Stream) -> None:
     stream.connections.append(Connection("conflict", 0, 0, 0.0, status=200))
 
@@ -156,6 +161,7 @@ MUTATIONS: list[tuple[checks.Check, Selector, Mutation]] = [
     (checks.check_no_truncation, is_plain, remove_token(0, -1)),
     (checks.check_no_truncation, is_plain, set_connection(0, ending="truncated")),
     (checks.check_gaps, is_plain, delay_ending),
+    (checks.check_gaps, is_plain, add_hung_resume),
     (checks.check_responsiveness, is_plain, set_connection(1, ending="silent")),
     (checks.check_responsiveness, is_plain, set_connection(1, ending="broken", ended_s=0.0)),
     (checks.check_prefill_timeout, is_prefill, delay_ending),

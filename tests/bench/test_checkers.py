@@ -105,25 +105,57 @@ def test_stall_or_truncation_without_an_error_is_a_violation(tiny_model, times_s
     assert violated == ({"resume_or_refuse"} if is_violation else set())
 
 
-@pytest.mark.parametrize(("last_time_s", "expected"), [(31, set()), (41, {"resume_or_refuse"})])
-def test_prefill_after_a_resume_may_exceed_the_limit_but_decoding_may_not(tiny_model, last_time_s, expected):
+@pytest.mark.parametrize(
+    ("resumed_times_s", "expected"),
+    [
+        ([11.9, 21, 30], set()),
+        ([52, 53, 54], {"resume_or_refuse"}),
+        ([2.9, 59, 60], {"resume_or_refuse"}),
+        ([2.1, 3, 14], {"resume_or_refuse"}),
+    ],
+)
+def test_resume_has_the_limit_from_its_start(tiny_model, resumed_times_s, expected):
     connections = [
-        ConnectionRecord(station=0, opened_s=0, started_s=0, ended_s=2, token_count=1, ending="broken"),
+        ConnectionRecord(station=0, opened_s=0, started_s=0, ended_s=2, token_count=1, ending="error"),
         ConnectionRecord(
-            station=1, opened_s=2, started_s=2.1, ended_s=last_time_s, token_count=3, ending="done"
+            station=1, opened_s=2, started_s=2.1, ended_s=resumed_times_s[-1], token_count=3, ending="done"
         ),
     ]
-    request = create_request(tiny_model, [1, 2.1, 30, last_time_s], connections=connections)
+    request = create_request(tiny_model, [1, *resumed_times_s], connections=connections)
     assert get_violated_promises(tiny_model, request) == expected
 
 
-@pytest.mark.parametrize(("last_time_s", "expected"), [(31, set()), (41, {"resume_or_refuse"})])
-def test_first_connection_of_a_replay_is_a_resume(tiny_model, last_time_s, expected):
-    connection = ConnectionRecord(
-        station=0, opened_s=0, started_s=0.1, ended_s=last_time_s, token_count=3, ending="done"
+@pytest.mark.parametrize("times_s", [[], [0.1]])
+def test_replay_that_hangs_is_a_violation(tiny_model, times_s):
+    replay = create_request(
+        tiny_model, times_s, is_replay=True, outcome="unfinished", ending="open", ended_s=15
     )
-    request = create_request(tiny_model, [0.1, 30, last_time_s], connections=[connection], is_replay=True)
-    assert get_violated_promises(tiny_model, request) == expected
+    assert get_violated_promises(tiny_model, create_request(tiny_model, TIMES_S), replay) == {
+        "resume_or_refuse"
+    }
+
+
+@pytest.mark.parametrize(
+    ("ending", "action", "violation_count"),
+    [
+        ("silent", "isolate", 1),
+        ("broken", "isolate", 1),
+        ("silent", "pause", 0),
+        ("broken", "kill", 0),
+        ("error", "isolate", 0),
+    ],
+)
+def test_limit_spans_the_lost_connections_that_no_fault_explains(tiny_model, ending, action, violation_count):
+    connections = [
+        ConnectionRecord(station=0, opened_s=time_s, ended_s=time_s + 5, token_count=count, ending=ending)
+        for time_s, count in ((0, 2), (5, 0), (10, 0))
+    ]
+    request = create_request(tiny_model, [1, 2], connections=connections, outcome="failed")
+    history = create_test_history(tiny_model, [request])
+    history.faults.append(
+        FaultRecord(time_s=3, fault={"action": action, "nodes": ["station-00"], "duration_s": 20})
+    )
+    assert len(list(check_resume_or_refuse(history))) == violation_count
 
 
 @pytest.mark.parametrize(
@@ -151,6 +183,16 @@ def test_slowdown_is_relative_to_the_baseline(tiny_model, gap_s, violation_count
     baseline = create_test_history(tiny_model, [create_request(tiny_model, TIMES_S)], overrides=NO_FAILURES)
     history = create_test_history(tiny_model, [create_request(tiny_model, [1, 2, 2 + gap_s])])
     assert len(check_history(history, tiny_model, baseline)["bounded_slowdown"]) == violation_count
+
+
+def test_slowdown_counts_the_load_that_was_refused(tiny_model):
+    served = [create_request(tiny_model, TIMES_S, index) for index in range(20)]
+    baseline = create_test_history(tiny_model, served, overrides=NO_FAILURES)
+    refused = [
+        create_request(tiny_model, [], index, outcome="refused", ending="refused") for index in range(1, 20)
+    ]
+    (violation,) = check_slowdown(create_test_history(tiny_model, [served[0], *refused]), baseline)
+    assert violation.message.startswith("4 tokens arrived")
 
 
 def test_incomparable_baseline_or_other_model_is_a_usage_error(tiny_model, stand_in):

@@ -6,9 +6,10 @@ from pathlib import Path
 import pytest
 from typer.testing import CliRunner
 
-from orbitmesh.bench.history import read_history, write_history
+from orbitmesh.bench.history import ConnectionRecord, FaultRecord, read_history, write_history
 from orbitmesh.bench.report import create_report
 from orbitmesh.bench.simulated_run import simulate_workload
+from orbitmesh.bench.verdict import list_failures
 from orbitmesh.bench.workload import LogNormal, ScheduledFault, Turns, Workload, load_workload
 from orbitmesh.cli.main import create_app
 from orbitmesh.errors import UsageError
@@ -156,6 +157,57 @@ def test_request_that_waits_while_others_are_served_is_named_as_unchecked(tiny_m
     waiting = create_request(tiny_model, [], 2, ended_s=60, **WAITING)
     report = create_report(create_replayed_history(tiny_model, served, waiting), tiny_model)
     assert report["promises"]["resume_or_refuse"]["detail"] == "63 tokens; not 1 overdue prefills at the end"
+    assert "1 requests got neither a first token nor an error" in report["failures"][0]
+
+
+@pytest.mark.parametrize(
+    ("last_served_count", "refused_count", "fault_duration_s", "has_passed"),
+    [
+        pytest.param(1, 2, 5, False, id="collapse"),
+        pytest.param(1, 2, None, True, id="lasting fault"),
+        pytest.param(1, 0, 5, True, id="falling load"),
+        pytest.param(3, 9, 5, True, id="steady overload"),
+    ],
+)
+def test_trickle_of_tokens_after_the_faults_fails_the_run(
+    tiny_model, last_served_count, refused_count, fault_duration_s, has_passed
+):
+    requests = [
+        create_request(tiny_model, range(1, 90 if index < last_served_count else 40), 1 + index)
+        for index in range(3)
+    ]
+    refusal = {"outcome": "refused", "ending": "refused", "stream_id": None, "sent_s": 80, "ended_s": 83}
+    for index in range(refused_count):
+        requests.append(create_request(tiny_model, [], 4 + index, **refusal))
+        requests[-1].connections[0].opened_s = 80
+    history = create_replayed_history(tiny_model, *requests, duration_s=90)
+    history.faults.append(FaultRecord(time_s=40, fault={"action": "cut", "duration_s": fault_duration_s}))
+    assert (not list(list_failures(history, {}, []))) == has_passed
+
+
+def test_stream_that_the_client_abandons_without_a_fault_fails_the_run(tiny_model):
+    request = create_request(tiny_model, [1, 2], 1, outcome="failed", ending="error", max_tokens=50)
+    request.connections.append(ConnectionRecord(station=1, opened_s=2, ended_s=2, ending="error"))
+    (failure,) = create_report(create_replayed_history(tiny_model, request, duration_s=4), tiny_model)[
+        "failures"
+    ]
+    assert "stopped retrying 1 requests" in failure
+
+
+@pytest.mark.parametrize(("time_scale", "has_passed"), [(1, False), (3, True)])
+def test_stream_that_expired_by_the_wall_clock_needs_no_replay(tiny_model, time_scale, has_passed):
+    overrides = ["service.retention_s=100", f"emulation.time_scale={time_scale}"]
+    history = create_test_history(tiny_model, [create_request(tiny_model, TIMES_S)], overrides=overrides)
+    assert create_report(history, tiny_model)["passed"] == has_passed
+
+
+def test_expired_streams_are_not_replayed_in_slow_emulated_time(tiny_model):
+    scenario = load_scenario("small", ["service.retention_s=90", "emulation.time_scale=3"])
+    turns = Turns(prompt_tokens=LogNormal(mean=2), output_tokens=LogNormal(mean=2), pause_s=LogNormal(mean=5))
+    workload = Workload(sessions=1, duration_s=70, turns=turns)
+    history = simulate_workload(Simulation(scenario, tiny_model), tiny_model, workload)
+    sent_times_s = {request.request_id: request.sent_s for request in history.requests}
+    assert min(sent_times_s[replay.request_id] for replay in history.replays) > 70 - 90 / 3
 
 
 @pytest.mark.parametrize(("duration_s", "has_passed"), [(25, True), (None, False)])

@@ -214,6 +214,7 @@ class FaultRun:
         cluster.impairments = None
         cluster.timeline.append((cluster.now, "healed"))
         yield from self._resume_streams(history)
+        yield from self._request_new_stream()
 
         deadline = cluster.now + DRAIN_TIMEOUT_S
         while cluster.find_leaks() and cluster.now < deadline:
@@ -223,6 +224,17 @@ class FaultRun:
     def _check_promises(self, history: History) -> Iterator[str]:
         for promise, violations in check_history(history, self._checkpoint).items():
             yield from (f"{promise}: request {item.request_id}: {item.message}" for item in violations)
+
+    def _request_new_stream(self) -> Iterator[str]:
+        """A cluster that refuses every request breaks no promise, so the healed one must serve a new one."""
+        transport, request = SimulatedTransport(self.cluster), ChatRequest(0, [], 2, (5, 6, 7))
+        while transport.get_time() < RESUME_TIMEOUT_S:
+            client = StreamClient(transport, request, 0, lambda _client: None, lambda _text: None)
+            while client.record.outcome == "unfinished" and transport.get_time() < RESUME_TIMEOUT_S:
+                self.cluster.run_for(0.5)
+            if client.record.outcome == "completed":
+                return
+        yield f"a new request is {client.record.outcome} after healing: {client.ending}"
 
     def _resume_streams(self, history: History) -> Iterator[str]:
         """Read each unfinished stream from its start, for as long as any of them makes progress."""

@@ -3,21 +3,20 @@
 import math
 from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass
-from itertools import islice, pairwise
 from os.path import commonprefix
 
 from orbitmesh.bench.baseline import validate_baseline
 from orbitmesh.bench.gaps import collect_gaps, compute_percentile
 from orbitmesh.bench.history import ConnectionRecord, History, RequestRecord
 from orbitmesh.bench.rollouts import get_fingerprint, load_models
+from orbitmesh.bench.stalls import find_stalls
 from orbitmesh.bench.traces import TraceValidator
-from orbitmesh.client.resumption import REPLAY_WINDOW_S, Outcome
+from orbitmesh.client.resumption import Outcome
 from orbitmesh.errors import UsageError
 from orbitmesh.model.checkpoint import ARITHMETIC_VERSION, Checkpoint
 from orbitmesh.model.reference import decode_requests
 from orbitmesh.model.tokenizer import Tokenizer
 from orbitmesh.protocol.http_codes import STATUS_BY_CODE
-from orbitmesh.scenario.nodes import NodeDirectory
 
 PROMISES = {
     "reference_output": "Tokens equal the reference",
@@ -26,7 +25,6 @@ PROMISES = {
     "resume_or_refuse": "Resumed or refused within 10 s",
     "bounded_slowdown": "p99 ITL within 1.5x of no failures",
 }
-MAX_GAP_S = 10.0
 MAX_SLOWDOWN = 1.5
 REPLACEMENT_CHARACTER = "\ufffd"
 
@@ -175,30 +173,34 @@ def check_resume_or_refuse(history: History) -> Iterator[Violation]:
                 yield Violation(
                     request.request_id, f"connection {index} ended with neither [DONE] nor an error"
                 )
+        yield from (Violation(request.request_id, message) for message in find_stalls(history, request))
     for request in history.requests:
         token_count, max_tokens = len(request.token_ids), request.max_tokens or math.inf
         if token_count > max_tokens or (request.outcome == "completed" and token_count != max_tokens):
             yield Violation(
                 request.request_id, f"the reply has {token_count} tokens; max_tokens = {max_tokens}"
             )
-        arrival_times_s = iter(request.arrival_times_s)
-        for index, connection in enumerate(request.connections):
-            times_s = list(islice(arrival_times_s, connection.token_count))
-            if error := _find_stall(connection, times_s, index > 0 or request.is_replay):
-                yield Violation(request.request_id, f"connection {index} {error}")
-            elif connection.ending == "stalled" and not _is_station_paused(history, connection):
-                message = f"connection {index} stalled, and its running station sent no error"
-                yield Violation(request.request_id, message)
 
 
 def check_slowdown(history: History, baseline: History) -> Iterator[Violation]:
-    """The p99 inter-token latency is within 1.5 times that of the same workload without link failures."""
+    """The p99 inter-token latency is within 1.5 times that of the same workload without link failures.
+
+    So is the time per served token, because a cluster that refuses its load has no gaps to measure.
+    """
     validate_baseline(history, baseline)
     p99_ms, baseline_p99_ms = (
         compute_percentile(collect_gaps(run).durations_ms, 99) for run in (history, baseline)
     )
     if p99_ms is None or baseline_p99_ms is None or p99_ms > MAX_SLOWDOWN * baseline_p99_ms:
         yield Violation(None, f"p99 ITL is {p99_ms} ms, and the baseline's is {baseline_p99_ms} ms")
+    count, baseline_count = (
+        sum(time_s > run.workload.warmup_s for request in run.requests for time_s in request.arrival_times_s)
+        for run in (history, baseline)
+    )
+    if count * MAX_SLOWDOWN < baseline_count:
+        yield Violation(
+            None, f"{count} tokens arrived after the warm-up, and {baseline_count} in the baseline"
+        )
 
 
 def _is_text_correct(request: RequestRecord, tokenizer: Tokenizer) -> bool:
@@ -233,23 +235,3 @@ def _is_server_defect(connection: ConnectionRecord) -> bool:
 
 def _list_tokens(request: RequestRecord) -> list[tuple[int, str, int]]:
     return list(zip(request.token_ids, request.state_digests, request.epochs, strict=True))
-
-
-def _is_station_paused(history: History, connection: ConnectionRecord) -> bool:
-    """Return whether a recorded pause of the connection's station was in effect at connection.ended_s."""
-    nodes = NodeDirectory(history.scenario)
-    name = nodes.get_name(nodes.stations[connection.station])
-    return any(
-        0 <= connection.ended_s - record.time_s <= (record.fault["duration_s"] or math.inf)
-        for record in history.faults
-        if record.error is None and record.fault["action"] == "pause" and name in record.fault["nodes"]
-    )
-
-
-def _find_stall(connection: ConnectionRecord, times_s: list[float], is_resumed: bool) -> str | None:
-    if is_resumed and connection.started_s is not None:
-        times_s = [time_s for time_s in times_s if time_s > connection.started_s + REPLAY_WINDOW_S]
-    for start_s, end_s in pairwise([*times_s, connection.ended_s]):
-        if end_s - start_s > MAX_GAP_S:
-            return f"had no token or error for {end_s - start_s:.2f} s after time {start_s:.2f} s"
-    return None

@@ -1,5 +1,6 @@
 """The client history: one JSON record per line. Times are emulated seconds since the run began."""
 
+import math
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
 from functools import cached_property
@@ -135,6 +136,15 @@ class History:
     @cached_property
     def workload(self) -> Workload:
         return Workload.model_validate(self.header.workload)
+
+    def list_faults(self, start_s: float, end_s: float) -> list[dict[str, Any]]:
+        """Return the injected faults that were in effect at some time from start_s to end_s."""
+        return [
+            record.fault
+            for record in self.faults
+            if record.error is None
+            and start_s - (record.fault.get("duration_s") or math.inf) <= record.time_s <= end_s
+        ]
 
 
 def create_history(records: list[Record]) -> History:

@@ -1,11 +1,16 @@
-"""The intervals in which requests waited and the cluster served no token to anyone."""
+"""Losses of service that break no promise by themselves: outages, hung prefills and a collapse."""
 
 from dataclasses import dataclass
 
 import numpy as np
 
-from orbitmesh.bench.checkers import MAX_GAP_S
+from orbitmesh.bench.checkers import MAX_SLOWDOWN
 from orbitmesh.bench.history import History, RequestRecord
+from orbitmesh.bench.stalls import MAX_GAP_S
+
+HUNG_PREFILL_FACTOR = 3
+"""A client cannot see a first prefill's progress. After this many wait limits, it counts as hung."""
+RECOVERY_WINDOW_S = 30.0
 
 
 @dataclass(frozen=True)
@@ -58,6 +63,43 @@ def count_unanswered_requests(history: History) -> int:
         wait_s = connection.ended_s - max([connection.opened_s, *request.arrival_times_s[-1:]])
         count += connection.ending == "open" and wait_s > _get_wait_limit(history, request, request.ended_s)
     return count
+
+
+def count_hung_prefills(history: History) -> int:
+    """Count the requests with a connection that waited HUNG_PREFILL_FACTOR limits for the first token."""
+    return sum(
+        any(
+            min([connection.ended_s, *request.arrival_times_s[:1]]) - connection.opened_s
+            > HUNG_PREFILL_FACTOR * _get_wait_limit(history, request, request.sent_s)
+            for connection in request.connections
+        )
+        for request in history.requests
+    )
+
+
+def find_collapse(history: History) -> tuple[float, float] | None:
+    """Return the tokens/s of the last window and of the best, if the service has fallen and not returned.
+
+    That takes a last window without a fault, in which both the output and the share of the requests that
+    are served have fallen by more than MAX_SLOWDOWN. Steady overload and a falling load do only one each.
+    """
+    end_s = history.footer.ended_s
+    start_s = end_s - RECOVERY_WINDOW_S
+    times_s = np.sort([time_s for request in history.requests for time_s in request.arrival_times_s])
+    if not len(times_s) or history.list_faults(start_s, end_s):
+        return None
+    best_count = int((np.searchsorted(times_s, times_s + RECOVERY_WINDOW_S) - np.arange(len(times_s))).max())
+    last_count = int((times_s > start_s).sum())
+    served_count = offered_count = 0
+    for request in (request for request in history.requests if request.ended_s > start_s):
+        last_s = max([request.sent_s, *request.arrival_times_s[-1:]])
+        is_served = bool(request.token_ids) and last_s > start_s
+        is_overdue = request.ended_s - last_s > _get_wait_limit(history, request, last_s)
+        served_count += is_served
+        offered_count += is_served or is_overdue or request.outcome == "refused"
+    if last_count * MAX_SLOWDOWN < best_count and served_count * MAX_SLOWDOWN < offered_count:
+        return last_count / RECOVERY_WINDOW_S, best_count / RECOVERY_WINDOW_S
+    return None
 
 
 def _get_wait_limit(history: History, request: RequestRecord, time_s: float) -> float:

@@ -42,6 +42,11 @@ class SavedStream:
     """The number of tokens after which a replay can stop, or inf to read until [DONE]."""
 
 
+def get_emulated_retention(scenario: Scenario) -> float:
+    """Return a lower bound in emulated seconds. retention_s is wall-clock time, except in the simulator."""
+    return scenario.service.retention_s / max(scenario.emulation.time_scale, 1.0)
+
+
 class SessionRunner:
     def __init__(
         self,
@@ -86,7 +91,7 @@ class SessionRunner:
     def start_replays(self) -> None:
         """Read the latest completed streams, or else unfinished ones, again at another station."""
         transport = self._transport
-        oldest_s = transport.get_time() + REPLAY_TIMEOUT_S - self._scenario.service.retention_s
+        oldest_s = transport.get_time() + REPLAY_TIMEOUT_S - get_emulated_retention(self._scenario)
         completed = [
             item for item in (*self._resumed_streams, *self._other_streams) if item.sent_s > oldest_s
         ]

@@ -6,8 +6,9 @@ from dataclasses import dataclass
 
 from orbitmesh.bench.checkers import PROMISES, Violations, has_current_arithmetic
 from orbitmesh.bench.history import History
-from orbitmesh.bench.outages import Outage, count_unanswered_requests
-from orbitmesh.bench.sessions import REPLAY_TIMEOUT_S
+from orbitmesh.bench.outages import Outage, count_hung_prefills, count_unanswered_requests, find_collapse
+from orbitmesh.bench.sessions import REPLAY_TIMEOUT_S, get_emulated_retention
+from orbitmesh.bench.stalls import MAX_RESTART_S
 
 PROMISED_FAILURE_PROBABILITY = 0.05
 MAX_OUTAGE_SHARE = 0.5
@@ -65,6 +66,17 @@ def list_failures(history: History, violations: Violations, outages: list[Outage
         yield f"No token arrived from {outages[-1].start_s:.0f} s until the end, although requests waited."
     elif outage_s > MAX_OUTAGE_SHARE * ended_s:
         yield f"No token arrived for {outage_s:.0f} of {ended_s:.0f} s, although requests waited."
+    elif rates := find_collapse(history):
+        yield f"Output ended at {rates[0]:.1f} of {rates[1]:.1f} tokens/s, although requests waited."
+    if hung_count := count_hung_prefills(history):
+        yield f"{hung_count} requests got neither a first token nor an error for too long."
+    if abandoned_count := sum(
+        request.outcome == "failed"
+        and len(request.connections) > 1
+        and not history.list_faults(request.ended_s - MAX_RESTART_S, request.ended_s)
+        for request in requests
+    ):
+        yield f"The client stopped retrying {abandoned_count} requests while no fault was in effect."
     rejection_codes = Counter(
         request.connections[-1].code
         for request in requests
@@ -75,7 +87,7 @@ def list_failures(history: History, violations: Violations, outages: list[Outage
     for record in history.rollouts:
         if record.error:
             yield f"The rollout request at {record.time_s:.0f} s failed: {record.error}."
-    oldest_s = ended_s + 2 * REPLAY_TIMEOUT_S - history.scenario.service.retention_s
+    oldest_s = ended_s + 2 * REPLAY_TIMEOUT_S - get_emulated_retention(history.scenario)
     has_saved_stream = any(item.outcome == "completed" and item.sent_s > oldest_s for item in requests)
     if has_saved_stream and not any(replay.token_ids for replay in history.replays):
         yield "No completed stream was read again, so the saved tokens are not checked."

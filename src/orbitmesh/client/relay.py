@@ -22,6 +22,9 @@ from orbitmesh.protocol.http_codes import (
 _RESULT_FIELD_BY_PATH = {"/tokenize": "tokens", "/detokenize": "prompt", "/health": "status"}
 """A field that a station's result always has. At any other path, that is "object"."""
 
+OPENING_EVENT_TYPES = ("response.created", "response.in_progress")
+"""The Responses API sends these before the first prefill, which has no gap timeout."""
+
 
 class HttpRequest(NamedTuple):
     method: str
@@ -154,7 +157,8 @@ class RelayClient(ResumingClient):
                 return Ending("rejected", code, event.error.message)
             return Ending("error", code, event.error.message, delay_s if status == 429 else 0.0)
         if event.sequence_number is not None:
-            self._record_token(self._http.get_time())
+            if event.type not in OPENING_EVENT_TYPES:
+                self._record_token(self._http.get_time())
             self._resume_path = self._stream_path + create_resume_query(event.sequence_number)
             self.output.put_nowait(StreamEvent(event.type, data))
         elif self.stream_id is not None:

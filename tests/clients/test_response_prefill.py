@@ -1,0 +1,39 @@
+"""The opening events of the Responses API are no tokens, and so start no gap timeout."""
+
+import asyncio
+
+from aiohttp import web
+from aiohttp.test_utils import TestServer
+
+from orbitmesh.client.http_stations import HttpStations, create_http_session
+from orbitmesh.client.relay import HttpRequest, RelayClient
+
+
+def test_relay_waits_for_the_first_prefill_of_a_response(monkeypatch):
+    monkeypatch.setattr("orbitmesh.client.resumption.GAP_TIMEOUT_S", 0.0)
+    monkeypatch.setattr("orbitmesh.client.resumption.SILENCE_TIMEOUT_S", 2.0)
+    failures = []
+
+    async def send_response(request):
+        response = web.StreamResponse(headers={"Content-Type": "text/event-stream", "X-Stream-Id": "id"})
+        await response.prepare(request)
+        await response.write(b'data: {"type": "response.created", "sequence_number": 0}\n\n')
+        await response.write(b'data: {"type": "response.in_progress", "sequence_number": 1}\n\n')
+        for _ in range(25):
+            await asyncio.sleep(0.1)
+            await response.write(b": keep-alive\n\n")
+        await response.write(b"data: [DONE]\n\n")
+        return response
+
+    async def relay_request():
+        application = web.Application()
+        application.router.add_post("/v1/responses", send_response)
+        async with TestServer(application) as server, create_http_session(None) as session:
+            stations = HttpStations(session, [f"http://127.0.0.1:{server.port}"])
+            request = HttpRequest("POST", "/v1/responses", {}, b'{"stream": true}')
+            client = RelayClient(stations, 0, request, 0, lambda _url, ending: failures.append(ending))
+            while await client.output.get() is not None:
+                pass
+        return client.outcome
+
+    assert (asyncio.run(relay_request()), failures) == ("completed", [])
