@@ -3,12 +3,14 @@
 from itertools import count
 
 import pytest
+from msgspec.structs import replace
 
 from orbitmesh.emulation.faults import Fault
+from orbitmesh.placement.plan import Stage
 from orbitmesh.protocol.band_messages import NeighborProbe, Placements
 from orbitmesh.protocol.data_messages import RowsReply, TokenReport
 from tests.support.mesh_client import create_token_ids, filter_messages, open_stream, record_messages
-from tests.support.mesh_cluster import start_mesh
+from tests.support.mesh_cluster import create_lane, start_mesh
 
 LAYOUTS = ["lanes", "bands"]
 SLOW_BOARD = "board.gflops=1.5"
@@ -16,6 +18,12 @@ SLOW_BOARD = "board.gflops=1.5"
 
 def start_cluster(checkpoint, layout, *overrides):
     return start_mesh(checkpoint, None, f"service.layout={layout}", *overrides)
+
+
+def partition_shell(cluster, plane):
+    """Cut every link between plane and the one before it."""
+    links = [(f"sat-{plane - 1:02}-{slot:02}", f"sat-{plane:02}-{slot:02}") for slot in range(8)]
+    cluster.inject_fault(Fault(action="cut", links=links))
 
 
 @pytest.mark.parametrize("layout", LAYOUTS)
@@ -63,13 +71,29 @@ def test_repeated_work_ends_in_an_error(tiny_model, monkeypatch, layout, lost_ty
 
 def test_workers_are_on_the_members_side_of_a_partition(tiny_model):
     cluster = start_cluster(tiny_model, "bands", "emulation.start_time_s=600")
-    links = [(f"sat-02-{slot:02}", f"sat-03-{slot:02}") for slot in range(8)]
-    cluster.inject_fault(Fault(action="cut", links=links))
+    partition_shell(cluster, 3)
     cluster.run_for(3)
     streams = [open_stream(cluster, create_token_ids(20, index), 10, index) for index in range(3)]
     cluster.wait_until(lambda: all(stream.tokens for stream in streams), 4)
     for stream in streams:
         stream.check_reply()
+
+
+def test_resume_leaves_a_partitioned_fixed_lane(tiny_model):
+    """Each station has a link to every plane, so all members of that lane answer."""
+    plan = []
+    for lane, (first, last) in enumerate([((0, 8), (16, 24)), ((17, 25), (33, 41))]):
+        stages, expert_hosts = (
+            (Stage(0, 5, first), Stage(5, 10, last)),
+            ((first,) * 8,) * 2 + ((last,) * 8,) * 2,
+        )
+        plan.append(replace(create_lane(lane), stages=stages, expert_hosts=expert_hosts))
+    cluster = start_mesh(tiny_model, tuple(plan), "ground.antenna_count=12")
+    stream = open_stream(cluster, create_token_ids(40), 60)
+    stream.wait_for_tokens(3)
+    partition_shell(cluster, 2 if 0 in stream.get_satellites() else 4)
+    stream.wait_for_end(10)
+    stream.resume_until_token(max_refusal_count=1).check_reply()
 
 
 def test_scheduler_learns_of_a_dead_satellite_whose_nearest_stations_are_down(tiny_model, monkeypatch):

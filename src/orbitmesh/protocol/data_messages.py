@@ -341,6 +341,8 @@ class StreamLocation(Message):
     lane: int
     holders: tuple[tuple[int, ...], ...]
     """By stage."""
+    stalled_lanes: tuple[int, ...] = ()
+    """The fixed lanes on which generations of the stream have stalled since its last token, latest first."""
 
 
 class PrefillLocation(Message):

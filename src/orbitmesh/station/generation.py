@@ -68,6 +68,7 @@ class Generation(GenerationBase):
         self._lost_row_count = 0
         """The rows that the last attempt could not copy, if there was no time to recompute them."""
         self._location: RowLocation | None = None
+        self._stalled_lanes: tuple[int, ...] = ()
         self._is_prefill_only = False
         self._is_decoding = False
         self._degraded_count = 0
@@ -83,8 +84,10 @@ class Generation(GenerationBase):
 
     def locate_rows(self, services: GenerationServices) -> Demand:
         """Look up the stream's own rows, or else the longest cached prefix."""
+        match = services.prefixes.find_rows(self.stream_id, self.request, self.token_ids)
+        if match and match.location.stream_id == self.stream_id:
+            self._stalled_lanes = match.location.stalled_lanes
         if self.prompt_logprobs.is_complete:
-            match = services.prefixes.find_rows(self.stream_id, self.request, self.token_ids)
             self._location = RowLocation.from_match(match, services.directory.lanes)
         return self._get_demand()
 
@@ -112,6 +115,8 @@ class Generation(GenerationBase):
     def fail(self, error: StreamError) -> None:
         if self._run:
             self._log_run(self._run, f"failed with {error.code}")
+            if error.code == "generation_stalled":
+                self._record_stall(self._run.plan)
         super().fail(error)
 
     def get_timeout_extension(self) -> float:
@@ -212,6 +217,7 @@ class Generation(GenerationBase):
         eos_token_ids, is_first = self._services.context.model.eos_token_ids, not self._stalls.has_token
         if self._run is None or not self._receive_token(report.token, self._environment.now, eos_token_ids):
             return
+        self._stalled_lanes = ()
         self._advance_migration(self._run, run, report.token.sequence_number)
         self._begin_decoding(run)
         self._location = self._get_own_location(run.plan)
@@ -240,7 +246,16 @@ class Generation(GenerationBase):
         self._services.prefixes.announce_prefixes(location, self.request, self.token_ids, not self.is_stopped)
 
     def _describe_location(self, plan: LanePlan) -> StreamLocation:
-        return StreamLocation(self.stream_id, plan.lane, tuple(stage.members for stage in plan.stages))
+        holders = tuple(stage.members for stage in plan.stages)
+        return StreamLocation(self.stream_id, plan.lane, holders, self._stalled_lanes)
+
+    def _record_stall(self, plan: LanePlan) -> None:
+        """Have a resume at any station try another lane. A partitioned lane still answers every station."""
+        self._services.chooser.mark_failed(plan.lane)
+        self._stalled_lanes = tuple(dict.fromkeys((plan.lane, *self._stalled_lanes)))
+        if self._location and self._location.stream_id == self.stream_id:
+            plan = self._location.plan
+        self._services.prefixes.announce_location(self._describe_location(plan))
 
     def _log_run(self, run: LaneRun, event: str) -> None:
         _logger.warning(
@@ -263,7 +278,7 @@ class Generation(GenerationBase):
         self._open_time = self._repair_time = self._environment.now
         demand, directory = self._get_demand(), self._services.directory
         if lane is None or lane in directory.draining_lanes or directory.lanes[lane].model != demand.model:
-            choice = self._services.chooser.choose_lane(demand)
+            choice = self._services.chooser.choose_lane(demand, self._stalled_lanes)
             if choice is None:
                 return
             lane, self._is_prefill_only = choice.lane, choice.is_prefill_only

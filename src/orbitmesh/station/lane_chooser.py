@@ -1,5 +1,6 @@
 """The choice of a lane for prefill and for decoding, from the outlook, the loads and recent failures."""
 
+from collections.abc import Sequence
 from dataclasses import dataclass
 
 import numpy as np
@@ -145,11 +146,16 @@ class LaneChooser:
         allowance = self._service.get_allowance(demand.token_count)
         return bool(is_idle or prefill_times.min() <= PREFILL_LIMIT * allowance)
 
-    def choose_lane(self, demand: Demand) -> LaneChoice | None:
-        """Return the best decode lane, or first another lane for a prompt that would wait too long there."""
+    def choose_lane(self, demand: Demand, stalled_lanes: Sequence[int] = ()) -> LaneChoice | None:
+        """Return the best decode lane, or first another lane for a prompt that would wait too long there.
+
+        One of stalled_lanes is chosen only if no later one of them and no other lane is usable.
+        """
         is_usable = self._get_usable_lanes(demand)
         if not is_usable.any():
             return None
+        for lane in stalled_lanes:
+            is_usable[lane] &= is_usable.sum() == 1
         outlook = self.outlook
         copy_time = outlook.row_copy_time / 4
         copy_times = self._get_copy_times(demand)
