@@ -12,8 +12,6 @@ SILENCE_TIMEOUT_S = 5.0
 GAP_TIMEOUT_S = 9.8
 """A station sends an error 8 s into a gap. If it is paused before that, the silence timeout alone would
 expire up to 12 s into the gap, later than the 10 s promise allows."""
-REPLAY_WINDOW_S = 1.0
-"""Tokens that arrive this soon after a resumed connection starts may be saved ones, not new ones."""
 ADMISSION_TIMEOUT_S = 12.0
 """A station may queue a new request for 10 s before it sends the first byte."""
 MAX_BACKOFF_S = 2.0
