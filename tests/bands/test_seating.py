@@ -5,6 +5,7 @@ from random import Random
 import pytest
 from msgspec.structs import replace
 
+from orbitmesh.emulation.faults import Fault
 from orbitmesh.protocol.band_messages import LinkReport, PrefillChunk, StationRequirements, StreamRequirements
 from orbitmesh.protocol.data_messages import RunRejected
 from orbitmesh.satellite.kv_cache import KvCache
@@ -129,3 +130,15 @@ def test_no_event_of_the_schedulers_station_places_more_than_one_prompt(tiny_mod
     for stream in [open_stream(cluster, create_token_ids(20, seed), 2) for seed in range(6)]:
         stream.check_reply()
     assert len(pending_counts) >= 6 and not any(pending_counts)
+
+
+@pytest.mark.parametrize("action", ["cut", "drop"])
+def test_station_without_links_suspects_no_satellite(tiny_model, monkeypatch, action):
+    cluster = start_mesh(tiny_model, None, *BANDS)
+    stream = open_stream(cluster, create_token_ids(5), 500)
+    stream.wait_for_tokens(2)
+    reports, get_name = record_messages(monkeypatch, StationRequirements), cluster.nodes.get_name
+    links = [(get_name(stream.station), get_name(satellite)) for satellite in cluster.nodes.satellites]
+    cluster.inject_fault(Fault(action=action, links=links, duration_s=None))
+    stream.wait_for_end()
+    assert reports and not any(report.suspects for report in reports)

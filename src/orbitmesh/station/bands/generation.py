@@ -222,7 +222,8 @@ class BandGeneration(GenerationBase):
             return
         extension_s = 0.0 if self._stalls.has_token else self._services.window.host_delay_s
         if failed := self._holders.run.check_replies(extension_s, is_idle=not is_decoding):
-            self._services.report_change(failed)
+            # A station that reaches no satellite has no evidence against these.
+            self._services.report_change(failed if self._services.network.has_usable_link else ())
         if self._job:
             self._job.renew_leases(now)
         if self._job and self.phase is Phase.PREFILLING:
