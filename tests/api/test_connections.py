@@ -2,6 +2,7 @@ import contextlib
 import http.client
 import json
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import httpx
@@ -70,6 +71,18 @@ def test_client_that_never_reads_loses_its_socket(station, monkeypatch):
         wait_until(lambda: not station.tasks)
         with pytest.raises((http.client.IncompleteRead, ConnectionResetError)):
             connection.getresponse().read()
+
+
+def test_steady_reader_keeps_its_socket_beyond_the_write_timeout(station, monkeypatch):
+    monkeypatch.setattr(limits, "WRITE_TIMEOUT_S", 1.5)
+    station.trace_length = 500
+    with send_request(station, return_trace=True, max_tokens=1000) as connection:
+        response = connection.getresponse()
+        expected_count, byte_count = response.length, 0
+        while data := response.read(expected_count // 100):
+            byte_count += len(data)
+            time.sleep(0.03)
+    assert byte_count == expected_count
 
 
 def test_tokenizing_does_not_block_a_stream(station, client, monkeypatch):

@@ -20,6 +20,8 @@ NEW_CLIENT = "new"
 """The client of a socket before its first request."""
 READ_BYTES = 8192
 """Bounds the time for parsing one read."""
+WRITE_CHECK_COUNT = 20
+"""A blocked write is checked for progress this many times per timeout."""
 
 
 class SocketTable:
@@ -119,11 +121,22 @@ class LimitedHttpProtocol(H11Protocol, asyncio.BufferedProtocol):
 
     def pause_writing(self) -> None:
         super().pause_writing()
-        self._write_timer = self.loop.call_later(limits.WRITE_TIMEOUT_S, self.transport.abort)
+        self._check_write_progress(self.transport.get_write_buffer_size(), self.loop.time())
 
     def resume_writing(self) -> None:
         super().resume_writing()
         _cancel_timer(self._write_timer)
+
+    def _check_write_progress(self, previous_size: int, progress_time: float) -> None:
+        """Close the socket once its write buffer has not shrunk for WRITE_TIMEOUT_S."""
+        size, now = self.transport.get_write_buffer_size(), self.loop.time()
+        if size < previous_size:
+            progress_time = now
+        if now - progress_time >= limits.WRITE_TIMEOUT_S:
+            self.transport.abort()
+        else:
+            delay_s = limits.WRITE_TIMEOUT_S / WRITE_CHECK_COUNT
+            self._write_timer = self.loop.call_later(delay_s, self._check_write_progress, size, progress_time)
 
     def _parse_input(self) -> None:
         self._is_scheduled = False
