@@ -1,6 +1,8 @@
 """A request is admitted, keyed, billed and refused as one, however many choices it has."""
 
+import json
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 from types import SimpleNamespace
 
 import pytest
@@ -8,7 +10,7 @@ import pytest
 from orbitmesh.api import limits
 from orbitmesh.protocol.transactions import Transaction
 from tests.station.test_usage import read_usage
-from tests.support.api_requests import assert_error
+from tests.support.api_requests import CHAT_PATH, assert_error, create_body
 from tests.support.cluster import wait_until
 from tests.support.stream_api import serve_stream_cluster
 
@@ -115,3 +117,21 @@ def test_repeated_response_needs_no_previous_response(stations):
     assert station.client.post("/v1/responses", json=body, headers=HEADERS).json() == second
     response = station.client.post("/v1/responses", json=body | {"input": "Other"}, headers=HEADERS)
     assert_error(response, 404, "stream_not_found", "previous_response_id")
+
+
+def test_order_of_a_schemas_properties_is_part_of_the_body(stations):
+    def post_tools(names, order=1):
+        function = {"name": "report", "parameters": {"properties": {key: {"const": 1} for key in names}}}
+        body = create_body(tools=[{"type": "function", "function": function}])
+        return stations[0].client.post(CHAT_PATH, json=dict(list(body.items())[::order]), headers=HEADERS)
+
+    first = post_tools("ab").json()
+    assert_error(post_tools("ba"), 422, "idempotency_conflict")
+    assert post_tools("ab", order=-1).json() == first
+
+
+def test_request_that_an_earlier_release_saved_repeats_with_its_streams(stations):
+    saved = json.loads((Path(__file__).parents[1] / "data" / "batch-022d613.json").read_text())
+    writes = {key: bytes.fromhex(value) for key, value in saved["entries"].items()}
+    stations[0].loop.call_soon_threadsafe(stations[0].cluster.store.execute, [Transaction(writes=writes)])
+    assert post_completion(stations[1], **saved["body"]).json()["choices"] == saved["choices"]

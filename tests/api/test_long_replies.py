@@ -121,3 +121,17 @@ def test_result_or_error_follows_progress_events(station, client, choice_count, 
     else:
         assert events[-1] == "[DONE]"
         assert events[-2]["result"]["usage"]["completion_tokens"] == 3 * choice_count
+
+
+def test_poll_and_previous_response_id_start_no_generation(tiny_model):
+    with serve_stream_cluster(tiny_model) as (station, other_station):
+        station.prefill_s, other_station.refusal = 10**6, "insufficient_quota"
+        response_id = station.client.post("/v1/responses", json=BODY).json()["id"]
+        station.is_running, claim_end_time = False, station.cluster.now + 10
+        wait_until(lambda: station.cluster.now > claim_end_time)
+        assert other_station.client.get(f"/v1/responses/{response_id}").json()["status"] == "in_progress"
+        response = other_station.client.post(
+            "/v1/responses", json=BODY | {"previous_response_id": response_id}
+        )
+        assert_error(response, 400, "invalid_value", "previous_response_id")
+        assert other_station.generations == []

@@ -126,8 +126,10 @@ class FakeStation:
         self.saved_streams[stream_id] = FakeStream(request, self._create_reply(request))
         return self.resume_stream(stream_id, request.scope, -1, listener)
 
-    def resume_stream(self, stream_id, scope, starting_after, listener):
-        task = asyncio.create_task(self._run_connection(stream_id, scope, starting_after, listener))
+    def resume_stream(self, stream_id, scope, starting_after, listener, is_read_only=None):
+        task = asyncio.create_task(
+            self._run_connection(stream_id, scope, starting_after, listener, is_read_only)
+        )
         self.tasks.add(task)
         task.add_done_callback(self.tasks.discard)
         return task
@@ -155,7 +157,7 @@ class FakeStation:
         stream = self.saved_streams.get(stream_id)
         return stream if stream and stream.request.scope == scope else None
 
-    async def _run_connection(self, stream_id, scope, starting_after, listener):
+    async def _run_connection(self, stream_id, scope, starting_after, listener, is_read_only):
         stream = self._find_stream(stream_id, scope)
         if self.refusal or not stream:
             listener.handle_error(self.refusal or NOT_FOUND)
@@ -173,6 +175,8 @@ class FakeStation:
         for index in range(starting_after + 1, token_count):
             if index == replay_end:
                 listener.handle_replay_end()
+                if is_read_only and is_read_only(request) and not stream.is_deleted:
+                    return
             if index >= stream.saved_count:
                 while index == self.token_limit and not self.failure and not stream.is_deleted:
                     await asyncio.sleep(0.01)

@@ -22,7 +22,8 @@ class _Position:
 
     first_poll_time: float | None = None
     error: ApiError | None = None
-    """The error after which the station stopped retrying."""
+    """The error that ended this station's latest attempt to generate the next token."""
+    is_retried: bool = True
 
 
 class BackgroundStreams:
@@ -53,17 +54,17 @@ class BackgroundStreams:
             task.add_done_callback(lambda _: resources.close())
             await is_attached.wait()
 
-    async def handle_poll(self, stream_id: str, scope: str, poll: Connection) -> None:
+    async def handle_poll(self, stream_id: str, scope: str, token_count: int) -> None:
         """Continue a stream that has stopped growing, and raise ApiError if this station cannot."""
-        position = self._get_position(stream_id, poll.token_count)
+        position = self._get_position(stream_id, token_count)
         if position.first_poll_time is None:
             position.first_poll_time = time.monotonic()
-        if time.monotonic() - position.first_poll_time >= limits.BACKGROUND_TAKEOVER_S:
-            if poll.error and poll.error.code == "no_lane_available":
-                raise poll.error
+        has_stopped = time.monotonic() - position.first_poll_time >= limits.BACKGROUND_TAKEOVER_S
+        if has_stopped:
             await self.keep_generating(stream_id, scope)
-        if position.error:
-            raise ApiError(position.error.code, str(position.error))
+        error = position.error
+        if error and (not position.is_retried or (has_stopped and error.code == "no_lane_available")):
+            raise ApiError(error.code, str(error))
 
     def _get_position(self, stream_id: str, token_count: int) -> _Position:
         position = self._positions.setdefault((stream_id, token_count), _Position())
@@ -73,6 +74,7 @@ class BackgroundStreams:
 
     async def _follow_stream(self, stream_id: str, scope: str, is_attached: asyncio.Event) -> None:
         starting_after, progress_time = -1, time.monotonic()
+        position: _Position | None = None
         while True:
             connection = self._connect(partial(self._streams.resume_stream, stream_id, scope, starting_after))
             connection.is_error_counted = False
@@ -84,10 +86,14 @@ class BackgroundStreams:
                     starting_after = connection.deliveries[-1][0].sequence_number
                     progress_time = time.monotonic()
                     connection.deliveries.clear()
+                elif connection.is_live and position and position.is_retried:
+                    position.error = None
             if connection.error is None:
                 return
+            position = self._get_position(stream_id, starting_after + 1)
+            position.error = connection.error
             has_timed_out = time.monotonic() >= progress_time + limits.BACKGROUND_RETRY_TIMEOUT_S
             if has_timed_out or not connection.error.is_temporary:
-                self._get_position(stream_id, starting_after + 1).error = connection.error
+                position.is_retried = False
                 return
             await asyncio.sleep(get_retry_delay(connection.error.code))

@@ -110,7 +110,8 @@ class Endpoints:
         resume_stream = partial(self._station.streams.resume_stream, _get_stream_id(request), scope)
         open_from_start = partial(resume_stream, -1)
         if not stream:
-            response = CompletionResponse(self._context, scope, open_from_start, stream)
+            read_result = partial(open_from_start, is_read_only=_is_background)
+            response = CompletionResponse(self._context, scope, read_result, stream)
         elif starting_after == -1 or _get_endpoint(request) == "responses":
             response = CompletionResponse(self._context, scope, open_from_start, stream, starting_after)
         else:
@@ -212,16 +213,17 @@ class Endpoints:
         saved = await asyncio.shield(result)
         if isinstance(saved, StreamError):
             raise ApiError(saved.code, saved.message)
-        if saved is None or saved.body_digest != await self._context.worker.run_function(
-            origin.scope, compute_response_digest, request
-        ):
+        body_digest = await self._context.worker.run_function(origin.scope, compute_response_digest, request)
+        if saved is None or not saved.has_body(body_digest):
             raise refusal
         return Generation([saved], 1, bool(request.fields.get("stream")), {})
 
     async def _read_conversation(self, response_id: str, scope: str) -> list[Any]:
         """Return the input and output of a finished response as chat messages."""
         stream_id = _parse_stream_id(response_id, "responses")
-        open_stream = partial(self._station.streams.resume_stream, stream_id, scope, -1)
+        open_stream = partial(
+            self._station.streams.resume_stream, stream_id, scope, -1, is_read_only=lambda _: True
+        )
         with StreamReader(self._context, scope, open_stream) as reader:
             await reader.wait_for_status(is_streaming=False, waits_for_new_tokens=False)
             connection = reader.connection
@@ -266,6 +268,10 @@ class Endpoints:
 
 def _parse_responses_body(data: bytes) -> ResponsesRequest:
     return ResponsesRequest(decode_fields(data))
+
+
+def _is_background(request: StreamRequest) -> bool:
+    return decode_options(request).is_background
 
 
 def _get_origin(request: Request) -> Origin:

@@ -201,7 +201,9 @@ class CompletionResponse(Response):
         is_unfinished = connection.error.is_temporary if connection.error else not connection.finish
         if is_unfinished and isinstance(formatter, ResponsesFormatter) and reader.is_background:
             if scope["method"] == "GET" and not self._is_streaming:
-                await context.background.handle_poll(connection.stream[0], self._client, connection)
+                await context.background.handle_poll(
+                    connection.stream[0], self._client, connection.token_count
+                )
             else:
                 await context.background.keep_generating(
                     connection.stream[0], self._client, self._background_slot

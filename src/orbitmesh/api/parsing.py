@@ -48,7 +48,7 @@ class RequestParser:
     def parse_completion(self, data: bytes, is_chat: bool, origin: Origin) -> Generation:
         fields = decode_fields(data)
         options = ResponseOptions(is_chat=is_chat)
-        return self._parse_fields(fields, options, origin, _compute_digest([is_chat, fields]))
+        return self._parse_fields(fields, options, origin, _compute_digest(is_chat, fields))
 
     def parse_response(
         self, request: ResponsesRequest, earlier_messages: list[Any], origin: Origin
@@ -261,11 +261,15 @@ class RequestParser:
 
 
 def compute_response_digest(request: ResponsesRequest) -> str:
-    return _compute_digest(["responses", request.fields])
+    return _compute_digest("responses", request.fields)
 
 
-def _compute_digest(value: Any) -> str:
-    return hashlib.sha256(msgspec.json.encode(value, order="sorted")).hexdigest()
+def _compute_digest(endpoint: bool | str, fields: dict[str, Any]) -> str:
+    """The order of keys counts only in tools and schemas, where it changes the prompt or the grammar."""
+    parts = [msgspec.json.encode([endpoint, fields], order="sorted")]
+    if ordered_values := [fields[name] for name in ("tools", "response_format", "text") if name in fields]:
+        parts.append(msgspec.json.encode(ordered_values))
+    return ":".join(hashlib.sha256(part).hexdigest() for part in parts)
 
 
 def _check_choice_count(body: schemas.GenerationBody, prompt_count: int) -> None:

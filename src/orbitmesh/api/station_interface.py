@@ -7,7 +7,7 @@ from orbitmesh.model.tokenizer import Tokenizer
 from orbitmesh.protocol.accounts import AccountTable
 from orbitmesh.protocol.context import NodeContext
 from orbitmesh.protocol.environment import Cancellable
-from orbitmesh.protocol.streams import StreamError, StreamListener, StreamRequest
+from orbitmesh.protocol.streams import RequestPredicate, StreamError, StreamListener, StreamRequest
 
 
 class StreamService(Protocol):
@@ -16,7 +16,12 @@ class StreamService(Protocol):
     ) -> Cancellable: ...
 
     def resume_stream(
-        self, stream_id: str, scope: str, starting_after: int, listener: StreamListener
+        self,
+        stream_id: str,
+        scope: str,
+        starting_after: int,
+        listener: StreamListener,
+        is_read_only: RequestPredicate | None = None,
     ) -> Cancellable: ...
 
     def delete_stream(

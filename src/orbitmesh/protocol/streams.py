@@ -69,11 +69,17 @@ class StreamRequest(msgspec.Struct, frozen=True, kw_only=True):
     omits_reply: bool = False
     """The client asked for no reply, so the stream's one token does not count in the usage."""
 
+    def has_body(self, body_digest: str) -> bool:
+        """Earlier releases saved only the part of a digest before the colon."""
+        return self.body_digest in (body_digest, body_digest.partition(":")[0])
+
     @property
     def cache_scope(self) -> str:
         """Streams share KV rows only if this is equal."""
         return f"{self.scope}/{self.cache_salt}" if self.cache_salt else self.scope
 
+
+RequestPredicate = Callable[[StreamRequest], bool]
 
 ErrorCode = Literal[
     "overloaded",

@@ -195,7 +195,7 @@ class StreamCreation:
         owner, now = entries.decode_record(result.values), services.environment.now
         if not result.succeeded:  # The other request was refused or has expired.
             StreamCreation(services, self._registry, request, connection).start()
-        elif owner is None or owner.request.body_digest == request.body_digest:
+        elif owner is None or owner.request.has_body(request.body_digest):
             Replay(
                 services, self._registry, entries.stream_id, request.scope, connection, request.body_digest
             ).read_page()

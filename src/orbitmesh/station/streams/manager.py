@@ -12,7 +12,7 @@ from orbitmesh.protocol.accounts import AccountTable
 from orbitmesh.protocol.checksums import DamagedValueError
 from orbitmesh.protocol.context import NodeContext
 from orbitmesh.protocol.environment import Cancellable, Environment
-from orbitmesh.protocol.streams import StreamError, StreamListener, StreamRequest
+from orbitmesh.protocol.streams import RequestPredicate, StreamError, StreamListener, StreamRequest
 from orbitmesh.protocol.transactions import Transaction, TransactionResult
 from orbitmesh.routing.network import Network
 from orbitmesh.station.streams.active_stream import ActiveStream
@@ -87,11 +87,21 @@ class StreamManager:
         return connection
 
     def resume_stream(
-        self, stream_id: str, scope: str, starting_after: int, listener: StreamListener
+        self,
+        stream_id: str,
+        scope: str,
+        starting_after: int,
+        listener: StreamListener,
+        is_read_only: RequestPredicate | None = None,
     ) -> Cancellable:
-        """Replay the saved tokens after starting_after (-1 for all), and continue. Cancel to disconnect."""
+        """Replay the saved tokens after starting_after (-1 for all), and continue. Cancel to disconnect.
+
+        If is_read_only holds for the stream's request, no generation follows the replay.
+        """
         connection = StreamConnection(self._environment, listener, starting_after)
-        Replay(self._services, self, _sanitize_stream_id(stream_id), scope, connection).read_page()
+        Replay(
+            self._services, self, _sanitize_stream_id(stream_id), scope, connection, None, is_read_only
+        ).read_page()
         return connection
 
     def delete_stream(self, stream_id: str, scope: str, callback: CompletionCallback) -> None:

@@ -5,7 +5,7 @@ from typing import Protocol
 
 from msgspec.structs import replace
 
-from orbitmesh.protocol.streams import StreamError
+from orbitmesh.protocol.streams import RequestPredicate, StreamError
 from orbitmesh.protocol.transactions import TransactionResult
 from orbitmesh.station.streams.active_stream import ActiveStream
 from orbitmesh.station.streams.connection import StreamConnection
@@ -45,6 +45,7 @@ class Replay:
         scope: str,
         connection: StreamConnection,
         body_digest: str | None = None,
+        is_read_only: RequestPredicate | None = None,
     ) -> None:
         """body_digest is that of a repeated POST, and None for a resume."""
         self._services = services
@@ -53,6 +54,7 @@ class Replay:
         self._scope = scope
         self._connection = connection
         self._body_digest = body_digest
+        self._is_read_only = is_read_only
         self._record: StreamRecord | None = None
         services.replaying_connections[connection] = None
 
@@ -103,7 +105,7 @@ class Replay:
         return replace(record, request=replace(record.request, model=model))
 
     def _check_record(self, record: StreamRecord) -> StreamError | None:
-        if self._body_digest not in (None, record.request.body_digest):
+        if self._body_digest is not None and not record.request.has_body(self._body_digest):
             return IDEMPOTENCY_CONFLICT
         if record.tokenizer_digest != self._services.identity.tokenizer_digest:
             return _MODEL_CHANGED
@@ -143,5 +145,7 @@ class Replay:
             connection.send_finish(last)
         elif is_retired:
             self.fail(MODEL_RETIRED)
+        elif self._is_read_only and self._is_read_only(record.request):
+            connection.end_replay()
         elif not connection.is_closed:
             self._registry.get_active_stream(stream_id, record).add_connection(connection)
