@@ -91,3 +91,12 @@ def test_epochs_continue_from_the_counter_of_the_first_release(cluster):
     cluster.store.execute([Transaction(writes=old_values)])
     restart_cluster(cluster, "another")
     assert cluster.get_record().plan.epoch == 42
+
+
+def test_stations_that_start_on_a_full_store_wait_for_their_own_deployment(cluster):
+    """A full store refuses the launcher's first write until the running stations have deleted streams."""
+    cluster.inject("kill", range(cluster.nodes.stores[0]), 1)
+    deployment = cluster._deployment = dataclasses.replace(cluster.deployment, placement="another")
+    cluster.run_for(3)
+    cluster.store.execute(deployment.create_bootstrap_transactions())
+    cluster.wait_until(lambda: all(item.get_status()["epoch"] == 2 for item in cluster.get_directories()), 20)

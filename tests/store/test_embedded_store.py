@@ -189,11 +189,12 @@ def test_stalled_snapshot_ends_and_frees_the_log(database_path, run, monkeypatch
 
     async def stall_snapshot(store):
         task, client = await start_local_server(store)
+        await client.execute([Transaction(writes=dict.fromkeys("uvwxyz", bytes(200_000)))])
         snapshot = client.read_snapshot()
         await anext(snapshot)
         await asyncio.sleep(0.2)
         for index in range(24):
-            await client.execute([Transaction(writes={"large": bytes([index]) * 500_000})])
+            await client.execute([Transaction(writes={f"large/{index}": bytes(500_000)})])
         assert database_path.with_name("store.sqlite-wal").stat().st_size < 6_000_000
         with pytest.raises(StoreUnavailableError, match="snapshot ended"):
             await anext(snapshot)

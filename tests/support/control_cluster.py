@@ -72,7 +72,9 @@ class DirectoryNode(NetworkNode):
     def __init__(self, environment: Environment, deployment: "ControlDeployment") -> None:
         super().__init__(environment, deployment.context)
         self._epochs = deployment.epochs_in_use.setdefault(environment.node_id, set())
-        self.directory = PlanDirectory(environment, deployment.context, self.network, self)
+        self.directory = PlanDirectory(
+            environment, deployment.context, self.network, self, deployment.get_id()
+        )
         self.get_status = self.directory.get_status
 
     def get_epochs_in_use(self) -> set[tuple[int, int]]:

@@ -2,7 +2,7 @@
 
 from dataclasses import dataclass, replace
 
-from orbitmesh.controller.bootstrap import create_bootstrap_transactions
+from orbitmesh.controller.bootstrap import create_bootstrap_transactions, get_deployment_keys
 from orbitmesh.controller.node import Controller
 from orbitmesh.emulation.failure_draw import FailureDraw
 from orbitmesh.model.arithmetic import FloatArray
@@ -49,7 +49,7 @@ class Deployment:
         if role == "satellite":
             return (BandSatellite if self.context.group_model else Satellite)(environment, self.context)
         if role == "station":
-            return Station(environment, self.context, self.checkpoint)
+            return Station(environment, self.context, self.checkpoint, self.get_id())
         return Controller(environment, self.context, self.placement, self.initial_plan)
 
     def preload_satellite(self, satellite: int, disk: Disk) -> None:
@@ -67,6 +67,10 @@ class Deployment:
                 _derive_band_blocks(checkpoint)
             self.context.models.add_catalog(model, checkpoint.catalog)
         return model
+
+    def get_id(self) -> str:
+        """Return the name under which the store holds this deployment's plans."""
+        return get_deployment_keys(self.initial_plan, self.context, self.placement).deployment
 
     def get_digest(self) -> str:
         return get_preload_digest(self.initial_plan, self.checkpoint).hex()

@@ -41,13 +41,14 @@ class Generator:
         context: NodeContext,
         network: Network,
         accounts: AccountTable,
+        deployment: str,
     ) -> None:
         self._environment = environment
         self._context = context
         self._network = network
         self._window = CongestionWindow(environment, network)
         self._prefixes = PrefixIndex(environment, context, network)
-        self._directory = PlanDirectory(environment, context, network, self)
+        self._directory = PlanDirectory(environment, context, network, self, deployment)
         self.models = ModelChooser(
             environment, context, network, self._directory, self._prefixes, self._count_model_streams
         )

@@ -13,7 +13,9 @@ from orbitmesh.station.wall_clocks import WallClocks
 
 
 class Station:
-    def __init__(self, environment: Environment, context: NodeContext, checkpoint: Checkpoint) -> None:
+    def __init__(
+        self, environment: Environment, context: NodeContext, checkpoint: Checkpoint, deployment: str
+    ) -> None:
         self.context = context
         self.tokenizer = checkpoint.tokenizer
         self.accounts = AccountTable()
@@ -22,7 +24,7 @@ class Station:
         self.handle_terrestrial = network.handle_terrestrial
         self.handle_link_change = network.handle_link_change
         self._environment = environment
-        self._generator = Generator(environment, context, network, self.accounts)
+        self._generator = Generator(environment, context, network, self.accounts, deployment)
         self.models = self._generator.models
         self.changed_recorders = self._generator.changed_recorders
         self.streams = StreamManager(

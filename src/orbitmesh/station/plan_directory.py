@@ -52,7 +52,9 @@ class PlanDirectory:
         context: NodeContext,
         network: Network,
         usage: EpochUsage,
+        deployment: str,
     ) -> None:
+        self._deployment = deployment
         self._environment = environment
         self._controllers = context.nodes.controllers
         self._models = context.models
@@ -140,7 +142,9 @@ class PlanDirectory:
         if self._damaged_keys:
             return  # The leading controller replaces them.
         if DEPLOYMENT_KEY in values:
-            self._keys = DeploymentKeys(values[DEPLOYMENT_KEY].decode())
+            if values[DEPLOYMENT_KEY].decode() != self._deployment:
+                return  # A store that was full at the start names the previous deployment until it has space.
+            self._keys = DeploymentKeys(self._deployment)
             self._read_prefixes([self._keys.prefix, ROLLOUT_KEY])
         elif self._keys:
             is_first_read, previous = not self.lanes, (self._drains, self.rollout)

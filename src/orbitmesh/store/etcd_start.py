@@ -195,8 +195,8 @@ class MemberStarter:
         if entry is not None and self.member.peer_url not in entry["peerURLs"]:
             raise UnprovenStartError(
                 f"its address was {entry['peerURLs'][0]}; waiting for both other members to serve and record "
-                "the new one. To move several members at once, make a backup with the previous cluster file, "
-                "delete every store-N directory, and run `orbitmesh restore`"
+                "the new one. If several members moved, return to the previous cluster file and move one "
+                "at a time, or restore a backup after deleting every store-N directory"
             )
         if (await request_peer_port(source.peer_url, "/version", self.tls))["etcdcluster"] == "not_decided":
             return None  # No member can join before the first election. The source still wins that.
