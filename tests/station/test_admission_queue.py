@@ -49,7 +49,9 @@ class SlotMesh:
         self.environments = [SimpleNamespace(node_id=node_id, now=0.0) for node_id in range(3)]
         self.networks = [FakeNetwork(self, node_id) for node_id in range(3)]
         self.queues = [
-            AdmissionQueue(environment, network, self.accounts, self.try_start, self.refuse_generation)
+            AdmissionQueue(
+                environment, network, self.accounts, self.try_start, self.refuse_generation, lambda _: True
+            )
             for environment, network in zip(self.environments, self.networks, strict=True)
         ]
 

@@ -7,6 +7,8 @@ class KeyUsage(Message):
     """The number of generations that the sender runs, by scope."""
 
     running_counts: dict[str, int]
+    placed_counts: dict[str, int]
+    """Those that hold capacity, and do not wait for the scheduler."""
 
 
 class PreemptionRequest(Message):
@@ -15,7 +17,7 @@ class PreemptionRequest(Message):
     scope: str
     station: int
     observed_count: int
-    """Nothing is ended if station runs fewer generations of scope, so that a duplicate has no effect."""
+    """Nothing is ended if station has fewer placed generations of scope, so a duplicate has no effect."""
 
 
 AdmissionMessage = KeyUsage | PreemptionRequest

@@ -68,6 +68,13 @@ class _QueueEntry(Generic[Generation]):
         return self.generation.request.scope
 
 
+@dataclass(frozen=True)
+class _PeerUsage:
+    expiry_time: float
+    running_counts: Counter[str]
+    placed_counts: Counter[str]
+
+
 class AdmissionQueue(Generic[Generation]):
     def __init__(
         self,
@@ -76,18 +83,23 @@ class AdmissionQueue(Generic[Generation]):
         accounts: AccountTable,
         try_start: Callable[[Generation], bool],
         refuse: Callable[[Generation], None],
+        lacks_capacity: Callable[[Generation], bool],
     ) -> None:
-        """try_start starts a generation if it has capacity now. refuse fails one that can wait no longer."""
+        """try_start starts a generation if it has capacity now. refuse fails one that can wait no longer.
+
+        lacks_capacity returns whether a generation waits for capacity that a preemption would free.
+        """
         self._environment = environment
         self._network = network
         self._accounts = accounts
         self._try_start = try_start
         self._refuse = refuse
+        self._lacks_capacity = lacks_capacity
         self._entries: list[_QueueEntry[Generation]] = []
         self._unplaced_entries: list[_QueueEntry[Generation]] = []
         self._running: list[Generation] = []
         """In the order of admission. Stopped generations remain until the next serve_queue."""
-        self._peer_usage: dict[int, tuple[float, Counter[str]]] = {}
+        self._peer_usage: dict[int, _PeerUsage] = {}
         self._deferred_until: dict[str, float] = {}
         self._claims: deque[tuple[float, _QueueEntry[Generation]]] = deque()
         """The expiry time and the beneficiary of each preemption that has not led to an admission.
@@ -123,15 +135,19 @@ class AdmissionQueue(Generic[Generation]):
             if not excess.generation.is_stopped:
                 self._refuse_entry(excess)
 
+    def resubmit_generation(self, generation: Generation) -> None:
+        """Queue an admitted generation again, because another station has taken its capacity."""
+        self._running.remove(generation)
+        self.submit_generation(generation)
+
     def serve_queue(self, may_preempt: bool) -> None:
         """Call several times per ROUND_INTERVAL_S. may_preempt is false if free capacity would not help."""
         self._remove_expired_state()
         if self._entries or self._unplaced_entries:
-            usage = self._count_usage()
-            self._admit_entries(usage)
+            self._admit_entries(self._count_usage())
             self._refuse_overdue_entries()
             if may_preempt:
-                self._request_preemptions(usage)
+                self._request_preemptions()
         self._report_usage()
 
     def _refuse_if_over_quota(self, generation: Generation) -> bool:
@@ -222,13 +238,18 @@ class AdmissionQueue(Generic[Generation]):
             if not (entry.generation.is_stopped or self._try_admission(entry)):
                 self._refuse_entry(entry)
 
-    def _request_preemptions(self, usage: Counter[str]) -> None:
-        now = self._environment.now
+    def _request_preemptions(self) -> None:
+        """Only placed generations count here, because the others hold no capacity."""
+        now, usage = self._environment.now, self._count_placed_generations()
+        for peer in self._peer_usage.values():
+            usage.update(peer.placed_counts)
         claim_counts = Counter(entry.scope for _, entry in self._claims)
         for entry in sorted(
             self._entries + self._unplaced_entries, key=lambda entry: self._get_rank(entry, usage)
         ):
-            if now < entry.preemption_time or not usage or self._find_quota_error(entry.generation):
+            if now < entry.preemption_time or not usage.keys() - {entry.scope}:
+                continue
+            if self._find_quota_error(entry.generation) or not self._lacks_capacity(entry.generation):
                 continue
             max_streams = self._accounts.get_limits(entry.scope).max_streams or math.inf
             for _ in range(entry.preemption_count):
@@ -252,9 +273,10 @@ class AdmissionQueue(Generic[Generation]):
 
     def _preempt_generation(self, scope: str) -> None:
         """Prefer a generation of this station, because the exhausted capacity may be the station's own."""
-        station, counts = self._environment.node_id, self._count_local_usage()
+        station, counts = self._environment.node_id, self._count_placed_generations()
         if not counts[scope] and self._peer_usage:
-            station, (_, counts) = max(self._peer_usage.items(), key=lambda item: item[1][1][scope])
+            station = max(self._peer_usage, key=lambda peer: self._peer_usage[peer].placed_counts[scope])
+            counts = self._peer_usage[station].placed_counts
         request = PreemptionRequest(scope, station, counts[scope])
         counts[scope] -= 1
         self._network.send_to_stations(request)
@@ -265,24 +287,32 @@ class AdmissionQueue(Generic[Generation]):
         if request.station != self._environment.node_id:
             return
         generations = [
-            generation
-            for generation in self._running
-            if generation.request.scope == request.scope and not generation.is_stopped
+            item for item in self._list_placed_generations() if item.request.scope == request.scope
         ]
         if len(generations) >= request.observed_count > 0:
             generations[-1].fail(StreamError("overloaded", PREEMPTED_MESSAGE))
+
+    def _list_placed_generations(self) -> list[Generation]:
+        return [item for item in self._running if not (item.is_stopped or item.is_unplaced)]
+
+    def _count_placed_generations(self) -> Counter[str]:
+        return Counter(generation.request.scope for generation in self._list_placed_generations())
 
     def _count_local_usage(self) -> Counter[str]:
         return Counter(generation.request.scope for generation in self._running if not generation.is_stopped)
 
     def _count_usage(self) -> Counter[str]:
         usage = self._count_local_usage()
-        for _, counts in self._peer_usage.values():
-            usage.update(counts)
+        for peer in self._peer_usage.values():
+            usage.update(peer.running_counts)
         return usage
 
     def _record_usage(self, station: int, message: KeyUsage) -> None:
-        self._peer_usage[station] = self._environment.now + USAGE_TIMEOUT_S, Counter(message.running_counts)
+        self._peer_usage[station] = _PeerUsage(
+            self._environment.now + USAGE_TIMEOUT_S,
+            Counter(message.running_counts),
+            Counter(message.placed_counts),
+        )
 
     def _report_usage(self) -> None:
         if self._environment.now < self._report_time:
@@ -291,7 +321,7 @@ class AdmissionQueue(Generic[Generation]):
         counts = self._count_local_usage()
         del counts[""]  # Without API keys, this is the only scope, and there is nothing to share.
         if counts or self._has_reported_usage:
-            self._network.send_to_stations(KeyUsage(dict(counts)))
+            self._network.send_to_stations(KeyUsage(dict(counts), dict(self._count_placed_generations())))
         self._has_reported_usage = bool(counts)
 
     def _remove_expired_state(self) -> None:
@@ -299,7 +329,9 @@ class AdmissionQueue(Generic[Generation]):
         self._running = [generation for generation in self._running if not generation.is_stopped]
         self._entries = [entry for entry in self._entries if not entry.generation.is_stopped]
         self._remove_placed_entries()
-        self._peer_usage = {station: usage for station, usage in self._peer_usage.items() if usage[0] > now}
+        self._peer_usage = {
+            station: usage for station, usage in self._peer_usage.items() if usage.expiry_time > now
+        }
         self._deferred_until = {scope: time for scope, time in self._deferred_until.items() if time > now}
         while self._claims and self._claims[0][0] <= now:
             self._claims.popleft()

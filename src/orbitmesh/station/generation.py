@@ -73,6 +73,8 @@ class Generation(GenerationBase):
         self._is_decoding = False
         self._degraded_count = 0
         self._has_started = False
+        self.needs_admission = False
+        """The satellites rejected its first run, and the capacity with which it was admitted is gone."""
         self._repair_time = self._migration_time = self._open_time = 0.0
 
     @property
@@ -95,8 +97,10 @@ class Generation(GenerationBase):
         self._services = services
         self._environment = services.environment
         self._migration_time = services.environment.now
-        self._stalls.record_progress(services.environment.now)
-        self._listener.handle_admitted()
+        if not self.needs_admission:
+            self._stalls.record_progress(services.environment.now)
+            self._listener.handle_admitted()
+        self.needs_admission = False
         if not self.is_stopped:
             self._open_run()
 
@@ -139,7 +143,11 @@ class Generation(GenerationBase):
             message = f"Every copy of {self._lost_row_count} KV rows is unreachable. Resume the stream."
             self.fail(StreamError("context_lost", message))
         elif run is None:
-            if now - self._open_time > (COPY_RETRY_INTERVAL_S if self._lost_row_count else RETRY_INTERVAL_S):
+            if not (self._has_started or self._services.chooser.has_free_slot(self._get_demand(), True)):
+                self.needs_admission = True
+            elif now - self._open_time > (
+                COPY_RETRY_INTERVAL_S if self._lost_row_count else RETRY_INTERVAL_S
+            ):
                 self._open_run()
         elif may_restart and self.needs_recovery(self.get_timeout_extension()):
             self._services.count_event("restart_total", 1)

@@ -2,6 +2,7 @@
 
 from collections import Counter, deque
 from collections.abc import Sequence
+from functools import partial
 from typing import Any
 
 from orbitmesh.placement.plan import LanePlan
@@ -46,6 +47,7 @@ class Generator:
         self._environment = environment
         self._context = context
         self._network = network
+        self._accounts = accounts
         self._window = CongestionWindow(environment, network)
         self._prefixes = PrefixIndex(environment, context, network)
         self._directory = PlanDirectory(environment, context, network, self, deployment)
@@ -56,7 +58,7 @@ class Generator:
         self._plane: BandPlane | LanePlane | None = None
         self.changed_recorders: deque[TimelineRecorder] = deque(maxlen=MAX_CHANGED_RECORDER_COUNT)
         self._admission = AdmissionQueue(
-            environment, network, accounts, self._try_start, self._refuse_generation
+            environment, network, accounts, self._try_start, self._refuse_generation, self._lacks_capacity
         )
         self._running: list[GenerationBase] = []
         self._stopped_statuses: deque[dict[str, Any]] = deque(maxlen=MAX_LISTED_STOPPED_COUNT)
@@ -155,6 +157,12 @@ class Generator:
         self._running.append(generation)
         return True
 
+    def _lacks_capacity(self, generation: GenerationBase) -> bool:
+        if self._plane and self._plane.is_full(generation):
+            return True
+        is_window_full = not (self._window.is_congested or self._window.has_room(len(self._running)))
+        return is_window_full and generation not in self._running
+
     def _refuse_generation(self, generation: GenerationBase) -> None:
         if not self.is_ready:
             generation.fail(
@@ -168,7 +176,7 @@ class Generator:
     def _run_tick(self) -> None:
         self._environment.call_at(self._environment.now + TICK_INTERVAL_S, self._run_tick)
         if self._plane is None and self._directory.lanes:
-            plane_type = BandPlane if self._context.group_model else LanePlane
+            plane_type = partial(BandPlane, self._accounts) if self._context.group_model else LanePlane
             self._plane = plane_type(
                 self._environment,
                 self._context,
@@ -198,6 +206,9 @@ class Generator:
                 generation.fail(StreamError("overloaded", HOST_OVERLOAD_MESSAGE))
             else:
                 generation.check_deadlines(may_restart=not should_shed)
+            if isinstance(generation, Generation) and generation.needs_admission:
+                self._running.remove(generation)
+                self._admission.resubmit_generation(generation)
             running_count -= generation.is_stopped
         self._stopped_statuses.extend(
             generation.get_status(self._environment.now)

@@ -129,8 +129,7 @@ class LaneChooser:
         times: Costs = board_time * (position_count + competing_count + fill_count) / spare_boards
         return times
 
-    def can_admit(self, demand: Demand, is_resume: bool) -> bool:
-        """Return whether a stream would be served well, without harming the running ones."""
+    def has_free_slot(self, demand: Demand, is_resume: bool) -> bool:
         is_usable = self._get_usable_lanes(demand)
         stream_limits = self._get_stream_limits()
         has_model = self.outlook.get_model_mask(demand.model)
@@ -139,8 +138,13 @@ class LaneChooser:
         promised_count = self.loads.total[has_model, PREFILL_ONLY_STREAMS].sum()
         own_count = self.loads.own[has_model][:, [STREAMS, PREFILL_ONLY_STREAMS]].sum()
         may_use_reserve = is_resume or own_count < slot_count / self._station_count
-        if free_count - promised_count <= (0 if may_use_reserve else STATION_RESERVE * slot_count):
+        return bool(free_count - promised_count > (0 if may_use_reserve else STATION_RESERVE * slot_count))
+
+    def can_admit(self, demand: Demand, is_resume: bool) -> bool:
+        """Return whether a stream would be served well, without harming the running ones."""
+        if not self.has_free_slot(demand, is_resume):
             return False
+        is_usable = self._get_usable_lanes(demand)
         prefill_times = self.get_prefill_times(demand.prefill_count, demand.token_count)[is_usable]
         is_idle = (self.loads.total[is_usable, PREFILL_POSITIONS] == 0).any()
         allowance = self._service.get_allowance(demand.token_count)

@@ -47,9 +47,18 @@ class LanePlane:
         assert isinstance(generation, Generation)
         if not self._chooser.can_admit(generation.locate_rows(self._services), generation.has_output):
             return False
-        self._running.append(generation)
+        if generation not in self._running:
+            self._running.append(generation)
         generation.start(self._services)
         return True
+
+    def is_full(self, generation: GenerationBase) -> bool:
+        """Return whether generation waits for a slot or for prefill time that its own key does not use."""
+        assert isinstance(generation, Generation)
+        demand, scope = generation.locate_rows(self._services), generation.request.scope
+        if any(item.request.scope == scope and not item.has_token for item in self._running):
+            return not self._chooser.has_free_slot(demand, generation.has_output)
+        return not self._chooser.can_admit(demand, generation.has_output)
 
     def run_tick(self, is_congested: bool) -> None:
         """Follow the forecasts, and start at most one move."""

@@ -1,7 +1,9 @@
 """A station's generations on the bands, and its conversation with the scheduler."""
 
+import math
 from collections.abc import Callable, Sequence
 
+from orbitmesh.protocol.accounts import AccountTable
 from orbitmesh.protocol.band_messages import Group, Placements, StationRequirements
 from orbitmesh.protocol.context import NodeContext
 from orbitmesh.protocol.environment import Environment
@@ -9,7 +11,7 @@ from orbitmesh.routing.network import Network
 from orbitmesh.station.bands.generation import BandGeneration, BandServices
 from orbitmesh.station.bands.run_directory import RunDirectory
 from orbitmesh.station.bands.scheduler import get_row_limit
-from orbitmesh.station.bands.scheduler_host import SchedulerHost, get_batch_delay
+from orbitmesh.station.bands.scheduler_host import HEARTBEAT_INTERVAL_S, SchedulerHost, get_batch_delay
 from orbitmesh.station.congestion_window import CongestionWindow
 from orbitmesh.station.generation_base import GenerationBase
 from orbitmesh.station.plan_directory import PlanDirectory
@@ -19,6 +21,7 @@ from orbitmesh.station.prefix_index import PrefixIndex
 class BandPlane:
     def __init__(
         self,
+        accounts: AccountTable,
         environment: Environment,
         context: NodeContext,
         network: Network,
@@ -29,6 +32,7 @@ class BandPlane:
     ) -> None:
         plan = directory.lanes[0]
         self.max_row_count = get_row_limit(context, plan)
+        self._accounts = accounts
         self._environment = environment
         self._network = network
         self._row_count_limit = self.max_row_count * len(directory.lanes) * len(plan.stages[0].members)
@@ -41,19 +45,25 @@ class BandPlane:
         self._suspects: set[int] = set()
         self._is_report_due = False
         self._free_seat_count = 1
+        self._full_until = -math.inf
+        """A scheduler's report that no seat is free is valid until this time."""
         self._backlogged_scopes: tuple[str, ...] = ()
         network.subscribe(Placements, self._handle_placements)
 
     def try_start(self, generation: GenerationBase) -> bool:
         assert isinstance(generation, BandGeneration)
-        has_seat = self._free_seat_count > 0 and generation.request.scope not in self._backlogged_scopes
-        if not has_seat and not generation.has_output:
+        if not (generation.has_output or self._may_request_seat(generation)):
             return False
         self._free_seat_count -= 1
         generation.start(self._services)
         self._generations[generation.key] = generation
         self._report_change(())
         return True
+
+    def is_full(self, generation: GenerationBase) -> bool:
+        """Return whether generation waits for a seat, and not for a scheduler or its key's backlog."""
+        is_backlogged = generation.request.scope in self._backlogged_scopes
+        return self._environment.now < self._full_until and not is_backlogged
 
     def run_tick(self, is_congested: bool) -> None:
         """The scheduler does the periodic work."""
@@ -75,6 +85,13 @@ class BandPlane:
         lanes = (generation.get_decoding_lane() for generation in self._list_running())
         return {str(lane.lane_id): lane.groups for lane in lanes if lane}
 
+    def _may_request_seat(self, generation: BandGeneration) -> bool:
+        """Without a free seat, one request per key waits at the scheduler, and competes with the resumes."""
+        scope = generation.request.scope
+        if self.is_full(generation):
+            return not any(item.is_unplaced and item.request.scope == scope for item in self._list_running())
+        return self._free_seat_count > 0 and scope not in self._backlogged_scopes
+
     def _list_running(self) -> list[BandGeneration]:
         return [generation for generation in self._generations.values() if not generation.is_stopped]
 
@@ -82,6 +99,7 @@ class BandPlane:
         if station != self._host.leader:
             return
         self._free_seat_count = message.free_seat_count
+        self._full_until = self._environment.now + 2 * HEARTBEAT_INTERVAL_S if message.is_full else -math.inf
         self._backlogged_scopes = message.backlogged_scopes
         lost = self._services.lost_satellites
         new_losses = message.lost_satellites - lost
@@ -105,6 +123,8 @@ class BandPlane:
     def _send_requirements(self) -> None:
         self._generations = {generation.key: generation for generation in self._list_running()}
         streams = [generation.get_requirements() for generation in self._generations.values()]
+        for stream in streams:
+            stream.weight = self._accounts.get_limits(stream.scope).weight
         self._network.send(self._host.leader, StationRequirements(streams, tuple(sorted(self._suspects))))
         self._suspects.clear()
         self._is_report_due = False
