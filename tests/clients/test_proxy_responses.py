@@ -134,6 +134,15 @@ def test_slow_result_keeps_its_headers(station, stack, monkeypatch, failure):
     )
 
 
+def test_error_of_a_responses_stream_keeps_its_event_type(station, stack):
+    station.failure, station.token_limit = StreamError("numeric_overflow", "Overflow."), 1
+    client, body = connect_gateway(stack, [station.url]), {"input": "Hello", "stream": True}
+    relayed, direct = (
+        client.post(f"{url}/v1/responses", json=body).text.split("\n\n")[-2] for url in ("", station.url)
+    )
+    assert relayed == direct and relayed.startswith("event: error\n")
+
+
 def open_http_1_0_stream(stack, url):
     body = json.dumps(create_body(stream=True))
     connection = stack.enter_context(socket.create_connection(("127.0.0.1", httpx.URL(url).port), 30))

@@ -53,6 +53,7 @@ def create_status(nodes, contact_plan, station_url):
         "migrations": [migration],
         "deployment": None,
         "faults": [create_fault("kill", nodes=["sat-00-05"])],
+        "ended_faults": [],
         "lateness_p99_ms": 0.4,
         "station_urls": [station_url] * len(nodes.stations),
         "nodes": entries,

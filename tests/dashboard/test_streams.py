@@ -26,3 +26,14 @@ def test_a_killed_member_is_attributed_to_its_stream(tiny_model, settings):
     assert (before.state, after.state) == ("decoding", "finished")
     assert after.token_count > before.token_count
     assert after.longest_gap_s > before.longest_gap_s > 0
+
+
+def test_a_fault_between_two_samples_is_listed_once(tiny_model):
+    cluster = start_mesh(tiny_model, None)
+    tracker = FaultTracker(cluster.nodes)
+    assert tracker.add_sample(cluster.get_status(), {}) == []
+    cluster.inject("pause", {0}, 0.5)
+    for _ in range(2):
+        cluster.run_for(1)
+        (effect,) = tracker.add_sample(cluster.get_status(), {})
+        assert (effect.fault["action"], effect.fault["is_active"], effect.streams) == ("pause", False, [])

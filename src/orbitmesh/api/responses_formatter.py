@@ -23,6 +23,16 @@ from orbitmesh.protocol.streams import FinishReason, StreamRequest, Token
 _STATUS_BY_FINISH_REASON = {"stop": "completed", "length": "incomplete", "cancelled": "cancelled"}
 
 
+def encode_response_error(error: ApiError, last_sequence_number: int) -> bytes:
+    """An error is no event of the stream. It repeats the last number, from which a resume is correct.
+
+    The openai package raises only for the nested error object.
+    """
+    body = error.create_body()
+    fields = {"type": "error", "sequence_number": last_sequence_number}
+    return b"event: error\n" + encode_event(body["error"] | fields | body)
+
+
 class ResponsesFormatter(Formatter):
     """A Formatter that numbers events. It gets all tokens, so every connection counts the same events."""
 
@@ -72,13 +82,7 @@ class ResponsesFormatter(Formatter):
         return self._take_events() + DONE_EVENT
 
     def encode_error_event(self, error: ApiError) -> bytes:
-        """An error is no event of the stream. It repeats the last number, from which a resume is correct.
-
-        The openai package raises only for the nested error object.
-        """
-        body = error.create_body()
-        fields = {"type": "error", "sequence_number": self._event_count - 1}
-        return b"event: error\n" + encode_event(body["error"] | fields | body)
+        return encode_response_error(error, self._event_count - 1)
 
     def create_result(
         self, deliveries: Sequence[Delivery], first_traces: list[msgspec.Raw], finish: Finish

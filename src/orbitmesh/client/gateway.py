@@ -11,6 +11,7 @@ from orbitmesh.api import limits
 from orbitmesh.api.errors import ApiError
 from orbitmesh.api.formatting import DONE_EVENT, KEEP_ALIVE_COMMENT, encode_event
 from orbitmesh.api.http_protocol import set_reset_on_close
+from orbitmesh.api.responses_formatter import encode_response_error
 from orbitmesh.client.http_stations import HttpStations, create_http_session
 from orbitmesh.client.relay import HttpReply, HttpRequest, RelayClient, StreamEvent
 from orbitmesh.client.resumption import Ending
@@ -93,7 +94,7 @@ async def _write_stream(client: RelayClient, request: web.Request, response: web
         request.transport.set_write_buffer_limits(0)  # write_eof then waits until the kernel has every byte.
     await response.prepare(request)
     await _write_events(client, response)
-    await response.write_eof()
+    await response.write_eof(_encode_last_event(client, request))
     if not is_chunked and request.transport:
         set_reset_on_close(request.transport, False)
 
@@ -110,10 +111,18 @@ async def _write_events(client: RelayClient, response: web.StreamResponse) -> No
             break
         type_line = f"event: {event.type}\n" if event.type else ""
         await response.write(b"%bdata: %b\n\n" % (type_line.encode(), event.data))
+
+
+def _encode_last_event(client: RelayClient, request: web.Request) -> bytes:
     if client.outcome == "completed":
-        await response.write(DONE_EVENT)
-    else:
-        await response.write(encode_event(_convert_ending(client.ending).create_body()))
+        return DONE_EVENT
+    error = _convert_ending(client.ending)
+    if not request.path.startswith("/v1/responses"):
+        return encode_event(error.create_body())
+    sequence_number = client.last_sequence_number
+    with contextlib.suppress(ValueError):  # A resume can fail before its first event.
+        sequence_number = max(sequence_number, int(request.query.get("starting_after", -1)))
+    return encode_response_error(error, sequence_number)
 
 
 def _select_headers(headers: Mapping[str, str], prefixes: tuple[str, ...]) -> dict[str, str]:

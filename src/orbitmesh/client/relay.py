@@ -71,6 +71,7 @@ class RelayClient(ResumingClient):
         self.outcome: Outcome | None = None
         self.reply: HttpReply | None = None
         """The last connection's result or error, if it had one."""
+        self.last_sequence_number = -1
         self._http = stations
         self._request = request
         self._headers = {"Idempotency-Key": secrets.token_hex(16), RESULT_EVENTS_HEADER: "true"}
@@ -159,6 +160,7 @@ class RelayClient(ResumingClient):
         if event.sequence_number is not None:
             if event.type not in OPENING_EVENT_TYPES:
                 self._record_token(self._http.get_time())
+            self.last_sequence_number = event.sequence_number
             self._resume_path = self._stream_path + create_resume_query(event.sequence_number)
             self.output.put_nowait(StreamEvent(event.type, data))
         elif self.stream_id is not None:

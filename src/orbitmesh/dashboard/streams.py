@@ -68,7 +68,7 @@ class FaultTracker:
         time = status["time"]
         active_faults = {fault["id"]: fault for fault in status["faults"]}
         is_recent = time - self._previous_time <= MAX_SAMPLE_INTERVAL_S
-        for fault in status["faults"][-MAX_FAULT_COUNT:]:
+        for fault in status["ended_faults"] + status["faults"][-MAX_FAULT_COUNT:]:
             if fault["id"] not in self._effects:
                 is_observed = is_recent and time - fault["start_time"] <= MAX_SAMPLE_INTERVAL_S
                 self._effects[fault["id"]] = FaultEffect(

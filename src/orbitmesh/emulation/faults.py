@@ -1,6 +1,7 @@
 """Injected faults, and the state of each node that follows from them."""
 
 import math
+from collections import deque
 from collections.abc import Iterable
 from typing import Literal, Self
 
@@ -17,6 +18,7 @@ NodeState = Literal["running", "paused", "killed"]
 LINK_ACTIONS = ("cut", "drop")
 KILL_ACTIONS = ("kill", "wipe")
 MAX_ACTIVE_FAULT_COUNT = 4096
+MAX_ENDED_FAULT_COUNT = 16
 
 
 class Fault(BaseModel):
@@ -132,6 +134,7 @@ class ActiveFaults:
     def __init__(self, dead_satellites: frozenset[int]) -> None:
         self._dead_satellites = dead_satellites
         self.records: dict[str, FaultRecord] = {}
+        self.ended_records: deque[FaultRecord] = deque(maxlen=MAX_ENDED_FAULT_COUNT)
 
     def add_record(self, record: FaultRecord) -> None:
         if len(self.records) >= MAX_ACTIVE_FAULT_COUNT:
@@ -139,7 +142,7 @@ class ActiveFaults:
         self.records[record.fault_id] = record
 
     def remove_record(self, record: FaultRecord) -> None:
-        del self.records[record.fault_id]
+        self.ended_records.append(self.records.pop(record.fault_id))
 
     def get_node_state(self, node: int) -> NodeState:
         actions = {record.action for record in self.records.values() if node in record.nodes}

@@ -67,6 +67,7 @@ class StatusBuilder:
             "host_cpu_cores": 0.0,
             "host_cpu_s": 0.0,
             "faults": [self.describe_fault(record) for record in self._faults.records.values()],
+            "ended_faults": list(map(self.describe_fault, self._faults.ended_records)),
             "nodes": entries,
             "links": self._describe_links(time),
         }
