@@ -12,11 +12,12 @@ Three more ways to the same result came from reading the code, and reproduced on
 - A template could complete a token from part of one, by putting `>` after a text or by deleting a piece of it.
 
 **Fix.** The rendered text decides how it is encoded, and escaped markers count as markers. The normalizer's check follows the marking. If a user's text has the first or last character
-of any control token, the chat is rendered again without those characters, and is refused if the real rendering has more control tokens.
+of any control token, the chat is rendered again without those characters, and is refused if the real rendering has more control tokens. The first version missed `<|{{ message.name }}|>`,
+so that rendering also replaces every `name`.
 
 **Tests.** `tests/model/test_chat_template.py`. One of its cases tries all 625 sequences of four markers, tokens and parts of tokens in three templates.
 
 **Rerun.** The reproduction script `user_text_becomes_control_tokens` exits 0.
 
 **Cost and limits.** With the trial renderings of [bug 113](bug-113-tool-result-dropped.md), 1,021 messages took 0.16 s in Granite's template, against 0.10 s. The comparison cannot see a
-token whose first and last characters both come from the template, as in `<|{{ message.name }}|>`.
+token whose first and last characters both come from the template, around any other text than a `name`.

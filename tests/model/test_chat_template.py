@@ -102,13 +102,14 @@ def test_markers_and_their_escapes_do_not_expose_a_control_token(create_director
     ("template", "content"),
     [
         ("<{{ messages[0].content }}>", "a></s"),
+        ("<{{ messages[0].name }}>", "/s"),
         ("{{ messages[0].content.replace('/think', '') }}", "<//thinks>"),
     ],
 )
 def test_text_that_the_template_completes_to_a_control_token_is_refused(create_directory, template, content):
     tokenizer = Tokenizer(create_directory(chat_template=template), frozenset())
     with pytest.raises(UsageError, match="into the control token </s>"):
-        tokenizer.encode_chat([{"role": "user", "content": content}])
+        tokenizer.encode_chat([{"role": "user", "content": content, "name": content}])
 
 
 def test_text_that_normalizes_to_a_control_token_is_refused(create_directory):

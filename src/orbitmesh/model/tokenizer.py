@@ -107,10 +107,7 @@ class Tokenizer:
             text = self.tool_prompt.render_prompt(
                 render_template, *_map_user_text(self._mark_text, messages, tools)
             )
-            # Text without the first and last characters of control tokens cannot become part of one.
-            inert_input = _map_user_text(
-                lambda text: text.translate(self._delimiter_replacements), messages, tools
-            )
+            inert_input = self._create_inert_input(messages, tools)
             if inert_input != (list(messages), list(tools)):
                 self._check_control_tokens(
                     text, self.tool_prompt.render_prompt(render_template, *inert_input)
@@ -161,6 +158,13 @@ class Tokenizer:
     def find_special_id(self, spelling: str) -> int | None:
         token_id: int | None = self._backend.token_to_id(spelling)
         return token_id if token_id in self.special_ids else None
+
+    def _create_inert_input(
+        self, messages: Sequence[Mapping[str, Any]], tools: Sequence[Any]
+    ) -> tuple[list[Any], list[Any]]:
+        """Replace control tokens' first and last characters, and names, around which templates put both."""
+        messages = [{**message, "name": "x"} if message.get("name") else message for message in messages]
+        return _map_user_text(lambda text: text.translate(self._delimiter_replacements), messages, tools)
 
     def _check_control_tokens(self, text: str, inert_text: str) -> None:
         """A template can complete a control token, if it joins a user's text to other text or edits it."""
