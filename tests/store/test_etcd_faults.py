@@ -485,3 +485,41 @@ def test_restore_frees_a_full_store_and_marks_it_meanwhile(cluster, client, run,
         assert run(backup.is_restore_unfinished(client))
     run(asyncio.wait_for(restore_with_retries(), 60))
     assert read_keys(run, client) == {*control_entries, "streams/saved"}
+
+
+@pytest.mark.parametrize("old_generation", [0, 1])
+def test_longer_log_of_an_earlier_store_does_not_replace_the_current_one(cluster, run, old_generation):
+    old_client = create_store_client(cluster.url, None, cluster.tls)
+    for index in range(20):
+        write_key(run, old_client, f"old/{index}")
+    run(old_client.close())
+    returning = cluster.members[2]
+    for _ in range(3):  # Each restart starts a term.
+        stop_process(cluster.processes[returning])
+        run(cluster.start_member(returning))
+    (cluster.get_disk(returning).data_directory / f"generation-{old_generation}").touch()
+    copy_disk(cluster, returning)
+    for member in cluster.members:
+        change_disk(cluster, member, "wiped")
+
+    run(cluster.start_all_members())
+    client = create_store_client(cluster.url, None, cluster.tls, cluster.witness)
+    read_keys(run, client)
+    run(client.accept_stale_store())
+    write_key(run, client, "new")
+    pattern = f"store-?/etcd/generation-{cluster.witness.table.get_version().generation}"
+    run(wait_for_condition(lambda: len(list(cluster.directory.glob(pattern))) == 3))
+    cluster.close()
+    change_disk(cluster, returning, "old")
+    run(cluster.start_all_members())
+    assert read_keys(run, client) == {"new"}
+    run(client.close())
+
+
+def test_one_disk_of_a_later_store_does_not_replace_two_of_an_earlier_one():
+    reports = {
+        f"store-{index}": MemberReport(False, LogPosition(2, 10), LogPosition(), generation)
+        for index, generation in enumerate([0, 0, 7])
+    }
+    with pytest.raises(UnprovenStartError, match="store-0 and store-1 have the data of an earlier store"):
+        choose_source("store-2", reports, Evidence(7, 3, 10, 2))

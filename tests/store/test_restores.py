@@ -42,8 +42,12 @@ def test_partly_restored_store_is_refused_until_the_loss_is_accepted(tmp_path, t
         run_command("backup", tmp_path / "backup", cluster.state_directory)
     interrupt_restore(tmp_path / "backup", cluster.state_directory)
     assert "a restore was interrupted" in get_start_error(tmp_path, tiny_model_directory)
-    with start_cluster(tmp_path, tiny_model_directory, "--accept-stale-store") as cluster:
+    # The setting makes this another deployment, whose first plan no controller can commit.
+    options = ("--accept-stale-store", "--set", "service.controller_count=0")
+    with start_cluster(tmp_path, tiny_model_directory, *options) as cluster:
         assert replay_stream(cluster, stream).status_code == 404
+        assert create_stream(cluster)["choices"] == stream["choices"]
+        assert cluster.get_status()["epoch"] == 2
 
 
 @pytest.fixture
@@ -71,15 +75,21 @@ def stop_hosts(hosts):
         host.stop(signal.SIGINT)
 
 
-def test_loss_is_accepted_only_after_every_host_has_stopped(start_host):
+def test_no_host_keeps_running_across_an_accepted_loss(start_host):
     hosts = wait_for_hosts([start_host(name) for name in HOST_NAMES])
     stop_hosts(hosts[:1])
     shutil.rmtree(hosts[0].state_directory / "store-0")
     assert "stop every host" in start_host("a", "--accept-stale-store").wait_for_start_error()
-    stop_hosts(hosts[1:])
-    hosts = wait_for_hosts([start_host("a"), start_host("b"), start_host("c", "--accept-stale-store")])
-    create_stream(hosts[0])
-    stop_hosts(hosts)
+    stop_hosts(hosts[1:2])
+
+    # Host c is unreachable, so the others start without it. It must not serve when it returns.
+    hosts[2].process.send_signal(signal.SIGSTOP)
+    try:
+        restarted_hosts = wait_for_hosts([start_host("a"), start_host("b", "--accept-stale-store")])
+    finally:
+        hosts[2].process.send_signal(signal.SIGCONT)
+    assert "start this host again" in hosts[2].wait_for_start_error()
+    stop_hosts(restarted_hosts)
 
 
 def test_restore_that_some_hosts_have_staged_loads_after_the_loss_of_all_members(start_host, tmp_path):

@@ -28,7 +28,7 @@ def open_version_1_directory(directory, data_paths):
 
 
 @pytest.mark.parametrize(
-    ("data_path", "store", "other"), [(EMBEDDED_DATA, "embedded", "etcd"), (ETCD_DATA, "etcd", "etcd://a:1")]
+    ("data_path", "store", "other"), [(EMBEDDED_DATA, "embedded", "etcd"), (ETCD_DATA, "etcd", "embedded")]
 )
 def test_version_1_directory_keeps_the_store_that_has_data(tmp_path, data_path, store, other):
     state = open_version_1_directory(tmp_path, [data_path])
@@ -89,3 +89,13 @@ def test_block_is_synced_before_its_name_and_its_name_before_the_return(tmp_path
     monkeypatch.setattr(os, "fsync", record_sync)
     disk.write_file(name, b"weights")
     assert syncs[:1] + syncs[-1:] == [(b"weights", False), (directory, True)]
+
+
+def test_wipe_empties_a_directory_that_is_a_link_to_another_disk(tmp_path):
+    state, other_disk = StateDirectory(tmp_path / "state"), tmp_path / "other-disk"
+    (other_disk / "etcd/member").mkdir(parents=True)
+    (other_disk / "store-witness").touch()
+    state.get_node_directory("store-1").symlink_to(other_disk)
+    for name in ("store-1", "store-2"):
+        state.wipe_node_directory(name)
+    assert state.get_node_directory("store-1").is_symlink() and not list(other_disk.iterdir())

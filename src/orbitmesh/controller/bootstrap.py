@@ -12,6 +12,7 @@ from orbitmesh.protocol.lane_records import (
     DeploymentKeys,
     add_checksums,
     encode_first_plan,
+    verify_values,
 )
 from orbitmesh.protocol.rollouts import ROLLOUT_KEY, RolloutSnapshot
 from orbitmesh.protocol.transactions import Transaction
@@ -54,3 +55,18 @@ def create_bootstrap_transactions(
             ),
         ),
     ]
+
+
+def create_first_plan_transaction(
+    initial_plan: Plan, keys: DeploymentKeys, values: dict[str, bytes]
+) -> Transaction:
+    """Commit initial_plan under a new epoch, for a deployment that has no controller to do that.
+
+    values has the entry of LAST_EPOCH_KEY. The transaction fails if the deployment already has a plan.
+    """
+    epoch = int(verify_values(values)[0].get(LAST_EPOCH_KEY, 0)) + 1
+    plan = tuple(msgspec.structs.replace(lane_plan, epoch=epoch) for lane_plan in initial_plan)
+    return Transaction(
+        conditions={LAST_EPOCH_KEY: values.get(LAST_EPOCH_KEY), keys.first_plan_key: None},
+        writes=add_checksums({LAST_EPOCH_KEY: b"%d" % epoch, keys.first_plan_key: encode_first_plan(plan)}),
+    )

@@ -13,6 +13,7 @@ import msgspec
 from aiohttp import web
 
 from orbitmesh.errors import UsageError
+from orbitmesh.protocol.transactions import Transaction
 from orbitmesh.runtime.cluster_file import Host
 from orbitmesh.runtime.disks import sync_directory
 from orbitmesh.runtime.layout import Layout
@@ -20,12 +21,17 @@ from orbitmesh.runtime.ports import HostPorts
 from orbitmesh.runtime.signed_requests import create_signed_route, send_signed_request
 from orbitmesh.runtime.state_directory import StateDirectory, StoreAccess
 from orbitmesh.scenario.nodes import NodeDirectory
-from orbitmesh.store.backup import accept_unfinished_restore, is_restore_unfinished, load_backup
+from orbitmesh.store.backup import (
+    CLUSTER_PREFIX,
+    accept_unfinished_restore,
+    is_restore_unfinished,
+    load_backup,
+)
 from orbitmesh.store.client import StoreClient, create_store_client
 from orbitmesh.store.etcd_maintenance import MemberMaintainer
 from orbitmesh.store.etcd_members import EtcdMember, MemberDisk, MemberReport, get_quota_bytes
 from orbitmesh.store.etcd_start import MemberStarter
-from orbitmesh.store.interface import ACCEPT_OPTION, StaleStoreError, StoreUnavailableError
+from orbitmesh.store.interface import ACCEPT_OPTION, StaleStoreError, StoreUnavailableError, StoreVersion
 from orbitmesh.store.sqlite import SqliteStore
 from orbitmesh.store.witness import EvidenceTable, Witness
 
@@ -34,13 +40,15 @@ logger = logging.getLogger(__name__)
 MEMBER_REPORT_PATH = "/v1/member"
 MEMBER_REPORT_TIMEOUT_S = 10.0
 EVIDENCE_SYNC_INTERVAL_S = 1.0
+GENERATION_POLL_INTERVAL_S = 0.1
 WAIT_WARNING_DELAY_S = 5.0
 
 
 class OperatorDecision(msgspec.Struct, frozen=True):
     """A launch's acceptance of lost writes, by its option or by a pending restore. It holds for all hosts."""
 
-    backup_digest: bytes | None
+    has_accept_option: bool
+    backup_digest: bytes | None = None
     """The SHA-256 of the file to restore."""
 
 
@@ -68,12 +76,15 @@ class HostStore:
         self.witness.record_evidence(state.read_evidence())
         tls_paths = [str(path.absolute()) for path in astuple(ports.store_tls)] if ports.store_tls else []
         state.save_store_access(StoreAccess(ports.store_url, ports.store_key, tls_paths))
-        self.pending_decision = OperatorDecision(None) if is_loss_accepted else None
+        self.pending_decision = OperatorDecision(True) if is_loss_accepted else None
         """This host's decision, until the store has it."""
         if (backup_path := state.get_pending_restore_path()).exists():
             with backup_path.open("rb") as file:
-                self.pending_decision = OperatorDecision(hashlib.file_digest(file, "sha256").digest())
+                digest = hashlib.file_digest(file, "sha256").digest()
+            self.pending_decision = OperatorDecision(is_loss_accepted, digest)
         self._peer_decisions: dict[Host, OperatorDecision | None] = {}
+        self._served_generation: int | None = None
+        """The generation whose plans and tokens this host's nodes may hold in memory."""
         self._accept_flags = mmap.mmap(-1, 2)
         self._update_accept_flags(is_cluster_running=False)
 
@@ -82,6 +93,9 @@ class HostStore:
 
     def is_missing_host_accepted(self) -> bool:
         return bool(self._accept_flags[1])
+
+    def has_any_accept_option(self) -> bool:
+        return any(each and each.has_accept_option for each in self._list_decisions())
 
     def record_peer_decision(
         self, host: Host, decision: OperatorDecision | None, is_cluster_running: bool
@@ -102,15 +116,32 @@ class HostStore:
             self._update_accept_flags(is_cluster_running)
         if not is_cluster_running:
             self._require_applied_decisions(self._layout.hosts)
+        if self._evidence.get_version() == StoreVersion():
+            await self._start_first_generation(store)
         if await is_restore_unfinished(store):
             raise UsageError(
                 "a restore was interrupted, and the store holds only a part of the streams; run `orbitmesh "
                 f"restore` again, or start with {ACCEPT_OPTION} to accept the loss of the others"
             )
+        if self._served_generation is None:
+            self._served_generation = self._evidence.get_version().generation
+
+    async def _start_first_generation(self, store: StoreClient) -> None:
+        """Refuse an empty external store if release 0.1.0, which kept no witness, has left local data."""
+        if "://" in self._layout.store and (local_stores := self._state.find_stores_with_data()):
+            (result,) = await store.execute([Transaction(read_prefixes=(CLUSTER_PREFIX,), read_limit=1)])
+            if not result.values:
+                raise UsageError(
+                    f"--store is {self._layout.store}, which is empty, and the state directory has the "
+                    f"streams of --store {local_stores[0]}; use that store, or another directory"
+                )
+        await store.accept_stale_store()
+
+    def _list_decisions(self) -> list[OperatorDecision | None]:
+        return [self.pending_decision, *self._peer_decisions.values()]
 
     def _update_accept_flags(self, is_cluster_running: bool) -> None:
-        decisions = [self.pending_decision, *self._peer_decisions.values()]
-        self._accept_flags[0] = any(decisions) and not is_cluster_running
+        self._accept_flags[0] = any(self._list_decisions()) and not is_cluster_running
         self._accept_flags[1] = self.pending_decision is not None
 
     def _require_applied_decisions(self, hosts: tuple[Host, ...]) -> None:
@@ -145,7 +176,7 @@ class HostStore:
             await load_backup(store, backup_path, get_quota_bytes() if self._members else None)
             backup_path.unlink(missing_ok=True)
             sync_directory(backup_path.parent)
-        elif await is_restore_unfinished(store) and decision.backup_digest is None:
+        elif decision.has_accept_option and await is_restore_unfinished(store):
             await accept_unfinished_restore(store)
 
     def create_client(self, node: int | None = None) -> StoreClient:
@@ -206,6 +237,15 @@ class HostStore:
                 self.witness.record_evidence(self._evidence.get_evidence())
                 await asyncio.to_thread(self.witness.sync_file)
                 await asyncio.sleep(EVIDENCE_SYNC_INTERVAL_S)
+
+    async def watch_generation(self) -> None:
+        """Raise UsageError once other hosts, which could not reach this one, have accepted a loss."""
+        while self._served_generation in (None, self._evidence.get_version().generation):
+            await asyncio.sleep(GENERATION_POLL_INTERVAL_S)
+        raise UsageError(
+            f"other hosts have started with {ACCEPT_OPTION}, and this host's nodes hold plans that the store "
+            "has lost; start this host again"
+        )
 
     def create_report_route(self, cluster_key: bytes) -> web.RouteDef:
         async def create_reply(body: bytes) -> bytes:

@@ -11,10 +11,12 @@ from dataclasses import replace
 from functools import partial
 
 from orbitmesh import IS_COMPILED
-from orbitmesh.controller.bootstrap import get_deployment_keys
+from orbitmesh.controller.bootstrap import create_first_plan_transaction, get_deployment_keys
 from orbitmesh.errors import UsageError
 from orbitmesh.model.checkpoint import load_checkpoint
 from orbitmesh.orbit.ground_links import Assignment
+from orbitmesh.protocol.lane_records import LAST_EPOCH_KEY
+from orbitmesh.protocol.transactions import Transaction
 from orbitmesh.runtime.admin import serve_admin_api
 from orbitmesh.runtime.api_keys import HostKeys
 from orbitmesh.runtime.capacity import check_disk, check_memory
@@ -39,13 +41,21 @@ from orbitmesh.runtime.shared_timelines import SharedTimelines
 from orbitmesh.runtime.state_directory import StateDirectory
 from orbitmesh.runtime.status import NodeStatus
 from orbitmesh.scenario.settings import Scenario
-from orbitmesh.store.interface import StaleStoreError, StoreClient, StoreFullError, StoreUnavailableError
+from orbitmesh.store.interface import (
+    ACCEPT_OPTION,
+    StaleStoreError,
+    StoreClient,
+    StoreFullError,
+    StoreUnavailableError,
+)
 
 logger = logging.getLogger(__name__)
 
 POLL_INTERVAL_S = 0.1
 SAMPLE_INTERVAL_S = 1.0
 WAIT_WARNING_INTERVAL_S = 15.0
+MISSING_HOST_TIMEOUT_S = 20.0
+"""How long a start with --accept-stale-store waits for the hosts that do not answer."""
 
 
 def run_launcher(scenario: Scenario, options: LaunchOptions) -> None:
@@ -142,6 +152,7 @@ class Launcher:
             self._sample_counters(),
             self._adjust_priorities(),
             self._programs.store.maintain_store(),
+            self._programs.store.watch_generation(),
             self._programs.disk_errors.watch_errors(lambda: self._cluster.ready_time is not None),
         ]
         try:
@@ -164,12 +175,28 @@ class Launcher:
             for task in tasks:
                 task.cancel()
 
+    async def _wait_for_hosts(self) -> None:
+        """A missing host may have the only current witness, or still run, so only an operator can omit it."""
+        cluster, deadline = self._cluster, time.monotonic() + MISSING_HOST_TIMEOUT_S
+
+        def list_missing_hosts() -> list[str]:
+            return [host.name for host in cluster.exchange.peers if host.name not in cluster.peer_states]
+
+        await wait_until(
+            lambda: (
+                cluster.clock.is_started
+                or not list_missing_hosts()
+                or any(peer.is_prepared for peer in cluster.peer_states.values())
+                or (self._programs.store.has_any_accept_option() and time.monotonic() > deadline)
+            ),
+            "the other hosts",
+            lambda: f" {list_missing_hosts()}; if they are lost, {ACCEPT_OPTION} starts without them",
+        )
+
     async def _start_cluster(self, drains: Drains) -> None:
         cluster, state = self._cluster, self._programs.state
-        clock, peers = cluster.clock, cluster.exchange.peers
-        await wait_until(
-            lambda: clock.is_started or len(cluster.peer_states) == len(peers), "the other hosts"
-        )
+        clock = cluster.clock
+        await self._wait_for_hosts()
         is_rejoining = clock.is_started
         digest = self._layout.get_preload_digest(cluster.deployment.get_digest())
         # A preload would replace a rollout's blocks with those of --model.
@@ -263,6 +290,12 @@ class Launcher:
         await self._programs.store.apply_operator_decisions(store, self._cluster.clock.is_started)
         snapshot = self._programs.state.manifest.rollout_snapshot
         await store.execute(self._cluster.deployment.create_bootstrap_transactions(snapshot))
+        if not (deployment := self._cluster.deployment).context.nodes.controllers:
+            (counter,) = await store.execute([Transaction(read_prefixes=(LAST_EPOCH_KEY,))])
+            keys = self._cluster.plans.keys
+            await store.execute(
+                [create_first_plan_transaction(deployment.initial_plan, keys, counter.values)]
+            )
         self._is_store_bootstrapped = self._is_store_usable = True
 
     def _report_store_error(self, error: StoreUnavailableError) -> None:

@@ -98,12 +98,14 @@ class StateDirectory:
 
     def choose_store(self, store: str | None, is_single_host: bool) -> str:
         """Return the value of --store, which defaults to the directory's store and may not contradict it."""
-        known_stores = [self.manifest.store] if self.manifest.store else self._find_stores_with_data()
+        known_stores = [self.manifest.store] if self.manifest.store else self.find_stores_with_data()
         if store is None:
             was_external = is_single_host and self.manifest.preloaded_digest and not known_stores
             if len(known_stores) > 1 or was_external:
                 raise self._create_error("it does not record which store has its streams; give --store")
             return known_stores[0] if known_stores else EMBEDDED_STORE
+        if "://" in store and not self.manifest.store:
+            return store  # Local data may be left over. HostStore refuses that store if it is empty.
         # The addresses of an operator's cluster may change. The witnesses refuse one that lacks the data.
         if known_stores and not any(
             each == store or ("://" in each and "://" in store) for each in known_stores
@@ -140,8 +142,17 @@ class StateDirectory:
         return self._path / "tls"
 
     def wipe_node_directory(self, name: str) -> None:
-        if (directory := self.get_node_directory(name)).exists():
-            shutil.rmtree(directory)
+        directory = self.get_node_directory(name)
+        for path in directory.glob("*"):
+            try:
+                if path.is_dir() and not path.is_symlink():
+                    shutil.rmtree(path)
+                else:
+                    path.unlink()
+            except OSError as error:
+                logger.error("the wipe of %s is incomplete: %s", name, error)
+        with suppress(OSError):  # A mount point, or a link to another disk, stays.
+            directory.rmdir()
 
     def save_manifest(self) -> None:
         self._write_json(MANIFEST_NAME, self.manifest)
@@ -167,7 +178,7 @@ class StateDirectory:
             )
         return manifest
 
-    def _find_stores_with_data(self) -> list[str]:
+    def find_stores_with_data(self) -> list[str]:
         stores = [store for store, pattern in _STORE_DATA_PATTERNS.items() if any(self._path.glob(pattern))]
         return stores or ([MANAGED_ETCD_STORE] if self.manifest.etcd_port else [])
 

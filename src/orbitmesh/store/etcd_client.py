@@ -92,12 +92,16 @@ class EtcdStoreClient:
 
     async def accept_stale_store(self) -> None:
         evidence = self._witness.table.get_evidence()
-        with suppress(StaleStoreError):
-            version = await check_store_version(self._gateway, self._witness.table)
-            if self._is_external or evidence.is_in_log(await self._read_log_position(version.revision)):
-                return
-        generation = b"%d" % (evidence.generation + 1)
-        await self._gateway.call_method("kv/put", {"key": _GENERATION_KEY, "value": generation})
+        min_version = StoreVersion(evidence.generation, evidence.revision)
+        version = await check_store_version(self._gateway, EvidenceTable(1))
+        is_current = version >= min_version
+        if is_current and version.generation == evidence.generation and not self._is_external:
+            is_current = evidence.is_in_log(await self._read_log_position(version.revision))
+        if version == StoreVersion() or not is_current:
+            put = {"key": _GENERATION_KEY, "value": b"%d" % min_version.choose_next_generation()}
+            # The comparison fails if another launcher was first.
+            request = {"compare": _encode_version_comparisons(version), "success": [{"request_put": put}]}
+            await self._gateway.call_method("kv/txn", request)
 
     async def close(self) -> None:
         if self._compaction_task is not None:

@@ -53,7 +53,8 @@ class MemberMaintainer:
         if status.get("isLearner"):  # Left by release 0.1.0.
             arguments = {"ID": status["header"]["member_id"]}
             await self._peer_gateway.call_method("cluster/member/promote", arguments)
-        await check_store_version(self._gateway, self._witness.table)
+        version = await check_store_version(self._gateway, self._witness.table)
+        self._disk.record_generation(version.generation)
         if not self._is_peer_url_current:
             await update_peer_url(self._gateway, self._member)
             self._is_peer_url_current = True

@@ -9,17 +9,22 @@ from collections.abc import Sequence
 from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
+from typing import NamedTuple
 
 import msgspec
 
 from orbitmesh.errors import UsageError
 from orbitmesh.store.etcd_log import LogPosition, read_log_position
 from orbitmesh.store.tls import TlsFiles
+from orbitmesh.store.witness import Evidence
 
 DEFAULT_QUOTA_BYTES = 8 * 2**30
 QUOTA_VARIABLE = "ORBITMESH_ETCD_QUOTA_BYTES"
 DATA_DIRECTORY_NAME = "etcd"
 LOG_SEGMENT_BYTES = 64_000_000
+GENERATION_FILE_PREFIX = "generation-"
+"""An empty file in the data directory, for each of the store's generations that the member has served."""
+UNKNOWN_GENERATION = -1
 
 
 @dataclass(frozen=True)
@@ -39,15 +44,36 @@ class EtcdMember:
         return f"https://{self.host}:{self.peer_port}"
 
 
+class DataRank(NamedTuple):
+    """Orders copies of the data. Log positions are comparable only within one generation."""
+
+    is_current: bool
+    generation: int
+    position: LogPosition
+
+
+def _rank_data(generation: int, position: LogPosition, evidence: Evidence) -> DataRank:
+    if generation in (UNKNOWN_GENERATION, evidence.generation):
+        return DataRank(evidence.is_in_log(position), generation, position)
+    return DataRank(generation > evidence.generation, generation, position)
+
+
 class MemberReport(msgspec.Struct, frozen=True):
     is_running: bool
     """Whether a process holds the member's lock: it may vote, or is about to."""
     position: LogPosition
     previous_position: LogPosition
+    generation: int = UNKNOWN_GENERATION
+    previous_generation: int = UNKNOWN_GENERATION
 
-    @property
-    def best_position(self) -> LogPosition:
-        return max(self.position, self.previous_position)
+    def rank_active_data(self, evidence: Evidence) -> DataRank:
+        return _rank_data(self.generation, self.position, evidence)
+
+    def rank_previous_data(self, evidence: Evidence) -> DataRank:
+        return _rank_data(self.previous_generation, self.previous_position, evidence)
+
+    def rank_best_data(self, evidence: Evidence) -> DataRank:
+        return max(self.rank_active_data(evidence), self.rank_previous_data(evidence))
 
 
 class MemberDisk:
@@ -78,19 +104,27 @@ class MemberDisk:
             inodes = list(map(_get_inode, directories))
             with suppress(FileNotFoundError):
                 positions = list(map(read_log_position, directories))
+                generations = list(map(_read_generation, directories, positions))
                 if inodes == list(map(_get_inode, directories)):
-                    return MemberReport(self._is_locked(), *positions)
+                    return MemberReport(self._is_locked(), positions[0], positions[1], *generations)
 
-    def activate_best_data(self) -> None:
+    def record_generation(self, generation: int) -> None:
+        path = self.data_directory / f"{GENERATION_FILE_PREFIX}{generation}"
+        if not path.exists():
+            # The member may be restarting, or its disk full. The caller repeats this.
+            with suppress(OSError), path.open("wb") as file:
+                os.fsync(file.fileno())
+
+    def activate_best_data(self, evidence: Evidence) -> None:
         report = self.read_report()
-        if report.previous_position > report.position:
+        if report.rank_previous_data(evidence) > report.rank_active_data(evidence):
             self._delete_directory(self.data_directory)
             self._previous_directory.rename(self.data_directory)
 
-    def deactivate_data(self) -> None:
+    def deactivate_data(self, evidence: Evidence) -> None:
         """Leave the data directory absent, and the better of the two copies as the previous data."""
         report = self.read_report()
-        if report.position > report.previous_position:
+        if report.rank_active_data(evidence) > report.rank_previous_data(evidence):
             self._delete_directory(self._previous_directory)
             self.data_directory.rename(self._previous_directory)
         self._delete_directory(self.data_directory)
@@ -121,6 +155,12 @@ class MemberDisk:
         finally:
             os.close(descriptor)
         return False
+
+
+def _read_generation(data_directory: Path, position: LogPosition) -> int:
+    paths = data_directory.glob(f"{GENERATION_FILE_PREFIX}*") if position.entry_index else ()
+    suffixes = (path.name.removeprefix(GENERATION_FILE_PREFIX) for path in paths)
+    return max((int(suffix) for suffix in suffixes if suffix.isdecimal()), default=UNKNOWN_GENERATION)
 
 
 def _get_inode(path: Path) -> int | None:

@@ -23,7 +23,13 @@ from typing import Any
 
 from orbitmesh.store.etcd_client import check_store_version
 from orbitmesh.store.etcd_gateway import EtcdGateway, request_peer_port
-from orbitmesh.store.etcd_members import EtcdMember, MemberDisk, MemberReport, create_command
+from orbitmesh.store.etcd_members import (
+    UNKNOWN_GENERATION,
+    EtcdMember,
+    MemberDisk,
+    MemberReport,
+    create_command,
+)
 from orbitmesh.store.interface import ACCEPT_OPTION, StaleStoreError, StoreUnavailableError
 from orbitmesh.store.tls import TlsFiles
 from orbitmesh.store.witness import Evidence, EvidenceTable
@@ -44,19 +50,25 @@ def choose_source(name: str, reports: Mapping[str, MemberReport], evidence: Evid
 
     reports is in the order of the members' indexes.
     """
-    best_position = max(report.best_position for report in reports.values())
-    if not evidence.is_in_log(best_position):
+    ranks = {other: report.rank_best_data(evidence) for other, report in reports.items()}
+    best = max(ranks.values())
+    if not best.is_current:
         raise UnprovenStartError(
             f"every member's disk is old or empty: entry {evidence.log_index} was committed by term "
-            f"{evidence.log_term}, and the most advanced log ends at {best_position.entry_index} in term "
-            f"{best_position.term}; put a current copy back, or stop every host and start with "
-            f"{ACCEPT_OPTION} to accept the loss"
+            f"{evidence.log_term} of generation {evidence.generation}, and no log has it; put a current copy "
+            f"back, or stop every host and start with {ACCEPT_OPTION} to accept the loss"
         )
-    if reports[name].best_position == best_position:
+    older = [other for other, rank in ranks.items() if UNKNOWN_GENERATION < rank.generation < best.generation]
+    if len(older) > 1:  # The newer store may come from a start at which the volumes were not mounted.
+        raise UnprovenStartError(
+            f"{' and '.join(older)} have the data of an earlier store than the third member; delete the "
+            f"store-N directories of the store that you do not want, and start with {ACCEPT_OPTION}"
+        )
+    if ranks[name] == best:
         return name
-    holder = next(other for other, report in reports.items() if report.best_position == best_position)
+    holder = next(other for other, rank in ranks.items() if rank == best)
     running = [other for other, report in reports.items() if report.is_running and other != name]
-    behind = [other for other in running if reports[other].position < best_position]
+    behind = [other for other in running if reports[other].rank_active_data(evidence) < best]
     if behind == running:
         raise UnprovenStartError(f"its log is behind that of {holder}; waiting for {holder} to serve")
     if behind:  # Two members that are behind could elect each other.
@@ -101,6 +113,9 @@ class MemberStarter:
     def _peers(self) -> list[EtcdMember]:
         return [each for each in self.members if each != self.member]
 
+    def _get_required_evidence(self) -> Evidence:
+        return Evidence() if self.is_loss_accepted() else self.evidence.get_evidence()
+
     async def _wait_with_lock(self, report_reason: Callable[[str], None]) -> list[str]:
         while True:
             try:
@@ -113,12 +128,12 @@ class MemberStarter:
         if await self._are_peers_serving():
             entries = await self._prepare_peers()
         elif (source := await self._find_source()) is None:
-            self.disk.activate_best_data()
+            self.disk.activate_best_data(self._get_required_evidence())
             peer_urls = {each.name: each.peer_url for each in self.members}
             return _get_cluster_options(peer_urls, "new")  # etcd ignores them unless its disk is empty.
         else:
             entries = source
-        self.disk.deactivate_data()
+        self.disk.deactivate_data(self._get_required_evidence())
         # etcd requires the URLs of its own member list, also that of a host that has since been replaced.
         peer_urls = {
             each.name: entry["peerURLs"][0] for each in self.members if (entry := find_entry(entries, each))
@@ -185,8 +200,7 @@ class MemberStarter:
                     f"there is no quorum, and the host of {member.name}, which may have the only current "
                     f"disk, does not answer; start or replace it, or restart this host with {ACCEPT_OPTION}"
                 )
-        evidence = Evidence() if self.is_loss_accepted() else self.evidence.get_evidence()
-        source_name = choose_source(self.member.name, reports, evidence)
+        source_name = choose_source(self.member.name, reports, self._get_required_evidence())
         if source_name == self.member.name:
             return None
         source = next(each for each in self.members if each.name == source_name)

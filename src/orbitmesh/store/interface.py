@@ -1,5 +1,6 @@
 """What the store's back ends have in common."""
 
+import time
 from collections.abc import AsyncIterator
 from typing import NamedTuple, Protocol
 
@@ -10,9 +11,13 @@ ACCEPT_OPTION = "--accept-stale-store"
 
 class StoreVersion(NamedTuple):
     generation: int = 0
-    """Incremented when an operator accepts a stale store, which supersedes every earlier version."""
+    """Names a history, which supersedes all earlier ones. A new or accepted stale store starts one."""
     revision: int = 0
     """Increases with every write."""
+
+    def choose_next_generation(self) -> int:
+        """Use the Unix time, which also orders histories that have no witness in common."""
+        return max(self.generation + 1, int(time.time()))
 
     def __str__(self) -> str:
         return f"{self.revision} of generation {self.generation}"
@@ -52,7 +57,7 @@ class StoreClient(Protocol):
         """Yield all entries as of one moment, in pages. Raises StoreUnavailableError."""
 
     async def accept_stale_store(self) -> None:
-        """Start a new generation with the store's present data, if it is behind the witnessed version."""
+        """Start a new generation with the store's present data, if it is new or behind the witnesses."""
 
     async def close(self) -> None: ...
 

@@ -11,7 +11,7 @@ from itertools import islice
 import msgspec
 
 from orbitmesh.protocol.transactions import STORE_TIMEOUT_S, TransactionResult
-from orbitmesh.store.interface import StoreUnavailableError
+from orbitmesh.store.interface import StoreUnavailableError, StoreVersion
 from orbitmesh.store.sqlite import SqliteStore, is_corruption_error
 from orbitmesh.store.wire import CONNECTION_ERRORS, Reply, Request, authenticate_peer, read_frame, write_frame
 
@@ -109,8 +109,9 @@ class _StoreServer:
 
     def _check_version(self, request: Request, writer: asyncio.StreamWriter) -> bool:
         """Return whether the request may run, and refuse it otherwise."""
-        if self._store.version < request.min_version and request.should_accept_stale:
-            self._store.start_generation(request.min_version.generation + 1)
+        is_new = self._store.version == StoreVersion()
+        if request.should_accept_stale and (is_new or self._store.version < request.min_version):
+            self._store.start_generation(request.min_version.choose_next_generation())
         if self._store.version < request.min_version:
             write_frame(writer, Reply(request.request_id, [], self._store.version))
             return False

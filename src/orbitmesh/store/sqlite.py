@@ -19,7 +19,7 @@ _INDEX_JOIN = "entries AS indexed_row LEFT JOIN entries AS table_row ON table_ro
 _READ_PREDECESSOR = f"""SELECT indexed_row.key IS table_row.key FROM {_INDEX_JOIN}
     WHERE indexed_row.key < ? ORDER BY indexed_row.key DESC LIMIT 1"""
 _READ_RANGE = f"""SELECT indexed_row.key IS table_row.key, CAST(table_row.key AS BLOB),
-    CASE WHEN table_row.key < ? THEN CAST(table_row.value AS BLOB) END FROM {_INDEX_JOIN}
+    CASE WHEN table_row.key < ? THEN CAST(ifnull(table_row.value, '') AS BLOB) END FROM {_INDEX_JOIN}
     WHERE indexed_row.key >= ? ORDER BY indexed_row.key"""
 
 
