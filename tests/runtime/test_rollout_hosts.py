@@ -13,7 +13,13 @@ from tests.runtime.test_hosts import CLUSTER_KEY, write_cluster_file
 from tests.runtime.test_rollout_processes import create_completion, replay_completion, start_cluster
 from tests.support.cluster import REQUEST_TIMEOUT_S, wait_until
 
-SETTINGS = ("constellation.plane_count=2", "constellation.raan_spread_deg=10", "ground.rate_mbit_s=1000", "cost_model.hidden_size=256", "emulation.time_scale=0.4")
+SETTINGS = (
+    "constellation.plane_count=2",
+    "constellation.raan_spread_deg=10",
+    "ground.rate_mbit_s=1000",
+    "cost_model.hidden_size=256",
+    "emulation.time_scale=0.4",
+)
 ARGUMENTS = [f"--set={value}" for value in SETTINGS]
 
 

@@ -88,7 +88,11 @@ class LaneHealth:
             self._replies.clear()
             return
         self._replies = {key: item for key, item in self._replies.items() if now - item[0] < REPLY_LIFETIME_S}
-        self._asked_plans = {key: plan for key, plan in self._asked_plans.items() if lanes[plan.lane] is plan}
+        self._asked_plans = {
+            key: plan
+            for key, plan in self._asked_plans.items()
+            if lanes[plan.lane] is plan and plan.lane not in self._directory.draining_lanes
+        }
         self._host_groups = {key: self._host_groups[key] for key in self._asked_plans}
         first_index = self._lane_index + max(self._failed_round_count - 1, 0) * SEARCH_LANE_COUNT
         plans = [lanes[(first_index + offset) % len(lanes)] for offset in range(len(lanes))]
@@ -142,7 +146,11 @@ class LaneHealth:
 
     def _describe_host(self, plan: LanePlan, host: int) -> str:
         state = "lacks blocks or the plan" if (plan.digest, host) in self._replies else "does not reply"
-        return f"{self._nodes.get_name(host)} {'is drained' if self._is_drained(plan, host) else state}"
+        if self._is_drained(plan, host):
+            state = "is drained"
+        elif self._is_ready(plan, host):
+            state = "is ready"
+        return f"{self._nodes.get_name(host)} {state}"
 
 
 def _get_host_groups(plan: LanePlan) -> HostGroups:
