@@ -159,9 +159,10 @@ def test_new_streams_avoid_the_model_whose_lanes_are_lost(tiny_model, next_model
     cluster.inject("kill", [*first.stages[0].members, second.stages[0].members[0]])
     cluster.run_for(22)
     assert get_progress(cluster)["switched_lane_count"] == 1
-    streams = [open_stream(cluster, create_token_ids(5), 10, 1)]
-    streams[0].wait_for_tokens(1)
-    streams.append(open_stream(cluster, create_token_ids(5, 9), 3, 1))
+    streams = []
+    for index in range(len(cluster.initial_plan)):
+        streams.append(open_stream(cluster, create_token_ids(5, index), 25, 1))
+        cluster.run_for(0.2)
     for stream in streams:
         stream.check_reply()
         assert stream.request.model == FIRST_MODEL

@@ -7,7 +7,7 @@ import pytest
 from orbitmesh.runtime.forking import fork_process
 from orbitmesh.runtime.model_files import ModelFiles
 
-MODEL = "next"
+MODEL = "ab" * 32
 
 
 def zero_sector(path):
@@ -54,6 +54,13 @@ def test_start_loads_only_an_intact_copy(next_model, tmp_path, damage_file, capl
     assert_blocks_equal(second, next_model)
     third.load_saved_models()
     assert not third.has_model(MODEL) and f"{path} is damaged" in caplog.text
+
+
+def test_other_files_in_the_directory_are_kept(next_model, tmp_path):
+    (tmp_path / "next").mkdir()
+    (tmp_path / "next.tar").touch()
+    ModelFiles(next_model.catalog, tmp_path).retain_models([])
+    assert {path.name for path in tmp_path.iterdir()} == {"next", "next.tar"}
 
 
 def test_released_model_stays_intact_for_a_node_that_has_mapped_it(next_model, tmp_path):

@@ -38,6 +38,10 @@ def complete_rollout(tiny_model, next_model, directory):
     return result
 
 
+def list_drained_nodes(cluster):
+    return httpx.get(f"{cluster.admin_url}/drains", timeout=REQUEST_TIMEOUT_S).json()["nodes"]
+
+
 def get_service(cluster):
     return httpx.get(f"{cluster.admin_url}/status?service=true", timeout=REQUEST_TIMEOUT_S).json()["service"]
 
@@ -63,6 +67,7 @@ def test_deployed_model_outlasts_the_store_and_reaches_new_hosts(tiny_model, nex
         assert replay_completion(cluster, old_result) == old_result
         assert cluster.get_status()["migrated_bytes"] == 0
 
+    (directory / "state" / "state.json").write_bytes(b"")
     cluster_file = write_cluster_file(directory, find_free_ports(32, range(12_000, 16_000)))
 
     def start_host(name):
@@ -85,8 +90,11 @@ def test_deployed_model_outlasts_the_store_and_reaches_new_hosts(tiny_model, nex
         wait_until(have_satellites_fetched, 120, 0.5)
         assert first.get_node("sat-00-00")["details"]["migrated_bytes"] == 0
         create_completion(first, [next_model])
+        third.stop()
+        assert list_drained_nodes(first)
 
     shutil.rmtree(directory / "state" / "models")
     with start_cluster(directory, tiny_model, other_arguments=ARGUMENTS) as cluster:
         wait_until(lambda: "cannot follow the rollout" in cluster.log_path.read_text())
         assert str(directory / "next-model") in get_service(cluster)["causes"][0]
+        wait_until(lambda: not list_drained_nodes(cluster))

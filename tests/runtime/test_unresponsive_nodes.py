@@ -10,8 +10,8 @@ from tests.support.cluster import REQUEST_TIMEOUT_S, start_cluster, wait_until
 
 def test_hung_nodes_are_unresponsive_until_they_report_again(tiny_model_directory, tmp_path):
     settings = ("--set=constellation.plane_count=2", "--set=constellation.raan_spread_deg=10")
-    with start_cluster(tmp_path, tiny_model_directory, *settings) as cluster:
-        names = ("sat-00-00", "station-00", "controller-0", "controller-1")
+    with start_cluster(tmp_path, tiny_model_directory, "--store=etcd", *settings) as cluster:
+        names = ("sat-00-00", "station-00", "controller-0", "controller-1", "store-2")
         pids = {name: cluster.get_node(name)["pid"] for name in names}
         for pid in pids.values():
             os.kill(pid, signal.SIGSTOP)

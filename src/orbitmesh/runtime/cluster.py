@@ -2,6 +2,7 @@
 
 import contextlib
 import hashlib
+import json
 import math
 import secrets
 from typing import Any
@@ -48,6 +49,8 @@ class Cluster:
         self._status_builder = StatusBuilder(self.deployment, local_host.faults, self.plans)
         configuration = (
             self.deployment.get_digest(),
+            self.deployment.checkpoint.identity.tokenizer_digest,
+            json.dumps(self.deployment.checkpoint.tokenizer.get_settings(), sort_keys=True),
             self.deployment.scenario.model_dump_json(),
             programs.ports.store_url,
             layout.hosts,
@@ -163,7 +166,7 @@ class Cluster:
         if state.configuration_digest != self._configuration_digest:
             self._refuse_host(
                 host,
-                "runs another scenario, model, placement, store or cluster file; "
+                "runs another scenario, model, tokenizer, chat template, placement, store or cluster file; "
                 "start every host with the same options",
             )
             return

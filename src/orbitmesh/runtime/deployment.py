@@ -52,8 +52,8 @@ class Deployment:
             return Station(environment, self.context, self.checkpoint, self.get_id())
         return Controller(environment, self.context, self.placement, self.initial_plan)
 
-    def preload_satellite(self, satellite: int, disk: Disk) -> None:
-        preload_disk(disk, satellite, self.initial_plan, self.checkpoint)
+    def preload_satellite(self, satellite: int, disk: Disk, keeps_rollout: bool = False) -> None:
+        preload_disk(disk, satellite, self.initial_plan, self.checkpoint, keeps_rollout)
 
     def create_bootstrap_transactions(self, snapshot: RolloutSnapshot | None = None) -> list[Transaction]:
         return create_bootstrap_transactions(self.initial_plan, self.context, self.placement, snapshot)

@@ -14,6 +14,7 @@ from orbitmesh.protocol.lane_records import LaneRecord, add_checksums, verify_va
 from orbitmesh.protocol.serving_lanes import list_serving_lanes
 from orbitmesh.protocol.transactions import Transaction
 from orbitmesh.runtime.cluster import Cluster
+from orbitmesh.runtime.cluster_file import Host
 from orbitmesh.runtime.layout import Layout, find_host
 from orbitmesh.scenario.nodes import NodeDirectory
 from orbitmesh.store.interface import StoreClient, StoreUnavailableError
@@ -59,6 +60,10 @@ def check_drain(
         )
 
 
+def _get_owner(host: Host) -> str:
+    return f"host {host.name}"
+
+
 class Drains:
     """Methods raise UsageError for a bad request, and StoreUnavailableError."""
 
@@ -68,7 +73,7 @@ class Drains:
         self._store = store
         self._nodes = cluster.deployment.context.nodes
         self._key = cluster.plans.keys.drains_key
-        self._host_owner = f"host {layout.local_host.name}"
+        self._host_owner = _get_owner(layout.local_host)
 
     async def list_names(self) -> list[str]:
         return [self._nodes.get_name(node) for node in sorted((await self._read_record())[1].nodes)]
@@ -106,10 +111,16 @@ class Drains:
             logger.warning("stopping without a complete drain: %s", error)
 
     async def restore_local_host(self) -> frozenset[int]:
-        """End the drain of this host's last shutdown, and return the nodes that stay drained."""
+        """End the drain of this host's last shutdown, and return the nodes that stay drained.
+
+        The drains of hosts that have left the cluster file end too.
+        """
+        kept = {OPERATOR, *map(_get_owner, self._layout.hosts)} - {self._host_owner}
         while True:
             try:
-                await self._update_record(lambda owners: owners | {self._host_owner: frozenset()})
+                await self._update_record(
+                    lambda owners: {key: nodes for key, nodes in owners.items() if key in kept}
+                )
                 return (await self._read_record())[1].nodes
             except StoreUnavailableError:
                 await asyncio.sleep(POLL_INTERVAL_S)

@@ -69,6 +69,7 @@ class HostStore:
         self._state = state
         self._members = list(ports.etcd_members.values())
         self._member_hosts = {member: layout.node_hosts[node] for node, member in ports.etcd_members.items()}
+        self.maintainers: dict[str, MemberMaintainer] = {}
         self._client_nodes = [*nodes.stations, *nodes.controllers]
         self._evidence = EvidenceTable(len(self._client_nodes) + 1)
         self.witness = Witness(self._evidence, len(self._client_nodes), state.get_witness_path())
@@ -229,7 +230,7 @@ class HostStore:
             for member, host in self._member_hosts.items():
                 if host == self._layout.local_host and (tls := self._ports.store_tls):
                     peers = [each for each in self._members if each != member]
-                    maintainer = MemberMaintainer(
+                    maintainer = self.maintainers[member.name] = MemberMaintainer(
                         member, peers, self._get_disk(member.name), tls, self.witness
                     )
                     group.create_task(maintainer.maintain_member())

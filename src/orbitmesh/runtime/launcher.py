@@ -11,7 +11,7 @@ from dataclasses import replace
 from functools import partial
 
 from orbitmesh import IS_COMPILED
-from orbitmesh.controller.bootstrap import create_first_plan_transaction, get_deployment_keys
+from orbitmesh.controller.bootstrap import create_first_plan_transaction
 from orbitmesh.errors import UsageError
 from orbitmesh.model.checkpoint import load_checkpoint
 from orbitmesh.orbit.ground_links import Assignment
@@ -21,7 +21,7 @@ from orbitmesh.runtime.admin import serve_admin_api
 from orbitmesh.runtime.api_keys import HostKeys
 from orbitmesh.runtime.capacity import check_disk, check_memory
 from orbitmesh.runtime.cluster import Cluster
-from orbitmesh.runtime.deployment import Deployment, create_deployment
+from orbitmesh.runtime.deployment import create_deployment
 from orbitmesh.runtime.disk_errors import DiskErrors, convert_full_disk_error
 from orbitmesh.runtime.drains import Drains
 from orbitmesh.runtime.heap import freeze_heap
@@ -54,6 +54,8 @@ logger = logging.getLogger(__name__)
 POLL_INTERVAL_S = 0.1
 SAMPLE_INTERVAL_S = 1.0
 WAIT_WARNING_INTERVAL_S = 15.0
+INCOMPLETE_PRELOAD = "incomplete"
+"""A Manifest.preloaded_digest that matches no deployment."""
 MISSING_HOST_TIMEOUT_S = 20.0
 """How long a start with --accept-stale-store waits for the hosts that do not answer."""
 
@@ -65,7 +67,13 @@ def run_launcher(scenario: Scenario, options: LaunchOptions) -> None:
     store = state.choose_store(options.store, is_single_host=options.cluster_file is None)
     deployment = create_deployment(scenario, load_checkpoint(options.model), options.placement)
     model_files = ModelFiles(deployment.context.catalog, state.get_model_directory())
-    deployment = _open_model_files(deployment, state, model_files)
+    deployment = replace(deployment, context=replace(deployment.context, models=model_files))
+    if has_foreign_rollout := state.manifest.rollout_deployment not in ("", deployment.get_id()):
+        logger.warning(
+            "the model, scenario or placement differs from that of the last rollout; serving %s on all lanes",
+            deployment.checkpoint.config.name,
+        )
+        state.manifest.preloaded_digest = INCOMPLETE_PRELOAD
     nodes = deployment.context.nodes
     layout = create_layout(scenario, deployment.initial_plan, options, store)
     with convert_full_disk_error(options.state_directory):
@@ -79,7 +87,9 @@ def run_launcher(scenario: Scenario, options: LaunchOptions) -> None:
     keys = HostKeys(options, layout.cluster_key, shared.accounts)
     disk_errors = DiskErrors(options.state_directory)
     timelines = SharedTimelines(nodes.stations)
-    programs = NodePrograms(deployment, options, ports, state, shared, host_store, disk_errors, timelines)
+    programs = NodePrograms(
+        deployment, options, ports, state, shared, host_store, disk_errors, timelines, has_foreign_rollout
+    )
     if not IS_COMPILED:
         logger.warning("running from source, which uses more CPU; install with a C compiler to avoid that")
     compile_wait_loop(deployment)
@@ -90,19 +100,6 @@ def run_launcher(scenario: Scenario, options: LaunchOptions) -> None:
         asyncio.run(Launcher(programs, layout, local_host, keys).run_until_signal())
     finally:
         local_host.stop_nodes()
-
-
-def _open_model_files(deployment: Deployment, state: StateDirectory, files: ModelFiles) -> Deployment:
-    """Return deployment with the models of the state directory's rollouts."""
-    keys = get_deployment_keys(deployment.initial_plan, deployment.context, deployment.placement)
-    if state.manifest.rollout_deployment not in ("", keys.deployment):
-        logger.warning(
-            "the model, scenario or placement differs from that of the last rollout; serving %s on all lanes",
-            deployment.checkpoint.config.name,
-        )
-        state.manifest.preloaded_digest = state.manifest.rollout_deployment = ""
-        state.manifest.rollout_snapshot = None
-    return replace(deployment, context=replace(deployment.context, models=files))
 
 
 async def wait_until(
@@ -199,9 +196,10 @@ class Launcher:
         await self._wait_for_hosts()
         is_rejoining = clock.is_started
         digest = self._layout.get_preload_digest(cluster.deployment.get_digest())
-        # A preload would replace a rollout's blocks with those of --model.
-        may_preload = not (is_rejoining or state.manifest.rollout_deployment)
-        self._local_host.start_nodes(may_preload and state.manifest.preloaded_digest != digest)
+        if state.manifest.preloaded_digest not in ("", digest):
+            state.manifest.preloaded_digest = INCOMPLETE_PRELOAD
+            self._save_manifest()
+        self._local_host.start_nodes(not is_rejoining and state.manifest.preloaded_digest != digest)
         await wait_until(self._local_host.have_nodes_prepared, "the node processes")
         await wait_until(
             lambda: self._is_store_usable,
@@ -210,8 +208,9 @@ class Launcher:
         )
         state.manifest.preloaded_digest = digest
         state.manifest.store = self._layout.store
-        with convert_full_disk_error(self._programs.options.state_directory):
-            state.save_manifest()
+        if state.manifest.rollout_deployment != cluster.plans.keys.deployment:
+            state.manifest.rollout_deployment, state.manifest.rollout_snapshot = "", None
+        self._save_manifest()
         cluster.is_prepared = True
         await wait_until(
             lambda: clock.is_started or all(peer.is_prepared for peer in cluster.peer_states.values()),
@@ -238,6 +237,10 @@ class Launcher:
             f"dashboard at http://{address}:{port}/",
             flush=True,
         )
+
+    def _save_manifest(self) -> None:
+        with convert_full_disk_error(self._programs.options.state_directory):
+            self._programs.state.save_manifest()
 
     def _are_nodes_ready(self) -> bool:
         return self._cluster.plans.get_latest_epoch() > 0 and not self._find_awaited_nodes()

@@ -23,7 +23,7 @@ logger = logging.getLogger(__name__)
 FAULT_RETENTION_S = 5.0
 """Other hosts still learn of a fault for this long after its end, so that they miss no short one."""
 STATUS_TIMEOUT_S = 10.0
-"""A running node whose last status is this old is unresponsive. A store publishes only one."""
+"""A running node that has been silent for this long is unresponsive."""
 
 
 class HostReport(msgspec.Struct, frozen=True):
@@ -112,8 +112,7 @@ class LocalHost:
             return NodeStatus(state)
         if status is None or status.pid != pid:
             return NodeStatus("starting" if state == "running" else state, pid)
-        is_stale = time.monotonic() - status.creation_time > STATUS_TIMEOUT_S and node not in self._stores
-        if is_stale and state == status.state == "running":
+        if state == status.state == "running" and self._get_silence_duration(node, status) > STATUS_TIMEOUT_S:
             return msgspec.structs.replace(status, state="unresponsive")
         return status if state == "running" else msgspec.structs.replace(status, state=state, is_ready=False)
 
@@ -150,6 +149,13 @@ class LocalHost:
     def measure_memory(self) -> int:
         """Return the proportional set size of all local processes in bytes."""
         return estimate_memory(self._get_roles_by_pid())
+
+    def _get_silence_duration(self, node: int, status: NodeStatus) -> float:
+        """A store publishes only one status. A hung embedded store appears in store_error instead."""
+        if node not in self._stores:
+            return time.monotonic() - status.creation_time
+        maintainer = self._programs.store.maintainers.get(self._programs.get_name(node))
+        return time.monotonic() - max(status.creation_time, maintainer.reply_time) if maintainer else 0.0
 
     def _get_roles_by_pid(self) -> dict[int, str]:
         get_role = self._programs.deployment.context.nodes.get_role

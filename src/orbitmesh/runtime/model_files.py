@@ -6,6 +6,7 @@ The copies in the state directory serve only the next start, which verifies them
 import hashlib
 import logging
 import os
+import re
 import shutil
 from collections.abc import Collection, Iterable, Iterator
 from contextlib import suppress
@@ -22,6 +23,8 @@ from orbitmesh.runtime.disks import sync_directory
 from orbitmesh.runtime.shared_memory import SharedSlots
 
 DIGEST_BYTES = 32
+FILE_NAME_PATTERN = re.compile(r"[0-9a-f]{64}\.(v[-0-9]+|partial)")
+"""The launcher deletes only files with such a name, because an operator may keep others beside them."""
 
 logger = logging.getLogger(__name__)
 
@@ -99,7 +102,8 @@ class ModelFiles(ModelLibrary):
         for file in released_files:
             file.close()
         for path in set(self._directory.glob("*")).difference(map(self._get_path, models)):
-            path.unlink()
+            if FILE_NAME_PATTERN.fullmatch(path.name):
+                path.unlink()
 
     def _iterate_content(self, name: str, catalog: BlockCatalog) -> Iterator[bytes]:
         digest = hashlib.sha256(name.encode())

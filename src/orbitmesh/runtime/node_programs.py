@@ -45,6 +45,8 @@ class NodePrograms:
     store: HostStore
     disk_errors: DiskErrors
     timelines: SharedTimelines
+    has_foreign_rollout: bool
+    """Whether the disks may hold the blocks of another deployment's rollout."""
 
     def get_name(self, node: int) -> str:
         return self.deployment.context.nodes.get_name(node)
@@ -63,7 +65,9 @@ class NodePrograms:
         disk = self._retry_call(node, lambda: self._create_disk(node))
         if should_preload and node in nodes.satellites:
             # This reads every lane's plan. A temporary child keeps the copied pages out of the node.
-            preload_disk = partial(self.deployment.preload_satellite, node, disk)
+            preload_disk = partial(
+                self.deployment.preload_satellite, node, disk, not self.has_foreign_rollout
+            )
             os.waitpid(fork_process(lambda: self.disk_errors.retry_call(preload_disk)), 0)
         disk.guard_write = self.disk_errors.suppress_full_disk  # A running node can fetch its files again.
         endpoint.discard_datagrams()

@@ -23,7 +23,7 @@ from orbitmesh.satellite.activations import ActivationCounter
 from orbitmesh.satellite.block_fetcher import BlockFetcher
 from orbitmesh.satellite.block_server import BlockServer
 from orbitmesh.satellite.block_store import BLOCK_FILE_PREFIX, BlockStore
-from orbitmesh.satellite.manifest import read_manifest, write_manifest
+from orbitmesh.satellite.manifest import MANIFEST_FILE, read_manifest, write_manifest
 from orbitmesh.satellite.reporter import Reporter
 
 PRELOAD_FILE: Final = "preload-v1"
@@ -197,11 +197,18 @@ def get_preload_digest(plan: Plan, checkpoint: Checkpoint) -> bytes:
     return hashlib.sha256(checkpoint.digest.encode() + b"".join(lane.digest for lane in plan)).digest()
 
 
-def preload_disk(disk: Disk, satellite: int, plan: Plan, checkpoint: Checkpoint) -> None:
-    """Write the satellite's part of the first placement, unless the disk already descends from it."""
+def preload_disk(disk: Disk, satellite: int, plan: Plan, checkpoint: Checkpoint, keeps_rollout: bool) -> None:
+    """Write the satellite's part of the first placement, unless the disk already descends from it.
+
+    keeps_rollout says that a disk whose model a rollout has switched descends from it too.
+    """
     digest = get_preload_digest(plan, checkpoint)
-    if disk.read_file(PRELOAD_FILE) == digest:
+    marker = disk.read_file(PRELOAD_FILE)
+    if marker == digest or (keeps_rollout and marker is None and read_manifest(disk, checkpoint.digest)):
         return
+    # An interrupted preload must leave no claim about the blocks.
+    disk.delete_file(MANIFEST_FILE)
+    disk.delete_file(PRELOAD_FILE)
     lane_plans = [lane_plan for lane_plan in plan if satellite in lane_plan.named_satellites]
     for lane_plan in lane_plans:
         for block_id in _list_blocks(lane_plan, satellite):

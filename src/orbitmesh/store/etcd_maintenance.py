@@ -34,6 +34,8 @@ class MemberMaintainer:
         self._gateway = EtcdGateway([member.client_address], tls)
         self._reclaim_gateway = EtcdGateway([member.client_address], tls, RECLAIM_TIMEOUT_S)
         self._peer_gateway = EtcdGateway([peer.client_address for peer in peers], tls)
+        self.reply_time = 0.0
+        """The monotonic time at which the member last answered."""
         self._next_reclaim_time = 0.0
         self._is_peer_url_current = False
 
@@ -50,6 +52,7 @@ class MemberMaintainer:
     async def _check_member(self) -> None:
         previous_inode = self._disk.get_previous_inode()
         status = await self._gateway.call_method("maintenance/status", {})
+        self.reply_time = time.monotonic()
         if status.get("isLearner"):  # Left by release 0.1.0.
             arguments = {"ID": status["header"]["member_id"]}
             await self._peer_gateway.call_method("cluster/member/promote", arguments)
