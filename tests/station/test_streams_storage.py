@@ -248,3 +248,18 @@ def test_exception_ends_only_its_own_stream(cluster, source, caplog):
     assert "".join(bystander.texts) == REPLY[:20]
     assert all(generation.is_stopped for generation in station.generations)
     assert "ValueError" in caplog.text and prompt not in caplog.text
+
+
+@pytest.mark.xfail(
+    strict=True, reason="the store cannot tell a refused claim from one whose client got a 200"
+)
+def test_idempotency_key_is_free_if_the_station_dies_after_an_unconfirmed_claim(cluster, station):
+    healthy_behavior = cluster.draw_store_behavior
+    behaviors = {0: (0.025, 0.05), 1: (0.025, None)}
+    cluster.draw_store_behavior = lambda: behaviors.get(int(cluster.now / 0.04), (None, None))
+    refused = station.create_stream(KEYED_REQUEST)
+    cluster.run_for(9)
+    station.is_running, cluster.draw_store_behavior = False, healthy_behavior
+    retry = FakeStation(cluster).create_stream(OTHER_BODY_REQUEST)
+    cluster.run_for(60)
+    assert (refused.ending, retry.ending) == ("store_unavailable", ("length", 3))

@@ -1,0 +1,25 @@
+# Bug 125: refused requests kept their `Idempotency-Key`, and repeats failed
+
+**Found by** the independent test of the streams, on 022d613. I found the last row while I looked for the same mistake elsewhere.
+
+| How it showed | Cause | Fix |
+| --- | --- | --- |
+| A request with `n=8` got a 429, and another body then a 422 | Choice 0 had taken the key, and a later choice's refusal became the response | The admission of choice 0 admits the request (bugs 111 and 118) |
+| Two bodies with `n=4` raced for a key, and both got 422 for good | Each choice claimed a derived key of its own, and each body won some | Only choice 0 competes. The others' keys derive from its stream id, so no other body can hold them, even after choice 0 has expired |
+| After a 503 in a pause of the store, another body got 422 for good | It marked the stream as shared before it compared the bodies, and that mark prevents the release | The mark has the body's digest in its key, and the release looks only for its own. A conflict with a stream that has no token is checked again for 4 s |
+| A repeat with `previous_response_id` got a 404 once that response had expired | The previous response was read before the key | A response that fails before its creation is looked up by its key |
+| A background response beyond its key's share got a 429, and kept its key | Its slot was reserved after the stream's creation | It is reserved before |
+
+**Failed attempt.** For the third row I first read the owner's request, and shared it in a second transaction. That added a round trip to every repeat, and
+three cases of existing fault tests failed. The mark per body needs none.
+
+**Tests.** `tests/api/test_batches.py`, which also repeats a request that 022d613 saved; `test_another_body_does_not_prevent_the_release_of_a_refused_key`; and
+`test_background_response_without_a_slot_leaves_its_idempotency_key_free`. The reproduction scripts `batch_race_breaks_idempotency_key` (0 of 20 keys),
+`store_pause_keeps_refused_key` (5 of 5 keys free) and `repeated_response_fails_after_parent_expires` exit 0. `refused_batch_keeps_idempotency_key` now fails in its set-up:
+its request is served instead of refused, which takes 87 s, and the script waits 60 s. With a longer timeout it reports that the promise holds.
+
+**Still open.** If the store applies a claim and its reply is lost, the station answers 503. If it then dies before the store returns, the key stays with that body.
+The store cannot tell this from a station that received the reply, answered 200 and died, whose key must stay. A further write only moves the same doubt to that write. The key also
+stays if the same body is repeated before the release and is refused too. That could be fixed by sharing only after the admission, which I did not try. In both cases the same body can still use the key.
+
+**Cost.** A 422 takes up to 4 s while the key's stream has no token.
