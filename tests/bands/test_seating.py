@@ -10,6 +10,7 @@ from orbitmesh.protocol.band_messages import LinkReport, PrefillChunk, StationRe
 from orbitmesh.protocol.data_messages import RunRejected
 from orbitmesh.satellite.kv_cache import KvCache
 from orbitmesh.satellite.run_lease import RUN_LEASE_S, SWEEP_INTERVAL_S
+from orbitmesh.station.bands.row_budget import RowBudget
 from orbitmesh.station.bands.scheduler import BandScheduler
 from orbitmesh.station.bands.worker_choice import WorkerChooser
 from tests.support.mesh_client import create_token_ids, filter_messages, open_stream, record_messages
@@ -78,7 +79,7 @@ def test_prompts_that_fill_the_memory_run_once_or_are_refused(tiny_model, monkey
         stream.wait_for_end()
     assert {stream.error.code for stream in streams if stream.error} <= {"overloaded"}
     assert sum(stream.error is None for stream in streams) >= 8
-    assert len(rejections) < len(streams) / 2  # A released holder keeps its rows for a few seconds.
+    assert not rejections
 
 
 @pytest.mark.parametrize("is_worker", [False, True])
@@ -142,3 +143,24 @@ def test_station_without_links_suspects_no_satellite(tiny_model, monkeypatch, ac
     cluster.inject_fault(Fault(action=action, links=links, duration_s=None))
     stream.wait_for_end()
     assert reports and not any(report.suspects for report in reports)
+
+
+def test_budget_counts_released_and_earlier_layers(tiny_model):
+    cluster = start_mesh(tiny_model, None, *BANDS, "service.ring_count=2")
+    budget, stream = RowBudget(cluster.context, cluster.initial_plan[0], 2), create_requirements(0)
+
+    def count_pinned_layers():
+        used_count, idle_count = budget.count_fitting_layers(create_requirements(1))
+        return idle_count - used_count
+
+    budget.set_holders(stream, {0})
+    budget.set_holders(stream, set())
+    budget.advance_time(3)
+    assert count_pinned_layers() == 2
+    budget.advance_time(4)
+    assert count_pinned_layers() == 0
+    budget.add_workers(stream, ((0, 0),))
+    assert count_pinned_layers() == 2
+    budget.remove_stream(0)
+    budget.advance_time(5)
+    assert count_pinned_layers() == 0

@@ -1,6 +1,7 @@
 """The scheduler's account of the KV memory that its streams pin, on their holders and their workers."""
 
-from collections import Counter, defaultdict
+from collections import defaultdict
+from collections.abc import Iterable
 from dataclasses import dataclass, field
 
 import numpy as np
@@ -9,7 +10,10 @@ from orbitmesh.orbit.link_graph import IntArray
 from orbitmesh.placement.plan import LanePlan
 from orbitmesh.protocol.band_messages import StreamRequirements, Workers
 from orbitmesh.protocol.context import NodeContext
+from orbitmesh.station.bands.lane_holders import RELEASE_DELAY_S
 
+CLOSE_DELAY_S = 0.7
+"""A CloseRun visits a job's workers in turn, and reaches the last within about this time."""
 MIRROR_MEMORY_SHARE = 0.9
 """Mirrors leave the rest of the KV memory to new members and to prefill."""
 
@@ -22,12 +26,13 @@ def count_member_layers(plan: LanePlan) -> int:
 class _Reservation:
     holders: set[int] = field(default_factory=set)
     job_number: int = 0
-    workers: Workers = ()
-    worker_layers: set[tuple[int, int]] = field(default_factory=set)
-    """Each (satellite, layer) of the job. A replaced worker keeps its rows until the job is closed."""
+    pipelines: Workers = ()
+    workers: set[int] = field(default_factory=set)
+    """They include the replaced ones, which keep their rows until the job is closed."""
+    layers: defaultdict[int, set[int]] = field(default_factory=lambda: defaultdict(set))
+    """By satellite, every layer that it has held. Any later run of the stream pins them all again."""
+    pinned_rows: dict[int, int] = field(default_factory=dict)
     row_count: int = 0
-    layer_counts: dict[int, int] = field(default_factory=dict)
-    """By satellite, the layers in which it reserves row_count rows."""
 
 
 class RowBudget:
@@ -38,6 +43,9 @@ class RowBudget:
         """By satellite, in rows of one layer."""
         self._reservations: defaultdict[int, _Reservation] = defaultdict(_Reservation)
         """By StreamRequirements.key."""
+        self._release_times: dict[tuple[int, int], float] = {}
+        """By key and satellite."""
+        self._time = 0.0
 
     def count_fitting_layers(self, requirements: StreamRequirements) -> IntArray:
         """Return how many more of the stream's layers fit each satellite. A holder has room for any."""
@@ -58,39 +66,58 @@ class RowBudget:
 
     def record_requirements(self, requirements: StreamRequirements) -> None:
         """Follow the stream's growth, and release the workers of a job that its station has closed."""
-        reservation = self._reservations[requirements.key]
-        is_closed = (
-            requirements.ready_holders is not None or requirements.job_number != reservation.job_number
-        )
-        if is_closed and reservation.workers:
-            reservation.workers, reservation.worker_layers = (), set()
-        elif requirements.reserved_count == reservation.row_count:
-            return
-        self._update_rows(reservation, requirements.reserved_count)
+        key, reservation = requirements.key, self._reservations[requirements.key]
+        if requirements.ready_holders is not None or requirements.job_number != reservation.job_number:
+            self._release_later(key, reservation.workers, CLOSE_DELAY_S)
+            reservation.pipelines, reservation.workers = (), set()
+        if requirements.reserved_count != reservation.row_count:
+            self._pin_rows(requirements, list(reservation.pinned_rows))
 
     def set_holders(self, requirements: StreamRequirements, holders: set[int]) -> None:
         reservation = self._reservations[requirements.key]
-        if holders != reservation.holders:
-            reservation.holders = holders
-            self._update_rows(reservation, requirements.reserved_count)
+        added, removed = holders - reservation.holders, reservation.holders - holders
+        reservation.holders = holders
+        for satellite in added:
+            reservation.layers[satellite].update(range(self._layer_count))
+        self._pin_rows(requirements, added)
+        self._release_later(requirements.key, removed, RELEASE_DELAY_S + CLOSE_DELAY_S)
 
-    def add_workers(self, requirements: StreamRequirements, workers: Workers) -> None:
+    def add_workers(self, requirements: StreamRequirements, pipelines: Workers) -> None:
         reservation = self._reservations[requirements.key]
-        if workers != reservation.workers:
-            reservation.workers, reservation.job_number = workers, requirements.job_number
-            for pipeline in workers:
-                reservation.worker_layers.update((key, layer) for layer, key in enumerate(pipeline[::2]))
-            self._update_rows(reservation, requirements.reserved_count)
+        if pipelines != reservation.pipelines:
+            reservation.pipelines, reservation.job_number = pipelines, requirements.job_number
+            for pipeline in pipelines:
+                reservation.workers.update(pipeline)
+                for layer, satellite in enumerate(pipeline[::2]):
+                    reservation.layers[satellite].add(layer)
+            self._pin_rows(requirements, reservation.workers)
 
     def remove_stream(self, key: int) -> None:
-        if reservation := self._reservations.pop(key, None):
-            self._update_rows(reservation, 0)
+        reservation = self._reservations[key]
+        reservation.holders, reservation.pipelines, reservation.workers = set(), (), set()
+        self._release_later(key, reservation.pinned_rows, CLOSE_DELAY_S)
+        if not reservation.pinned_rows:
+            del self._reservations[key]
 
-    def _update_rows(self, reservation: _Reservation, row_count: int) -> None:
-        for satellite, layer_count in reservation.layer_counts.items():
-            self._free_rows[satellite] += layer_count * reservation.row_count
-        layer_counts = dict(Counter(satellite for satellite, _ in reservation.worker_layers))
-        reservation.layer_counts = layer_counts | dict.fromkeys(reservation.holders, self._layer_count)
-        reservation.row_count = row_count
-        for satellite, layer_count in reservation.layer_counts.items():
-            self._free_rows[satellite] -= layer_count * row_count
+    def advance_time(self, now: float) -> None:
+        """Free the rows that their satellites have released by now."""
+        self._time = now
+        for key, satellite in [item for item, time in self._release_times.items() if time <= now]:
+            del self._release_times[key, satellite]
+            reservation = self._reservations[key]
+            if satellite not in reservation.holders and satellite not in reservation.workers:
+                self._free_rows[satellite] += reservation.pinned_rows.pop(satellite)
+                if not reservation.pinned_rows:
+                    del self._reservations[key]
+
+    def _release_later(self, key: int, satellites: Iterable[int], delay_s: float) -> None:
+        for satellite in satellites:
+            self._release_times[key, satellite] = self._time + delay_s
+
+    def _pin_rows(self, requirements: StreamRequirements, satellites: Iterable[int]) -> None:
+        reservation = self._reservations[requirements.key]
+        reservation.row_count = requirements.reserved_count
+        for satellite in satellites:
+            count = min(len(reservation.layers[satellite]), self._layer_count) * reservation.row_count
+            self._free_rows[satellite] -= count - reservation.pinned_rows.get(satellite, 0)
+            reservation.pinned_rows[satellite] = count

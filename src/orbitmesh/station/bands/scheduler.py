@@ -112,6 +112,7 @@ class BandScheduler:
 
     def record_requirements(self, station: int, message: StationRequirements, now: float) -> None:
         """Replace the station's streams."""
+        self._budget.advance_time(now)
         if message.suspects:
             self._stale_homes |= self.view.record_suspects(message.suspects, now)
         streams = self._streams.setdefault(station, {})
