@@ -147,14 +147,14 @@ def test_station_without_links_suspects_no_satellite(tiny_model, monkeypatch, ac
 
 def test_budget_counts_released_and_earlier_layers(tiny_model):
     cluster = start_mesh(tiny_model, None, *BANDS, "service.ring_count=2")
-    budget, stream = RowBudget(cluster.context, cluster.initial_plan[0], 2), create_requirements(0)
+    budget, stream = RowBudget(cluster.context, cluster.initial_plan[0], 3), create_requirements(0)
 
     def count_pinned_layers():
-        used_count, idle_count = budget.count_fitting_layers(create_requirements(1))
+        used_count, idle_count, _ = budget.count_fitting_layers(create_requirements(1))
         return idle_count - used_count
 
     budget.set_holders(stream, {0})
-    budget.set_holders(stream, set())
+    budget.set_holders(stream, {2})
     budget.advance_time(3)
     assert count_pinned_layers() == 2
     budget.advance_time(4)
