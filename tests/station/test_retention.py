@@ -1,7 +1,8 @@
-"""Retention frees a full store, which accepts reads and deletions only."""
+"""Retention frees a full store, which accepts reads and deletions only, and the keys of expired streams."""
 
 import pytest
 
+from orbitmesh.protocol.transactions import Transaction
 from orbitmesh.station.streams.retention import SWEEP_BATCH_SIZE
 from tests.station.test_usage import read_usage, start_station
 from tests.support.stream_cluster import StreamCluster, create_request
@@ -46,4 +47,17 @@ def test_second_sweep_of_a_stream_keeps_the_key_that_a_new_stream_has_taken(monk
     repetition = station.create_stream(request)
     cluster.run_for(1)
     assert repetition.stream_id == new.stream_id != expired.stream_id
+    assert not any(expired.stream_id in key for key in cluster.read_stream_keys())
+
+
+def test_key_is_free_after_a_sweep_of_a_damaged_retention_entry():
+    cluster = StreamCluster(retention_s=5)
+    station, request = start_station(cluster), create_request(3, scope="a", idempotency_key="key")
+    expired = station.create_stream(request)
+    cluster.run_for(2)
+    cluster.store.execute([Transaction(writes=dict.fromkeys(cluster.read_keys("retention/"), b"damaged"))])
+    cluster.run_for(60)
+    new = station.create_stream(request)
+    cluster.run_for(2)
+    assert new.ending == ("length", 3)
     assert not any(expired.stream_id in key for key in cluster.read_stream_keys())

@@ -182,3 +182,9 @@ def test_backup_above_the_quota_is_refused_before_any_deletion(client, runner, e
     with pytest.raises(UsageError, match="raise the quota"):
         runner.run(load_backup(client, tmp_path / "backup", quota_bytes=1000))
     assert list(read_prefix(execute)) == ["streams/a"]
+
+
+def test_partly_restored_store_is_not_backed_up(client, runner, execute, tmp_path):
+    execute(Transaction(writes={"control/restore": b"step", "streams/a": b"1"}))
+    with (tmp_path / "backup").open("wb") as file, pytest.raises(UsageError, match="restore is unfinished"):
+        runner.run(write_backup(client, file))

@@ -235,3 +235,36 @@ def test_longer_history_of_an_earlier_store_is_stale(store, client, run, tmp_pat
     with pytest.raises(StoreUnavailableError, match="rolled back"):
         run(old_client.execute([READ_ALL]))
     run(old_client.close())
+
+
+def test_stale_server_stops_when_the_current_directory_is_back(store, client, run, tmp_path, monkeypatch):
+    monkeypatch.setattr(server, "REPLACEMENT_DELAY_S", 0.05, raising=False)
+    stop_process(store.process)  # The saved entry is then only in the write-ahead log.
+    store.path.parent.rename(tmp_path / "current")
+
+    async def replace_directory(empty_store):
+        task, stale_client = await start_local_server(empty_store)
+        stale_client._witness = client._witness
+        store.path.parent.rename(tmp_path / "empty")
+        (tmp_path / "current").rename(store.path.parent)
+        while not task.done():
+            with pytest.raises(StoreUnavailableError):
+                await stale_client.execute([READ_ALL])
+
+    with closing(SqliteStore(store.path)) as empty_store:
+        run(asyncio.wait_for(replace_directory(empty_store), 10))
+    store.start_process()
+    assert run(execute_with_retries(client, READ_ALL)).values == {"saved": b"1"}
+
+
+def test_full_disk_is_logged_once_although_reads_succeed(database_path, run, caplog):
+    with closing(SqliteStore(database_path)) as store:
+        task, client = run(start_local_server(store))
+        store._connection.execute("PRAGMA max_page_count = 8")
+        for _ in range(3):
+            with pytest.raises(StoreUnavailableError, match="full"):
+                run(client.execute([Transaction(writes={"large": bytes(100_000)})]))
+            run(client.execute([READ_ALL]))
+        run(client.close())
+        task.cancel()
+    assert caplog.text.count("cannot commit") == 1

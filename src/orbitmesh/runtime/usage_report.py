@@ -8,14 +8,17 @@ from msgspec.structs import asdict
 
 from orbitmesh.station.streams.usage_ledger import Procedure, read_totals, settle_usage
 from orbitmesh.station.streams.usage_records import TokenUsage
-from orbitmesh.store.interface import StoreClient
+from orbitmesh.store.interface import StoreClient, StoreUnavailableError
 
 Result = TypeVar("Result")
 
 
 async def create_usage_report(store: StoreClient, first_day: date, last_day: date) -> dict[str, Any]:
     """Include every token that was saved before the call. Raises StoreUnavailableError, DamagedValueError."""
-    await _run_procedure(store, settle_usage(time.time()))
+    try:
+        await _run_procedure(store, settle_usage(time.time()))
+    except StoreUnavailableError:  # A new client of etcd starts at any member, and has now moved to the next.
+        await _run_procedure(store, settle_usage(time.time()))
     totals: dict[str, TokenUsage] = {}
     for (_, name), usage in (await _run_procedure(store, read_totals(first_day, last_day))).items():
         totals[name] = totals.get(name, TokenUsage()).add_counts(usage)

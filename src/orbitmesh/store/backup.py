@@ -14,7 +14,7 @@ import logging
 import secrets
 import time
 import zlib
-from collections.abc import Iterator
+from collections.abc import Container, Iterator
 from pathlib import Path
 from typing import BinaryIO
 
@@ -46,6 +46,7 @@ _logger = logging.getLogger(__name__)
 async def write_backup(store: StoreClient, file: BinaryIO) -> int:
     """Return the number of entries written. Raises StoreUnavailableError."""
     entry_count = 0
+    cluster_keys: set[str] = set()
     with gzip.GzipFile("", "wb", compresslevel=1, fileobj=file) as archive:
 
         def write_page(page: dict[str, bytes]) -> None:
@@ -54,9 +55,14 @@ async def write_backup(store: StoreClient, file: BinaryIO) -> int:
 
         archive.write(BACKUP_HEADER)
         async for page in store.read_snapshot():
+            cluster_keys.update(key for key in page if key.startswith(CLUSTER_PREFIX))
             if entries := {key: value for key, value in page.items() if not key.startswith(CLUSTER_PREFIX)}:
                 write_page(entries)
                 entry_count += len(entries)
+        if _has_restore_mark(cluster_keys):
+            raise UsageError(
+                "a restore is unfinished, so the backup would be partial; wait for the 'ready' line"
+            )
         write_page({})
     return entry_count
 
@@ -104,8 +110,11 @@ async def load_backup(store: StoreClient, path: Path, quota_bytes: int | None = 
 
 
 async def is_restore_unfinished(store: StoreClient) -> bool:
-    marks = await _read_marks(store)
-    return RESTORE_KEY in marks or (LAST_EPOCH_KEY in marks and DEPLOYMENT_KEY not in marks)
+    return _has_restore_mark(await _read_marks(store))
+
+
+def _has_restore_mark(keys: Container[str]) -> bool:
+    return RESTORE_KEY in keys or (LAST_EPOCH_KEY in keys and DEPLOYMENT_KEY not in keys)
 
 
 async def accept_unfinished_restore(store: StoreClient) -> None:

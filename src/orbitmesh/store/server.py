@@ -4,6 +4,7 @@ import asyncio
 import logging
 import socket
 import sqlite3
+import time
 from collections.abc import Iterator
 from contextlib import closing
 from itertools import islice
@@ -18,20 +19,22 @@ from orbitmesh.store.wire import CONNECTION_ERRORS, Reply, Request, authenticate
 MAX_GROUP_REQUESTS = 512
 SNAPSHOT_IDLE_TIMEOUT_S = 20.0
 """The longest wait for a snapshot's reader. SQLite's write-ahead log grows while a snapshot is open."""
+REPLACEMENT_DELAY_S = 2.0
+"""The files that replace a stale store must keep their sizes this long, because a copy may be under way."""
 
 _logger = logging.getLogger(__name__)
 _decode_request = msgspec.msgpack.Decoder(Request).decode
 
 
 async def serve_store(store: SqliteStore, listening_socket: socket.socket, key: bytes | None) -> None:
-    """Serve store until cancelled, or until its file proves corrupt. Clients must have the same key."""
+    """Serve store until cancelled, or until its file is corrupt or replaced. Clients need the same key."""
     try:
         await _StoreServer(store, key).serve(listening_socket)
-    except* _CorruptStoreError:
-        _logger.error("the store's file is corrupt; stopping in order to check all of it")
+    except* _ReopenError as errors:
+        _logger.error("the store stops in order to open its file again: %s", errors.exceptions[0])
 
 
-class _CorruptStoreError(Exception):
+class _ReopenError(Exception):
     """Ends the server and its connections."""
 
 
@@ -42,6 +45,8 @@ class _StoreServer:
         self._queue: asyncio.Queue[tuple[Request, asyncio.StreamWriter]] = asyncio.Queue(MAX_GROUP_REQUESTS)
         self._is_failing = False
         self._is_corrupt = False
+        self._replacement_sizes: dict[str, int] = {}
+        self._replacement_time = 0.0
 
     async def serve(self, listening_socket: socket.socket) -> None:
         async with asyncio.TaskGroup() as connections:
@@ -54,7 +59,7 @@ class _StoreServer:
                     group = [await self._queue.get()]
                     group += [self._queue.get_nowait() for _ in range(self._queue.qsize())]
                     if self._is_corrupt:
-                        raise _CorruptStoreError
+                        raise _ReopenError("the file is corrupt")
                     self._commit_group(group)
 
     async def _read_requests(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
@@ -89,6 +94,7 @@ class _StoreServer:
 
     def _commit_group(self, group: list[tuple[Request, asyncio.StreamWriter]]) -> None:
         """Block the event loop during the sync. The requests that arrive meanwhile are the next group."""
+        previous_version = self._store.version
         try:
             group = [(request, writer) for request, writer in group if self._check_version(request, writer)]
             results = iter(
@@ -102,7 +108,7 @@ class _StoreServer:
             for request, writer in group:
                 write_frame(writer, Reply(request.request_id, [], error=str(error)))
             return
-        self._is_failing = False
+        self._is_failing &= self._store.version == previous_version  # Reads succeed on a full disk.
         for request, writer in group:
             request_results = list(islice(results, len(request.transactions)))
             write_frame(writer, Reply(request.request_id, request_results, self._store.version))
@@ -114,5 +120,14 @@ class _StoreServer:
             self._store.start_generation(request.min_version.choose_next_generation())
         if self._store.version < request.min_version:
             write_frame(writer, Reply(request.request_id, [], self._store.version))
+            self._check_replacement()
             return False
         return True
+
+    def _check_replacement(self) -> None:
+        """Raise _ReopenError once the operator has put another directory in place of this stale one."""
+        sizes, now = self._store.measure_replacement(), time.monotonic()
+        if sizes != self._replacement_sizes:
+            self._replacement_sizes, self._replacement_time = sizes, now
+        elif sizes and now > self._replacement_time + REPLACEMENT_DELAY_S:
+            raise _ReopenError("another file has replaced the stale one")

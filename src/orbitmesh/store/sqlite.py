@@ -1,9 +1,10 @@
 """The embedded back end: an ordered key-value map in one SQLite file, with full sync."""
 
 import fcntl
+import os
 import sqlite3
 from collections.abc import Generator, Iterator, Sequence
-from contextlib import ExitStack, closing, contextmanager
+from contextlib import ExitStack, closing, contextmanager, suppress
 from itertools import islice
 from pathlib import Path
 
@@ -66,6 +67,7 @@ class SqliteStore:
         """Open or create the database at path, or a volatile one if path is ":memory:"."""
         self._path = path
         self._resources = ExitStack()
+        self._opened_status: os.stat_result | None = None
         try:
             if path != ":memory:":
                 self._lock_database(Path(path))
@@ -101,6 +103,14 @@ class SqliteStore:
                 yield page
         yield {}
 
+    def measure_replacement(self) -> dict[str, int]:
+        """Return the sizes of the directory's files, or nothing if the path still names the open database."""
+        path = Path(self._path)
+        with suppress(OSError):
+            if self._opened_status and not os.path.samestat(self._opened_status, path.stat()):
+                return {each.name: each.stat().st_size for each in path.parent.iterdir()}
+        return {}
+
     def close(self) -> None:
         self._resources.close()
 
@@ -108,6 +118,7 @@ class SqliteStore:
         """Exclude other stores. SQLite's exclusive mode would also exclude the readers of snapshots."""
         path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
         path.touch(mode=0o600)  # SQLite gives its log the mode of the database.
+        self._opened_status = path.stat()
         lock_path = path.with_suffix(".lock")
         lock_path.touch(mode=0o600)
         try:

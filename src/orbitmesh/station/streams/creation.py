@@ -195,7 +195,14 @@ class StreamCreation:
         owner, now = entries.decode_record(result.values), services.environment.now
         if not result.succeeded:  # The other request was refused or has expired.
             StreamCreation(services, self._registry, request, connection).start()
-        elif owner is None or owner.request.has_body(request.body_digest):
+        elif owner is None:  # The stream has expired, and its damaged retention entry did not name the key.
+            retry = StreamCreation(services, self._registry, request, connection)
+            services.committer.submit_transaction(
+                entries.build_free_key(share),
+                lambda _: None if connection.is_closed else retry.start(),
+                self.fail,
+            )
+        elif owner.request.has_body(request.body_digest):
             Replay(
                 services, self._registry, entries.stream_id, request.scope, connection, request.body_digest
             ).read_page()

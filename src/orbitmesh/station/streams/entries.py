@@ -107,7 +107,13 @@ class StreamEntries:
         return Transaction(
             conditions={idempotency_key: saved_value},
             writes={self._shared_prefix + body_digest: b"true"},
-            read_prefixes=(self.request_key, self.get_token_key(0)),
+            read_prefixes=(self.request_key, self._status_key, self.get_token_key(0)),
+        )
+
+    def build_free_key(self, share: Transaction) -> Transaction:
+        """Undo share, which found no stream, and delete the idempotency entry that still names it."""
+        return Transaction(
+            conditions=share.conditions, delete_prefixes=(*share.conditions, self._shared_prefix)
         )
 
     def build_read_request(self) -> Transaction:
