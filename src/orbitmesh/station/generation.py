@@ -73,6 +73,8 @@ class Generation(GenerationBase):
         self._is_decoding = False
         self._degraded_count = 0
         self._has_started = False
+        self._timed_out_lane: int | None = None
+        """The lane of the last restart, unless the generation has made progress since."""
         self.needs_admission = False
         """The satellites rejected its first run, and the capacity with which it was admitted is gone."""
         self._repair_time = self._migration_time = self._open_time = 0.0
@@ -149,11 +151,19 @@ class Generation(GenerationBase):
                 COPY_RETRY_INTERVAL_S if self._lost_row_count else RETRY_INTERVAL_S
             ):
                 self._open_run()
+        elif (
+            may_restart
+            and run.plan.lane == self._timed_out_lane
+            and self._services.chooser.should_fail_over(run.plan.lane, self._get_demand())
+        ):
+            self.handle_run_failure(run)
         elif may_restart and self.needs_recovery(self.get_timeout_extension()):
             self._services.count_event("restart_total", 1)
             self._record_event("restart", f"timeout on lane {run.plan.lane}")
             self._log_run(run, "restarts after a timeout")
             self._stalls.record_restart()
+            self._timed_out_lane = run.plan.lane
+            self._services.chooser.prober.probe_lane(run.plan.lane)
             self._close_runs()
             self._open_run(run.plan.lane)
         elif not self._is_decoding and now - self._repair_time > LEASE_RENEWAL_S:
@@ -212,6 +222,7 @@ class Generation(GenerationBase):
         if run is not self._run or self._is_decoding:
             return
         if is_new:
+            self._timed_out_lane = None
             self._stalls.record_progress(self._environment.now)
         self._stalls.expect_progress(self._environment.now)
         if self._is_prefill_only and row_count >= run.credit.end_position:
@@ -225,7 +236,7 @@ class Generation(GenerationBase):
         eos_token_ids, is_first = self._services.context.model.eos_token_ids, not self._stalls.has_token
         if self._run is None or not self._receive_token(report.token, self._environment.now, eos_token_ids):
             return
-        self._stalled_lanes = ()
+        self._stalled_lanes, self._timed_out_lane = (), None
         self._advance_migration(self._run, run, report.token.sequence_number)
         self._begin_decoding(run)
         self._location = self._get_own_location(run.plan)
@@ -238,6 +249,9 @@ class Generation(GenerationBase):
         self._services.directory.refresh()
         if self._services.directory.lanes[run.plan.lane].epoch == run.plan.epoch:
             self._services.chooser.mark_failed(run.plan.lane)
+        if not run.opening.rejections:
+            self._services.chooser.prober.probe_lane(run.plan.lane)
+            self._services.chooser.probe_alternatives(self._get_demand())
         if run is self._run:
             self._record_event("failover", f"lane {run.plan.lane} lost a stage")
             self._close_runs()

@@ -19,6 +19,7 @@ from orbitmesh.station.lane_loads import (
     LoadTable,
 )
 from orbitmesh.station.lane_outlook import NEAR_SAMPLE_COUNT, SAMPLE_COUNT, SAMPLE_INTERVAL_S, LaneOutlook
+from orbitmesh.station.lane_prober import LaneProber
 from orbitmesh.station.lane_run import RowLocation
 
 Costs = NDArray[np.float64]
@@ -54,6 +55,8 @@ MAX_DEGRADED_PENALTY = 0.25
 """A lane that lacks a member costs more by that many boards' share. A long lane loses members often."""
 DEGRADED_TIMEOUT_S = 45.0
 FAILED_TIMEOUT_S = 15.0
+PROBED_LANE_COUNT = 8
+"""One fault can break many lanes, and a generation has time to try only four of them in turn."""
 TARGET_ALLOWANCE_SHARE = 0.7
 TARGET_PROMPT_SHARE = 0.65
 """A prompt is computed on its decode lane if that is predicted to take at most the first share of the
@@ -95,6 +98,7 @@ class LaneChooser:
         outlook: LaneOutlook,
         loads: LoadTable,
         draining_lanes: set[int],
+        prober: LaneProber,
     ) -> None:
         self._environment = environment
         self._service = context.scenario.service
@@ -102,6 +106,7 @@ class LaneChooser:
         self._draining_lanes = draining_lanes
         self.outlook = outlook
         self.loads = loads
+        self.prober = prober
         self._degraded_until = np.full(len(loads.own), -np.inf)
         self._failed_until = self._degraded_until.copy()
 
@@ -110,6 +115,19 @@ class LaneChooser:
 
     def mark_failed(self, lane: int) -> None:
         self._failed_until[lane] = self._environment.now + FAILED_TIMEOUT_S
+
+    def probe_alternatives(self, demand: Demand) -> None:
+        """Probe the usable lanes with the lowest costs for demand."""
+        lanes = self._get_entry_costs(demand).argsort(kind="stable")
+        for lane in lanes[self._get_usable_lanes(demand)[lanes]][:PROBED_LANE_COUNT].tolist():
+            self.prober.probe_lane(lane)
+
+    def should_fail_over(self, lane: int, demand: Demand) -> bool:
+        """Return whether lane is incomplete, and a lane that is not has room for demand."""
+        incomplete_lanes = self.prober.incomplete_lanes
+        return lane in incomplete_lanes and not incomplete_lanes.issuperset(
+            np.flatnonzero(self._get_usable_lanes(demand)).tolist()
+        )
 
     def get_token_time(self, lane: int) -> float:
         queued_time = self.loads.total[lane, STREAMS] * self.outlook.bottleneck[lane, 0]
@@ -237,6 +255,10 @@ class LaneChooser:
         )
         is_usable &= self.outlook.get_model_mask(demand.model)
         is_usable[list(self._draining_lanes)] = False
+        is_complete = is_usable.copy()
+        is_complete[list(self.prober.incomplete_lanes)] = False
+        if is_complete.any():
+            is_usable = is_complete
         is_healthy = is_usable & (self._failed_until <= self._environment.now)
         return is_healthy if is_healthy.any() else is_usable
 

@@ -99,7 +99,7 @@ class LaneHealth:
         plans = [plan for plan in plans if plan.lane not in self._directory.draining_lanes]
         for plan in plans[: SEARCH_LANE_COUNT if self._failed_round_count else 1]:
             if plan.digest not in self._asked_plans:
-                self._asked_plans[plan.digest], self._host_groups[plan.digest] = plan, _get_host_groups(plan)
+                self._asked_plans[plan.digest], self._host_groups[plan.digest] = plan, get_host_groups(plan)
             request = ReadinessRequest(plan.lane, plan.epoch, plan.digest)
             if self._failed_round_count:
                 for satellite in sorted(plan.named_satellites):
@@ -153,7 +153,7 @@ class LaneHealth:
         return f"{self._nodes.get_name(host)} {state}"
 
 
-def _get_host_groups(plan: LanePlan) -> HostGroups:
+def get_host_groups(plan: LanePlan) -> HostGroups:
     """Return each group of satellites of which a pass needs one, with a block that only they may compute."""
     layer_count = len(plan.expert_hosts)
     groups = {stage.members: steps.get_step_block_id(stage.first_step, layer_count) for stage in plan.stages}

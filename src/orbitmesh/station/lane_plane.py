@@ -12,6 +12,7 @@ from orbitmesh.station.generation_base import GenerationBase
 from orbitmesh.station.lane_chooser import LaneChooser
 from orbitmesh.station.lane_loads import RESERVED_ROWS, LoadTable
 from orbitmesh.station.lane_outlook import LaneOutlook
+from orbitmesh.station.lane_prober import LaneProber
 from orbitmesh.station.lane_run import RunRegistry
 from orbitmesh.station.plan_directory import PlanDirectory
 from orbitmesh.station.prefix_index import PrefixIndex
@@ -32,7 +33,8 @@ class LanePlane:
     ) -> None:
         outlook = LaneOutlook(environment, context, network, directory.lanes)
         loads = LoadTable(environment, network, len(directory.lanes))
-        self._chooser = LaneChooser(environment, context, outlook, loads, directory.draining_lanes)
+        prober = LaneProber(environment, network, directory, window)
+        self._chooser = LaneChooser(environment, context, outlook, loads, directory.draining_lanes, prober)
         self._registry = RunRegistry(environment, network)
         self._services = GenerationServices(
             environment, context, directory, self._chooser, prefixes, self._registry, window, count_event
