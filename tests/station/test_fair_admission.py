@@ -1,12 +1,14 @@
 """One key's streams do not lock another key out of a simulated cluster."""
 
 from collections import Counter
+from copy import deepcopy
 
 import pytest
 
 from orbitmesh.protocol.accounts import Account
+from orbitmesh.protocol.data_messages import CloseRun, LaneLoads, OpenRun
 from orbitmesh.protocol.streams import StreamRequest
-from tests.support.mesh_client import create_token_ids, open_stream
+from tests.support.mesh_client import create_token_ids, filter_messages, open_stream
 from tests.support.mesh_cluster import create_lane, start_mesh
 
 
@@ -110,3 +112,22 @@ def test_request_that_loses_a_race_for_kv_memory_returns_to_the_fair_queue(tiny_
     assert light.tokens and light.error is None
     codes = [stream.error.code for stream in running + racing if stream.error]
     assert codes == ["overloaded"] * 3
+
+
+def test_stations_whose_runs_each_pin_half_of_a_lane_do_not_retry_in_step(tiny_model, monkeypatch):
+    cluster = start_mesh(tiny_model, (create_lane(),), "board.kv_memory_mb=20", "service.context_limit=600")
+    stations = cluster.nodes.stations[:2]
+
+    def delay_far_stage(network, destination, message):
+        """Station i reaches stage i first, and learns of the other's load only after its next tick."""
+        is_far = isinstance(message, OpenRun) and stations.index(network._node_id) != destination % 8
+        if is_delayed := is_far or isinstance(message, LaneLoads | CloseRun):
+            arguments = (network._node_id, send, network, destination, deepcopy(message))
+            cluster.call_at(cluster.now + 0.1, cluster.call_node, *arguments)
+        return not is_delayed
+
+    send = filter_messages(monkeypatch, delay_far_stage)
+    streams = [open_stream(cluster, create_token_ids(2), 500, index) for index in range(2)]
+    cluster.run_for(10)
+    outcomes = {(bool(stream.tokens), stream.error and stream.error.code) for stream in streams}
+    assert outcomes == {(False, "overloaded"), (True, None)}

@@ -145,7 +145,10 @@ class Generation(GenerationBase):
             message = f"Every copy of {self._lost_row_count} KV rows is unreachable. Resume the stream."
             self.fail(StreamError("context_lost", message))
         elif run is None:
-            if not (self._has_started or self._services.chooser.has_free_slot(self._get_demand(), True)):
+            chooser, demand = self._services.chooser, self._get_demand()
+            if not self._has_started and (
+                chooser.is_backing_off(demand) or not chooser.has_free_slot(demand, True)
+            ):
                 self.needs_admission = True
             elif now - self._open_time > (
                 COPY_RETRY_INTERVAL_S if self._lost_row_count else RETRY_INTERVAL_S
@@ -252,6 +255,8 @@ class Generation(GenerationBase):
         if not run.opening.rejections:
             self._services.chooser.prober.probe_lane(run.plan.lane)
             self._services.chooser.probe_alternatives(self._get_demand())
+        elif not self._has_started:
+            self._services.chooser.start_backoff(run.plan.lane)
         if run is self._run:
             self._record_event("failover", f"lane {run.plan.lane} lost a stage")
             self._close_runs()

@@ -55,6 +55,8 @@ MAX_DEGRADED_PENALTY = 0.25
 """A lane that lacks a member costs more by that many boards' share. A long lane loses members often."""
 DEGRADED_TIMEOUT_S = 45.0
 FAILED_TIMEOUT_S = 15.0
+REJECTION_BACKOFF_RANGE_S = (0.1, 0.9)
+"""Runs that open at once can each pin the memory of some members, and equal delays would repeat that."""
 PROBED_LANE_COUNT = 8
 """One fault can break many lanes, and a generation has time to try only four of them in turn."""
 TARGET_ALLOWANCE_SHARE = 0.7
@@ -109,12 +111,21 @@ class LaneChooser:
         self.prober = prober
         self._degraded_until = np.full(len(loads.own), -np.inf)
         self._failed_until = self._degraded_until.copy()
+        self._backoff_until = self._degraded_until.copy()
 
     def mark_degraded(self, lane: int) -> None:
         self._degraded_until[lane] = self._environment.now + DEGRADED_TIMEOUT_S
 
     def mark_failed(self, lane: int) -> None:
         self._failed_until[lane] = self._environment.now + FAILED_TIMEOUT_S
+
+    def start_backoff(self, lane: int) -> None:
+        delay_s = self._environment.random.uniform(*REJECTION_BACKOFF_RANGE_S)
+        self._backoff_until[lane] = self._environment.now + delay_s
+
+    def is_backing_off(self, demand: Demand) -> bool:
+        """Return whether every lane that could take demand has just rejected a new run."""
+        return bool((self._backoff_until > self._environment.now)[self._get_usable_lanes(demand)].all())
 
     def probe_alternatives(self, demand: Demand) -> None:
         """Probe the usable lanes with the lowest costs for demand."""

@@ -47,7 +47,8 @@ class LanePlane:
 
     def try_start(self, generation: GenerationBase) -> bool:
         assert isinstance(generation, Generation)
-        if not self._chooser.can_admit(generation.locate_rows(self._services), generation.has_output):
+        demand = generation.locate_rows(self._services)
+        if not self._chooser.can_admit(demand, generation.has_output) or self._chooser.is_backing_off(demand):
             return False
         if generation not in self._running:
             self._running.append(generation)

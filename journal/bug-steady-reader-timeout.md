@@ -1,0 +1,11 @@
+# A large result was cut although its client kept reading
+
+**Found by** the second independent test of the clients, with a result of about 15 MB at 1 Mbit/s.
+
+**Cause.** The write timeout of 60 s ran until the whole buffer had drained, and a result is one write.
+
+**Fix.** It now runs from the last time that the buffer shrank.
+
+**Test.** `test_steady_reader_keeps_its_socket_beyond_the_write_timeout`, which received 21.7 of 33.6 MB without the fix. The reproduction script `clients-steady-reader-loses-large-result` exits 0, with all 13.9 MB in 111 s.
+
+**Cost.** A slow reader holds its result for longer. That counts against its own key's share of the buffers.
