@@ -114,13 +114,11 @@ class Cluster:
         return self._status_builder.describe_fault(record)
 
     def clear_faults(self, selection: FaultSelection) -> list[dict[str, Any]]:
-        """End the selected faults and return them. A fault's other targets continue under a new id."""
+        """End the selected faults and return them. A fault's other targets continue under its id."""
         records = self.local_host.faults.records.values()
         parts = split_fault_records(records, selection, self.deployment.context.nodes)
-        for selected, remaining in parts:
-            if remaining.nodes:
-                self.local_host.add_fault(replace(remaining, fault_id=secrets.token_hex(6)))
-            self.local_host.clear_fault(selected.fault_id)
+        for _, remaining in parts:
+            self.local_host.intersect_fault(remaining)
         describe_fault = self._status_builder.describe_fault
         return [describe_fault(replace(selected, end_time=self.get_time())) for selected, _ in parts]
 

@@ -83,7 +83,10 @@ class LocalHost:
         os.waitpid(self._supervisor_pid, 0)
 
     def add_fault(self, record: FaultRecord) -> None:
-        """Apply a fault of this or another host to the local nodes, unless it is already known."""
+        """Apply a fault of this or another host to the local nodes, unless it has ended."""
+        if record.fault_id in self.faults.records:
+            self.intersect_fault(record)
+            return
         clock = self._shared.clock
         remaining_s = (record.end_time - clock.get_time()) * clock.time_scale
         is_known = record.fault_id in self.recent_faults or record.fault_id in self.cleared_fault_ids
@@ -95,6 +98,22 @@ class LocalHost:
         self._apply_faults(record, should_wipe=record.action == "wipe")
         timer = asyncio.get_running_loop().call_later(remaining_s, self._end_fault, record)
         self._end_timers[record.fault_id] = timer
+
+    def intersect_fault(self, record: FaultRecord) -> None:
+        """End the active fault with the id of record on the targets that record lacks.
+
+        Targets are only ever removed, so all hosts reach the same result in any order of clears.
+        """
+        active = self.faults.records[record.fault_id]
+        links = active.links & record.links
+        nodes = frozenset().union(*links) if active.links else active.nodes & record.nodes
+        remaining = msgspec.structs.replace(active, nodes=nodes, links=links)
+        if not nodes:
+            self.clear_fault(record.fault_id)
+        elif remaining != active:
+            self.faults.records[record.fault_id] = self.recent_faults[record.fault_id] = remaining
+            logger.info("fault %s continues on %d nodes", record.fault_id, len(nodes))
+            self._apply_faults(active, should_wipe=False)
 
     def clear_fault(self, fault_id: str) -> None:
         """End a fault early, also one that this host has not received yet."""
