@@ -1,9 +1,11 @@
 """Starts admitted generations, and runs the periodic work that they share."""
 
 from collections import Counter, deque
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from functools import partial
 from typing import Any
+
+import msgspec
 
 from orbitmesh.placement.plan import LanePlan
 from orbitmesh.protocol.accounts import AccountTable
@@ -26,7 +28,8 @@ from orbitmesh.station.timeline import TimelineRecorder
 
 TICK_INTERVAL_S = 0.1
 MAX_CHANGED_RECORDER_COUNT = 4096
-MAX_LISTED_RUNNING_COUNT = 1024
+MAX_LISTED_RUNNING_BYTES = 160 * 1024
+"""A process publishes at most 256 KiB of status, and a stream's entry grows with its holders."""
 MAX_LISTED_STOPPED_COUNT = 32
 HOST_OVERLOAD_MESSAGE = "The satellites' hosts are short of CPU. Retry later."
 DRAIN_GRACE_PERIOD_S = 30.0
@@ -95,20 +98,26 @@ class Generator:
         return epochs.union((plan.lane, plan.epoch) for plan in lanes if self._is_lane_needed(plan))
 
     def get_status(self) -> dict[str, Any]:
-        statuses = [
-            item.get_status(self._environment.now) for item in self._running[:MAX_LISTED_RUNNING_COUNT]
-        ]
         return {
             "running_count": sum(not generation.is_stopped for generation in self._running),
             "waiting_count": self._admission.waiting_count,
             "draining_stream_count": self._count_draining_streams(),
             "kv_usage": self._plane.get_kv_usage() if self._plane else 0.0,
             "lane_groups": self._plane.get_lane_groups() if isinstance(self._plane, BandPlane) else {},
-            "streams": [*self._stopped_statuses, *statuses],
+            "streams": [*self._stopped_statuses, *self._iterate_running_statuses()],
             "is_host_congested": self._window.is_congested,
             **self._counters,
             **self._directory.get_status(),
         }
+
+    def _iterate_running_statuses(self) -> Iterator[dict[str, Any]]:
+        byte_count = 0
+        for generation in self._running:
+            status = generation.get_status(self._environment.now)
+            byte_count += len(msgspec.msgpack.encode(status))
+            if byte_count > MAX_LISTED_RUNNING_BYTES:
+                return
+            yield status
 
     def _is_lane_needed(self, plan: LanePlan) -> bool:
         """Return whether a stream depends on the lane's satellites, or has no other lane of its model."""
