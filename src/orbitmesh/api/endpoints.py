@@ -29,6 +29,7 @@ from orbitmesh.api.parsing import Generation, Origin, RequestParser, compute_res
 from orbitmesh.api.responses_request import InputItem, ResponsesRequest, append_items
 from orbitmesh.api.result_events import ResultEventsResponse
 from orbitmesh.api.station_interface import StationInterface
+from orbitmesh.protocol.context import get_context_limit
 from orbitmesh.protocol.http_codes import RESULT_EVENTS_HEADER
 from orbitmesh.protocol.streams import StreamError, StreamRequest
 
@@ -44,7 +45,7 @@ class Endpoints:
         self, station: StationInterface, scheduler: LoopScheduler, enter_node: EnterNode, time_scale: float
     ) -> None:
         context = station.context
-        context_limit = min(context.scenario.service.context_limit, context.model.max_position_count)
+        context_limit = get_context_limit(context)
         self.metrics = StationMetrics(context.model.name)
         self._station = station
         self._enter_node = enter_node

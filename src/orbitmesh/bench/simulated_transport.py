@@ -6,13 +6,14 @@ from typing import Any, cast
 from orbitmesh.api.limits import KEEP_ALIVE_INTERVAL_S
 from orbitmesh.bench.transport import ChatRequest, ConnectionListener
 from orbitmesh.client.resumption import Ending, is_retryable_status
+from orbitmesh.protocol.context import get_context_limit
 from orbitmesh.protocol.environment import Cancellable
 from orbitmesh.protocol.http_codes import STATUS_BY_CODE, get_retry_delay
 from orbitmesh.protocol.streams import FinishReason, StreamError, StreamListener, StreamRequest, Token
 from orbitmesh.runtime.simulator import Simulation
 from orbitmesh.station.node import Station
 
-Opener = Callable[[Station, StreamListener], Cancellable]
+Opener = Callable[[Station, StreamListener], Cancellable | None]
 
 
 class SimulatedConnection:
@@ -126,9 +127,17 @@ class SimulatedTransport:
             sampling=request.sampling,
             idempotency_key=f"{self.start_time}-{request.request_id}",
         )
-        return self._open_connection(
-            station, listener, lambda node, connection: node.streams.create_stream(stream_request, connection)
-        )
+        context_limit = get_context_limit(self._simulation.context)
+        token_count = len(request.prompt_token_ids) + request.max_tokens
+
+        def open_stream(node: Station, connection: StreamListener) -> Cancellable | None:
+            if token_count <= context_limit:
+                return node.streams.create_stream(stream_request, connection)
+            message = f"The context limit is {context_limit} tokens, but {token_count} are needed."
+            connection.handle_error(StreamError("context_length_exceeded", message))
+            return None
+
+        return self._open_connection(station, listener, open_stream)
 
     def resume_stream(
         self, station: int, stream_id: str, starting_after: int, listener: ConnectionListener

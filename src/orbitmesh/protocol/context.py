@@ -34,3 +34,8 @@ class NodeContext:
     group_model: GroupModel | None = None
     """Set if the placement has bands, as is previews."""
     previews: FloatArray | None = None
+
+
+def get_context_limit(context: NodeContext) -> int:
+    """Return the maximum token count of a prompt and its reply."""
+    return min(context.scenario.service.context_limit, context.model.max_position_count)
