@@ -18,6 +18,7 @@ from orbitmesh.runtime.simulator import Simulation
 from orbitmesh.satellite.bands.node import BandSatellite
 from orbitmesh.satellite.bands.pass_function import KIND_COUNT, PASS_DTYPE, SCHEDULE_DTYPE
 from orbitmesh.satellite.bands.pass_memory import TIMES_BYTES, StepKernels
+from orbitmesh.satellite.bands.step import RELAYED_AUTHOR
 from orbitmesh.scenario.loading import load_scenario
 from tests.support.group_steps import BAND_SETTINGS, view_bytes, view_preview
 from tests.support.mesh_client import create_token_ids, open_stream
@@ -129,7 +130,9 @@ def post_early(record, _burst, call):
     status, word_count = call(), (record["burst_bytes"].item() + TIMES_BYTES) // 8
     if record["written_count"] > record["sent_count"] > 0:
         outbox = view_records(record["outbox"].item(), np.dtype((float, word_count)), 4)
-        outbox[record["sent_count"].item() % 4, -FRAME_COUNT - 2] -= ERROR_S
+        share = outbox[record["sent_count"].item() % 4]
+        if share.view(np.int64)[RELAYED_AUTHOR] < 0:  # Another rule catches a relayed share.
+            share[-FRAME_COUNT - 2] -= ERROR_S
     return status
 
 
