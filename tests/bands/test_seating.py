@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from orbitmesh.emulation.faults import Fault
 from orbitmesh.protocol.band_messages import LinkReport, PrefillChunk, StationRequirements, StreamRequirements
 from orbitmesh.protocol.data_messages import RunRejected
+from orbitmesh.satellite.bands.prefill_worker import PrefillWorker
 from orbitmesh.satellite.kv_cache import KvCache
 from orbitmesh.satellite.run_lease import RUN_LEASE_S, SWEEP_INTERVAL_S
 from orbitmesh.station.bands.row_budget import RowBudget
@@ -164,3 +165,13 @@ def test_budget_counts_released_and_earlier_layers(tiny_model):
     budget.remove_stream(0)
     budget.advance_time(5)
     assert count_pinned_layers() == 0
+
+
+def test_chunks_of_an_unknown_run_expire(tiny_model):
+    cluster = start_mesh(tiny_model, None, *BANDS)
+    cluster.call_node(0, cluster.get_node(0).network.send, 1, PrefillChunk(7, 0, 0, 0, 1, 0, b"", -1))
+    (worker,) = (item for item in vars(cluster.get_node(1)).values() if isinstance(item, PrefillWorker))
+    cluster.run_for(1)
+    assert len(worker._early_messages) == 1
+    cluster.run_for(RUN_LEASE_S)
+    assert not worker._early_messages

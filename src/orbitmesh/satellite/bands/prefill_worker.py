@@ -29,6 +29,7 @@ from orbitmesh.satellite.bands.held_runs import HeldRun, HeldRuns
 from orbitmesh.satellite.compute import MissingBlockError
 from orbitmesh.satellite.inventory import Inventory
 from orbitmesh.satellite.kv_cache import LayerRows
+from orbitmesh.satellite.run_lease import RUN_LEASE_S
 from orbitmesh.satellite.run_sampler import RunSampler
 
 ROWS_TASK: Final = 0
@@ -169,9 +170,18 @@ class PrefillWorker:
             self._early_messages.remove(message)
         return messages
 
+    def _expire_early_messages(self, run_id: int) -> None:
+        """No plan follows the chunks that were in flight when their run closed."""
+        if run_id not in self._runs:
+            self._take_early_messages(run_id)
+
     def _handle_message(self, _sender: int, message: PrefillChunk) -> None:
         run = self._runs.get(message.run_id)
         if run is None or self._needs_later_plan(run, message):
+            if run is None and all(other.run_id != message.run_id for other in self._early_messages):
+                self._environment.call_at(
+                    self._environment.now + RUN_LEASE_S, self._expire_early_messages, message.run_id
+                )
             self._early_messages.append(message)
         elif self._is_valid_chunk(run, message):
             state = np.frombuffer(message.states, np.int64).reshape(-1, self._context.model.shape.hidden_size)
