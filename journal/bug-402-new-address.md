@@ -1,0 +1,13 @@
+# Bug 402: a replacement host with another address never rejoined etcd
+
+**Found by** the independent storage test. No host became ready, and the store stayed at two members.
+
+**Cause.** Members were matched by their peer URL. The new URL looked like a fourth member, which etcd refuses to add while one is down. A member at an unchanged address could not join
+either, because its `--initial-cluster` omitted the old URL.
+
+**Fix.** Members are matched by name. Once both others serve, the returning member updates its URL under its old id, so there are always three voters. A joining member passes etcd's own list of URLs.
+
+**Test.** `test_member_with_a_new_address_votes_again`, beside running members and after a restart of all. Both failed on 022d613. The reproduction script `replaced_host_with_new_address` exits 0.
+
+**Adding hosts,** tried once on real processes: from one to two and from two to three, the saved stream replayed, at the end also without `store-0`. From one directly to three, two members move, and no quorum can
+record that. They wait, and `status` names the two ways on. Letting one join under its old URL was not built, because the leader could not send it a snapshot.
