@@ -11,6 +11,7 @@ from safetensors.numpy import load_file, save_file
 from orbitmesh.errors import UsageError
 from orbitmesh.model.checkpoint import load_checkpoint
 from orbitmesh.model.reference import ReferenceDecoder
+from orbitmesh.model.sampling_options import GREEDY, SamplingOptions
 from orbitmesh.protocol.band_messages import GroupHandoff, PrefillChunk
 from orbitmesh.protocol.data_messages import ExpertReply, ExpertRequest, Handoff, Mirror, Partial, RowsReply
 from orbitmesh.station.token_sequence import TokenSequence
@@ -82,6 +83,51 @@ def test_overflow_is_an_error(start_cluster, tiny_model_directory, tmp_path, nam
         ReferenceDecoder(model).decode(create_token_ids(5), 20, True)
     cluster = start_cluster(model, (REMOTE_EXPERT_LANE,))
     stream = open_stream(cluster, create_token_ids(5), 20)
+    stream.wait_for_end(3)
+    assert not stream.tokens and stream.error.code == "numeric_overflow"
+
+
+@pytest.fixture(scope="module")
+def last_layer_overflow_model(tiny_model_directory, tmp_path_factory):
+    """Only OVERFLOW_TOKEN_ID sets column 0 of the state, which overflows in the last layer's experts."""
+    directory = tmp_path_factory.mktemp("last-layer") / "model"
+    shutil.copytree(tiny_model_directory, directory)
+    tensors = load_file(directory / "model.safetensors")
+    for name, tensor in tensors.items():
+        if ".o_proj." in name or ".w2." in name:
+            tensor[0] = 0
+        elif ".layers.3." in name and (".w1." in name or ".w3." in name):
+            tensor[:, 0] = 1e15
+    embedding = tensors["model.embed_tokens.weight"]
+    embedding[:, 0] = np.arange(len(embedding)) == OVERFLOW_TOKEN_ID
+    save_file(tensors, directory / "model.safetensors")
+    return load_checkpoint(directory)
+
+
+@pytest.mark.parametrize("position", [1, 8])
+def test_overflow_in_an_unused_output_of_the_last_layer_is_no_error(
+    start_cluster, last_layer_overflow_model, position
+):
+    prompt = list(create_token_ids(10))
+    prompt[position] = OVERFLOW_TOKEN_ID
+    cluster = start_cluster(last_layer_overflow_model, (REMOTE_EXPERT_LANE,))
+    for salt, sampling in (("greedy", GREEDY), ("sampled", SamplingOptions(temperature=1.0, seed=1))):
+        open_stream(cluster, prompt, 3, cache_salt=salt, sampling=sampling).check_reply()
+
+
+@pytest.mark.parametrize(
+    ("position", "sampling"),
+    [(9, GREEDY), (1, SamplingOptions(top_logprob_count=0, returns_prompt_logprobs=True))],
+)
+def test_overflow_in_a_used_output_of_the_last_layer_is_an_error(
+    start_cluster, last_layer_overflow_model, position, sampling
+):
+    prompt = list(create_token_ids(10))
+    prompt[position] = OVERFLOW_TOKEN_ID
+    with pytest.raises(UsageError, match="NaN"):
+        ReferenceDecoder(last_layer_overflow_model).decode(prompt, 3, True, sampling)
+    cluster = start_cluster(last_layer_overflow_model, (REMOTE_EXPERT_LANE,))
+    stream = open_stream(cluster, prompt, 3, sampling=sampling)
     stream.wait_for_end(3)
     assert not stream.tokens and stream.error.code == "numeric_overflow"
 

@@ -19,6 +19,7 @@ from orbitmesh.model.operations import (
     run_expert,
     run_head,
     run_router,
+    write_rows,
 )
 from orbitmesh.model.sampling import Sampler, needs_logits
 from orbitmesh.model.sampling_options import GREEDY, SamplingOptions, TokenLogprobs
@@ -48,10 +49,11 @@ def _run_layers(
     rows: FloatArray,
     token_ids: FixedArray,
     position: int,
+    unused_count: int,
 ) -> tuple[FixedArray, bool]:
-    """Return the final states of token_ids, which start at position, and False after an overflow.
+    """Return the final states of token_ids[unused_count:], and False after an overflow.
 
-    rows [layer, position, row, group] must be valid before position.
+    token_ids start at position, and rows [layer, position, row, group] must be valid before it.
     """
     model = parameters[0]
     # With Kernels' argument types (read-only inputs, no integer literals), no operation is compiled again.
@@ -66,6 +68,12 @@ def _run_layers(
         index = 1 + layer * (2 + model.expert_count)
         # A row's sum is added after its input has been read, so state can be its own partial sum.
         block = weights[offsets[index] :]
+        if layer == len(rows) - 1 and unused_count:
+            write_rows(parameters, frequencies, block, input_state[:unused_count], position, rows[layer])
+            position += unused_count
+            state, normalized, gates = state[unused_count:], normalized[unused_count:], gates[unused_count:]
+            input_state = view_as_readonly(state)
+            expert_inputs, expert_gates = view_as_readonly(normalized), view_as_readonly(gates)
         is_valid &= run_attention(
             parameters, frequencies, block, input_state, position, rows[layer], zero, model.group_count, state
         )
@@ -99,8 +107,9 @@ def _decode_greedily(
     zero: Any = np.int64(0)
     head, shard_count = weights[offsets[-2] :], zero + HEAD_SHARD_COUNT
     for length in range(prompt_length, len(token_ids)):
+        input_ids = token_ids[position:length]
         state, is_valid = _run_layers(
-            parameters, frequencies, weights, offsets, rows, token_ids[position:length], position
+            parameters, frequencies, weights, offsets, rows, input_ids, position, len(input_ids) - 1
         )
         for column in range(state.shape[1]):
             final_states[length - prompt_length, column] = state[-1, column]
@@ -186,7 +195,8 @@ class ReferenceDecoder:
     ) -> ReferenceReply:
         """Fill token_ids after the prompt. rows must be valid before position."""
         options, prompt_length = sampler.options, sampler.prompt_length
-        states = self._compute_states(rows, token_ids[position:prompt_length], position)
+        unused_count = 0 if options.returns_prompt_logprobs else prompt_length - position - 1
+        states = self._compute_states(rows, token_ids[position:prompt_length], position, unused_count)
         prompt_logprobs = None
         if options.returns_prompt_logprobs:
             prompt_logprobs = [
@@ -196,7 +206,7 @@ class ReferenceDecoder:
         reply = ReferenceReply([], [], None if options.top_logprob_count is None else [], prompt_logprobs)
         for length in range(prompt_length, len(token_ids)):
             if reply.token_ids:
-                states = self._compute_states(rows, token_ids[length - 1 : length], length - 1)
+                states = self._compute_states(rows, token_ids[length - 1 : length], length - 1, 0)
             token_id, logprobs = sampler.choose_token(self._compute_logits(states), token_ids[:length])
             token_ids[length] = token_id
             reply.token_ids.append(token_id)
@@ -207,8 +217,10 @@ class ReferenceDecoder:
                 break
         return reply
 
-    def _compute_states(self, rows: FloatArray, token_ids: FixedArray, position: int) -> FixedArray:
-        states, is_valid = _run_layers(*self._model, rows, token_ids, position)
+    def _compute_states(
+        self, rows: FloatArray, token_ids: FixedArray, position: int, unused_count: int
+    ) -> FixedArray:
+        states, is_valid = _run_layers(*self._model, rows, token_ids, position, unused_count)
         if not is_valid:
             raise NumericRangeError("forward pass")
         return states

@@ -43,6 +43,7 @@ class StepComputer:
         shape = context.model.shape
         self._group_count: int = shape.head_group_count
         self._expert_count: int = shape.expert_count
+        self._last_attention_step: int = steps.get_attention_step(shape.layer_count - 1)
         step_range = range(steps.get_step_count(shape.layer_count))
         self.step_kinds = [steps.get_step_kind(step, shape.layer_count) for step in step_range]
         self._block_ids = [steps.get_step_block_id(step, shape.layer_count) for step in step_range]
@@ -67,6 +68,30 @@ class StepComputer:
             position, len(partial), (end_group - first_group) / self._group_count
         )
         return partial, self._costs.get_duration(work)
+
+    def apply_attention(self, visit: Visit) -> float:
+        """Add the whole attention step to the visit's state, and return the cost.
+
+        A position whose final state is unused needs only its KV row from the last layer. Its state becomes
+        zero there, so that it cannot overflow: bands and the reference do not compute it.
+        """
+        header, count = visit.header, len(visit.state)
+        sampler = visit.run.sampler
+        is_scored = sampler is not None and header.position < sampler.scored_count
+        unused_count = count - int(header.produces_token)
+        if visit.step != self._last_attention_step or is_scored or not unused_count:
+            partial, duration = self.run_attention(visit, 0, self._group_count)
+            visit.state = visit.state + partial
+            return duration
+        block = self._get_block(self._block_ids[visit.step])
+        rows = visit.run.stream.layers[steps.get_step_layer(visit.step)].rows
+        self._kernels.write_rows(block, visit.state[:unused_count], header.position, rows)
+        used_state = visit.state[unused_count:]
+        visit.state = self._kernels.allocate_partial(count)
+        visit.state[unused_count:] = used_state + self._kernels.run_attention(
+            block, used_state, header.position + unused_count, rows, 0, self._group_count
+        )
+        return self._costs.get_duration(self._costs.get_attention_work(header.position, count, 1.0))
 
     def run_router(self, visit: Visit) -> tuple[Array, Array, list[int], float]:
         """Return the normalized states, the gates, the experts that any position chose, and the cost."""

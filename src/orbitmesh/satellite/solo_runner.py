@@ -81,8 +81,7 @@ class SoloRunner(Runner):
             self._block_visit(visit)
 
     def _run_attention(self, visit: Visit) -> float:
-        partial, duration = self._computer.run_attention(visit, 0, self._context.model.shape.head_group_count)
-        visit.state = visit.state + partial
+        duration = self._computer.apply_attention(visit)
         if visit.trace is not None:
             visit.trace += self._create_entries(visit, ["attention"])
         return duration
