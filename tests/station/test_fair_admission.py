@@ -131,3 +131,12 @@ def test_stations_whose_runs_each_pin_half_of_a_lane_do_not_retry_in_step(tiny_m
     cluster.run_for(10)
     outcomes = {(bool(stream.tokens), stream.error and stream.error.code) for stream in streams}
     assert outcomes == {(False, "overloaded"), (True, None)}
+
+
+def test_request_whose_runs_are_always_rejected_is_refused_as_overloaded(tiny_model, monkeypatch):
+    cluster = start_mesh(tiny_model, (create_lane(),), "board.kv_memory_mb=20", "service.context_limit=600")
+    filter_messages(monkeypatch, lambda _network, _destination, message: not isinstance(message, LaneLoads))
+    open_decoding_streams(cluster, 1, "")
+    stream = open_stream(cluster, create_token_ids(2), 500, 1)
+    stream.wait_for_end(5)
+    assert stream.error.code == "overloaded"

@@ -6,6 +6,7 @@ Each count is divided by the weight of the key's account.
 """
 
 import math
+from bisect import insort
 from collections import Counter, deque
 from collections.abc import Callable
 from dataclasses import dataclass, field
@@ -135,10 +136,10 @@ class AdmissionQueue(Generic[Generation]):
             if not excess.generation.is_stopped:
                 self._refuse_entry(excess)
 
-    def resubmit_generation(self, generation: Generation) -> None:
-        """Queue an admitted generation again, because another station has taken its capacity."""
+    def resubmit_generation(self, generation: Generation, arrival_time: float) -> None:
+        """Queue a generation whose capacity another station has taken. It waits as from arrival_time."""
         self._running.remove(generation)
-        self.submit_generation(generation)
+        insort(self._entries, _QueueEntry(generation, arrival_time), key=lambda entry: entry.arrival_time)
 
     def serve_queue(self, may_preempt: bool) -> None:
         """Call several times per ROUND_INTERVAL_S. may_preempt is false if free capacity would not help."""

@@ -6,6 +6,7 @@ that the old lane's head stage starts the new run.
 """
 
 import logging
+import math
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 
@@ -76,7 +77,9 @@ class Generation(GenerationBase):
         self._timed_out_lane: int | None = None
         """The lane of the last restart, unless the generation has made progress since."""
         self.needs_admission = False
-        """The satellites rejected its first run, and the capacity with which it was admitted is gone."""
+        """The capacity with which it was admitted is gone before its first token."""
+        self.requeue_time = math.inf
+        """When that first happened."""
         self._repair_time = self._migration_time = self._open_time = 0.0
 
     @property
@@ -145,10 +148,8 @@ class Generation(GenerationBase):
             message = f"Every copy of {self._lost_row_count} KV rows is unreachable. Resume the stream."
             self.fail(StreamError("context_lost", message))
         elif run is None:
-            chooser, demand = self._services.chooser, self._get_demand()
-            if not self._has_started and (
-                chooser.is_backing_off(demand) or not chooser.has_free_slot(demand, True)
-            ):
+            if self._has_lost_capacity():
+                self.requeue_time = min(self.requeue_time, now)
                 self.needs_admission = True
             elif now - self._open_time > (
                 COPY_RETRY_INTERVAL_S if self._lost_row_count else RETRY_INTERVAL_S
@@ -262,6 +263,12 @@ class Generation(GenerationBase):
             self._close_runs()
         else:
             self._close_run(run)
+
+    def _has_lost_capacity(self) -> bool:
+        """A generation that has started needs only KV memory, and no free slot."""
+        chooser, demand = self._services.chooser, self._get_demand()
+        has_slot = self._has_started or chooser.has_free_slot(demand, True)
+        return not (self.has_token or (has_slot and chooser.can_open_run(demand)))
 
     def _release_rows(self) -> None:
         if self._run and self._stalls.has_token:

@@ -217,7 +217,7 @@ class Generator:
                 generation.check_deadlines(may_restart=not should_shed)
             if isinstance(generation, Generation) and generation.needs_admission:
                 self._running.remove(generation)
-                self._admission.resubmit_generation(generation)
+                self._admission.resubmit_generation(generation, generation.requeue_time)
             running_count -= generation.is_stopped
         self._stopped_statuses.extend(
             generation.get_status(self._environment.now)

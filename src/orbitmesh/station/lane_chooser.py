@@ -123,9 +123,9 @@ class LaneChooser:
         delay_s = self._environment.random.uniform(*REJECTION_BACKOFF_RANGE_S)
         self._backoff_until[lane] = self._environment.now + delay_s
 
-    def is_backing_off(self, demand: Demand) -> bool:
-        """Return whether every lane that could take demand has just rejected a new run."""
-        return bool((self._backoff_until > self._environment.now)[self._get_usable_lanes(demand)].all())
+    def can_open_run(self, demand: Demand) -> bool:
+        """Return whether a lane has memory for demand, and has not just rejected a new run."""
+        return bool((self._backoff_until <= self._environment.now)[self._get_usable_lanes(demand)].any())
 
     def probe_alternatives(self, demand: Demand) -> None:
         """Probe the usable lanes with the lowest costs for demand."""

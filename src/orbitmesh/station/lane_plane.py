@@ -48,7 +48,9 @@ class LanePlane:
     def try_start(self, generation: GenerationBase) -> bool:
         assert isinstance(generation, Generation)
         demand = generation.locate_rows(self._services)
-        if not self._chooser.can_admit(demand, generation.has_output) or self._chooser.is_backing_off(demand):
+        if not (
+            self._chooser.can_admit(demand, generation.has_output) and self._chooser.can_open_run(demand)
+        ):
             return False
         if generation not in self._running:
             self._running.append(generation)
