@@ -231,3 +231,12 @@ def test_key_with_tokens_per_day_waits_until_the_station_knows_its_usage(totals,
     mesh.accounts.daily_token_counts = totals
     mesh.run_for(MAX_QUEUE_TIME_S)
     assert (limited.state, {other.state for other in others}) == (expected, {"running"})
+
+
+def test_preempted_slot_does_not_go_to_a_heavier_key_at_another_station():
+    mesh = SlotMesh(4)
+    mesh.submit_requests("a", 2)
+    mesh.submit_requests("b", 30, station=0)
+    mesh.submit_requests("light", 1, station=2)
+    mesh.run_for(1)
+    assert mesh.count_scopes("running")["light"] == mesh.count_scopes("preempted").total() == 1

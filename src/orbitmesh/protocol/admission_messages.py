@@ -12,9 +12,10 @@ class KeyUsage(Message):
 
 
 class PreemptionRequest(Message):
-    """Makes every station defer the requests of scope, and makes station end one of its generations."""
+    """Makes station end a generation of scope, and every station reserve its capacity for waiting_scope."""
 
     scope: str
+    waiting_scope: str
     station: int
     observed_count: int
     """Nothing is ended if station has fewer placed generations of scope, so a duplicate has no effect."""

@@ -263,7 +263,7 @@ class AdmissionQueue(Generic[Generation]):
                 self._claims.append((now + CLAIM_TIMEOUT_S, entry))
                 claim_counts[entry.scope] += 1
                 usage[scope] -= 1
-                self._preempt_generation(scope)
+                self._preempt_generation(scope, entry.scope)
             entry.preemption_time = now + ROUND_INTERVAL_S
             entry.preemption_count *= 2
 
@@ -272,19 +272,25 @@ class AdmissionQueue(Generic[Generation]):
         waiting_share = self._get_share(waiting_scope, PREEMPTION_RATIO * next_count - 1)
         return self._get_share(scope, running_count - 1) > waiting_share
 
-    def _preempt_generation(self, scope: str) -> None:
+    def _preempt_generation(self, scope: str, waiting_scope: str) -> None:
         """Prefer a generation of this station, because the exhausted capacity may be the station's own."""
         station, counts = self._environment.node_id, self._count_placed_generations()
         if not counts[scope] and self._peer_usage:
             station = max(self._peer_usage, key=lambda peer: self._peer_usage[peer].placed_counts[scope])
             counts = self._peer_usage[station].placed_counts
-        request = PreemptionRequest(scope, station, counts[scope])
+        request = PreemptionRequest(scope, waiting_scope, station, counts[scope])
         counts[scope] -= 1
         self._network.send_to_stations(request)
         self._handle_preemption(self._environment.node_id, request)
 
     def _handle_preemption(self, _source: int, request: PreemptionRequest) -> None:
-        self._deferred_until[request.scope] = self._environment.now + 2 * ROUND_INTERVAL_S
+        usage = self._count_usage()
+        waiting_share = self._get_share(request.waiting_scope, usage[request.waiting_scope])
+        heavier_scopes = [
+            scope for scope, count in usage.items() if self._get_share(scope, count) > waiting_share
+        ]
+        for scope in (request.scope, *heavier_scopes):
+            self._deferred_until[scope] = self._environment.now + 2 * ROUND_INTERVAL_S
         if request.station != self._environment.node_id:
             return
         generations = [
