@@ -1,6 +1,6 @@
 PYTHON ?= python3
 BIN := .venv/bin
-PYTEST = $(BIN)/pytest --numprocesses $$(nproc) --maxprocesses 8 --dist worksteal
+PYTEST = $(BIN)/pytest --numprocesses $$(nproc) --maxprocesses 14 --dist worksteal
 # Installing compiles the modules that src/orbitmesh/native.py lists, if they have changed.
 INSTALL_INPUTS := pyproject.toml constraints.txt $(shell find src -name "*.py")
 export PATH := $(CURDIR)/$(BIN):$(PATH)
