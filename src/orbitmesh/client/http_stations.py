@@ -11,6 +11,9 @@ import msgspec
 from orbitmesh.client.resumption import Ending, is_retryable_status
 from orbitmesh.protocol.environment import Cancellable
 
+_BAD_REQUEST_STATUSES = (400, 413, 414, 431)
+"""These describe the request itself, so another station's proxy would answer the same."""
+
 
 class ErrorBody(msgspec.Struct):
     message: str = ""
@@ -114,6 +117,14 @@ class HttpStations:
         is_json = body and response.content_type == "application/json"
         error = msgspec.json.decode(body, type=Refusal).error if is_json else None
         error = error or ErrorBody(response.reason or "")
+        # A station's error has a code, except for HEAD and for a request that its HTTP server rejects.
+        is_from_proxy = error.code is None and response.method != "HEAD"
+        if is_from_proxy and not (
+            is_retryable_status(response.status) or response.status in _BAD_REQUEST_STATUSES
+        ):
+            return Ending(
+                "malformed", str(response.status), f"{error.message}, which is not a station's error"
+            )
         retry_after = response.headers.get("Retry-After", "")
         return Ending(
             "refused" if is_retryable_status(response.status) else "rejected",

@@ -129,8 +129,10 @@ class RelayClient(ResumingClient):
         if response.ok and not self._is_station_result(response, body):
             message = f"the response of type {response.content_type} is not a station's result"
             return Ending("malformed", str(response.status), message)
-        self.reply = HttpReply(response.status, self._response_headers, body)
-        return Ending("done") if response.ok else self._http.parse_refusal(response, body)
+        ending = Ending("done") if response.ok else self._http.parse_refusal(response, body)
+        if ending.kind != "malformed":
+            self.reply = HttpReply(response.status, self._response_headers, body)
+        return ending
 
     def _is_station_result(self, response: aiohttp.ClientResponse, body: bytes) -> bool:
         """A proxy can send a redirect or its own page with status 200. Truncated JSON raises DecodeError."""
