@@ -1,4 +1,5 @@
 import json
+import re
 from random import Random
 
 import numpy as np
@@ -144,6 +145,18 @@ def test_formats_and_large_numbers_allow_no_invalid_value(tiny_model, schema, va
     assert [value for value in values if is_accepted(tiny_model, grammar, json.dumps(value))] == valid_values
 
 
+@pytest.mark.parametrize(
+    "pattern",
+    [r'[^"\\]', r"[^\\]", r"[^'\"]", r"[^-a]", r"[^]\"]", r"[\x00-\x20]", r"\[?[\s\S]", r"\W", r"\D", "."],
+)
+def test_pattern_allows_a_quote_or_a_backslash_only_if_it_matches(tiny_model, pattern):
+    grammar = create_json_grammar({"type": "string", "pattern": f"^{pattern}$"})
+    for value in '"\\a-] \n':
+        assert is_accepted(tiny_model, grammar, json.dumps(value)) == bool(re.fullmatch(pattern, value)), (
+            value
+        )
+
+
 def create_nested_schema(depth):
     return {"type": "array", "items": create_nested_schema(depth - 1)} if depth else {}
 
@@ -160,6 +173,9 @@ def create_nested_schema(depth):
         ({"type": "integer", "multipleOf": 2**30}, "s to compile"),
         ({"properties": {"id": {"enum": [1, 2**53 + 1]}}}, "9007199254740993 in enum would be rounded"),
         ({"const": {"ids": [123456789.12345679]}}, "in const would be rounded"),
+        ({"type": "integer", "const": 1e19}, "in const would be rounded"),
+        ({"type": "integer", "minimum": 10**19}, "no number of 64 bits"),
+        ({"type": "integer", "exclusiveMaximum": -1e19}, "no number of 64 bits"),
         ({"type": "object", "minProperties": 2}, "a key could repeat"),
         ({"type": "text"}, "cannot be enforced"),
     ],

@@ -1,6 +1,7 @@
 """Narrows or refuses the JSON schema keywords that llguidance accepts, but enforces only approximately."""
 
 import math
+import re
 import reprlib
 from decimal import Decimal
 from typing import Any
@@ -8,9 +9,15 @@ from typing import Any
 MAX_EXACT_INTEGER = 2**53
 """llguidance converts a schema's numbers to float64."""
 MAX_EXACT_POWER_OF_TEN = 22
+MAX_INNER_BOUND = 2**63 - 2**12
+"""llguidance saturates the bounds of an integer to int64, and _narrow_bound needs a margin."""
 
 SCHEMA_MAP_KEYWORDS = frozenset({"properties", "patternProperties", "$defs", "definitions"})
 _INWARD_DIRECTION_BY_BOUND = {"minimum": 1, "exclusiveMinimum": 1, "maximum": -1, "exclusiveMaximum": -1}
+
+_CLASS_OR_ESCAPE = re.compile(
+    r"(\[\^?\]?(?:\\.|\[:\^?\w+:\]|[^\[\]\\])*\]|\\[pP](?:\w|\{[\w =:!^-]*\}))|\\.", re.DOTALL
+)
 
 _MULTIPLE_OF_FOUR = "(0[48]|[2468][048]|[13579][26])"
 # 29 February requires a leap year.
@@ -42,6 +49,8 @@ def narrow_schema(schema: Any, problems: list[str]) -> Any:
             problems.append(problem)
         elif key in _INWARD_DIRECTION_BY_BOUND and isinstance(value, int | float):
             result[key] = _narrow_bound(value, _INWARD_DIRECTION_BY_BOUND[key])
+        elif key == "pattern" and isinstance(value, str):
+            result[key] = _narrow_pattern(value)
         elif key in SCHEMA_MAP_KEYWORDS and isinstance(value, dict):
             result[key] = {name: narrow_schema(item, problems) for name, item in value.items()}
         else:
@@ -56,6 +65,8 @@ def _find_problem(schema: dict[str, Any], key: str) -> str | None:
     value = schema[key]
     if key in ("const", "enum") and (numbers := _list_inexact_numbers(value)):
         return f"the number {reprlib.repr(numbers[0])} in {key} would be rounded; use a string"
+    if isinstance(value, int | float) and _INWARD_DIRECTION_BY_BOUND.get(key, 0) * value > MAX_INNER_BOUND:
+        return f"{key} is {reprlib.repr(value)}, which allows no number of 64 bits; use a string"
     if key == "minProperties" and isinstance(value, int | float):
         # Only keys that the schema does not list can repeat, and llguidance counts each repetition.
         can_repeat_keys = schema.get("additionalProperties") is not False or "patternProperties" in schema
@@ -77,11 +88,17 @@ def _list_inexact_numbers(value: Any) -> list[float]:
         _, digits, exponent = Decimal(repr(value)).as_tuple()
         is_exact = (
             int("".join(map(str, digits))) <= MAX_EXACT_INTEGER
+            and abs(value) < 2**63
             and abs(int(exponent)) <= MAX_EXACT_POWER_OF_TEN
         )
     else:
         is_exact = not isinstance(value, int) or (abs(value) < 2**63 and float(value) == value)
     return [] if is_exact else [value]
+
+
+def _narrow_pattern(pattern: str) -> str:
+    """Exclude NUL from each class. llguidance adds the quote and the backslash to one with all controls."""
+    return _CLASS_OR_ESCAPE.sub(lambda match: rf"[{match[1]}--\x00]" if match[1] else match[0], pattern)
 
 
 def _narrow_bound(bound: float, direction: int) -> float:
