@@ -127,3 +127,15 @@ def test_oversized_headers_are_refused(station):
     with open_socket(station) as client_socket:
         client_socket.sendall(b"GET /health HTTP/1.1\r\nX: ".ljust(limits.MAX_HEADER_BYTES + 1, b"a"))
         assert client_socket.recv(100).startswith(b"HTTP/1.1 400")
+
+
+def test_steady_reader_of_a_stream_is_no_slow_reader(station, monkeypatch):
+    monkeypatch.setattr(limits, "SLOW_READER_TIMEOUT_S", 1.5)
+    monkeypatch.setattr(limits, "KEEP_ALIVE_INTERVAL_S", 0.1)
+    station.trace_length = 500
+    with send_request(station, stream=True, return_trace=True, max_tokens=400) as connection:
+        response = connection.getresponse()
+        for _ in range(150):
+            response.read(8192)
+            time.sleep(0.02)
+        assert response.read().endswith(b"[DONE]\n\n")

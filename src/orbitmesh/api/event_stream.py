@@ -28,6 +28,7 @@ class EventStreamWriter:
         formatter: Formatter,
         send: Send,
         write_body: Callable[[bytes], Awaitable[None]],
+        measure_blocked_time: Callable[[], float],
         wait_for_turn: Callable[[], Awaitable[None]],
         run_in_worker: Callable[..., Awaitable[bytes]],
         keep_alive_interval_s: float,
@@ -36,6 +37,7 @@ class EventStreamWriter:
         self._formatter = formatter
         self._send = send
         self._write_body = write_body
+        self._measure_blocked_time = measure_blocked_time
         self._wait_for_turn = wait_for_turn
         self._run_in_worker = run_in_worker
         self._interval_s = keep_alive_interval_s
@@ -107,7 +109,7 @@ class EventStreamWriter:
 
     def _check_progress(self) -> None:
         elapsed_s = self._loop.time() - self._last_write_time
-        if self._is_writing and elapsed_s >= limits.SLOW_READER_TIMEOUT_S:
+        if self._is_writing and self._measure_blocked_time() >= limits.SLOW_READER_TIMEOUT_S:
             message = f"The client read nothing for {limits.SLOW_READER_TIMEOUT_S:g} s; resume the stream."
             self._connection.close()
             self._connection.handle_error(StreamError("slow_reader", message))

@@ -2,9 +2,12 @@
 
 import asyncio
 import contextlib
+import fcntl
+import math
 import resource
 import socket
 import struct
+import termios
 from collections import OrderedDict, defaultdict
 from typing import Any
 from urllib.parse import urlsplit
@@ -64,6 +67,8 @@ class LimitedHttpProtocol(H11Protocol, asyncio.BufferedProtocol):
         self._sockets = sockets
         self._client = NEW_CLIENT
         self._is_chunked = True
+        self._unsent_bytes = math.inf
+        self._write_progress_time = 0.0
         self._is_scheduled = False
         self._should_resume_reading = False
         self._read_timeout_s: float | None = None
@@ -121,22 +126,31 @@ class LimitedHttpProtocol(H11Protocol, asyncio.BufferedProtocol):
 
     def pause_writing(self) -> None:
         super().pause_writing()
-        self._check_write_progress(self.transport.get_write_buffer_size(), self.loop.time())
+        self._unsent_bytes = math.inf
+        self._check_write_progress()
 
     def resume_writing(self) -> None:
         super().resume_writing()
         _cancel_timer(self._write_timer)
 
-    def _check_write_progress(self, previous_size: int, progress_time: float) -> None:
-        """Close the socket once its write buffer has not shrunk for WRITE_TIMEOUT_S."""
-        size, now = self.transport.get_write_buffer_size(), self.loop.time()
-        if size < previous_size:
-            progress_time = now
-        if now - progress_time >= limits.WRITE_TIMEOUT_S:
+    def measure_blocked_time(self) -> float:
+        """Return for how long a write has been blocked while the client has received nothing."""
+        if not (self.flow.write_paused and self.transport.get_write_buffer_size()):
+            return 0.0
+        # The kernel's buffer can hold megabytes, and accepts more only once a third of it is free.
+        queue = fcntl.ioctl(self.transport.get_extra_info("socket"), termios.TIOCOUTQ, bytes(4))
+        unsent_bytes = self.transport.get_write_buffer_size() + struct.unpack("i", queue)[0]
+        if unsent_bytes < self._unsent_bytes:
+            self._write_progress_time = self.loop.time()
+        self._unsent_bytes = unsent_bytes
+        return self.loop.time() - self._write_progress_time
+
+    def _check_write_progress(self) -> None:
+        if self.measure_blocked_time() >= limits.WRITE_TIMEOUT_S:
             self.transport.abort()
         else:
             delay_s = limits.WRITE_TIMEOUT_S / WRITE_CHECK_COUNT
-            self._write_timer = self.loop.call_later(delay_s, self._check_write_progress, size, progress_time)
+            self._write_timer = self.loop.call_later(delay_s, self._check_write_progress)
 
     def _parse_input(self) -> None:
         self._is_scheduled = False
@@ -169,7 +183,9 @@ class LimitedHttpProtocol(H11Protocol, asyncio.BufferedProtocol):
         if not self._is_chunked:
             set_reset_on_close(self.transport, True)
         self._client = self._authenticator.identify_client(scope["path"], headers.get(b"authorization", b""))
-        scope["state"].update(client=self._client, write_body=self.write_body)
+        scope["state"].update(
+            client=self._client, write_body=self.write_body, measure_blocked_time=self.measure_blocked_time
+        )
         self._sockets.update_socket(self.transport, self._client, is_idle=self._client == ANONYMOUS_CLIENT)
 
     def _set_read_timeout(self, timeout_s: float | None) -> None:

@@ -219,6 +219,7 @@ class CompletionResponse(Response):
                 formatter,
                 send,
                 scope["state"]["write_body"],
+                scope["state"]["measure_blocked_time"],
                 partial(context.scheduler.wait_for_turn, self._client),
                 partial(context.worker.run_function, self._client),
                 context.keep_alive_interval_s,
