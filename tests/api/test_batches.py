@@ -135,3 +135,11 @@ def test_request_that_an_earlier_release_saved_repeats_with_its_streams(stations
     writes = {key: bytes.fromhex(value) for key, value in saved["entries"].items()}
     stations[0].loop.call_soon_threadsafe(stations[0].cluster.store.execute, [Transaction(writes=writes)])
     assert post_completion(stations[1], **saved["body"]).json()["choices"] == saved["choices"]
+
+
+def test_first_choice_does_not_expire_while_the_others_run(tiny_model, monkeypatch):
+    monkeypatch.setattr(limits, "CHOICE_RENEWAL_INTERVAL_S", 0.05, raising=False)
+    monkeypatch.setattr(limits, "MAX_RUNNING_CHOICE_COUNT", 1)
+    with serve_stream_cluster(tiny_model, retention_s=30) as (station, _):
+        station.prefill_s = 20
+        assert post_completion(station, n=5).json() == post_completion(station, n=5).json()

@@ -140,3 +140,15 @@ def test_request_whose_runs_are_always_rejected_is_refused_as_overloaded(tiny_mo
     stream = open_stream(cluster, create_token_ids(2), 500, 1)
     stream.wait_for_end(5)
     assert stream.error.code == "overloaded"
+
+
+def test_admitted_stream_without_a_token_resumes_beyond_tokens_per_day(tiny_model):
+    cluster = start_slow_mesh(tiny_model, "lanes")
+    stream = open_stream(cluster, create_token_ids(30), 2, 0, "ship")
+    cluster.wait_until(lambda: stream.stream_id, 5)
+    cluster.inject("kill", [stream.station])
+    assert not stream.tokens
+    cluster.get_node(cluster.nodes.stations[1]).accounts.accounts = {
+        "ship": Account("ship", tokens_per_day=0)
+    }
+    stream.resume(1).check_reply()

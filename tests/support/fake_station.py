@@ -139,6 +139,9 @@ class FakeStation:
             stream.is_deleted = True
         asyncio.get_running_loop().call_soon(callback, None if stream else NOT_FOUND)
 
+    def renew_stream(self, stream_id):
+        """No stream expires here."""
+
     def find_request(self, scope, idempotency_key, callback):
         asyncio.get_running_loop().call_soon(callback, None)
 

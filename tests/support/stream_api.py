@@ -45,9 +45,9 @@ class HttpStation(FakeStation):
 
 
 @contextlib.contextmanager
-def serve_stream_cluster(checkpoint):
+def serve_stream_cluster(checkpoint, **options):
     with patch("sqlite3.connect", partial(sqlite3.connect, check_same_thread=False)):
-        cluster = StreamCluster()
+        cluster = StreamCluster(**options)
     stations = [HttpStation(cluster, node_id, checkpoint) for node_id in (1, 2)]
 
     async def serve(first_socket):

@@ -61,6 +61,7 @@ class BatchResponse(Response):
             ]
             results = asyncio.gather(*tasks)
             watcher = asyncio.create_task(wait_for_disconnect(receive))
+            renewer = asyncio.create_task(self._renew_streams())
             try:
                 futures: list[asyncio.Future[Any]] = [results, watcher]
                 await asyncio.wait(futures, return_when=asyncio.FIRST_COMPLETED)
@@ -72,10 +73,17 @@ class BatchResponse(Response):
                 self._context.metrics.count_error(error.code)
                 response = self._create_error_response(error)
             finally:
-                for task in (*tasks, watcher):
+                for task in (*tasks, watcher, renewer):
                     task.cancel()
                 await asyncio.gather(results, *tasks, return_exceptions=True)
         await response(scope, receive, send)
+
+    async def _renew_streams(self) -> None:
+        """Keep the finished choices, and so the Idempotency-Key, for as long as the last choice."""
+        while True:
+            await asyncio.sleep(limits.CHOICE_RENEWAL_INTERVAL_S)
+            for stream_id, _ in self._saved_streams.values():
+                self._context.enter_node(self._streams.renew_stream, stream_id)
 
     async def _read_choice(self, index: int, reservations: ExitStack) -> dict[str, Any]:
         context = self._context

@@ -33,6 +33,8 @@ MAX_METRICS_TIME_SHARE = 0.05
 KEEP_ALIVE_INTERVAL_S = 2.0
 REQUEST_TIMEOUT_S = 15.0
 """The time allowed for receiving a request's headers and body."""
+CHOICE_RENEWAL_INTERVAL_S = 10.0
+"""Half of a stream's lease."""
 CHOICE_RETRY_DELAY_S = 1.0
 CHOICE_ADMISSION_TIMEOUT_S = 300.0
 """An admitted request waits this long for the capacity to start its next choice."""

@@ -68,6 +68,8 @@ class StreamRequest(msgspec.Struct, frozen=True, kw_only=True):
     """An earlier choice has the same prompt, and counts it in the usage."""
     omits_reply: bool = False
     """The client asked for no reply, so the stream's one token does not count in the usage."""
+    was_admitted: bool = False
+    """Set for each generation that continues a saved stream."""
 
     def has_body(self, body_digest: str) -> bool:
         """Earlier releases saved only the part of a digest before the colon."""

@@ -160,7 +160,8 @@ class AdmissionQueue(Generic[Generation]):
     def _find_quota_error(self, generation: Generation) -> StreamError | None:
         """tokens_per_day applies neither to a resume nor to the later choices of an admitted request."""
         account = self._accounts.get_limits(generation.request.scope)
-        if account.tokens_per_day is None or generation.has_output or generation.request.choice_index:
+        was_admitted = generation.request.was_admitted or generation.request.choice_index > 0
+        if account.tokens_per_day is None or generation.has_output or was_admitted:
             return None
         if self._accounts.daily_token_counts is None:
             return USAGE_UNKNOWN

@@ -354,7 +354,7 @@ class ActiveStream:
     def _start_generation(self) -> None:
         token_ids = [saved.token.token_id for saved in self._saved_tokens]
         self._generation = self._services.generator.start_generation(
-            self._entries.stream_id, self._request, token_ids, self
+            self._entries.stream_id, replace(self._request, was_admitted=True), token_ids, self
         )
 
     def _confirm_progress(self) -> None:

@@ -150,6 +150,9 @@ class StreamEntries:
         conditions = {self._status_key: _OPEN, self.get_token_key(token_count): None}
         return Transaction(conditions=conditions, writes=self._encode_activity(active_until))
 
+    def build_renewal(self, active_until: int) -> Transaction:
+        return Transaction(conditions={self._status_key: _OPEN}, writes=self._encode_activity(active_until))
+
     def build_cancel(self) -> Transaction:
         return Transaction(conditions={self._status_key: _OPEN}, writes={self._status_key: _CANCELLED})
 
