@@ -12,4 +12,6 @@ An etcd member's data directory records its generation, and logs are ranked by i
 **Tests.** `test_longer_log_of_an_earlier_store_does_not_replace_the_current_one`, `test_one_disk_of_a_later_store_does_not_replace_two_of_an_earlier_one` and `test_longer_history_of_an_earlier_store_is_stale`.
 The reproduction script `operator-old-disk-wins-after-restore` exits 0 in its three variants.
 
+The fix also caused [a regression](bug-foreign-witness.md).
+
 **Limits.** Histories without a common witness are ordered by the wall clock, so a new store that starts under a clock from before the old one's first start counts as the older. Two stores that 022d613 created both have generation 0.

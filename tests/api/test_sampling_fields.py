@@ -1,10 +1,13 @@
 """Sampling options, log probabilities, echo and several choices, in the shapes that clients send."""
 
+from types import SimpleNamespace
+
 import msgspec
 import pytest
 
+from orbitmesh.api.logprobs import CompletionLogprobs
 from orbitmesh.model.sampling_options import GREEDY, SamplingOptions
-from orbitmesh.protocol.streams import StreamError
+from orbitmesh.protocol.streams import StreamError, StreamRequest
 from tests.support.api_requests import CHAT_PATH, assert_error, create_body, open_socket, parse_events
 from tests.support.cluster import wait_until
 
@@ -124,6 +127,13 @@ def test_echo_keeps_a_final_eos_token(station, client):
     body = {"prompt": prompt, "echo": True, "max_tokens": 0, "logprobs": 0}
     (choice,) = client.post("/v1/completions", json=body).json()["choices"]
     assert (choice["text"], choice["logprobs"]["text_offset"]) == ("<s> one</s>", [0, 3, 7])
+
+
+def test_offsets_fit_a_saved_echo_without_its_final_eos_token(station):
+    prompt = tuple(station.tokenizer.encode_text("<s> one</s>", False))
+    columns = CompletionLogprobs(station.tokenizer, StreamRequest(prompt_token_ids=prompt, max_tokens=1))
+    columns.add_prompt(SimpleNamespace(prompt_logprobs=(None, None)), "<s> one")
+    assert columns.take_columns()["text_offset"] == [0, 3, 7]
 
 
 def test_return_tokens_as_token_ids_is_refused(client):

@@ -16,6 +16,7 @@ def cluster(monkeypatch):
     for name in ("PlanHistory", "StatusBuilder"):
         monkeypatch.setattr(cluster_module, name, MagicMock())
     programs = MagicMock()
+    programs.deployment.checkpoint.tokenizer.get_settings.return_value = {}
     programs.shared.clock = HostClock(load_scenario("small"))
     return cluster_module.Cluster(programs, MagicMock(), MagicMock(), MagicMock(digest=b"own"))
 

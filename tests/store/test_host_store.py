@@ -1,15 +1,25 @@
 """What a launcher requires of the store before its nodes may use it."""
 
 import asyncio
+import shutil
 from contextlib import closing
 from types import SimpleNamespace
+from unittest.mock import AsyncMock, MagicMock
 
 import pytest
 
 from orbitmesh.errors import UsageError
 from orbitmesh.protocol.lane_records import DEPLOYMENT_KEY
+from orbitmesh.protocol.rollouts import Rollout, RolloutSnapshot
+from orbitmesh.protocol.transactions import Transaction
+from orbitmesh.runtime.backups import stage_restore
+from orbitmesh.runtime.cluster import Cluster
 from orbitmesh.runtime.host_store import HostStore
+from orbitmesh.runtime.state_directory import StateDirectory
+from orbitmesh.store.backup import write_backup
 from orbitmesh.store.etcd_client import KEY_NAMESPACE
+from orbitmesh.store.sqlite import SqliteStore
+from orbitmesh.store.witness import Evidence, Witness
 from tests.store.test_state_directory import EMBEDDED_DATA, open_version_1_directory
 from tests.support.store_processes import EtcdCluster
 
@@ -33,3 +43,62 @@ def test_version_1_directory_with_local_data_accepts_only_an_external_store_that
 
     with closing(EtcdCluster(tmp_path)) as etcd:
         asyncio.run(start_twice(etcd))
+
+
+PEER = SimpleNamespace(name="b")
+
+
+def create_host_store(directory, was_single_host=False):
+    """Its witness has generation 5."""
+    state = StateDirectory(directory)
+    state.manifest.was_single_host = was_single_host
+    Witness(path=state.get_witness_path()).record_evidence(Evidence(5, 10))
+    ports = SimpleNamespace(etcd_members={}, store_url="", store_key=b"", store_tls=None)
+    return HostStore(
+        SimpleNamespace(stations=(), controllers=()),
+        SimpleNamespace(hosts=("a",), local_host="a"),
+        ports,
+        state,
+        False,
+    )
+
+
+def test_later_generation_of_a_peer_counts_only_once_the_store_has_accepted_it(tmp_path):
+    host_store = create_host_store(tmp_path)
+    for evidence, has_reached_store, expected_version in [
+        (Evidence(9, 1), False, (5, 10)),
+        (Evidence(5, 20), False, (5, 20)),
+        (Evidence(9, 1), True, (9, 1)),
+    ]:
+        host_store.record_peer_evidence(PEER, evidence, has_reached_store)
+        assert host_store.witness.table.get_version() == expected_version
+
+
+@pytest.mark.parametrize(("was_single_host", "has_reached_store"), [(False, True), (True, False)])
+def test_directory_of_another_store_is_refused(tmp_path, was_single_host, has_reached_store):
+    with pytest.raises(UsageError, match="has served another store than that of host 'b'"):
+        create_host_store(tmp_path, was_single_host).record_peer_evidence(
+            PEER, Evidence(2, 70), has_reached_store
+        )
+
+
+def test_old_disk_does_not_repeat_a_restore_but_the_operator_can(tmp_path):
+    database, backup_path = SqliteStore(":memory:"), tmp_path / "backup"
+    store = AsyncMock(execute=AsyncMock(side_effect=database.execute), read_snapshot=MagicMock())
+    with backup_path.open("wb") as file:
+        asyncio.run(write_backup(store, file))
+    for name in ("first", "second"):
+        stage_restore(tmp_path / name, backup_path)
+    for index, (name, is_restored) in enumerate([("first", True), ("first", False), ("second", True)]):
+        database.execute([Transaction(writes={"streams/later": b"1"})])
+        host_store = create_host_store(shutil.copytree(tmp_path / name, tmp_path / str(index)))
+        asyncio.run(host_store.apply_operator_decisions(store, is_cluster_running=False))
+        assert database.execute([Transaction(conditions={"streams/later": None})])[0].succeeded == is_restored
+
+
+def test_replaced_host_bootstraps_with_the_rollout_that_a_peer_remembers():
+    snapshots = [None, *(RolloutSnapshot(Rollout(deployment, "v3"), {}) for deployment in ("other", "own"))]
+    peer_states = {index: SimpleNamespace(rollout_snapshot=each) for index, each in enumerate(snapshots)}
+    cluster = MagicMock(peer_states=peer_states)
+    cluster.plans.keys.deployment, cluster._programs.state.manifest.rollout_snapshot = "own", None
+    assert Cluster.find_rollout_snapshot(cluster) == snapshots[2]

@@ -41,7 +41,12 @@ class CompletionLogprobs:
     def add_prompt(self, first_token: Token, prompt_text: str) -> None:
         """The prompt's first token has no log probability."""
         assert first_token.prompt_logprobs is not None
-        lengths = list(map(len, self._tokenizer.decode_prompt(self._prompt_token_ids)))
+        tokenizer, token_ids = self._tokenizer, self._prompt_token_ids
+        texts = tokenizer.decode_prompt(token_ids)
+        if token_ids[-1] in tokenizer.eos_token_ids and prompt_text == tokenizer.decode_tokens(token_ids):
+            # An earlier release saved this echo, decoded like a reply.
+            texts = list(map(tokenizer.create_decoder().add_token, token_ids))
+        lengths = list(map(len, texts))
         # An added BOS token has text that prompt_text lacks.
         offset = min(0, len(prompt_text) - sum(lengths))
         all_logprobs = (None, *first_token.prompt_logprobs)

@@ -2,6 +2,7 @@
 
 import asyncio
 import os
+import secrets
 import shutil
 import tempfile
 from collections.abc import Iterator
@@ -41,7 +42,10 @@ def create_backup(state_path: Path, backup_path: Path) -> int:
 def stage_restore(state_path: Path, backup_path: Path) -> int:
     """Have the next start in state_path load the backup, and return its number of entries."""
     entry_count = count_entries(backup_path)
-    pending_path = StateDirectory(state_path).get_pending_restore_path()
+    state = StateDirectory(state_path)
+    pending_path = state.get_pending_restore_path()
+    with _create_file_atomically(state.get_restore_id_path()) as file:
+        file.write(secrets.token_bytes(16))
     with _create_file_atomically(pending_path) as file, backup_path.open("rb") as backup_file:
         shutil.copyfileobj(backup_file, file)
     return entry_count

@@ -12,6 +12,7 @@ from msgspec.structs import replace
 
 from orbitmesh.emulation.faults import Fault, FaultSelection, create_fault_record, split_fault_records
 from orbitmesh.errors import UsageError
+from orbitmesh.protocol.rollouts import RolloutSnapshot
 from orbitmesh.runtime.api_keys import HostKeys
 from orbitmesh.runtime.cluster_file import Host
 from orbitmesh.runtime.cpu_meter import CpuUsage, summarize_usages
@@ -64,6 +65,13 @@ class Cluster:
         self.local_host.sample_cpu_time()
         self._lateness.update_host(self._launch_id, self._programs.shared.get_lateness_histogram())
         self._lateness.add_sample(self.get_time())
+
+    def find_rollout_snapshot(self) -> RolloutSnapshot | None:
+        """Return the deployment's rollout as this host remembers it, or else as another one does."""
+        snapshots = [self._programs.state.manifest.rollout_snapshot]
+        snapshots += [state.rollout_snapshot for state in self.peer_states.values()]
+        deployment = self.plans.keys.deployment
+        return next((each for each in snapshots if each and each.rollout.deployment == deployment), None)
 
     def get_node_statuses(self) -> dict[int, NodeStatus]:
         return self._merge_statuses(self._get_host_reports())
@@ -152,6 +160,7 @@ class Cluster:
             self.local_host.get_report() if is_report_requested else None,
             self._programs.store.witness.table.get_evidence(),
             self._programs.store.pending_decision,
+            None if self.clock.is_started else self._programs.state.manifest.rollout_snapshot,
             self.clock.get_time(),
         )
 
@@ -178,10 +187,10 @@ class Cluster:
                 host, "has other API keys; set the same ORBITMESH_API_KEY and --api-keys on every host"
             )
             return
-        self._programs.store.witness.record_evidence(state.store_evidence)
         # The peer's reading is already in the past, so following it never overtakes the fastest clock.
         self.clock.advance_time(state.time)
         self._programs.store.record_peer_decision(host, state.store_decision, self.clock.is_started)
+        self._programs.store.record_peer_evidence(host, state.store_evidence, state.is_prepared)
         self.peer_states[host.name] = state
         if state.report:
             self._peer_reports[host.name] = state.report

@@ -33,7 +33,7 @@ from orbitmesh.store.etcd_members import EtcdMember, MemberDisk, MemberReport, g
 from orbitmesh.store.etcd_start import MemberStarter
 from orbitmesh.store.interface import ACCEPT_OPTION, StaleStoreError, StoreUnavailableError, StoreVersion
 from orbitmesh.store.sqlite import SqliteStore
-from orbitmesh.store.witness import EvidenceTable, Witness
+from orbitmesh.store.witness import Evidence, EvidenceTable, Witness
 
 logger = logging.getLogger(__name__)
 
@@ -75,6 +75,7 @@ class HostStore:
         self.witness = Witness(self._evidence, len(self._client_nodes), state.get_witness_path())
         """For the launcher's process only."""
         self.witness.record_evidence(state.read_evidence())
+        self._initial_generation = self._evidence.get_version().generation
         tls_paths = [str(path.absolute()) for path in astuple(ports.store_tls)] if ports.store_tls else []
         state.save_store_access(StoreAccess(ports.store_url, ports.store_key, tls_paths))
         self.pending_decision = OperatorDecision(True) if is_loss_accepted else None
@@ -103,6 +104,28 @@ class HostStore:
     ) -> None:
         self._peer_decisions[host] = decision
         self._update_accept_flags(is_cluster_running)
+
+    def record_peer_evidence(self, host: Host, evidence: Evidence, has_reached_store: bool) -> None:
+        """Adopt a later generation only if it is known to be this cluster's. Raises UsageError.
+
+        has_reached_store says that the store has accepted the peer's evidence since the peer's start.
+        """
+        version = self._evidence.get_version()
+        is_other_history = (
+            version != StoreVersion() and evidence != Evidence() and evidence.generation != version.generation
+        )
+        if is_other_history and not self.is_loss_accepted():
+            is_ahead = has_reached_store and version.generation > evidence.generation
+            # The peer's reply may predate a generation that this launch has read from the store.
+            is_from_disk = self._served_generation is None and version.generation == self._initial_generation
+            if is_from_disk and (is_ahead or self._state.manifest.was_single_host):
+                raise UsageError(
+                    f"--state-directory has served another store than that of host {host.name!r}; "
+                    "give an empty directory to the host whose store you do not want"
+                )
+            if not has_reached_store:
+                return
+        self.witness.record_evidence(evidence)
 
     async def apply_operator_decisions(self, store: StoreClient, is_cluster_running: bool) -> None:
         """Return once the store has every host's decision, and is complete. Raises StoreUnavailableError."""
@@ -174,8 +197,11 @@ class HostStore:
         await store.accept_stale_store()
         if backup_path.exists():
             logger.warning("replacing the store's streams with %s", backup_path)
-            await load_backup(store, backup_path, get_quota_bytes() if self._members else None)
-            backup_path.unlink(missing_ok=True)
+            id_path = self._state.get_restore_id_path()
+            restore_id = id_path.read_bytes().hex() if id_path.exists() else ""
+            await load_backup(store, backup_path, get_quota_bytes() if self._members else None, restore_id)
+            for path in (backup_path, id_path):
+                path.unlink(missing_ok=True)
             sync_directory(backup_path.parent)
         elif decision.has_accept_option and await is_restore_unfinished(store):
             await accept_unfinished_restore(store)

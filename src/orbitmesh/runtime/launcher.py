@@ -208,6 +208,7 @@ class Launcher:
         )
         state.manifest.preloaded_digest = digest
         state.manifest.store = self._layout.store
+        state.manifest.was_single_host = len(self._layout.hosts) == 1
         if state.manifest.rollout_deployment != cluster.plans.keys.deployment:
             state.manifest.rollout_deployment, state.manifest.rollout_snapshot = "", None
         self._save_manifest()
@@ -291,7 +292,7 @@ class Launcher:
 
     async def _bootstrap_store(self, store: StoreClient) -> None:
         await self._programs.store.apply_operator_decisions(store, self._cluster.clock.is_started)
-        snapshot = self._programs.state.manifest.rollout_snapshot
+        snapshot = self._cluster.find_rollout_snapshot()
         await store.execute(self._cluster.deployment.create_bootstrap_transactions(snapshot))
         if not (deployment := self._cluster.deployment).context.nodes.controllers:
             (counter,) = await store.execute([Transaction(read_prefixes=(LAST_EPOCH_KEY,))])

@@ -11,6 +11,7 @@ import msgspec
 from aiohttp import web
 
 from orbitmesh.emulation.faults import FaultRecord
+from orbitmesh.protocol.rollouts import RolloutSnapshot
 from orbitmesh.runtime.cluster_file import Host
 from orbitmesh.runtime.host_store import OperatorDecision
 from orbitmesh.runtime.layout import Layout
@@ -43,6 +44,8 @@ class PeerState(msgspec.Struct, frozen=True):
     report: HostReport | None
     store_evidence: Evidence
     store_decision: OperatorDecision | None
+    rollout_snapshot: RolloutSnapshot | None
+    """Until the start, for a host without one that bootstraps a new store."""
     time: float
     """Emulated time when the reply was made, or -inf before the start."""
 

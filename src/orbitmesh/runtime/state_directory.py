@@ -47,6 +47,8 @@ class Manifest(msgspec.Struct):
     rollout_deployment: str = ""
     """The deployment in which a rollout may have replaced the preloaded blocks."""
     rollout_snapshot: RolloutSnapshot | None = None
+    was_single_host: bool = False
+    """Whether the last start that reached its store had no other host."""
 
 
 class StoreAccess(msgspec.Struct):
@@ -131,6 +133,10 @@ class StateDirectory:
 
     def get_pending_restore_path(self) -> Path:
         return self._path / PENDING_RESTORE_NAME
+
+    def get_restore_id_path(self) -> Path:
+        """Return the file with the random id of the pending restore, which the store records with it."""
+        return self._path / f"{PENDING_RESTORE_NAME}-id"
 
     def get_shared_block_directory(self) -> Path:
         return self._path / "blocks"

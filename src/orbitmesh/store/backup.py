@@ -31,6 +31,8 @@ BACKUP_HEADER = b"orbitmesh backup 1\n"
 CLUSTER_PREFIX = "control/"
 RESTORE_KEY = CLUSTER_PREFIX + "restore"
 """Names the step of a restore that may write, so that a timed-out request cannot apply in a later one."""
+APPLIED_RESTORE_PREFIX = CLUSTER_PREFIX + "applied-restores/"
+"""Has the id of each finished restore, so that an old disk on which it is pending does not repeat it."""
 STEP_ATTEMPT_COUNT = 5
 FULL_STORE_TIMEOUT_S = 300.0
 """How long a write waits for the space of deleted entries to be reclaimed."""
@@ -86,8 +88,14 @@ def read_backup(path: Path) -> Iterator[dict[str, bytes]]:
         ) from error
 
 
-async def load_backup(store: StoreClient, path: Path, quota_bytes: int | None = None) -> None:
+async def load_backup(
+    store: StoreClient, path: Path, quota_bytes: int | None = None, restore_id: str = ""
+) -> None:
     """Replace the store's streams. No station may run. After StoreUnavailableError, call it again."""
+    applied_entry = {APPLIED_RESTORE_PREFIX + restore_id: b""} if restore_id else {}
+    if (await store.execute([Transaction(read_prefixes=tuple(applied_entry))]))[0].values:
+        _logger.warning("the store has already had this restore, so %s is ignored", path)
+        return
     byte_count = await asyncio.to_thread(_count_bytes, path)
     if quota_bytes is not None and byte_count > quota_bytes:
         raise UsageError(
@@ -106,7 +114,8 @@ async def load_backup(store: StoreClient, path: Path, quota_bytes: int | None = 
         await _execute_step(
             store, [Transaction(conditions=conditions, writes=each) for each in _split_page(page)]
         )
-    await _execute_step(store, [Transaction(conditions=conditions, delete_prefixes=(RESTORE_KEY,))])
+    last_step = Transaction(conditions=conditions, delete_prefixes=(RESTORE_KEY,), writes=applied_entry)
+    await _execute_step(store, [last_step])
 
 
 async def is_restore_unfinished(store: StoreClient) -> bool:
