@@ -39,7 +39,6 @@ def test_streams_survive_members_that_are_cut_off_in_consecutive_snapshots(tiny_
         stream.check_reply()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Timeouts for the absent member add to a token")
 def test_cut_off_member_delays_no_token_by_over_half(tiny_model):
     plan = split_experts(create_lane(boundaries=(0, 3, 5, 7, 10)))
     expert_hosts = tuple(tuple((*hosts, 20) for hosts in experts) for experts in plan.expert_hosts)

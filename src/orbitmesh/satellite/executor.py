@@ -24,7 +24,7 @@ from orbitmesh.satellite.chunking import choose_prompt_chunk_size
 from orbitmesh.satellite.forwarding import Forwarder
 from orbitmesh.satellite.kv_cache import KvCache
 from orbitmesh.satellite.message_checks import MessageChecks
-from orbitmesh.satellite.partners import PartnerMonitor
+from orbitmesh.satellite.partners import DECODE_CHECK_INTERVAL_S, PartnerMonitor
 from orbitmesh.satellite.runner import Services
 from orbitmesh.satellite.sharded_runner import ShardedRunner
 from orbitmesh.satellite.solo_runner import SoloRunner
@@ -33,7 +33,6 @@ from orbitmesh.satellite.turns import TurnChooser
 
 FEED_WINDOW_SIZE: Final = 6
 """The number of a prompt's chunks that the first stage holds at once."""
-DECODE_CHECK_INTERVAL_S: Final = 0.2
 PREFILL_CHECK_INTERVAL_S: Final = 1.0
 MAX_STANDBY_LAG: Final = 4
 """A standby member that lacks more rows has missed mirrors, and could not take the run over."""

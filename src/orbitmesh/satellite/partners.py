@@ -1,18 +1,24 @@
 """Detection of a stage's other member being dead, cut off, or unable to serve a run."""
 
 from collections.abc import Callable
+from typing import Final
 
 from orbitmesh.protocol.data_messages import Presence, Probe
 from orbitmesh.satellite.runner import Services
 from orbitmesh.satellite.state import Role, Run, Visit
 
+DECODE_CHECK_INTERVAL_S: Final = 0.2
+NO_RUN_ID: Final = -1
+"""The run id of a probe that asks only whether the partner can be reached."""
+
 
 class PartnerMonitor:
-    """Sends no heartbeats: a partner is probed only while a visit is overdue."""
+    """Sends no heartbeats: a partner is probed only while a visit is overdue, or when its link fails."""
 
     def __init__(self, services: Services, runs: dict[int, Run], review_roles: Callable[[Run], None]) -> None:
         self._environment = services.environment
         self._network = services.network
+        self._dispatcher = services.dispatcher
         self._runs = runs
         self._review_roles = review_roles
         self._contact_times: dict[int, float] = {}
@@ -40,8 +46,7 @@ class PartnerMonitor:
         partner = visit.run.partner
         assert partner is not None
         if visit.probe_time is not None and self._contact_times.get(partner, 0.0) < visit.probe_time:
-            self._unresponsive_partners.add(partner)
-            self._review_runs(partner)
+            self._mark_unresponsive(partner)
         else:
             visit.probe_time = self._environment.now
             self._network.send(partner, Probe(visit.run.run_id, visit.header.position))
@@ -69,10 +74,22 @@ class PartnerMonitor:
     def _handle_link_change(self, neighbor: int, is_usable: bool) -> None:
         if is_usable:
             self._unresponsive_partners.discard(neighbor)
-            return
-        if self._network.is_neighbor_silent(neighbor):
-            self._unresponsive_partners.add(neighbor)
-        self._review_runs(neighbor)
+        elif self._network.is_neighbor_silent(neighbor):
+            self._mark_unresponsive(neighbor)
+        elif any(run.partner == neighbor for run in self._runs.values()):
+            now = self._environment.now
+            self._network.send(neighbor, Probe(NO_RUN_ID, 0))
+            self._environment.call_at(now + DECODE_CHECK_INTERVAL_S, self._check_contact, neighbor, now)
+            self._review_runs(neighbor)
+
+    def _check_contact(self, partner: int, probe_time: float) -> None:
+        if self._contact_times.get(partner, 0.0) < probe_time and not self._network.is_link_usable(partner):
+            self._mark_unresponsive(partner)
+
+    def _mark_unresponsive(self, partner: int) -> None:
+        self._unresponsive_partners.add(partner)
+        self._dispatcher.record_failure(partner)
+        self._review_runs(partner)
 
     def _review_runs(self, partner: int) -> None:
         for run in list(self._runs.values()):

@@ -92,6 +92,10 @@ class ExpertDispatcher:
         self._send_requests(dispatch, experts)
         return dispatch
 
+    def record_failure(self, host: int) -> None:
+        """Prefer other replicas to host, until it replies or its penalty has decayed."""
+        self._failure_times[host] = self._environment.now
+
     def _get_round_trip(self, host: int) -> float:
         return min(2 * self._network.get_route_delay(host), FAILURE_PENALTY_S / 2)
 
@@ -149,7 +153,7 @@ class ExpertDispatcher:
 
     def _handle_timeout(self, dispatch: Dispatch) -> None:
         for host in dispatch.hosts.values():
-            self._failure_times[host] = self._environment.now
+            self.record_failure(host)
         self._send_requests(dispatch, list(dispatch.hosts))
 
     def _handle_reply(self, host: int, reply: ExpertReply) -> None:
@@ -161,7 +165,7 @@ class ExpertDispatcher:
                 dispatch.handle_failure(dispatch.visit)
             return
         if not reply.row_count:
-            self._failure_times[host] = now
+            self.record_failure(host)
             if dispatch and (experts := [item for item in reply.experts if dispatch.hosts.get(item) == host]):
                 self._send_requests(dispatch, experts)
             return
