@@ -9,7 +9,7 @@ error. The documents and a test described that as intended, although the promise
 **Fix.**
 
 - A connection has a deadline from its start. It applies once the stream has a saved token, and also covers the reads that find and replay the stream.
-- A deadline alone would end every rebuild that takes over 8 s. So the generation outlives the refusal until its next token is saved, for at most 15 s without a client.
+- A deadline alone would end every rebuild that takes over 8 s. So the generation outlives the refusal until its next token is saved, for at most 300 s without a client.
 - The retry usually goes to another station. Stations therefore claim the streams that they generate, and the others follow through the store
   (`station/streams/claims.py`). A follower keeps the generation alive as a local connection does.
 - The bundled clients had the same gap: their 9.8 s limit began at a new token, so a station that was paused during a rebuild could hold them for 13 s (calculated).
@@ -25,5 +25,11 @@ asserted the exception were removed, and three others now expect the deadline.
 **Reruns,** on real processes. The longest wait on one connection was 8.1 s in the reproduction script `resume_after_lost_holders`, whose stream finished after three
 refusals, 8.2 s in `mass_resume`, and 8.3 s in `isolated_region`.
 
+**Two holes in the first fix,** both found by the independent test of it on real processes:
+
+- The rebuild outlived a refusal by only 15 s. Twelve concurrent rebuilds finished no position in that time, so clients that retried after 17 s never finished. The limit is now 300 s, and the test has a delay of 25 s.
+- Responses and chats with tools are replayed from token 0, and the API discards what the client has. Those tokens restarted the 8 s, so a store pause of 3 s gave a wait of 11.5 s.
+  A replay now extends the deadline only by the time that the client takes to read (`test_replayed_tokens_do_not_extend_the_deadline`).
+
 **Cost.** A client sees an error for every 8 s of a rebuild: all 12 resumes of `mass_resume` were refused at first. A resume after a station's crash waits up to
-2 s for the claim to expire. An abandoned rebuild holds its seat, and counts toward `max_streams`, for up to 15 s. Each station sends one more broadcast twice a second.
+2 s for the claim to expire. An abandoned rebuild holds its seat, and counts toward `max_streams`, until it ends. Each station sends one more broadcast twice a second.

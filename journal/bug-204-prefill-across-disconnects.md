@@ -17,7 +17,10 @@ A token that is generated in that time without a client is not saved, and so not
 
 **Rerun.** The reproduction script `gateway_never_finishes_prefill_on_bands` got status 200 after 16 s and 2 connections.
 
-**Cost.** An abandoned prompt uses its workers for 2 s longer, and leaves evictable rows on them.
+**A hole in the first fix.** The independent test of it found that a last hop that is up for 6 s and down for 3 s still delivered nothing on slow boards: no position finished in 8 s.
+A client that has reconnected once now gets 30 s. A new prompt that is abandoned still stops after 2 s.
+
+**Cost.** An abandoned prompt uses its workers for 2 or 30 s longer, and leaves evictable rows on them.
 
 **Still so.** A prompt whose log probabilities are requested starts again after an outage of over 2 s. They exist only at the station, and KV rows do not yield them.
 A station that crashes announces nothing, so on bands its prefills are repeated.

@@ -6,7 +6,7 @@ import pytest
 
 from orbitmesh.client.resumption import SILENCE_TIMEOUT_S
 from orbitmesh.protocol.streams import StreamError
-from tests.support.stream_cluster import REPLY, FakeStation, StreamCluster, create_request
+from tests.support.stream_cluster import REPLY, FakeStation, RecordingClient, StreamCluster, create_request
 
 
 @pytest.fixture
@@ -42,7 +42,7 @@ def wait_for_end(cluster, client, timeout_s):
         cluster.run_for(0.001)
 
 
-@pytest.mark.parametrize("retry_delay_s", [0, 10])
+@pytest.mark.parametrize("retry_delay_s", [0, 10, 25])
 @pytest.mark.parametrize("station_count", [1, 3])
 def test_long_rebuild_is_refused_in_time_and_serves_a_retry(cluster, stations, station_count, retry_delay_s):
     first = suspend_stream(cluster, stations, prefill_s=40)
@@ -85,6 +85,18 @@ def test_deadline_includes_the_reads_of_a_slow_store(cluster, stations, is_repea
     assert client.ending == "store_unavailable"
 
 
+@pytest.mark.parametrize(("replay_s", "elapsed_s"), [(3, 0), (0.05, 3), (3.9, 3.9)])
+def test_replayed_tokens_do_not_extend_the_deadline(cluster, stations, replay_s, elapsed_s):
+    """The API replays a response from its first token, and sends only what the client lacks."""
+    first, client = suspend_stream(cluster, stations, 10), RecordingClient(cluster)
+    start_time = cluster.now
+    cluster.draw_store_behavior = lambda: (0.025, replay_s if cluster.now < start_time + 0.01 else 1)
+    client.connection = stations[1].streams.resume_stream(first.stream_id, "", -1, client, None, elapsed_s)
+    wait_for_end(cluster, client, 8.5 - elapsed_s)
+    cluster.run_for(15)
+    assert len(cluster.read_keys(f"streams/{first.stream_id}/tokens/")) > len(first.tokens)
+
+
 def test_resume_in_a_store_outage_is_refused_before_its_client_leaves(cluster, stations):
     first = suspend_stream(cluster, stations, 0.2)
     cluster.draw_store_behavior = lambda: (None, None)
@@ -97,7 +109,7 @@ def test_resume_in_a_store_outage_is_refused_before_its_client_leaves(cluster, s
 def test_abandoned_rebuild_stops_at_its_token_or_its_timeout(cluster, stations, prefill_s, added_count):
     first = suspend_stream(cluster, stations, prefill_s)
     stations[1].resume_stream(first.stream_id)
-    cluster.run_for(24)
+    cluster.run_for(309)
     assert stations[1].generations[0].is_stopped
     assert len(cluster.read_keys(f"streams/{first.stream_id}/tokens/")) == len(first.tokens) + added_count
 
@@ -138,14 +150,17 @@ def test_drained_station_does_not_follow(cluster, stations):
     assert second.ending == "no_lane_available"
 
 
-def test_prefill_continues_across_reconnects(cluster, stations):
+@pytest.mark.parametrize("outage_s", [0.9, 3])
+def test_prefill_continues_across_reconnects(cluster, stations, outage_s):
     for station in stations:
         station.prefill_s = 20
     client = stations[0].create_stream(create_request())
     for index in range(5):
         cluster.run_for(3)
+        if client.tokens:
+            break
         client.disconnect()
-        cluster.run_for(0.9)
+        cluster.run_for(outage_s)
         client = stations[index % 3].resume_stream(client.stream_id)
     cluster.run_for(3)
     assert client.ending == ("length", 10)

@@ -23,7 +23,7 @@ def test_stalled_generation_gives_an_error_before_ten_seconds(cluster, station):
     cluster.run_for(20)
     assert client.ending == "generation_stalled"
     assert 7.9 < client.ended_at - client.token_times[-1] < 8.5
-    cluster.run_for(4)
+    cluster.run_for(41)
     assert station.generations[0].is_stopped
 
 

@@ -126,7 +126,7 @@ class FakeStation:
         self.saved_streams[stream_id] = FakeStream(request, self._create_reply(request))
         return self.resume_stream(stream_id, request.scope, -1, listener)
 
-    def resume_stream(self, stream_id, scope, starting_after, listener, is_read_only=None):
+    def resume_stream(self, stream_id, scope, starting_after, listener, is_read_only=None, elapsed_s=0.0):
         task = asyncio.create_task(
             self._run_connection(stream_id, scope, starting_after, listener, is_read_only)
         )

@@ -34,7 +34,7 @@ class Connection:
         enter_node: EnterNode,
         metrics: StationMetrics,
         time_scale: float,
-        open_from_start: StreamOpener | None = None,
+        open_from_start: Callable[..., Cancellable] | None = None,
     ) -> None:
         """open_from_start replaces open_stream if the stream turns out to need all its tokens."""
         self.stream: tuple[str, StreamRequest] | None = None
@@ -83,7 +83,7 @@ class Connection:
         open_from_start, self._open_from_start = self._open_from_start, None
         if open_from_start and needs_all_tokens(request):
             self._subscription.cancel()
-            self._subscription = open_from_start(self)
+            self._subscription = open_from_start(self, elapsed_s=self._get_time() - self._request_time)
             return
         self.stream = stream_id, request
         self._metrics.queue_time.observe(self._get_time() - self._request_time)

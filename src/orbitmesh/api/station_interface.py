@@ -22,6 +22,7 @@ class StreamService(Protocol):
         starting_after: int,
         listener: StreamListener,
         is_read_only: RequestPredicate | None = None,
+        elapsed_s: float = 0.0,
     ) -> Cancellable: ...
 
     def delete_stream(

@@ -23,10 +23,12 @@ from orbitmesh.station.streams.retention import ACTIVITY_INTERVAL_S
 from orbitmesh.station.streams.services import GenerationHandle, StreamServices
 from orbitmesh.station.streams.usage_records import PendingUsage, count_stream_usage
 
-RETRY_TIMEOUT_S = 15.0
-"""After a connection's gap timeout, work on the next token continues this long for the client's retry."""
+RETRY_TIMEOUT_S = 300.0
+"""After a connection's gap timeout, work on the next token continues for at most this long."""
 RECONNECT_TIMEOUT_S = 2.0
 """A prefill continues this long without a client. A request that needs its capacity waits longer."""
+REPEATED_RECONNECT_TIMEOUT_S = 30.0
+"""The same for a client that has reconnected before, and so is likely to return."""
 STATUS_POLL_INTERVAL_S = 2.0
 """A stream that is saving no tokens checks this often for other stations' tokens and for a DELETE."""
 MAX_TOKENS_PER_SAVE = 32
@@ -73,12 +75,13 @@ class ActiveStream:
         self._has_generated_last_token = False
         self._has_generated_token = False
         self._is_following = False
+        self._reconnect_timeout_s = RECONNECT_TIMEOUT_S
         self._retry_deadline = -math.inf
         self._reconnect_deadline = math.inf
 
     @property
     def is_in_use(self) -> bool:
-        return bool(self.connections) or self.has_claim
+        return bool(self.connections) or self.has_claim or self._is_busy
 
     @property
     def has_claim(self) -> bool:
@@ -90,6 +93,7 @@ class ActiveStream:
 
     def add_connection(self, connection: StreamConnection) -> None:
         """Take over a connection from its replay. The first one loads the tokens and resumes generation."""
+        self._reconnect_timeout_s = REPEATED_RECONNECT_TIMEOUT_S
         self._register_connection(connection)
         if self._generation is None or connection.next_number > len(self._saved_tokens):
             self.read_from_store()
@@ -111,6 +115,8 @@ class ActiveStream:
     @fail_on_exception
     def handle_claim_change(self, error: StreamError | None) -> None:
         """error has ended another station's generation."""
+        if self._services.claims.has_follower(self._entries.stream_id):
+            self._reconnect_timeout_s = REPEATED_RECONNECT_TIMEOUT_S
         saved_count = self._services.claims.get_saved_count(self._entries.stream_id)
         has_lost_generator = self._is_following and not self._can_follow()
         if has_lost_generator and error and error.code == _STALLED.code and not self._saved_tokens:
@@ -172,7 +178,7 @@ class ActiveStream:
 
     def _register_connection(self, connection: StreamConnection) -> None:
         self.connections.append(connection)
-        connection.handle_close = self._remove_connection
+        connection.handle_close, connection.deadline = self._remove_connection, connection.live_deadline
         self._services.replaying_connections.pop(connection, None)
         self._reconnect_deadline = math.inf
 
@@ -189,10 +195,10 @@ class ActiveStream:
         ):
             self._reconnect_deadline = math.inf
             return
-        self._reconnect_deadline = min(self._reconnect_deadline, now + RECONNECT_TIMEOUT_S)
+        self._reconnect_deadline = min(self._reconnect_deadline, now + self._reconnect_timeout_s)
         is_prefilling = is_generating and self._is_admitted and not self._has_generated_token
         expects_reconnect = is_prefilling and now < self._reconnect_deadline
-        if not (expects_reconnect or (self.has_claim and now < self._retry_deadline)):
+        if not (expects_reconnect or now < self._retry_deadline):
             self._close()
 
     def _close(self, error: StreamError | None = None) -> None:
@@ -225,7 +231,8 @@ class ActiveStream:
 
     def _add_saved_tokens(self, tokens: list[SavedToken]) -> None:
         self._saved_tokens += tokens
-        self._retry_deadline = -math.inf
+        if self.has_claim:
+            self._retry_deadline = -math.inf
 
     def _renew_lease(self) -> int | None:
         """Return the end of a new lease if the next transaction should record one."""
@@ -344,7 +351,7 @@ class ActiveStream:
                 self._is_following = True
                 self._services.claims.announce_claim(self._entries.stream_id, self.get_claim())
                 self.handle_admitted()
-        elif self.connections:
+        elif self.connections or not self._is_following:
             self._start_generation()
             self._is_following = self._is_admitted = False
             self._services.claims.announce_claim(self._entries.stream_id, self.get_claim())

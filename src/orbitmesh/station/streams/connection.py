@@ -26,6 +26,8 @@ class StreamConnection:
         self.is_closed = False
         self.deadline = environment.now + GAP_TIMEOUT_S
         """When the next token or an error is due, if the stream has a saved token."""
+        self.live_deadline = self.deadline
+        """The deadline after the replay, whose tokens the listener may discard as already received."""
         self.handle_close: Callable[[StreamConnection], None] | None = None
 
     def cancel(self) -> None:
@@ -65,7 +67,7 @@ class StreamConnection:
         """The time that the client takes to read does not count toward the deadline."""
         if not self.is_closed:
             self.deadline = math.inf
-            self._listener.call_when_drained(partial(self._handle_drained, callback))
+            self._listener.call_when_drained(partial(self._handle_drained, self._environment.now, callback))
 
     @fail_on_exception
     def send_finish(self, last: SavedToken | None) -> None:
@@ -87,6 +89,7 @@ class StreamConnection:
             self.cancel()
             self._listener.handle_error(error)
 
-    def _handle_drained(self, callback: Callable[[], None]) -> None:
+    def _handle_drained(self, start_time: float, callback: Callable[[], None]) -> None:
+        self.live_deadline += self._environment.now - start_time
         self.reset_deadline()
         callback()

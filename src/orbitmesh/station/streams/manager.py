@@ -93,12 +93,15 @@ class StreamManager:
         starting_after: int,
         listener: StreamListener,
         is_read_only: RequestPredicate | None = None,
+        elapsed_s: float = 0.0,
     ) -> Cancellable:
         """Replay the saved tokens after starting_after (-1 for all), and continue. Cancel to disconnect.
 
         If is_read_only holds for the stream's request, no generation follows the replay.
+        elapsed_s is the time that the client has already waited, which counts toward its deadline.
         """
         connection = StreamConnection(self._environment, listener, starting_after)
+        connection.live_deadline -= elapsed_s
         Replay(
             self._services, self, _sanitize_stream_id(stream_id), scope, connection, None, is_read_only
         ).read_page()
