@@ -107,3 +107,16 @@ def test_scheduler_learns_of_a_dead_satellite_whose_nearest_stations_are_down(ti
     cluster.run_for(40)
     assert all(18 in message.lost_satellites for message in messages)
     open_stream(cluster, create_token_ids(700), 2, 2).check_reply()
+
+
+def test_slow_pass_over_a_detour_is_not_restarted(stand_in):
+    """Each ring has one pair, and every band loses a link, so no other seat is better."""
+    shell = ("constellation.plane_count=2", "constellation.raan_spread_deg=10")
+    cluster = start_cluster(stand_in, "bands", *shell, "service.ring_direction=across_planes")
+    stream = open_stream(cluster, create_token_ids(3), 8)
+    stream.wait_for_tokens(2)
+    links = [(f"sat-00-{slot:02}", f"sat-01-{slot:02}") for slot in range(0, 8, 2)]
+    cluster.inject_fault(Fault(action="cut", links=links))
+    stream.check_reply()
+    assert stream.get_max_gap() > 1
+    assert cluster.sum_statuses("restart_total", cluster.nodes.stations) == 0

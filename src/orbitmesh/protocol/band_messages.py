@@ -273,6 +273,8 @@ class Placement(msgspec.Struct, frozen=True, array_like=True, gc=False):
     is_vacant: bool
     """False while another lane still computes on the groups' boards."""
     prefill_deadline: float
+    has_detour: bool = False
+    """Whether a group of the lane has working members, and no working link between them."""
 
 
 class StreamRequirements(msgspec.Struct, array_like=True, gc=False):

@@ -60,6 +60,7 @@ class ScheduledLane:
     """By ring."""
     streams: list[ScheduledStream] = field(default_factory=list)
     is_vacant: bool = True
+    has_detour: bool = False
     saving: float = 0.0
     """By how much the band's cost would fall without this lane."""
     message: Lane | None = None
@@ -97,6 +98,12 @@ class BandLanes:
         seat_counts = [0 if stream in lane.streams else ring_count - len(lane.streams) for lane in self.lanes]
         if not stream.requirements.prefill_count:
             column_costs = column_costs + BLOCKED_SEAT_COST * self._find_blocked_homes(seat_counts)
+        if stream.lane and stream.lane.has_detour:
+            # A move restarts a pass on a detour, so moves from one detour to another would never finish it.
+            has_failed_link = self._view.get_live_delays(self._band).max(axis=0) == np.inf
+            for lane in self.lanes:
+                has_failed_link[lane.home] = lane.has_detour
+            column_costs = np.where(has_failed_link, np.inf, column_costs)
         arguments = self._get_planning_arguments(self._model.delays[-1] if may_detour else np.inf)
         return lane_search.find_seat(*arguments, streams, np.array(seat_counts, np.int64), column_costs)
 
@@ -116,8 +123,10 @@ class BandLanes:
             self._choose_groups(lanes)
         has_rows = {lane: self._find_rows(lane) for lane in self.lanes}
         fallbacks = [self._list_fallbacks(ring, has_rows) for ring in range(len(self._members))]
+        delays, lost = self._view.get_live_delays(self._band).tolist(), self._view.get_lost()
         for lane in self.lanes:
             lane.message = self._describe_lane(lane, [starts[lane] for starts in fallbacks])
+            lane.has_detour = _has_detour(lane, delays) and all(map(lost.isdisjoint, lane.message.groups))
 
     def list_detoured_lanes(self) -> list[ScheduledLane]:
         """Return the decoding lanes for which update_groups has found no working link in some ring."""

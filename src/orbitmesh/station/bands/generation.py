@@ -40,11 +40,14 @@ from orbitmesh.station.generation_base import GenerationBase
 from orbitmesh.station.lane_run import RowLocation, get_row_capacity
 from orbitmesh.station.plan_directory import PlanDirectory
 from orbitmesh.station.prefix_index import PrefixIndex
+from orbitmesh.station.streams.connection import GAP_TIMEOUT_S
 from orbitmesh.station.streams.errors import fail_on_exception
 from orbitmesh.station.timeline import PhaseName, TimelineRecorder
 
 VACANCY_TIMEOUT_S = 3.0
 """After this time, a stream shares its lane's boards with the lane that has not vacated them."""
+DETOUR_TIMEOUT_S = GAP_TIMEOUT_S / 2
+"""The forecast does not hold for a pass over a detour, so it restarts only in time to be repeated once."""
 CACHED_COPY_COUNT = 2
 
 _logger = logging.getLogger(__name__)
@@ -110,6 +113,7 @@ class BandGeneration(GenerationBase):
         self._full_satellites: set[int] = set()
         self._ready_holders: tuple[int, ...] | None = None
         self._vacancy_deadline = math.inf
+        self._pass_start_time = 0.0
         self._cached_count: int | None = len(self.token_ids) - 1
         """The leading rows that no job of this generation has computed, or None once it has decoded."""
         self._holders: LaneHolders
@@ -208,6 +212,9 @@ class BandGeneration(GenerationBase):
 
     def needs_recovery(self, extension_s: float) -> bool:
         if self.phase is Phase.WAITING or (self.phase is Phase.DECODING and self._is_out_of_credit()):
+            return False
+        is_detoured = self.phase is Phase.DECODING and self._placement and self._placement.has_detour
+        if is_detoured and self._environment.now < self._pass_start_time + DETOUR_TIMEOUT_S:
             return False
         return self._stalls.is_run_stalled(self._environment.now - extension_s)
 
@@ -310,6 +317,7 @@ class BandGeneration(GenerationBase):
     def _handle_token(self, report: TokenReport) -> None:
         now = self._environment.now
         if self._receive_token(report.token, now, self._services.context.model.eos_token_ids):
+            self._pass_start_time = now
             self._stalls.expect_token(now, self._get_token_time())
             if report.absent_members:
                 self.routes.renew_route(self._get_token_time())
@@ -518,6 +526,7 @@ class BandGeneration(GenerationBase):
         self._close_job()
         self._source = None
         self._record_progress("first_pass", len(self.token_ids))
+        self._pass_start_time = now
         self._stalls.expect_token(now, 2 * self._get_token_time())
         self.routes.start_run(
             self._holders.run.run_id, self.token_ids, self._get_credit_limit(), self.request.return_trace

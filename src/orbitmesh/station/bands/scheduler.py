@@ -402,6 +402,7 @@ class BandScheduler:
                 stream.job_number,
                 stream.lane.is_vacant,
                 stream.prefill_deadline,
+                has_detour=stream.lane.has_detour,
             )
 
     def _reset_timetable(self, streams: list[ScheduledStream], now: float) -> None:
