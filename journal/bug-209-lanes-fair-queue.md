@@ -15,5 +15,6 @@ took the memory that preemptions freed.
 | A preemption defers every key with a larger share than the waiting one, and not only its victim, because a third key could take the freed memory | No stall and no refusal of the light key in 24 seeds |
 
 **Tests.** One per step: the last three of `tests/station/test_fair_admission.py`, and `test_preempted_slot_does_not_go_to_a_heavier_key_at_another_station`.
+I did not run the third without its fix. After the last step, the reproduction script exited 0 in 3 of 3 runs, and served every request of the light key.
 
 **Cost.** The loser of a race has already had its 200, and gets `overloaded` as an event. Each preemption suspends the admission of heavier keys for 1 s.

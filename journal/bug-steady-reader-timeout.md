@@ -9,3 +9,7 @@
 **Test.** `test_steady_reader_keeps_its_socket_beyond_the_write_timeout`, which received 21.7 of 33.6 MB without the fix. The reproduction script `clients-steady-reader-loses-large-result` exits 0, with all 13.9 MB in 111 s.
 
 **Cost.** A slow reader holds its result for longer. That counts against its own key's share of the buffers.
+
+**The same mistake in streams.** I had judged `slow_reader` harmless. The independent check of this fix then got it at a steady 80 KB/s: the kernel's send buffer
+holds megabytes, and a write stays blocked while that drains. Both timeouts now count the kernel's queue too. The test is `test_steady_reader_of_a_stream_is_no_slow_reader`.
+The reproduction script `api-steady-stream-reader-disconnected` exits 0.
