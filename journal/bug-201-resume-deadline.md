@@ -28,8 +28,9 @@ refusals, 8.2 s in `mass_resume`, and 8.3 s in `isolated_region`.
 **Two holes in the first fix,** both found by the independent test of it on real processes:
 
 - The rebuild outlived a refusal by only 15 s. Twelve concurrent rebuilds finished no position in that time, so clients that retried after 17 s never finished. The limit is now 300 s, and the test has a delay of 25 s.
+  In the rerun, all twelve finished within 236 s.
 - Responses and chats with tools are replayed from token 0, and the API discards what the client has. Those tokens restarted the 8 s, so a store pause of 3 s gave a wait of 11.5 s.
-  A replay now extends the deadline only by the time that the client takes to read (`test_replayed_tokens_do_not_extend_the_deadline`).
+  A replay now extends the deadline only by the time that the client takes to read (`test_replayed_tokens_do_not_extend_the_deadline`). The rerun's longest wait was 8.2 s.
 
 **Cost.** A client sees an error for every 8 s of a rebuild: all 12 resumes of `mass_resume` were refused at first. A resume after a station's crash waits up to
 2 s for the claim to expire. An abandoned rebuild holds its seat, and counts toward `max_streams`, until it ends. Each station sends one more broadcast twice a second.

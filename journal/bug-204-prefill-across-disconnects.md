@@ -18,7 +18,7 @@ A token that is generated in that time without a client is not saved, and so not
 **Rerun.** The reproduction script `gateway_never_finishes_prefill_on_bands` got status 200 after 16 s and 2 connections.
 
 **A hole in the first fix.** The independent test of it found that a last hop that is up for 6 s and down for 3 s still delivered nothing on slow boards: no position finished in 8 s.
-A client that has reconnected once now gets 30 s. A new prompt that is abandoned still stops after 2 s.
+A client that has reconnected once now gets 30 s. A new prompt that is abandoned still stops after 2 s. The rerun got status 200 after 39 s and 5 connections.
 
 **Cost.** An abandoned prompt uses its workers for 2 or 30 s longer, and leaves evictable rows on them.
 

@@ -13,5 +13,6 @@
 
 **Test.** In `test_slow_pass_over_a_detour_is_not_restarted`, every band loses a link. Without the fix the stream stalls, and with it a token comes every 2.0 s.
 In four simulations that fill the bands, the restarts fell from 36 to 11. Their longest gaps went from 5.6, 5.1, 4.6 and 4.7 s to 2.8, 2.8, 2.6 and 6.0 s.
+The script that found it, which shows it only in some runs, was not rerun.
 
 **Cost.** A pass that is really lost on a detour is repeated after 4 s. A detour on which a token takes over 4 s is still restarted.
