@@ -12,3 +12,6 @@ Refusing those formats would have broken many ordinary schemas.
 **Rerun.** The reproduction script `schema_min_properties_not_enforced` exits 0, with a 400 and the date 2023-02-20.
 
 **Cost.** No reply has a leap second. Each date takes about 150 bytes more of the schemas' 32 KiB.
+
+**A hole in the first fix.** `date` and `date-time` still allowed the year 0000, which Python's `datetime` rejects. The pattern now excludes it, for 33 bytes more per date.
+Two more cases of the second test failed before that change.

@@ -130,6 +130,12 @@ def test_only_calls_after_the_reasoning_are_constrained(tiny_model, reasoning, s
             ["2024-02-29T10:00:59.5+01:00", None],
             ["2023-02-29T10:00:00Z", "2023-02-28T10:00:60Z"],
         ),
+        (
+            {"type": "string", "format": "date"},
+            ["0001-01-01", "0010-01-01", "0100-01-01", "1000-01-01", "0004-02-29"],
+            ["0000-01-01", "0000-02-29"],
+        ),
+        ({"type": "string", "format": "date-time"}, ["0001-01-01T00:00:00Z"], ["0000-01-01T00:00:00Z"]),
         ({"type": "string", "format": "time"}, ["10:00:59Z"], ["10:00:60Z"]),
         ({"type": "string", "format": "hostname"}, ["a.example"], ["a." * 127 + "a"]),
         ({"type": "integer", "exclusiveMinimum": 2**53}, [2**53 + 10], [2**53]),

@@ -20,9 +20,11 @@ _CLASS_OR_ESCAPE = re.compile(
 )
 
 _MULTIPLE_OF_FOUR = "(0[48]|[2468][048]|[13579][26])"
+_NONZERO_YEAR = "([1-9]...|0[1-9]..|00[1-9].|000[1-9])"
 # 29 February requires a leap year.
 _DATE_PATTERN = (
-    f"(....-(1....|0[^2]...|02-[01].|02-2[0-8])|(..{_MULTIPLE_OF_FOUR}|{_MULTIPLE_OF_FOUR}00)-02-29)"
+    f"({_NONZERO_YEAR}-(1....|0[^2]...|02-[01].|02-2[0-8])"
+    f"|(..{_MULTIPLE_OF_FOUR}|{_MULTIPLE_OF_FOUR}00)-02-29)"
 )
 # A leap second is valid only at the end of certain days, so none is allowed.
 _TIME_PATTERN = "..:..:[0-5]"
