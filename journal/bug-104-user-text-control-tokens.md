@@ -21,3 +21,6 @@ so that rendering also replaces every `name`.
 
 **Cost and limits.** With the trial renderings of [bug 113](bug-113-tool-result-dropped.md), 1,021 messages took 0.16 s in Granite's template, against 0.10 s. The comparison cannot see a
 token whose first and last characters both come from the template, around any other text than a `name`.
+
+**Still open.** With the template `<{{ content }}>`, the content `/s` becomes the token `</s>`.
+`test_content_between_the_templates_delimiters_is_no_control_token` shows it, as an expected failure.

@@ -15,3 +15,6 @@ Not chosen: replaying every finished stream whatever its model. A resume under a
 stream of each model. This code opened it without fetching a block, and both streams replayed from its backup in a new directory.
 
 **Limit.** A backup that 022d613 wrote does not say which models were served. In a new directory it still replays only the streams of `--model`.
+
+That is still open. The case `022d613` of `test_streams_of_both_models_replay_from_the_keys_of_a_backup` shows it, as an expected failure with `model_changed`.
+It omits the `models/v1/` keys from a simulated store, and does not read a file of 022d613.

@@ -20,3 +20,6 @@ resume got `grammar_failed` after 1.7 s.
 **Cost.** Each satellite that computes a constrained run's head forks once, which blocks it for about 12 ms, and the child has about 6 MB of private memory. Both were measured
 outside a cluster, and nothing was measured at full size. The limit is CPU time, so whether a grammar near it fails depends on the host, and a slow grammar that runs can fail on a
 resume. The tokens never depend on it. `orbitmesh reference` has no limit after the first mask.
+
+**Still open.** A resume must match all earlier tokens within little more than one mask's limit. `test_slow_grammar_within_the_cpu_limit_gets_its_masks` uses a matcher with a fixed CPU time per token:
+it passes token by token, and its resumed case is an expected failure.

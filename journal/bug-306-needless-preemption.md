@@ -15,3 +15,5 @@ So does `backlogged_key_preempts_other_key`, but all its prompts were admitted i
 **Limit.** On fixed lanes a station knows only its own prefills. A key whose prompts run at one station can still preempt for prefill time from another, up to its fair share.
 
 **Cost.** On bands, the first preemption can wait for one more heartbeat, which is 0.5 s.
+
+**Still open.** `test_key_that_prefills_at_another_station_preempts_no_stream` shows the limit above, as an expected failure: a stream of the other key ends with `overloaded`.

@@ -11,3 +11,6 @@ either, because its `--initial-cluster` omitted the old URL.
 
 **Adding hosts,** tried once on real processes: from one to two and from two to three, the saved stream replayed, at the end also without `store-0`. From one directly to three, two members move, and no quorum can
 record that. They wait, and `status` names the two ways on. Letting one join under its old URL was not built, because the leader could not send it a snapshot.
+
+That is still open. `test_member_may_start_after_growth_from_one_host_to_three` shows the refusal that the launcher retries without end, as an expected failure. It mocks the first member's answers,
+so a fix also needs a test with real members.

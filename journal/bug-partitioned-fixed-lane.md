@@ -17,3 +17,6 @@ replaces lost satellites, and does not plan around cut links. Such streams are r
 **Test.** `test_resume_leaves_a_partitioned_fixed_lane` fails without the fix. It was not run on real processes.
 
 **Cost.** After a stall that was not the lane's fault, the stream's rows are copied to another lane without need.
+
+**Still open.** If the partition cuts every fixed lane, `/health` stays at 200 while requests end with `generation_stalled`. `LaneHealth` gets a reply from each host, and checks no route between stages.
+`test_station_is_healthy_only_if_it_serves_when_every_fixed_lane_is_partitioned` shows it in the simulator, as an expected failure.

@@ -10,3 +10,6 @@ Tests: `test_a_call_inside_reasoning_is_content`, `test_only_calls_after_the_rea
 always send `stop`. A marker that is drafted in reasoning also ends the matching of stop strings, if the request has a grammar. Test: `test_a_stop_string_cuts_only_unconstrained_text`.
 
 **`return_tokens_as_token_ids` was ignored.** It is not implemented, and now gets a 400 like other such options. Test: `test_return_tokens_as_token_ids_is_refused`.
+
+**Still open.** After such a drafted marker, a stop string in the free text that follows is ignored. The case `call` of `test_a_stop_string_applies_to_free_text_after_reasoning` shows it, as an
+expected failure. No fix was tried: `ReplyDecoder` would need the reasoning mode, and saved streams must keep their text.

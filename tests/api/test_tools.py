@@ -196,6 +196,27 @@ def test_a_stop_string_cuts_only_unconstrained_text(
     )
 
 
+@pytest.mark.parametrize(
+    "draft",
+    [
+        pytest.param("no call", id="text"),
+        pytest.param(
+            render_calls(CALLS[:1]),
+            id="call",
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="A call marker in reasoning disables stop strings"
+            ),
+        ),
+    ],
+)
+def test_a_stop_string_applies_to_free_text_after_reasoning(station, client, draft):
+    expected_content = f"<think>Maybe {draft}? No.</think>One "
+    station.reply_text = expected_content + "END two"
+    body = BODY | {"tools": [create_tool(strict=True)], "stop": "END"}
+    (choice,) = client.post(CHAT_PATH, json=body).json()["choices"]
+    assert choice["message"]["content"] == expected_content
+
+
 UNENFORCEABLE = {"type": "object", "properties": {"a": {"type": "array", "uniqueItems": True}}}
 
 

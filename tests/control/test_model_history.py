@@ -2,6 +2,9 @@
 
 import dataclasses
 
+import pytest
+
+from orbitmesh.protocol.rollouts import MODEL_PREFIX
 from orbitmesh.protocol.transactions import Transaction
 from orbitmesh.runtime.rollouts import MAX_MODEL_COUNT
 from orbitmesh.store.backup import CLUSTER_PREFIX
@@ -51,13 +54,28 @@ def test_stream_replays_after_many_later_deployments(tiny_model, next_model):
     assert_stream_replays(cluster, stream, "next-model")
 
 
-def test_streams_of_both_models_replay_from_the_keys_of_a_backup(tiny_model, next_model):
+@pytest.mark.parametrize(
+    "omitted_prefixes",
+    [
+        pytest.param((CLUSTER_PREFIX,), id="current"),
+        pytest.param(
+            (CLUSTER_PREFIX, MODEL_PREFIX),
+            id="022d613",
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="A backup of 022d613 lists no served models"
+            ),
+        ),
+    ],
+)
+def test_streams_of_both_models_replay_from_the_keys_of_a_backup(tiny_model, next_model, omitted_prefixes):
     cluster = start_two_lanes(tiny_model)
     old_stream = finish_stream(cluster)
     cluster.deploy_model(next_model)
     wait_for_end(cluster)
     new_stream = finish_stream(cluster)
-    backup = {key: value for key, value in read_values(cluster).items() if not key.startswith(CLUSTER_PREFIX)}
+    backup = {
+        key: value for key, value in read_values(cluster).items() if not key.startswith(omitted_prefixes)
+    }
     for checkpoint in (tiny_model, next_model):
         restored = start_two_lanes(checkpoint)
         restored.inject("kill", restored.nodes.stations, 1)

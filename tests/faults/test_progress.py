@@ -96,6 +96,21 @@ def test_resume_leaves_a_partitioned_fixed_lane(tiny_model):
     stream.resume_until_token(max_refusal_count=1).check_reply()
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="LaneHealth checks no route between stages")
+def test_station_is_healthy_only_if_it_serves_when_every_fixed_lane_is_partitioned(tiny_model):
+    """Each station has a link to every plane, so all members answer."""
+    first, last = (0, 8), (16, 24)
+    stages, expert_hosts = (Stage(0, 5, first), Stage(5, 10, last)), ((first,) * 8,) * 2 + ((last,) * 8,) * 2
+    plan = replace(create_lane(), stages=stages, expert_hosts=expert_hosts)
+    cluster = start_mesh(tiny_model, (plan,), "ground.antenna_count=12")
+    partition_shell(cluster, 2)
+    cluster.run_for(10)
+    stream = open_stream(cluster, create_token_ids(3), 2)
+    stream.wait_for_end()
+    is_healthy = cluster.get_node(stream.station).find_unavailable_reason() is None
+    assert is_healthy == bool(stream.tokens), stream.error
+
+
 def test_scheduler_learns_of_a_dead_satellite_whose_nearest_stations_are_down(tiny_model, monkeypatch):
     cluster = start_cluster(tiny_model, "bands")
     messages = record_messages(monkeypatch, Placements)

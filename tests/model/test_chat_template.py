@@ -3,6 +3,7 @@
 import json
 import subprocess
 import sys
+from contextlib import suppress
 from itertools import product
 
 import pytest
@@ -110,6 +111,18 @@ def test_text_that_the_template_completes_to_a_control_token_is_refused(create_d
     tokenizer = Tokenizer(create_directory(chat_template=template), frozenset())
     with pytest.raises(UsageError, match="into the control token </s>"):
         tokenizer.encode_chat([{"role": "user", "content": content, "name": content}])
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="The check for completed tokens needs a delimiter in the content",
+)
+def test_content_between_the_templates_delimiters_is_no_control_token(create_directory):
+    tokenizer = Tokenizer(create_directory(chat_template="<{{ messages[0].content }}>"), frozenset())
+    with suppress(UsageError):  # A refusal is also correct.
+        token_ids = tokenizer.encode_chat([{"role": "user", "content": "/s"}])
+        assert tokenizer.find_special_id("</s>") not in token_ids
 
 
 def test_text_that_normalizes_to_a_control_token_is_refused(create_directory):

@@ -3,6 +3,7 @@
 import multiprocessing
 import signal
 import socket
+import time
 from contextlib import closing
 
 import numpy as np
@@ -45,6 +46,38 @@ def test_replay_of_an_ambiguous_grammar_exceeds_the_cpu_limit(tiny_model):
         process.compute_mask([])
         with pytest.raises(GrammarError, match="s to compile"):
             process.compute_mask(tiny_model.tokenizer.encode_text("[", False) * 200)
+
+
+class SlowMatcher(GrammarMatcher):
+    """Each token takes 0.05 s of CPU time on any host."""
+
+    def compute_mask(self, token_ids):
+        deadline = time.process_time() + 0.05 * (len(token_ids) - len(self._token_ids))
+        while time.process_time() < deadline:
+            pass
+        return super().compute_mask(token_ids)
+
+
+@pytest.mark.parametrize(
+    "is_resumed",
+    [
+        False,
+        pytest.param(
+            True,
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=GrammarError,
+                reason="One mask's CPU limit covers all tokens before a resume",
+            ),
+        ),
+    ],
+)
+def test_slow_grammar_within_the_cpu_limit_gets_its_masks(tiny_model, monkeypatch, is_resumed):
+    monkeypatch.setattr(grammar_process, "GrammarMatcher", SlowMatcher)
+    token_ids = tiny_model.tokenizer.encode_text("[", False) * 20
+    with closing(GrammarProcess(*create_arguments(tiny_model, {}), cpu_limit_s=0.3)) as process:
+        for count in range(len(token_ids) if is_resumed else 0, len(token_ids) + 1):
+            assert process.compute_mask(token_ids[:count]).any()
 
 
 def test_memory_is_limited(tiny_model, monkeypatch):

@@ -62,6 +62,20 @@ def test_key_that_waits_for_its_own_prompts_preempts_no_stream(tiny_model, layou
     assert [stream.error for stream in streams] == [None] * 8
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="On fixed lanes a station knows only its own prefills"
+)
+def test_key_that_prefills_at_another_station_preempts_no_stream(tiny_model):
+    cluster = start_slow_mesh(tiny_model, "lanes")
+    streams = open_decoding_streams(cluster, 8, "chat")
+    for seed in range(4):
+        open_stream(cluster, create_token_ids(2000, seed), 1, 0, "bulk")
+    cluster.run_for(1.5)
+    open_stream(cluster, create_token_ids(2000, 4), 1, 1, "bulk")
+    cluster.run_for(3.5)
+    assert [stream.error for stream in streams] == [None] * 8
+
+
 class RetryingResume:
     """A generation with one earlier token, which asks for admission again after each refusal."""
 

@@ -7,17 +7,18 @@ import signal
 from contextlib import closing, suppress
 from dataclasses import replace
 from random import Random
+from unittest.mock import AsyncMock
 
 import pytest
 
 from orbitmesh.protocol.lane_records import DEPLOYMENT_KEY, LAST_EPOCH_KEY
 from orbitmesh.protocol.transactions import Transaction
 from orbitmesh.runtime.ports import find_free_ports
-from orbitmesh.store import backup, etcd_client, etcd_gateway, etcd_maintenance
+from orbitmesh.store import backup, etcd_client, etcd_gateway, etcd_maintenance, etcd_start
 from orbitmesh.store.client import create_store_client
 from orbitmesh.store.etcd_log import LogPosition, read_log_position
-from orbitmesh.store.etcd_members import QUOTA_VARIABLE, MemberReport, create_command
-from orbitmesh.store.etcd_start import UnprovenStartError, choose_source
+from orbitmesh.store.etcd_members import QUOTA_VARIABLE, EtcdMember, MemberReport, create_command
+from orbitmesh.store.etcd_start import MemberStarter, UnprovenStartError, choose_source
 from orbitmesh.store.interface import StaleStoreError, StoreFullError, StoreUnavailableError
 from orbitmesh.store.witness import Evidence, Witness
 from tests.support.store_processes import EtcdCluster, execute_with_retries, stop_process
@@ -435,6 +436,35 @@ def test_member_with_a_new_address_votes_again(tmp_path, run, is_running):
         stop_process(cluster.processes[first])
         assert read_keys(run, client) == {"saved"}
         run(client.close())
+
+
+@pytest.mark.xfail(strict=True, raises=UnprovenStartError, reason="No quorum can record two new addresses")
+def test_member_may_start_after_growth_from_one_host_to_three(run, monkeypatch):
+    """store-0 runs with the only log, and lists all members at its own host. The others have empty disks."""
+    members = [
+        EtcdMember(f"store-{index}", f"127.0.0.{index + 1}", 1 + index, 4 + index) for index in range(3)
+    ]
+    entries = [
+        {"name": each.name, "peerURLs": [replace(each, host=members[0].host).peer_url]} for each in members
+    ]
+    responses = {"/members": entries, "/version": {"etcdcluster": "3.4.0"}}
+    monkeypatch.setattr(
+        etcd_start, "request_peer_port", AsyncMock(side_effect=lambda _url, path, _tls: responses[path])
+    )
+    empty = LogPosition(0, 0)
+    reports = dict.fromkeys(members, MemberReport(False, empty, empty))
+    reports[members[0]] = MemberReport(True, LogPosition(2, 10), empty)
+    starter = MemberStarter(
+        members[1],
+        members,
+        None,
+        None,
+        Witness().table,
+        AsyncMock(side_effect=reports.get),
+        lambda: False,
+        lambda: False,
+    )
+    assert run(starter._find_source())
 
 
 def test_snapshot_survives_the_loss_of_the_member_that_it_reads(cluster, client, run, monkeypatch):
