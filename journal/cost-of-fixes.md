@@ -1,0 +1,19 @@
+# What the fixes cost
+
+`orbitmesh bench lumara --workload chat --duration 240`, at start times 0, 1,000 and 2,000, alternating the two commits on one otherwise idle 32-core host. Real processes, none host-limited, no wrong token.
+
+| | 022d613 | b4ecd50 |
+| --- | --- | --- |
+| ITL p50, ms | 518, 518, 518 | 518, 518, 519 |
+| ITL p99, ms | 559, 559, 559 | 559, 558, 560 |
+| Longest gap, s | 2.0, 3.3, 1.8 | 3.6, 3.7, 1.7 |
+| Tokens/s | 561, 559, 560 | 562, 561, 559 |
+| First token p99, s | 39, 42, 44 | 47, 46, 46 |
+| Errors | 0, 1, 0 | 0, 0, 1 |
+| Stations' CPU per token, ms | 3.1, 3.0, 3.1 | 3.9, 4.1, 4.0 |
+| All CPU per token, ms | 24.7, 24.6, 24.9 | 24.9, 26.0, 25.5 |
+
+Token latency and output are unchanged. Stations use 30% more CPU, and the slowest first tokens are about 4 s later. I did not separate the causes.
+The candidates are the scheduler's steps and its account of memory, the stations' claims on streams, and the synced witness files.
+
+b4ecd50 has most of the fixes. Later commits changed rebuilds without a client and moves between detours. Each bug's own file has the costs that these runs cannot show.
