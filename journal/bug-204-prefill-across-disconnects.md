@@ -24,3 +24,10 @@ A client that has reconnected once now gets 30 s. A new prompt that is abandoned
 
 **Still so.** A prompt whose log probabilities are requested starts again after an outage of over 2 s. They exist only at the station, and KV rows do not yield them.
 A station that crashes announces nothing, so on bands its prefills are repeated.
+
+**Still open.** Two expected failures use simulated boards of 0.7 GFLOPS, on which a prompt of 48 tokens takes 46 s.
+
+- An outage of over 30 s stops the prefill, and discards the positions that have not finished every layer. After an outage of 35 s the token took another 31 s, and after one of 25 s only 17 s.
+  Test: `test_prefill_on_slow_bands_keeps_its_progress_across_a_long_outage`.
+- Found while writing that test: a first token that is generated in an outage is discarded, and the resume took 5.3 s to compute it again. With outages of 25 s, eight connections of 3 s got no token,
+  and connections of 6 s got one. Test: `test_connections_shorter_than_the_last_prefill_pass_get_a_token`.

@@ -57,6 +57,39 @@ def test_prompt_keeps_its_prefill_across_disconnects(tiny_model, layout, outage_
     assert stream.cached_count == 0
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="A stopped prefill keeps only positions that passed all layers"
+)
+def test_prefill_on_slow_bands_keeps_its_progress_across_a_long_outage(stand_in):
+    """The first token takes 46 s, of which 34 s have passed when the prefill stops in the outage."""
+    cluster = start_cluster(stand_in, "bands", "board.gflops=0.7")
+    stream = open_stream(cluster, create_token_ids(48), 1)
+    for connection_s, outage_s in [(1, 0), (3, 35)]:
+        cluster.run_for(connection_s)
+        stream.disconnect()
+        cluster.run_for(outage_s)
+        stream = stream.resume(0)
+    cluster.run_for(20)
+    assert stream.tokens, stream.error
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="A first token that is generated without a client is discarded"
+)
+def test_connections_shorter_than_the_last_prefill_pass_get_a_token(stand_in):
+    """The first token takes 46 s, and 5.3 s after a resume of the finished prefill."""
+    cluster = start_cluster(stand_in, "bands", "board.gflops=0.7")
+    stream = open_stream(cluster, create_token_ids(48), 1)
+    for outage_s in (0, 25, 25, 25, 25):
+        cluster.run_for(3)
+        if stream.tokens:
+            break
+        stream.disconnect()
+        cluster.run_for(outage_s)
+        stream = stream.resume(0)
+    assert stream.tokens, stream.error
+
+
 @pytest.mark.parametrize(
     ("layout", "lost_type"), [("bands", TokenReport), ("bands", RowsReply), ("lanes", TokenReport)]
 )
