@@ -166,3 +166,39 @@ def test_new_streams_avoid_the_model_whose_lanes_are_lost(tiny_model, next_model
     for stream in streams:
         stream.check_reply()
         assert stream.request.model == FIRST_MODEL
+
+
+@LAYOUTS
+def test_rollout_replaces_a_lost_model(tiny_model, next_model, overrides):
+    cluster = start_mesh(tiny_model, None, *overrides, *FOUR_PLANES)
+    cluster.deploy_model(next_model)
+    wait_for_end(cluster)
+    del cluster.context.models._catalogs[next_model.identity.weights_digest]
+    cluster.inject("kill", range(cluster.nodes.stores.start), 1)
+    cluster.run_for(20)
+    cluster.deploy_model(tiny_model)
+    wait_for_end(cluster)
+    stream = open_stream(cluster, create_token_ids(5), 5)
+    stream.check_reply()
+    assert stream.request.model == FIRST_MODEL
+
+
+def test_drain_is_refused_if_it_closes_the_last_lane_of_a_model(tiny_model):
+    cluster = start_control_plane(tiny_model)
+    first, second = cluster.initial_plan
+    switched = LaneRecord(replace(first, model="next"))
+
+    def check_drain(record, failed, drained, **options):
+        records = [switched, record]
+        drains.check_drain(
+            records, cluster.nodes, frozenset(failed), frozenset(), frozenset(drained), **options
+        )
+
+    for record in (LaneRecord(second), LaneRecord(second, "emptying", replace(second, model="next"))):
+        for satellite in (10, 8):
+            with pytest.raises(UsageError, match=r"the drain would (close the last|leave no) lane"):
+                check_drain(record, [], [satellite])
+        check_drain(record, [], cluster.nodes.stations[:1])
+        check_drain(record, [10, 18], [10])
+        check_drain(record, [], [10], is_shutdown=True)
+    check_drain(LaneRecord(second, "switching", replace(second, model="next")), [], [10])

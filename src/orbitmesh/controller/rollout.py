@@ -104,14 +104,15 @@ class RolloutDriver:
         return "an earlier migration is in progress" if is_migrating else None
 
     def _find_service_loss(self, group: list[LanePlan]) -> str | None:
-        """Some lane must serve without group, and one of its model, unless group retires that model."""
+        """If group can serve, so must another lane, and one of its model unless group retires that model."""
         lane, model = group[0].lane, group[0].model
-        if not (others := self._list_other_lanes(group, self._unready_satellites)):
+        reopened = {**self._records, **{plan.lane: LaneRecord(plan) for plan in group}}
+        serving = list_serving_lanes(reopened.values(), self._drained_nodes, self._unready_satellites)
+        others = self._list_other_lanes(group, self._unready_satellites)
+        if serving and not others:
             return f"no other lane could serve while lane {lane} switches"
         if any(plan.model == model for plan in others) or self._is_last_group(group):
             return None
-        reopened = {**self._records, **{plan.lane: LaneRecord(plan) for plan in group}}
-        serving = list_serving_lanes(reopened.values(), self._drained_nodes, self._unready_satellites)
         if any(plan.model == model for plan in serving):
             return f"no other lane could serve the old model while lane {lane} switches"
         return None
@@ -124,8 +125,9 @@ class RolloutDriver:
         return None
 
     def _confirm_other_lane(self, group: list[LanePlan]) -> bool:
-        """Return whether recent reports show that a lane serves without group. Otherwise poll one."""
-        others = self._list_other_lanes(group, self._unready_satellites)
+        """Return whether recent reports confirm a lane that serves without group. Otherwise poll one."""
+        if not (others := self._list_other_lanes(group, self._unready_satellites)):
+            return True  # _find_service_loss has established that group cannot serve either.
         candidate = max(others, key=lambda plan: (plan.model == group[0].model, plan.lane))
         stale = self._fleet.find_stale_satellites() - self._unready_satellites
         confirmed = self._list_other_lanes(group, self._unready_satellites | stale)

@@ -44,10 +44,12 @@ def check_drain(
     failed: frozenset[int],
     before: frozenset[int],
     after: frozenset[int],
+    is_shutdown: bool = False,
 ) -> None:
     """Raise UsageError unless a station and a lane serve once the drained nodes change from before to after.
 
     Where the failed nodes have stopped the service already, it must return when they recover.
+    Each served model must keep a lane too, unless is_shutdown is set: those nodes stop even after a refusal.
     """
     is_station_outage = (before | failed).issuperset(nodes.stations)
     if (after if is_station_outage else after | failed).issuperset(nodes.stations):
@@ -57,6 +59,16 @@ def check_drain(
         raise UsageError(
             "the drain would leave no lane in service; "
             "any other lane is drained, has lost satellites, or is closed for a rollout or a repair"
+        )
+    # An emptying lane still serves its model if no other lane does.
+    reopened = [LaneRecord(record.plan) if record.phase == "emptying" else record for record in records]
+    models_before, models_after = (
+        {plan.model for plan in list_serving_lanes(reopened, drained, failed)} for drained in (before, after)
+    )
+    if models_before - models_after and not is_shutdown:
+        raise UsageError(
+            "the drain would close the last lane of one of the rollout's models, whose streams could not "
+            "resume; repeat it when the next lane has switched"
         )
 
 
@@ -137,7 +149,7 @@ class Drains:
         return nodes.union(node for node in drainable if self._layout.node_hosts.get(node) == host)
 
     async def _check_remaining_service(
-        self, before: frozenset[int], after: frozenset[int]
+        self, before: frozenset[int], after: frozenset[int], is_shutdown: bool
     ) -> dict[str, bytes | None]:
         """Take the drained nodes, and return the condition that no lane has changed since this check."""
         keys = self._cluster.plans.keys
@@ -150,7 +162,7 @@ class Drains:
             or status.report.details.get("missing_block_count")
             or self._cluster.local_host.faults.get_link_faults(node).is_isolated
         )
-        check_drain(records.values(), self._nodes, failed, before, after)
+        check_drain(records.values(), self._nodes, failed, before, after, is_shutdown)
         return {keys.revisions_key: result.values.get(keys.revisions_key)}
 
     def _list_obstacles(self, record: DrainRecord) -> list[str]:
@@ -181,7 +193,8 @@ class Drains:
             new_record = DrainRecord(record.revision + 1, owners)
             conditions = {self._key: value}
             if not new_record.nodes <= record.nodes:
-                conditions |= await self._check_remaining_service(record.nodes, new_record.nodes)
+                is_shutdown = owners.get(self._host_owner) != record.nodes_by_owner.get(self._host_owner)
+                conditions |= await self._check_remaining_service(record.nodes, new_record.nodes, is_shutdown)
             writes = add_checksums({self._key: msgspec.msgpack.encode(new_record)})
             (result,) = await self._store.execute([Transaction(conditions=conditions, writes=writes)])
             if result.succeeded:
