@@ -3,6 +3,7 @@
 import json
 import os
 import shutil
+import socket
 from contextlib import ExitStack
 
 from orbitmesh.runtime.ports import find_free_ports
@@ -39,3 +40,18 @@ def test_aborted_preload_invalidates_the_previous_one(tiny_model_directory, tmp_
     with RunningCluster(tmp_path, tiny_model_directory, TWO_PLANES):
         wait_until((state / "sat-00-01" / PRELOAD_FILE).exists)
     assert json.loads((state / "state.json").read_text())["preloaded_digest"] != "previous"
+
+
+def test_start_keeps_the_previous_preload_until_the_store_answers(tiny_model_directory, tmp_path):
+    state = tmp_path / "state"
+    marker = state / "sat-00-00" / PRELOAD_FILE
+    marker.parent.mkdir(parents=True)
+    marker.write_bytes(b"previous")
+    (state / "lock").touch()
+    with socket.socket() as unreachable_store:
+        unreachable_store.bind(("127.0.0.1", 0))
+        url = f"etcd://127.0.0.1:{unreachable_store.getsockname()[1]}"
+        (state / "state.json").write_text(json.dumps({"preloaded_digest": "previous", "store": url}))
+        with RunningCluster(tmp_path, tiny_model_directory, [*TWO_PLANES, f"--store={url}"]) as cluster:
+            wait_until(lambda: "still waiting for the store" in cluster.log_path.read_text(), 120)
+    assert marker.read_bytes() == b"previous"

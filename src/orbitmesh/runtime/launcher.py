@@ -190,6 +190,13 @@ class Launcher:
             lambda: f" {list_missing_hosts()}; if they are lost, {ACCEPT_OPTION} starts without them",
         )
 
+    async def _wait_for_store(self) -> None:
+        await wait_until(
+            lambda: self._is_store_usable,
+            f"the store at {self._programs.ports.store_url}",
+            lambda: f": {self._cluster.store_error or 'no reply'}",
+        )
+
     async def _start_cluster(self, drains: Drains) -> None:
         cluster, state = self._cluster, self._programs.state
         clock = cluster.clock
@@ -199,13 +206,13 @@ class Launcher:
         if state.manifest.preloaded_digest not in ("", digest):
             state.manifest.preloaded_digest = INCOMPLETE_PRELOAD
             self._save_manifest()
+            if not is_rejoining:
+                # The preload overwrites earlier weights, which a start that fails at the store must keep.
+                self._local_host.start_stores()
+                await self._wait_for_store()
         self._local_host.start_nodes(not is_rejoining and state.manifest.preloaded_digest != digest)
         await wait_until(self._local_host.have_nodes_prepared, "the node processes")
-        await wait_until(
-            lambda: self._is_store_usable,
-            f"the store at {self._programs.ports.store_url}",
-            lambda: f": {cluster.store_error or 'no reply'}",
-        )
+        await self._wait_for_store()
         state.manifest.preloaded_digest = digest
         state.manifest.store = self._layout.store
         state.manifest.was_single_host = len(self._layout.hosts) == 1

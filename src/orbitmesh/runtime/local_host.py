@@ -71,6 +71,12 @@ class LocalHost:
         await asyncio.get_running_loop().sock_recv(self._connection, 1)
         raise RuntimeError(f"the supervisor (pid {self._supervisor_pid}) exited, and all nodes with it")
 
+    def start_stores(self) -> None:
+        """Start only the store's nodes. A later start_nodes leaves them running."""
+        self.has_started_nodes = True
+        for node in self._local_nodes.intersection(self._stores):
+            self._commands.put_nowait(NodeCommand(node, self.faults.get_node_state(node)))
+
     def start_nodes(self, should_preload: bool) -> None:
         self.has_started_nodes = True
         for node in sorted(self._local_nodes, reverse=True):
