@@ -175,3 +175,11 @@ def test_chunks_of_an_unknown_run_expire(tiny_model):
     assert len(worker._early_messages) == 1
     cluster.run_for(RUN_LEASE_S)
     assert not worker._early_messages
+
+
+def test_rebuilds_of_one_key_leave_a_turn_for_another(tiny_model):
+    driver = SchedulerDriver(tiny_model, "constellation.plane_count=20", "constellation.raan_spread_deg=100")
+    resumes = [create_requirements(key, is_resume=True) for key in range(17)]
+    driver.place_streams(resumes)
+    resumes += [replace(create_requirements(key, is_resume=True), scope="other") for key in (20, 21)]
+    assert sorted(driver.place_streams(resumes)) == [*range(16), 20]

@@ -162,6 +162,8 @@ class RelayClient(ResumingClient):
         if event.sequence_number is not None:
             if event.type not in OPENING_EVENT_TYPES:
                 self._record_token(self._http.get_time())
+                # A response's tokens may have no event, so a resume without events is no sign of a stall.
+                self._has_token = not event.type
             self.last_sequence_number = event.sequence_number
             self._resume_path = self._stream_path + create_resume_query(event.sequence_number)
             self.output.put_nowait(StreamEvent(event.type, data))

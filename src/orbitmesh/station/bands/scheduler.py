@@ -43,7 +43,8 @@ holder, so unlimited moves overload the links and hosts, which causes more (jour
 RECOVERING_SHARE = 0.04
 MIN_RECOVERY_LIMIT = 16
 """A resume is seated only while fewer than that share of the streams, or this many, rebuild their rows.
-More would congest the links and hosts until the rebuilds time out and start again."""
+More would congest the links and hosts until the rebuilds time out and start again. An API key without a
+rebuild has twice the limit, so that another key cannot take every turn."""
 PRICED_BACKLOG_S = 0.5
 """The prefill backlog at which an idle board costs service.spare_price."""
 PRICE_SMOOTHING_S = 10.0
@@ -240,7 +241,9 @@ class BandScheduler:
     def _seat_waiting_streams(self, streams: list[ScheduledStream]) -> Iterator[None]:
         seated = [stream.requirements for stream in streams if stream.lane]
         seat_counts = Counter(item.scope for item in seated)
-        recovering_count = sum(item.is_resume and item.ready_holders is None for item in seated)
+        rebuild_counts = Counter(
+            item.scope for item in seated if item.is_resume and item.ready_holders is None
+        )
         recovery_limit = max(MIN_RECOVERY_LIMIT, RECOVERING_SHARE * len(seated))
         resuming_scopes, full_stations = set(), set()
         shares: dict[ScheduledStream, float] = {}
@@ -249,11 +252,12 @@ class BandScheduler:
             shares[stream] = seat_counts[stream.requirements.scope] / stream.requirements.weight
             seat_counts[stream.requirements.scope] += 1
         for stream in sorted(shares, key=shares.__getitem__):
-            if stream.requirements.is_resume and recovering_count >= recovery_limit:
+            limit = recovery_limit * (1 if rebuild_counts[stream.requirements.scope] else 2)
+            if stream.requirements.is_resume and rebuild_counts.total() >= limit:
                 resuming_scopes.add(stream.requirements.scope)
                 continue
             if self._seat_stream(stream, np.inf):
-                recovering_count += stream.requirements.is_resume
+                rebuild_counts[stream.requirements.scope] += stream.requirements.is_resume
             else:
                 full_stations.add(stream.station)
             yield
