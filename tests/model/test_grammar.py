@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 
 from orbitmesh.model.call_formats import CALL_FORMATS, CallFormat
+from orbitmesh.model.exact_schema import narrow_schema
 from orbitmesh.model.grammar import (
     GrammarError,
     GrammarMatcher,
@@ -191,3 +192,28 @@ def test_a_schema_that_cannot_be_enforced_is_refused(tiny_model, schema, reason)
         check_grammar(
             tiny_model.tokenizer, tiny_model.config.shape.vocabulary_size, create_json_grammar(schema)
         )
+
+
+def test_key_pattern_excludes_a_backslash(tiny_model):
+    schema = {
+        "type": "object",
+        "patternProperties": {r'^[^"\\]$': {"const": 1}},
+        "additionalProperties": False,
+    }
+    grammar = create_json_grammar(schema)
+    assert [key for key in 'a\\"' if is_accepted(tiny_model, grammar, json.dumps({key: 1}))] == ["a"]
+
+
+@pytest.mark.parametrize("pattern", ["[^;&&|]", "[^+--]", "[^~~]"])
+def test_class_with_a_set_operator_is_refused(pattern):
+    problems = []
+    assert narrow_schema({"pattern": pattern}, problems) == {}
+    assert "set operator" in problems[0]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="llguidance merges the alternatives into one class"
+)
+def test_alternative_with_nul_allows_no_excluded_quote(tiny_model):
+    grammar = create_json_grammar({"type": "string", "pattern": r'^([^"]|\x00)$'})
+    assert not is_accepted(tiny_model, grammar, json.dumps('"'))

@@ -53,6 +53,10 @@ def narrow_schema(schema: Any, problems: list[str]) -> Any:
             result[key] = _narrow_bound(value, _INWARD_DIRECTION_BY_BOUND[key])
         elif key == "pattern" and isinstance(value, str):
             result[key] = _narrow_pattern(value)
+        elif key == "patternProperties" and isinstance(value, dict):
+            result[key] = {
+                _narrow_pattern(name): narrow_schema(item, problems) for name, item in value.items()
+            }
         elif key in SCHEMA_MAP_KEYWORDS and isinstance(value, dict):
             result[key] = {name: narrow_schema(item, problems) for name, item in value.items()}
         else:
@@ -69,6 +73,11 @@ def _find_problem(schema: dict[str, Any], key: str) -> str | None:
         return f"the number {reprlib.repr(numbers[0])} in {key} would be rounded; use a string"
     if isinstance(value, int | float) and _INWARD_DIRECTION_BY_BOUND.get(key, 0) * value > MAX_INNER_BOUND:
         return f"{key} is {reprlib.repr(value)}, which allows no number of 64 bits; use a string"
+    if key in ("pattern", "patternProperties"):
+        for pattern in value if isinstance(value, dict) else [value]:
+            classes = (re.sub(r"\\.", "_", item) for item in _CLASS_OR_ESCAPE.findall(str(pattern)))
+            if any(re.search("&&|--|~~", item) for item in classes):
+                return f"{key} has {reprlib.repr(pattern)}, with the set operator &&, -- or ~~; escape it"
     if key == "minProperties" and isinstance(value, int | float):
         # Only keys that the schema does not list can repeat, and llguidance counts each repetition.
         can_repeat_keys = schema.get("additionalProperties") is not False or "patternProperties" in schema
