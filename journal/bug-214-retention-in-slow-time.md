@@ -9,4 +9,6 @@ with a time scale below 1, since its wall clock is the emulated one.
 
 **Tests.** `test_expired_streams_are_not_replayed_in_slow_emulated_time` and `test_stream_that_expired_by_the_wall_clock_needs_no_replay`.
 
+The reproduction script now exits 0.
+
 **Cost.** A slowed run replays only its last `retention_s / time_scale` seconds.
