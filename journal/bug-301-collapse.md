@@ -23,6 +23,14 @@ Run 1, at d0222d6 on 30 cores, **failed.** The hypervisor took 9 to 17 cores dur
   a few late seconds turn a third of the streams, which needed only a restart on their own holders, into resumes.
 - Two resumes broke promise 4. That is [a bug of its own](bug-late-station-deadline.md).
 
+Run 2, at c9a4b41 on 26 cores beside other work, **failed** too, with a mean steal of 6.3 cores and a p99 lateness of 376 ms. Promises 1 to 4 held. The new verdict failed it for its last 30 s, and for one hung first prefill.
+
+| Seconds | 30 | 60 | 210 | 270 | 300 | 345 | 405 | 465 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Tokens/s in the next 15 s | 226 | 40 | 141 | 471 | 154 | 140 | 271 | 111 |
+
+The first fall, in the ramp, had no fault, and one sample showed 60% steal. Output then tripled within a minute. But this time the 15% cut did take it to a third, so the bound alone is not the fix.
+
 **Still open.** `test_short_congestion_turns_no_decoding_stream_into_a_resume` is an expected failure. Next: let a shed stream keep its seat and holders, and measure on a host without steal.
 The case of 302, eight launchers with one paused and one replaced, has not been run.
 

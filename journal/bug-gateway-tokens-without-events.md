@@ -7,3 +7,4 @@
 **Fix.** A resumed response has no gap timeout before its next event, as on 022d613. The station's own 8 s deadline and the 5 s silence timeout still apply.
 
 **Test.** `test_relay_waits_for_a_response_without_events` fails without the fix.
+The reproduction script now exits 0.

@@ -9,3 +9,5 @@
 **Tests.** `test_key_pattern_excludes_a_backslash` and `test_class_with_a_set_operator_is_refused` fail without the fix.
 
 **Still open.** `([^"]|\x00)` allows a quote, since the alternative puts back the NUL that we remove. `test_alternative_with_nul_allows_no_excluded_quote` is an expected failure.
+
+The reproduction script now exits 0.
