@@ -38,11 +38,10 @@ def test_old_disk_starts_no_rollout_in_a_running_store(tiny_model):
 def test_old_disk_of_the_store_accepts_no_loss_for_a_finished_restore(tmp_path):
     with (tmp_path / "backup").open("wb") as file:
         asyncio.run(write_backup(AsyncMock(read_snapshot=MagicMock()), file))
-    stage_restore(tmp_path / "current", tmp_path / "backup")
-    shutil.copytree(tmp_path / "current", tmp_path / "old")
+    stage_restore(tmp_path / "staged", tmp_path / "backup")
     for name, peer_evidence in (("current", Evidence(5, 10)), ("old", Evidence(6, 20))):
         store = AsyncMock(execute=AsyncMock(side_effect=SqliteStore(":memory:").execute))
-        host_store = create_host_store(tmp_path / name)
+        host_store = create_host_store(shutil.copytree(tmp_path / "staged", tmp_path / name))
         with contextlib.suppress(UsageError):
             host_store.record_peer_evidence(PEER, peer_evidence, False)
             asyncio.run(host_store.apply_operator_decisions(store, is_cluster_running=False))
