@@ -7,4 +7,4 @@
 **Fix.** A key without a rebuild has twice the limit. Exempting such keys altogether would remove the bound where every session has its own key.
 
 **Test.** `test_rebuilds_of_one_key_leave_a_turn_for_another` fails without the fix.
-In the script's rerun the stream resumed in 3.4 s, but that run was short of CPU, and so exited 2.
+In the script's first rerun the stream resumed in 3.4 s, but that run was short of CPU, and so exited 2. The second exited 0, after 2.5 s.

@@ -1,5 +1,10 @@
 """Three satellites of one plane with real drivers, which take turns in this process."""
 
+import math
+import time
+from itertools import count
+from random import Random
+
 import pytest
 
 from orbitmesh.emulation.faults import LinkFaults
@@ -19,6 +24,15 @@ MARKER = b"relayed payload"
 TURN_S = 0.004
 """Less than a link's delay, so no node runs past the arrival of a frame that is not sent yet."""
 WARMUP_ID = 1000
+
+
+@pytest.fixture(autouse=True)
+def remove_nondeterminism(monkeypatch):
+    """A stall of the test process must not count as a pause, and the nodes' own reports have fixed times."""
+    seeds = count()
+    monkeypatch.setattr("orbitmesh.runtime.process_driver.SystemRandom", lambda: Random(next(seeds)))
+    for module in ("process_driver", "satellite_driver"):
+        monkeypatch.setattr(f"orbitmesh.runtime.{module}.PAUSE_THRESHOLD_S", math.inf)
 
 
 class LoopExitError(Exception):
@@ -186,3 +200,12 @@ def test_cut_link_stops_only_its_own_frames_in_the_loop(tiny_model, cut_neighbor
     chain.run_for(0.1)
     assert list(chain.arrival_times) == ([] if cut_neighbor == SOURCE else [0])
     assert chain.interpreted_count == 0
+
+
+def test_stall_of_the_test_process_changes_no_path(tiny_model):
+    chain = Chain(tiny_model)
+    chain.send(0.001, 0)
+    chain.run_for(TURN_S)
+    time.sleep(0.6)
+    chain.run_for(0.1)
+    assert (list(chain.arrival_times), chain.interpreted_count) == ([0], 0)
