@@ -19,8 +19,18 @@ so that rendering also replaces every `name`.
 
 **Rerun.** The reproduction script `user_text_becomes_control_tokens` exits 0.
 
-**Cost and limits.** With the trial renderings of [bug 113](bug-113-tool-result-dropped.md), 1,021 messages took 0.16 s in Granite's template, against 0.10 s. The comparison cannot see a
-token whose first and last characters both come from the template, around any other text than a `name`.
+## Both delimiters from the template
 
-**Still open.** With the template `<{{ content }}>`, the content `/s` becomes the token `</s>`.
-`test_content_between_the_templates_delimiters_is_no_control_token` shows it, as an expected failure.
+That comparison could not see a token whose first and last characters both came from the template: with `<{{ content }}>`, the content `/s` became `</s>`. So did a schema's key in `<{{ key }}>`.
+
+**Fix.** The comparison is replaced. A trial rendering also marks the whole tokens in the template's source, in its variables and in assistants' content, so any token that stays unmarked was assembled.
+Most templates assemble none. Otherwise a second trial replaces all of the users' text with one inert character, and only the tokens that it assembles too are accepted, such as `'<|' + role + '|>'`.
+The inert strings still equal their originals, so a template finds its keys and types. Both trials also count what the normalizer makes a token.
+
+Not chosen: comparing the real rendering with the inert one. It would refuse a template that writes a token because of a word in a message.
+
+**Tests.** The six cases of `test_content_between_the_templates_delimiters_is_no_control_token` and `test_text_that_the_template_and_the_normalizer_complete_is_refused` failed before the fix.
+100 chats with tools and spelled tokens have the same ids before and after it, in each of the published templates of Granite 3.1 and SmolLM2.
+
+**Cost.** Every chat now has a trial rendering, where only one with a delimiter had. 1,021 messages with delimiters took 0.04 s of CPU in Granite's template, against 0.07 s.
+A template that assembles one of its own tokens only for certain content is refused for that content.

@@ -5,9 +5,12 @@ import os
 import re
 from collections import Counter
 from collections.abc import Callable, Iterable, Mapping, Sequence
+from contextlib import suppress
+from functools import partial
 from pathlib import Path
 from typing import Any
 
+from jinja2 import TemplateError
 from tokenizers import AddedToken
 
 from orbitmesh.errors import UsageError
@@ -26,6 +29,7 @@ MARKER_CHARACTERS = "\U000f0000\U000f0001"
 # A template escapes them if it writes a value as ASCII JSON or as a Python literal.
 _START_MARKER_PATTERN = r"\U000f0000|\\udb80\\udc00|\\U000f0000"
 _END_MARKER_PATTERN = r"\U000f0001|\\udb80\\udc01|\\U000f0001"
+_INERT_CHARACTER = "\U000f0002"
 
 
 class Tokenizer:
@@ -45,10 +49,10 @@ class Tokenizer:
         self._marked_pattern = re.compile(
             f"(?:{_START_MARKER_PATTERN})({self._control_pattern.pattern})(?:{_END_MARKER_PATTERN})"
         )
-        delimiters = {character for spelling in spellings for character in (spelling[0], spelling[-1])}
-        self._delimiter_replacements = {
-            ord(character): "x" for character in delimiters if not character.isalnum()
-        }
+        # Other text could extend a token that is part of a longer one, so a trial does not exempt it.
+        joined_spellings = "\0".join(spellings)
+        whole_spellings = [spelling for spelling in spellings if joined_spellings.count(spelling) == 1]
+        self._literal_pattern = re.compile("|".join(map(re.escape, whole_spellings)) or "(?!)")
         self._normalized_control_ids = {
             token_id
             for token_id, token in control_tokens.items()
@@ -93,25 +97,14 @@ class Tokenizer:
         if not self._tokenizer.chat_template:
             raise UsageError("the model has no chat template; use /v1/completions")
 
-        def render_template(template_messages: Sequence[Any], template_tools: Sequence[Any]) -> str:
-            text: str = self._tokenizer.apply_chat_template(
-                list(template_messages),
-                tools=list(template_tools) or None,
-                tokenize=False,
-                add_generation_prompt=add_generation_prompt,
-                continue_final_message=continue_final_message,
-            )
-            return text
-
+        options = {
+            "add_generation_prompt": add_generation_prompt,
+            "continue_final_message": continue_final_message,
+        }
         try:
-            text = self.tool_prompt.render_prompt(
-                render_template, *_map_user_text(self._mark_text, messages, tools)
-            )
-            inert_input = self._create_inert_input(messages, tools)
-            if inert_input != (list(messages), list(tools)):
-                self._check_control_tokens(
-                    text, self.tool_prompt.render_prompt(render_template, *inert_input)
-                )
+            messages, tools = _map_user_text(self._mark_text, messages, tools)
+            text = self.tool_prompt.render_prompt(partial(self._render_template, options), messages, tools)
+            self._check_control_tokens(options, messages, tools)
             text, marked_count = self._marked_pattern.subn(r"\1".join(MARKER_CHARACTERS), text)
             if not marked_count:
                 return self.encode_text(text, add_special_tokens)
@@ -159,23 +152,64 @@ class Tokenizer:
         token_id: int | None = self._backend.token_to_id(spelling)
         return token_id if token_id in self.special_ids else None
 
-    def _create_inert_input(
-        self, messages: Sequence[Mapping[str, Any]], tools: Sequence[Any]
-    ) -> tuple[list[Any], list[Any]]:
-        """Replace control tokens' first and last characters, and names, around which templates put both."""
-        messages = [{**message, "name": "x"} if message.get("name") else message for message in messages]
-        return _map_user_text(lambda text: text.translate(self._delimiter_replacements), messages, tools)
-
-    def _check_control_tokens(self, text: str, inert_text: str) -> None:
-        """A template can complete a control token, if it joins a user's text to other text or edits it."""
-        counts, inert_counts = (
-            Counter(self._control_pattern.findall(self._marked_pattern.sub("\n", item)))
-            for item in (text, inert_text)
+    def _render_template(
+        self,
+        options: Mapping[str, Any],
+        messages: Sequence[Any],
+        tools: Sequence[Any],
+        marks_literals: bool = False,
+    ) -> str:
+        """marks_literals also marks the control tokens in the template's source and in its variables."""
+        template = self._tokenizer.get_chat_template(tools=list(tools) or None)
+        variables = {"chat_template": template, **self._tokenizer.special_tokens_map}
+        text: str = self._tokenizer.apply_chat_template(
+            list(messages),
+            tools=list(tools) or None,
+            tokenize=False,
+            **options,
+            **(self._mark_literals(variables) if marks_literals else variables),
         )
-        if extra_counts := counts - inert_counts:
+        return text
+
+    def _check_control_tokens(
+        self, options: Mapping[str, Any], messages: Sequence[Mapping[str, Any]], tools: Sequence[Any]
+    ) -> None:
+        """Refuse a control token that the template assembles from the marked messages or tools.
+
+        In a trial that marks every whole token, the unmarked ones are assembled. Those that are also
+        assembled from inert text, such as "<|" + role + "|>", are the template's own.
+        """
+        render = partial(self._render_template, options, marks_literals=True)
+        messages = [
+            {**message, "content": self._mark_literals(message.get("content"))}
+            if message["role"] == "assistant"
+            else message
+            for message in messages
+        ]
+        if counts := self._count_unmarked_tokens(self.tool_prompt.render_prompt(render, messages, tools)):
+            inert_input = _map_user_text(_create_inert_text, messages, tools)
+            with suppress(TemplateError):  # A template that rejects inert text excuses no token.
+                counts -= self._count_unmarked_tokens(self.tool_prompt.render_prompt(render, *inert_input))
+        if counts:
             raise UsageError(
-                f"the chat template turns messages into the control token {min(extra_counts)}; remove it"
+                f"the chat template turns messages into the control token {min(counts)}; remove it"
             )
+
+    def _count_unmarked_tokens(self, text: str) -> Counter[str]:
+        text = self._marked_pattern.sub("\n", text)
+        return Counter(self._control_pattern.findall(text) + self._list_normalized_tokens(text))
+
+    def _list_normalized_tokens(self, text: str) -> list[str]:
+        """A normalizer such as NFKC can make a control token of other characters, which get no markers."""
+        if not self._normalized_control_ids:
+            return []
+        token_ids = self.encode_text(self._control_pattern.sub("\n", text), add_special_tokens=False)
+        return [self._backend.id_to_token(item) for item in token_ids if item in self._normalized_control_ids]
+
+    def _mark_literals(self, value: Any) -> Any:
+        from transformers.utils.chat_template_utils import mark_control_tokens
+
+        return mark_control_tokens(value, self._literal_pattern)
 
     def _mark_text(self, text: str) -> str:
         from transformers.utils.chat_template_utils import mark_control_tokens
@@ -183,12 +217,8 @@ class Tokenizer:
         # Marking comes first, because it removes the text's own markers, and so joins their neighbors.
         if self._control_pattern.search(text):
             text = str(mark_control_tokens(text, self._control_pattern))
-        if self._normalized_control_ids:
-            # A normalizer such as NFKC can make a control token of other characters, which get no markers.
-            token_ids = self.encode_text(self._control_pattern.sub("\n", text), add_special_tokens=False)
-            if control_ids := self._normalized_control_ids.intersection(token_ids):
-                token = self._backend.id_to_token(min(control_ids))
-                raise UsageError(f"messages has text that normalizes to the control token {token}; remove it")
+        if tokens := self._list_normalized_tokens(text):
+            raise UsageError(f"messages has text that normalizes to the control token {tokens[0]}; remove it")
         return text
 
     def _add_special_tokens(self, token_ids: list[int]) -> list[int]:
@@ -198,10 +228,31 @@ class Tokenizer:
         return [*sample.ids[: indices[0]], *token_ids, *sample.ids[indices[-1] + 1 :]]
 
 
+class _InertText(str):
+    """Renders as a character of no control token, but equals its original, so keys and types still work."""
+
+    original: str
+
+    def __eq__(self, other: object) -> bool:
+        return self.original == other
+
+    def __ne__(self, other: object) -> bool:
+        return self.original != other
+
+    def __hash__(self) -> int:
+        return hash(self.original)
+
+
+def _create_inert_text(text: str) -> str:
+    inert_text = _InertText(_INERT_CHARACTER if text else "")
+    inert_text.original = text
+    return inert_text
+
+
 def _map_user_text(
     convert_text: Callable[[str], str], messages: Sequence[Mapping[str, Any]], tools: Sequence[Any]
 ) -> tuple[list[Any], list[Any]]:
-    """Convert all strings but an assistant's content, which must re-encode unchanged.
+    """Convert all strings but roles and an assistant's content, which must re-encode unchanged.
 
     That includes keys, which users choose in schemas and arguments.
     """
@@ -215,7 +266,9 @@ def _map_user_text(
 
     converted_messages = [
         {
-            key: value if (message["role"], key) == ("assistant", "content") else convert_value(value)
+            key: value
+            if key == "role" or (message["role"], key) == ("assistant", "content")
+            else convert_value(value)
             for key, value in message.items()
         }
         for message in messages
