@@ -8,6 +8,20 @@
 
 **Tests.** `test_key_pattern_excludes_a_backslash` and `test_class_with_a_set_operator_is_refused` fail without the fix.
 
-**Still open.** `([^"]|\x00)` allows a quote, since the alternative puts back the NUL that we remove. `test_alternative_with_nul_allows_no_excluded_quote` is an expected failure.
-
 The reproduction script now exits 0.
+
+## Three more ways around a pattern
+
+The first was left open by the fix above. I found the others while I probed it.
+
+| How it showed | Cause | Fix |
+| --- | --- | --- |
+| `([^"]\|\x00)` allowed a quote | llguidance's regex library merges alternatives into one byte set, and quotes a set that has all control characters with a shortcut that includes `\"` and `\\`. The alternative put back the NUL that we remove | A pattern with a `\|` also loses its literal NULs, in every spelling |
+| `[^"[a]]` allowed a quote, and `[^"[]` got a 400 | A `[` inside a class opens a nested class in Rust's dialect, and we narrowed only the inner one | That bracket is escaped |
+| `{"\u0061": 2}` was allowed although `properties` required `a` to be 1. So was a key with NUL, which a narrowed key pattern no longer covered | An unlisted key is any JSON string that is not spelled like a listed one, and may have any `\u` escape | A schema with an object that has listed and unlisted keys allows no `\u` escape, so each key has one spelling |
+
+**Tests.** In `tests/model/test_grammar.py`, 21 cases of `test_alternative_with_nul_allows_no_excluded_quote`, `test_pattern_has_no_nested_classes_and_keeps_its_literals` and
+`test_escaped_key_does_not_evade_its_schema` failed before the fix.
+
+**Cost.** A pattern with a `|` that requires NUL gets a 400. llguidance has one setting for all escapes of a schema, so the values of such an open object lose the control characters without a short escape, such as ESC.
+A `const` that requires one then gives a 400 or `grammar_failed`. Other characters could never be escaped in values.

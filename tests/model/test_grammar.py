@@ -211,9 +211,36 @@ def test_class_with_a_set_operator_is_refused(pattern):
     assert "set operator" in problems[0]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="llguidance merges the alternatives into one class"
+@pytest.mark.parametrize("nul", [r"\x00", r"\u0000", r"\U00000000", r"\x{0}", r"\u{00}", "\0", "\\\0"])
+@pytest.mark.parametrize("template", ['^(a[^"]|a%s)$', r'^a(%s|[^"\n])$'])
+def test_alternative_with_nul_allows_no_excluded_quote(tiny_model, template, nul):
+    grammar = create_json_grammar({"type": "string", "pattern": template % nul})
+    assert [text for text in ('a"', "ab") if is_accepted(tiny_model, grammar, json.dumps(text))] == ["ab"]
+
+
+@pytest.mark.filterwarnings("ignore:Possible nested set")
+@pytest.mark.parametrize("pattern", ['[^["]]', '[^"[a]]', '[^"[]', r"a\x00", r"(b|\\x00)"])
+def test_pattern_has_no_nested_classes_and_keeps_its_literals(tiny_model, pattern):
+    grammar = create_json_grammar({"type": "string", "pattern": f"^{pattern}$"})
+    for value in ('"', "[", "b", "b]", '"]', "a\0", "\\x00"):
+        assert is_accepted(tiny_model, grammar, json.dumps(value)) == bool(re.fullmatch(pattern, value))
+
+
+@pytest.mark.parametrize(
+    ("keywords", "key"),
+    [
+        ({"properties": {"a": {"const": 1}}}, r"\u0061"),
+        ({"properties": {"\n": {"const": 1}}}, r"\u000a"),
+        ({"patternProperties": {"^[^b]$": {"const": 1}}}, r"\u0061"),
+        ({"patternProperties": {"^[^b]$": {"const": 1}}}, r"\u0000"),
+    ],
 )
-def test_alternative_with_nul_allows_no_excluded_quote(tiny_model):
-    grammar = create_json_grammar({"type": "string", "pattern": r'^([^"]|\x00)$'})
-    assert not is_accepted(tiny_model, grammar, json.dumps('"'))
+def test_escaped_key_does_not_evade_its_schema(tiny_model, keywords, key):
+    grammar = create_json_grammar({"type": "array", "items": {"type": "object"} | keywords})
+    assert is_accepted(tiny_model, grammar, '[{"b": 2}]')
+    assert not is_accepted(tiny_model, grammar, f'[{{"{key}": 2}}]')
+
+
+def test_object_without_unlisted_keys_allows_control_characters(tiny_model):
+    value = {"title": "\x1b", "unit": "°C", "count": 1}
+    assert is_accepted(tiny_model, create_json_grammar(SCHEMA), json.dumps(value, ensure_ascii=False))

@@ -15,9 +15,14 @@ MAX_INNER_BOUND = 2**63 - 2**12
 SCHEMA_MAP_KEYWORDS = frozenset({"properties", "patternProperties", "$defs", "definitions"})
 _INWARD_DIRECTION_BY_BOUND = {"minimum": 1, "exclusiveMinimum": 1, "maximum": -1, "exclusiveMaximum": -1}
 
+_CLASS_ITEM = re.compile(r"\\.|\[:\^?\w+:\]|[^\]\\]", re.DOTALL)
+# An unclosed class matches too, which keeps the time linear. llguidance then rejects it.
 _CLASS_OR_ESCAPE = re.compile(
-    r"(\[\^?\]?(?:\\.|\[:\^?\w+:\]|[^\[\]\\])*\]|\\[pP](?:\w|\{[\w =:!^-]*\}))|\\.", re.DOTALL
+    rf"(\[\^?\]?(?:{_CLASS_ITEM.pattern})*\]?|\\[pP](?:\w|\{{[\w =:!^-]*\}}))"
+    r"|(\\?\x00|\\x00|\\u0000|\\U0{8}|\\[xuU]\{0+\})|\\.",
+    re.DOTALL,
 )
+"""Group 1 is a character class, and group 2 a NUL outside of one."""
 
 _MULTIPLE_OF_FOUR = "(0[48]|[2468][048]|[13579][26])"
 _NONZERO_YEAR = "([1-9]...|0[1-9]..|00[1-9].|000[1-9])"
@@ -67,6 +72,18 @@ def narrow_schema(schema: Any, problems: list[str]) -> Any:
     return result
 
 
+def allows_key_aliases(schema: Any) -> bool:
+    r"""Return whether a listed key could evade its schema: llguidance takes "\u0061" for an unlisted one."""
+    if isinstance(schema, list):
+        return any(map(allows_key_aliases, schema))
+    if not isinstance(schema, dict):
+        return False
+    has_listed_keys = schema.get("properties") or schema.get("patternProperties")
+    if has_listed_keys and schema.get("additionalProperties") is not False:
+        return True
+    return any(map(allows_key_aliases, schema.values()))
+
+
 def _find_problem(schema: dict[str, Any], key: str) -> str | None:
     value = schema[key]
     if key in ("const", "enum") and (numbers := _list_inexact_numbers(value)):
@@ -75,7 +92,7 @@ def _find_problem(schema: dict[str, Any], key: str) -> str | None:
         return f"{key} is {reprlib.repr(value)}, which allows no number of 64 bits; use a string"
     if key in ("pattern", "patternProperties"):
         for pattern in value if isinstance(value, dict) else [value]:
-            classes = (re.sub(r"\\.", "_", item) for item in _CLASS_OR_ESCAPE.findall(str(pattern)))
+            classes = (re.sub(r"\\.", "_", item) for item, _ in _CLASS_OR_ESCAPE.findall(str(pattern)))
             if any(re.search("&&|--|~~", item) for item in classes):
                 return f"{key} has {reprlib.repr(pattern)}, with the set operator &&, -- or ~~; escape it"
     if key == "minProperties" and isinstance(value, int | float):
@@ -108,8 +125,22 @@ def _list_inexact_numbers(value: Any) -> list[float]:
 
 
 def _narrow_pattern(pattern: str) -> str:
-    """Exclude NUL from each class. llguidance adds the quote and the backslash to one with all controls."""
-    return _CLASS_OR_ESCAPE.sub(lambda match: rf"[{match[1]}--\x00]" if match[1] else match[0], pattern)
+    """Exclude NUL from each class. llguidance adds the quote and the backslash to one with all controls.
+
+    It also merges alternatives into classes, so a pattern with alternatives loses its literal NULs too.
+    """
+    has_alternatives = "|" in pattern
+
+    def narrow_item(match: re.Match[str]) -> str:
+        if match[1] and match[1].startswith("["):
+            # llguidance would start a nested class at a bracket, which is a literal in JSON Schema's dialect.
+            items = _CLASS_ITEM.sub(lambda item: r"\[" if item[0] == "[" else item[0], match[1][1:])
+            return rf"[[{items}--\x00]"
+        if match[1]:
+            return rf"[{match[1]}--\x00]"
+        return r"[^\s\S]" if match[2] and has_alternatives else match[0]
+
+    return _CLASS_OR_ESCAPE.sub(narrow_item, pattern)
 
 
 def _narrow_bound(bound: float, direction: int) -> float:

@@ -22,7 +22,7 @@ from orbitmesh.model.call_formats import (
     CallFormat,
     Reasoning,
 )
-from orbitmesh.model.exact_schema import SCHEMA_MAP_KEYWORDS, narrow_schema
+from orbitmesh.model.exact_schema import SCHEMA_MAP_KEYWORDS, allows_key_aliases, narrow_schema
 from orbitmesh.model.tokenizer import Tokenizer
 
 MAX_GRAMMAR_BYTES = 32 * 1024
@@ -34,6 +34,8 @@ _PARSER_LIMITS = LLParserLimits(max_grammar_size=50_000, max_lexer_states=50_000
 _HEADER = '%llguidance {"no_forcing": true}\n'
 # Unbounded whitespace lets a model fill max_tokens with it.
 _JSON_OPTIONS = {"whitespace_pattern": r"\x20|\n[\x20\t]{0,20}"}
+_SHORT_ESCAPES = 'nrbtf\\"'
+"""With only these, each character has one spelling, and the other control characters have none."""
 _ANNOTATION_KEYWORDS = frozenset({"description", "title", "examples", "default", "$comment", "x-guidance"})
 _SCHEMA_KEYWORDS = frozenset({"items", "prefixItems", "additionalProperties", "anyOf", "allOf", "oneOf"})
 
@@ -209,6 +211,8 @@ def _render_marker(tokenizer: Tokenizer, marker: str) -> str:
 def _render_schema(schema: Schema, is_strict: bool) -> str:
     _check_depth(schema, MAX_SCHEMA_DEPTH)
     options = {"x-guidance": _JSON_OPTIONS | {"lenient": not is_strict}}
+    if allows_key_aliases(schema):
+        options["x-guidance"]["json_allowed_escapes"] = _SHORT_ESCAPES
     problems: list[str] = []
     narrowed_schema = narrow_schema(_remove_annotations(schema), problems)
     if problems and is_strict:
