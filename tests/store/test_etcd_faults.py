@@ -4,6 +4,7 @@ import asyncio
 import os
 import shutil
 import signal
+import time
 from contextlib import closing, suppress
 from dataclasses import replace
 from random import Random
@@ -17,11 +18,11 @@ from orbitmesh.runtime.ports import find_free_ports
 from orbitmesh.store import backup, etcd_client, etcd_gateway, etcd_maintenance, etcd_start
 from orbitmesh.store.client import create_store_client
 from orbitmesh.store.etcd_log import LogPosition, read_log_position
-from orbitmesh.store.etcd_members import QUOTA_VARIABLE, EtcdMember, MemberReport, create_command
+from orbitmesh.store.etcd_members import QUOTA_VARIABLE, EtcdMember, MemberDisk, MemberReport, create_command
 from orbitmesh.store.etcd_start import MemberStarter, UnprovenStartError, choose_source
 from orbitmesh.store.interface import StaleStoreError, StoreFullError, StoreUnavailableError
 from orbitmesh.store.witness import Evidence, Witness
-from tests.support.store_processes import EtcdCluster, execute_with_retries, stop_process
+from tests.support.store_processes import EtcdCluster, execute_with_retries, pause_process, stop_process
 
 READ_ALL = Transaction(read_prefixes=("",))
 SEEDS = range(*map(int, os.environ.get("ORBITMESH_DISK_SEEDS", "0:1").split(":")))
@@ -65,7 +66,8 @@ def read_keys(run, client):
 
 
 def copy_disk(cluster, member):
-    cluster.processes[member].send_signal(signal.SIGSTOP)
+    pause_process(cluster.processes[member])
+    cluster.wait_for_maintenance_thread()
     shutil.rmtree(cluster.directory / f"{member.name}-copy", ignore_errors=True)
     shutil.copytree(cluster.directory / member.name, cluster.directory / f"{member.name}-copy")
     cluster.processes[member].send_signal(signal.SIGCONT)
@@ -73,6 +75,7 @@ def copy_disk(cluster, member):
 
 def change_disk(cluster, member, disk):
     stop_process(cluster.processes[member])
+    cluster.wait_for_maintenance_thread()
     directory = cluster.directory / member.name
     if disk != "current":
         shutil.rmtree(directory / "etcd/member" if disk == "empty" else directory, ignore_errors=True)
@@ -117,7 +120,7 @@ def test_paused_leader_lost_quorum_and_full_restart_lose_nothing(cluster, client
     leader = next(
         member for member, status in statuses.items() if status["leader"] == status["header"]["member_id"]
     )
-    cluster.processes[leader].send_signal(signal.SIGSTOP)
+    pause_process(cluster.processes[leader])
     write_key(run, client, "second")
 
     stop_process(cluster.processes[leader])
@@ -194,7 +197,7 @@ def test_lower_index_starts_first_when_two_members_acquire_their_locks_together(
 
 def test_start_does_not_wait_for_a_paused_peer_when_the_other_is_down(cluster, run, monkeypatch):
     paused, down, restarted = cluster.members
-    cluster.processes[paused].send_signal(signal.SIGSTOP)
+    pause_process(cluster.processes[paused])
     for member in (down, restarted):
         stop_process(cluster.processes[member])
     monkeypatch.setattr(etcd_gateway, "CALL_TIMEOUT_S", 3600)
@@ -215,6 +218,23 @@ def test_restart_keeps_the_previous_data_and_survives_the_loss_of_another_disk(c
     run(start_members(cluster, [restarted, wiped]))
     assert read_keys(run, client) == {"saved"}
     run(wait_for_condition(lambda: disk.get_previous_inode() is None))
+
+
+def test_copy_of_a_disk_is_not_concurrent_with_the_deletion_of_its_previous_data(cluster, run, monkeypatch):
+    member, deletions = cluster.members[0], []
+    delete_previous_data = MemberDisk.delete_previous_data
+
+    def delete_slowly(disk):
+        deletions.append(disk)
+        time.sleep(0.5)
+        delete_previous_data(disk)
+
+    monkeypatch.setattr(MemberDisk, "delete_previous_data", delete_slowly)
+    stop_process(cluster.processes[member])
+    run(cluster.start_member(member))
+    run(wait_for_condition(lambda: deletions))
+    copy_disk(cluster, member)
+    assert [path.name for path in cluster.directory.glob(f"{member.name}-copy/*")] == ["etcd"]
 
 
 def test_one_member_restarts_while_another_stays_down(cluster, client, run):

@@ -1,4 +1,4 @@
-"""Open bugs of starts with an old or foreign disk, or with a host that is lost meanwhile."""
+"""Open bugs of starts with an old or foreign disk."""
 
 import asyncio
 import contextlib
@@ -13,7 +13,6 @@ from orbitmesh.protocol.rollouts import ROLLOUT_KEY, Rollout, RolloutSnapshot
 from orbitmesh.protocol.transactions import Transaction
 from orbitmesh.runtime.backups import stage_restore
 from orbitmesh.runtime.deployment import create_deployment
-from orbitmesh.runtime.launcher import Launcher
 from orbitmesh.scenario.loading import load_scenario
 from orbitmesh.store.backup import write_backup
 from orbitmesh.store.sqlite import SqliteStore
@@ -52,16 +51,3 @@ def test_old_disk_of_the_store_accepts_no_loss_for_a_finished_restore(tmp_path):
 def test_directory_of_another_cluster_is_refused_at_a_cold_start(tmp_path):
     with pytest.raises(UsageError, match="has served another store"):
         create_host_store(tmp_path).record_peer_evidence(PEER, Evidence(2, 70), False)
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="A start waits for each host that ever answered"
-)
-def test_accepted_start_does_not_wait_for_a_host_that_is_lost_meanwhile():
-    launcher = MagicMock(_wait_for_hosts=AsyncMock(), _wait_for_store=AsyncMock())
-    cluster = launcher._cluster
-    cluster.clock.is_started, cluster.peer_states = False, {"c": MagicMock(is_prepared=False)}
-    cluster.is_reachable.return_value = False
-    with contextlib.suppress(TimeoutError):
-        asyncio.run(asyncio.wait_for(Launcher._start_cluster(launcher, AsyncMock()), 1))
-    cluster.clock.advance_time.assert_called()

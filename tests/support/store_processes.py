@@ -2,9 +2,11 @@
 
 import asyncio
 import os
+import signal
 import socket
 import subprocess
 import sys
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, aclosing
 from pathlib import Path
 
@@ -31,6 +33,12 @@ asyncio.run(serve_store(store, socket.socket(fileno=int(sys.argv[2])), sys.argv[
 def stop_process(process: subprocess.Popen) -> None:
     process.kill()
     process.wait()
+
+
+def pause_process(process: subprocess.Popen) -> None:
+    """Return once every thread has stopped, which is later than the return of the signal's system call."""
+    process.send_signal(signal.SIGSTOP)
+    os.waitid(os.P_PID, process.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
 
 
 async def execute_with_retries(client: StoreClient, transaction: Transaction) -> TransactionResult:
@@ -77,6 +85,7 @@ class EtcdCluster:
         self.members = [EtcdMember(f"store-{i}", "127.0.0.1", ports[i], ports[i + 3]) for i in range(3)]
         self.url = get_etcd_url(self.members)
         self.processes: dict[EtcdMember, subprocess.Popen] = {}
+        self._executor = ThreadPoolExecutor(1)
 
     def get_disk(self, member: EtcdMember) -> MemberDisk:
         return MemberDisk(self.directory / member.name)
@@ -112,7 +121,12 @@ class EtcdCluster:
                 except StoreUnavailableError:
                     await asyncio.sleep(0.05)
 
+    def wait_for_maintenance_thread(self) -> None:
+        """A maintainer deletes previous data in a thread, which continues while the event loop is stopped."""
+        self._executor.submit(lambda: None).result()
+
     async def maintain_members(self) -> None:
+        asyncio.get_running_loop().set_default_executor(self._executor)
         async with asyncio.TaskGroup() as group:
             for member in self.members:
                 peers = [each for each in self.members if each != member]

@@ -19,7 +19,7 @@ RETRY_DELAY_S = 2.0
 class AdminClient:
     def __init__(self, session: aiohttp.ClientSession, url: str, wait_s: float = 0.0) -> None:
         """wait_s extends the timeout, for requests that wait on purpose."""
-        self._timeout = aiohttp.ClientTimeout(total=ADMIN_TIMEOUT_S + wait_s)
+        self._timeout_s = ADMIN_TIMEOUT_S + wait_s
         self._session = session
         self._url = url.rstrip("/")
 
@@ -29,7 +29,10 @@ class AdminClient:
         """method defaults to GET, or POST with a body. Raises UsageError if the request fails."""
         method, url = method or ("GET" if body is None else "POST"), self._url + path
         try:
-            async with self._session.request(method, url, json=body, timeout=self._timeout) as response:
+            async with (
+                asyncio.timeout(self._timeout_s),
+                self._session.request(method, url, json=body, timeout=aiohttp.ClientTimeout()) as response,
+            ):
                 if not response.ok:
                     raise UsageError(f"{method} {url}: {response.status} {(await response.text())[:300]}")
                 return msgspec.json.decode(await response.read(), type=result_type)

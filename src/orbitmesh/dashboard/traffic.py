@@ -50,12 +50,15 @@ async def scrape_stations(station_urls: Sequence[str]) -> dict[str, StationSampl
 
     async def scrape_station(url: str) -> None:
         try:
-            async with session.get(url + "/metrics", raise_for_status=True) as response:
+            async with (
+                asyncio.timeout(SCRAPE_TIMEOUT_S),
+                session.get(url + "/metrics", raise_for_status=True) as response,
+            ):
                 samples[url] = parse_sample(await response.text())
         except (aiohttp.ClientError, TimeoutError):
             pass  # A killed or paused station is reported by the cluster's status.
 
-    async with aiohttp.ClientSession(timeout=aiohttp.ClientTimeout(total=SCRAPE_TIMEOUT_S)) as session:
+    async with aiohttp.ClientSession() as session:
         await asyncio.gather(*map(scrape_station, station_urls))
     return samples
 

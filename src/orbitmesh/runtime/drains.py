@@ -12,12 +12,13 @@ from orbitmesh.errors import UsageError
 from orbitmesh.protocol.drains import DrainRecord, decode_drain_record
 from orbitmesh.protocol.lane_records import LaneRecord, add_checksums, verify_values
 from orbitmesh.protocol.serving_lanes import list_serving_lanes
-from orbitmesh.protocol.transactions import Transaction
+from orbitmesh.protocol.transactions import Transaction, TransactionResult
 from orbitmesh.runtime.cluster import Cluster
 from orbitmesh.runtime.cluster_file import Host
 from orbitmesh.runtime.layout import Layout, find_host
 from orbitmesh.scenario.nodes import NodeDirectory
 from orbitmesh.store.interface import StoreClient, StoreUnavailableError
+from orbitmesh.store.retries import retry_store_call
 
 logger = logging.getLogger(__name__)
 
@@ -115,12 +116,14 @@ class Drains:
 
     async def drain_local_host(self) -> None:
         """Prepare this host's shutdown, which proceeds whatever the outcome."""
-        request = DrainRequest(host=self._layout.local_host.name, timeout_s=SHUTDOWN_TIMEOUT_S)
+        # The request's timeout names the obstacle, but is checked only between calls to the store.
+        request = DrainRequest(host=self._layout.local_host.name, timeout_s=0.98 * SHUTDOWN_TIMEOUT_S)
         logger.info("draining for up to %g s; a second signal stops at once", SHUTDOWN_TIMEOUT_S)
         try:
-            await self.drain_nodes(request, self._host_owner)
+            async with asyncio.timeout(SHUTDOWN_TIMEOUT_S):
+                await self.drain_nodes(request, self._host_owner)
         except (UsageError, TimeoutError, StoreUnavailableError) as error:
-            logger.warning("stopping without a complete drain: %s", error)
+            logger.warning("stopping without a complete drain: %s", str(error) or "the store is too slow")
 
     async def restore_local_host(self) -> frozenset[int]:
         """End the drain of this host's last shutdown, and return the nodes that stay drained.
@@ -153,7 +156,7 @@ class Drains:
     ) -> dict[str, bytes | None]:
         """Take the drained nodes, and return the condition that no lane has changed since this check."""
         keys = self._cluster.plans.keys
-        (result,) = await self._store.execute([Transaction(read_prefixes=(keys.prefix,))])
+        result = await self._execute_transaction(Transaction(read_prefixes=(keys.prefix,)))
         records = keys.decode_records(verify_values(result.values)[0])
         failed = frozenset(
             node
@@ -178,9 +181,13 @@ class Drains:
                 obstacles.append(f"{count} streams of {name} depend on drained nodes")
         return obstacles
 
+    async def _execute_transaction(self, transaction: Transaction) -> TransactionResult:
+        """Outlast the election that follows the stop of a host. Every write is conditional on the record."""
+        return (await retry_store_call(lambda: self._store.execute([transaction])))[0]
+
     async def _read_record(self) -> tuple[bytes | None, DrainRecord]:
         """Return the stored value and its record, which is empty if the value is damaged."""
-        (result,) = await self._store.execute([Transaction(read_prefixes=(self._key,))])
+        result = await self._execute_transaction(Transaction(read_prefixes=(self._key,)))
         payloads, _ = verify_values(result.values)
         return result.values.get(self._key), decode_drain_record(payloads.get(self._key))
 
@@ -196,6 +203,6 @@ class Drains:
                 is_shutdown = owners.get(self._host_owner) != record.nodes_by_owner.get(self._host_owner)
                 conditions |= await self._check_remaining_service(record.nodes, new_record.nodes, is_shutdown)
             writes = add_checksums({self._key: msgspec.msgpack.encode(new_record)})
-            (result,) = await self._store.execute([Transaction(conditions=conditions, writes=writes)])
+            result = await self._execute_transaction(Transaction(conditions=conditions, writes=writes))
             if result.succeeded:
                 return

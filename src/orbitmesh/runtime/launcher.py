@@ -58,6 +58,8 @@ INCOMPLETE_PRELOAD = "incomplete"
 """A Manifest.preloaded_digest that matches no deployment."""
 MISSING_HOST_TIMEOUT_S = 20.0
 """How long a start with --accept-stale-store waits for the hosts that do not answer."""
+CLEANUP_TIMEOUT_S = 5.0
+"""How long a stopping launcher waits for its tasks and threads. A model's download cannot be canceled."""
 
 
 def run_launcher(scenario: Scenario, options: LaunchOptions) -> None:
@@ -99,7 +101,20 @@ def run_launcher(scenario: Scenario, options: LaunchOptions) -> None:
         model_files.load_saved_models()
         asyncio.run(Launcher(programs, layout, local_host, keys).run_until_signal())
     finally:
+        signal.alarm(0)
         local_host.stop_nodes()
+
+
+def schedule_forced_exit(local_host: LocalHost) -> None:
+    """Stop the nodes and exit after CLEANUP_TIMEOUT_S. The state directory tolerates an exit at any point."""
+
+    def force_exit(*_: object) -> None:
+        logger.warning("exiting with tasks that still run %g s after their cancellation", CLEANUP_TIMEOUT_S)
+        local_host.stop_nodes()
+        os._exit(0)
+
+    signal.signal(signal.SIGALRM, force_exit)
+    signal.setitimer(signal.ITIMER_REAL, CLEANUP_TIMEOUT_S)
 
 
 async def wait_until(
@@ -123,6 +138,8 @@ class Launcher:
         self._is_store_usable = False
         self._drained_nodes: frozenset[int] = frozenset()
         """As of the start, which does not wait for them."""
+        self._omitted_hosts: set[str] = set()
+        """The hosts that answered during the start, and were lost before it."""
 
     async def run_until_signal(self) -> None:
         signals: asyncio.Queue[int] = asyncio.Queue()
@@ -143,6 +160,7 @@ class Launcher:
                 self._cluster, drains, rollouts, socket.create_server(ports.admin_address), api_key
             ),
             self._start_cluster(drains),
+            self._omit_lost_hosts(),
             self._follow_store(store),
             rollouts.follow_record(),
             self._cluster.keys.watch_file(),
@@ -157,6 +175,7 @@ class Launcher:
                 tasks = [group.create_task(coroutine) for coroutine in coroutines]
                 await self._wait_for_shutdown(signals, drains)
                 logger.info("stopping")
+                schedule_forced_exit(self._local_host)
                 for task in tasks:
                     task.cancel()
         except* UsageError as errors:
@@ -165,9 +184,19 @@ class Launcher:
     async def _wait_for_shutdown(self, signals: asyncio.Queue[int], drains: Drains) -> None:
         """SIGTERM first drains a host whose cluster continues, until any further signal."""
         exchange, signal_number = self._cluster.exchange, await signals.get()
-        has_peers = self._cluster.ready_time is not None and any(map(exchange.is_reachable, exchange.peers))
-        if signal_number == signal.SIGTERM and has_peers:
-            tasks = (asyncio.create_task(drains.drain_local_host()), asyncio.create_task(signals.get()))
+
+        def has_peers() -> bool:
+            return any(map(exchange.is_reachable, exchange.peers))
+
+        async def wait_for_loss_of_peers() -> None:
+            """A host counts as reachable for some seconds after its stop."""
+            while has_peers():
+                await asyncio.sleep(POLL_INTERVAL_S)
+            logger.warning("stopping without a complete drain: no other host is reachable")
+
+        if signal_number == signal.SIGTERM and self._cluster.ready_time is not None and has_peers():
+            coroutines = (drains.drain_local_host(), signals.get(), wait_for_loss_of_peers())
+            tasks = [asyncio.create_task(coroutine) for coroutine in coroutines]
             await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
             for task in tasks:
                 task.cancel()
@@ -189,6 +218,43 @@ class Launcher:
             "the other hosts",
             lambda: f" {list_missing_hosts()}; if they are lost, {ACCEPT_OPTION} starts without them",
         )
+
+    async def _omit_lost_hosts(self) -> None:
+        """With the operator's consent, a start omits a host that falls silent, as one that never answered.
+
+        A host with a pending restore stays awaited, because it could resume that while the others serve.
+        """
+        cluster, store = self._cluster, self._programs.store
+        reply_times: dict[str, float] = {}
+        has_accept_option = False
+        while not cluster.clock.is_started:
+            has_accept_option |= store.has_any_accept_option()  # It is reset once the store has the decision.
+            for host in cluster.exchange.peers:
+                if cluster.exchange.is_reachable(host):
+                    reply_times[host.name] = time.monotonic()
+                    self._omitted_hosts.discard(host.name)
+                elif has_accept_option and (state := cluster.peer_states.get(host.name)):
+                    silence_s = time.monotonic() - reply_times.setdefault(host.name, time.monotonic())
+                    is_restoring = state.store_decision and state.store_decision.backup_digest
+                    if silence_s > MISSING_HOST_TIMEOUT_S and not is_restoring:
+                        self._omitted_hosts.add(host.name)
+                        store.record_peer_decision(host, None, is_cluster_running=False)
+            await asyncio.sleep(POLL_INTERVAL_S)
+
+    async def _wait_for_prepared_hosts(self) -> None:
+        cluster = self._cluster
+
+        def list_awaited_hosts() -> list[str]:
+            names = {name for name, state in cluster.peer_states.items() if not state.is_prepared}
+            return sorted(names - self._omitted_hosts)
+
+        await wait_until(
+            lambda: cluster.clock.is_started or not list_awaited_hosts(),
+            "the nodes of the hosts",
+            lambda: f" {list_awaited_hosts()}; if they are lost, {ACCEPT_OPTION} starts without them",
+        )
+        if self._omitted_hosts:
+            logger.warning("starting without the lost hosts %s", sorted(self._omitted_hosts))
 
     async def _wait_for_store(self) -> None:
         await wait_until(
@@ -220,10 +286,7 @@ class Launcher:
             state.manifest.rollout_deployment, state.manifest.rollout_snapshot = "", None
         self._save_manifest()
         cluster.is_prepared = True
-        await wait_until(
-            lambda: clock.is_started or all(peer.is_prepared for peer in cluster.peer_states.values()),
-            "the other hosts' nodes",
-        )
+        await self._wait_for_prepared_hosts()
         start_delay_s = 2 * START_POLL_INTERVAL_S / clock.time_scale
         clock.advance_time(cluster.deployment.scenario.emulation.start_time_s - start_delay_s)
         self._drained_nodes = await drains.restore_local_host()

@@ -46,9 +46,11 @@ class ModelExchange:
         key = self._layout.cluster_key
         assert key is not None
         chunks: list[bytes] = []
-        async with aiohttp.ClientSession(timeout=aiohttp.ClientTimeout(total=CHUNK_TIMEOUT_S)) as session:
+        async with aiohttp.ClientSession() as session:
             while True:
                 body = msgspec.msgpack.encode((model, len(chunks)))
-                if not (chunk := await send_signed_request(session, key, host, MODEL_PATH, body)):
+                async with asyncio.timeout(CHUNK_TIMEOUT_S):
+                    chunk = await send_signed_request(session, key, host, MODEL_PATH, body)
+                if not chunk:
                     return chunks
                 chunks.append(chunk)

@@ -88,9 +88,8 @@ class PeerExchange:
             await web.TCPSite(
                 runner, self._layout.local_host.address, self._layout.local_host.base_port
             ).start()
-            timeout = aiohttp.ClientTimeout(total=PEER_TIMEOUT_S)
             connector = aiohttp.TCPConnector(limit=0)
-            async with aiohttp.ClientSession(connector=connector, timeout=timeout) as session:
+            async with aiohttp.ClientSession(connector=connector) as session:
                 await asyncio.gather(*(self._poll_peer(session, host) for host in self.peers))
         finally:
             await runner.cleanup()
@@ -104,12 +103,13 @@ class PeerExchange:
             key = self._layout.cluster_key
             assert key is not None
             try:
-                reply = await send_signed_request(session, key, host, TIMELINES_PATH, id_prefix.encode())
+                async with asyncio.timeout(PEER_TIMEOUT_S):
+                    reply = await send_signed_request(session, key, host, TIMELINES_PATH, id_prefix.encode())
                 entries.extend(msgspec.msgpack.decode(reply, type=list[PublishedTimeline]))
             except (PermissionError, aiohttp.ClientError, TimeoutError):
                 unreachable_hosts.append(host.name)
 
-        async with aiohttp.ClientSession(timeout=aiohttp.ClientTimeout(total=PEER_TIMEOUT_S)) as session:
+        async with aiohttp.ClientSession() as session:
             await asyncio.gather(*map(request_timelines, self.peers))
         return entries, sorted(unreachable_hosts)
 
@@ -147,5 +147,6 @@ class PeerExchange:
     ) -> PeerState:
         assert self._layout.cluster_key is not None
         body = msgspec.msgpack.encode(is_report_requested)
-        reply = await send_signed_request(session, self._layout.cluster_key, host, STATE_PATH, body)
+        async with asyncio.timeout(PEER_TIMEOUT_S):
+            reply = await send_signed_request(session, self._layout.cluster_key, host, STATE_PATH, body)
         return msgspec.msgpack.decode(reply, type=PeerState)

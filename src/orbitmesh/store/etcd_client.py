@@ -1,9 +1,8 @@
 """The replicated back end: runs each transaction as a nested etcd transaction."""
 
 import asyncio
-import time
 from base64 import b64decode
-from collections.abc import AsyncIterator, Awaitable, Callable, Iterator, Sequence
+from collections.abc import AsyncIterator, Iterator, Sequence
 from contextlib import aclosing, suppress
 from functools import partial
 from typing import Any
@@ -14,11 +13,11 @@ from orbitmesh.store.etcd_log import LogPosition
 from orbitmesh.store.interface import (
     StaleStoreError,
     StoreFullError,
-    StoreRefusedError,
     StoreUnavailableError,
     StoreVersion,
     get_key_range,
 )
+from orbitmesh.store.retries import retry_store_call
 from orbitmesh.store.tls import TlsFiles
 from orbitmesh.store.witness import Evidence, EvidenceTable, Witness
 
@@ -30,9 +29,6 @@ MAX_BATCH_BYTES = 1_000_000
 COMPACTION_INTERVAL_S = 300.0
 SNAPSHOT_PAGE_SIZE = 1000
 SNAPSHOT_TIMEOUT_S = 30.0
-SNAPSHOT_RETRY_TIMEOUT_S = 10.0
-"""A read of a snapshot is repeated for this long after its first failure, which covers an election."""
-SNAPSHOT_RETRY_DELAY_S = 0.1
 _OPERATION_OVERHEAD_BYTES = 64
 _GENERATION_KEY = b"orbitmesh/generation"
 _REVISION_KEY = b"orbitmesh/revision"
@@ -75,14 +71,14 @@ class EtcdStoreClient:
 
     async def read_snapshot(self) -> AsyncIterator[dict[str, bytes]]:
         """etcd visits every key of a range, whatever the limit, so a large range is split by key prefix."""
-        reply = await _retry_read(partial(self._call_with_version_check, [], False))
+        reply = await retry_store_call(partial(self._call_with_version_check, [], False))
         revision = reply["header"]["revision"]
         start, prefix_length = _encode_key(""), len(KEY_NAMESPACE)
         while prefix_length >= len(KEY_NAMESPACE):
             end = start[:prefix_length] + b"\xff"
             arguments = {"key": start, "range_end": end, "limit": SNAPSHOT_PAGE_SIZE, "revision": revision}
             read_page = partial(self._gateway.call_method, "kv/range", arguments, SNAPSHOT_TIMEOUT_S)
-            reply = await _retry_read(read_page)
+            reply = await retry_store_call(read_page)
             yield dict(map(_decode_entry, reply.get("kvs", ())))
             if reply.get("more"):
                 start = b64decode(reply["kvs"][-1]["key"]) + b"\x00"
@@ -161,19 +157,6 @@ class EtcdStoreClient:
                 await asyncio.sleep(COMPACTION_INTERVAL_S)
                 with suppress(StoreUnavailableError):
                     await gateway.call_method("kv/compaction", {"revision": revision})
-
-
-async def _retry_read(read: Callable[[], Awaitable[Any]]) -> Any:
-    """Repeat a call that changes nothing. Each failure moves the gateway to the next member."""
-    deadline = None
-    while True:
-        try:
-            return await read()
-        except StoreUnavailableError as error:
-            deadline = deadline or time.monotonic() + SNAPSHOT_RETRY_TIMEOUT_S
-            if isinstance(error, StoreRefusedError) or time.monotonic() > deadline:
-                raise
-        await asyncio.sleep(SNAPSHOT_RETRY_DELAY_S)
 
 
 def decode_log_position(status: dict[str, Any]) -> LogPosition:

@@ -1,5 +1,6 @@
 """Calls to etcd's JSON gateway, with failover between members."""
 
+import asyncio
 import random
 from collections.abc import Sequence
 from typing import Any
@@ -36,19 +37,22 @@ class EtcdGateway:
         A failure makes the next member the current one. The call is repeated there only if it was
         never sent, because a repeated transaction could report that its own write made it fail.
         """
-        timeout = aiohttp.ClientTimeout(total=timeout_s or self._timeout_s)
         if self._session is None:
             connector = aiohttp.TCPConnector(ssl=self._ssl_context or True)
-            self._session = aiohttp.ClientSession(connector=connector, headers=_HEADERS)
+            self._session = aiohttp.ClientSession(
+                connector=connector, headers=_HEADERS, timeout=aiohttp.ClientTimeout()
+            )
         body = msgspec.json.encode(arguments)
         first_index = self._member_index
         for offset in range(len(self._addresses)):
             index = (first_index + offset) % len(self._addresses)
             url = f"{self._scheme}://{self._addresses[index]}/v3/{method}"
             try:
-                async with self._session.post(
-                    url, data=body, timeout=timeout, allow_redirects=False
-                ) as response:
+                # aiohttp's own timeout swallows a cancellation that coincides with it.
+                async with (
+                    asyncio.timeout(timeout_s or self._timeout_s),
+                    self._session.post(url, data=body, allow_redirects=False) as response,
+                ):
                     payload = await response.read()
                 if response.status == 200:
                     return msgspec.json.decode(payload)
@@ -72,7 +76,8 @@ async def request_peer_port(peer_url: str, path: str, tls: TlsFiles) -> Any:
     """Return the JSON at path. Unlike a member's client port, its peer port answers without a quorum."""
     try:
         async with (
-            aiohttp.ClientSession(timeout=aiohttp.ClientTimeout(total=CALL_TIMEOUT_S)) as session,
+            asyncio.timeout(CALL_TIMEOUT_S),
+            aiohttp.ClientSession() as session,
             session.get(f"{peer_url}{path}", ssl=tls.create_client_context()) as response,
         ):
             return msgspec.json.decode(await response.read())
