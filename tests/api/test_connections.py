@@ -37,6 +37,34 @@ def test_disconnect_cancels_the_subscription(station, is_streaming, is_admitting
     wait_until(lambda: not station.tasks)
 
 
+@pytest.mark.parametrize(("method", "choice_count"), [("GET", 1), ("POST", 1), ("POST", 2)])
+def test_time_before_the_station_reads_a_request_counts_as_elapsed(
+    station, client, monkeypatch, method, choice_count
+):
+    """A health check blocks the event loop, so the second connection waits in the kernel's backlog."""
+    completion_id = client.post(CHAT_PATH, json=create_body()).json()["id"]
+    is_blocked, may_continue = threading.Event(), threading.Event()
+
+    def block_event_loop():
+        is_blocked.set()
+        may_continue.wait(30)
+
+    monkeypatch.setattr(station, "find_unavailable_reason", block_event_loop)
+    connection = http.client.HTTPConnection("127.0.0.1", httpx.URL(station.url).port)
+    with ThreadPoolExecutor() as executor, contextlib.closing(connection):
+        executor.submit(client.get, "/health")
+        assert is_blocked.wait(30)
+        start_time = time.monotonic()
+        if method == "GET":
+            connection.request(method, f"{CHAT_PATH}/{completion_id}?stream=true")
+        else:
+            connection.request(method, CHAT_PATH, json.dumps(create_body(n=choice_count)))
+        time.sleep(0.5)
+        may_continue.set()
+        assert connection.getresponse().status == 200
+    assert 0.25 < station.elapsed_times_s[1] < time.monotonic() - start_time + 0.25
+
+
 def test_idle_stream_gets_repeated_keep_alive_comments(station, client, monkeypatch):
     monkeypatch.setattr(limits, "KEEP_ALIVE_INTERVAL_S", 0.02)
     station.token_limit = 1

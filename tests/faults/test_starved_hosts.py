@@ -22,7 +22,6 @@ def test_short_congestion_turns_no_decoding_stream_into_a_resume(tiny_model):
     assert not any(stream.error for stream in streams)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The 8 s start when the station reads a resume")
 def test_resume_that_a_late_station_reads_is_refused_within_ten_seconds(tiny_model):
     cluster = start_mesh(tiny_model, None, *BANDS)
     stream = open_stream(cluster, create_token_ids(2), 400)

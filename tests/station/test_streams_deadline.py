@@ -97,6 +97,32 @@ def test_replayed_tokens_do_not_extend_the_deadline(cluster, stations, replay_s,
     assert len(cluster.read_keys(f"streams/{first.stream_id}/tokens/")) > len(first.tokens)
 
 
+@pytest.mark.parametrize("is_repeated", [False, True])
+@pytest.mark.parametrize("is_store_down", [False, True])
+def test_deadline_starts_when_the_request_reaches_the_host(cluster, stations, is_repeated, is_store_down):
+    request, client = create_request(idempotency_key="key"), RecordingClient(cluster)
+    first, streams = suspend_stream(cluster, stations, 40, request), stations[1].streams
+    if is_store_down:
+        cluster.draw_store_behavior = lambda: (None, None)
+    client.connection = (
+        streams.create_stream(request, client, elapsed_s=7)
+        if is_repeated
+        else streams.resume_stream(first.stream_id, "", -1, client, elapsed_s=7)
+    )
+    wait_for_end(cluster, client, 2)
+    assert client.ending == ("store_unavailable" if is_store_down else "generation_stalled")
+
+
+def test_request_that_is_read_after_its_deadline_gets_the_saved_tokens(cluster, stations):
+    first = stations[0].create_stream(create_request())
+    wait_for_end(cluster, first, 10)
+    cluster.draw_store_behavior = lambda: (0.15, 0.3)
+    client = RecordingClient(cluster)
+    client.connection = stations[1].streams.resume_stream(first.stream_id, "", -1, client, elapsed_s=60)
+    wait_for_end(cluster, client, 2)
+    assert (client.texts, client.ending) == (first.texts, first.ending)
+
+
 def test_resume_in_a_store_outage_is_refused_before_its_client_leaves(cluster, stations):
     first = suspend_stream(cluster, stations, 0.2)
     cluster.draw_store_behavior = lambda: (None, None)

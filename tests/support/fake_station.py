@@ -86,6 +86,8 @@ class FakeStation:
     trace_length: int = 4
     replayed_count: int = 0
     """The end of the last replay's latest whole page."""
+    elapsed_times_s: list[float] = field(default_factory=list)
+    """The elapsed_s of each connection."""
     saved_streams: dict[str, FakeStream] = field(default_factory=dict)
     tasks: set[asyncio.Task] = field(default_factory=set)
     """One per connection that has neither ended nor been canceled."""
@@ -121,12 +123,13 @@ class FakeStation:
     def get_last_request(self):
         return list(self.saved_streams.values())[-1].request
 
-    def create_stream(self, request, listener, model=None):
+    def create_stream(self, request, listener, model=None, elapsed_s=0.0):
         stream_id = f"s{len(self.saved_streams)}"
         self.saved_streams[stream_id] = FakeStream(request, self._create_reply(request))
-        return self.resume_stream(stream_id, request.scope, -1, listener)
+        return self.resume_stream(stream_id, request.scope, -1, listener, elapsed_s=elapsed_s)
 
     def resume_stream(self, stream_id, scope, starting_after, listener, is_read_only=None, elapsed_s=0.0):
+        self.elapsed_times_s.append(elapsed_s)
         task = asyncio.create_task(
             self._run_connection(stream_id, scope, starting_after, listener, is_read_only)
         )

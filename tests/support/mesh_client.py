@@ -56,7 +56,8 @@ class MeshConnection:
         self.error, self.end_time = error, self._cluster.now
 
     def open_connection(self, open_stream: Callable[..., Cancellable], *arguments) -> None:
-        self._handle = open_stream(*arguments)
+        """Like the HTTP API, pass on the time that the request has waited for a paused station."""
+        self._handle = open_stream(*arguments, elapsed_s=self._cluster.now - self.open_time)
 
     def disconnect(self) -> None:
         self._cluster.call_node(self.station, self._handle.cancel)

@@ -49,11 +49,14 @@ class BatchResponse(Response):
         self._is_admitted = asyncio.Event()
         self._highest_token_count = 0
         self._progress_time = time.monotonic()
+        self._request_age_s = 0.0
+        """Counts toward the deadline of the first connection."""
 
     def count_tokens(self) -> int:
         return sum(connection.token_count for connection in self._connections.values())
 
     async def __call__(self, scope: Scope, receive: Receive, send: Send) -> None:
+        self._request_age_s = scope["state"]["measure_request_age"]()
         with ExitStack() as reservations:
             tasks = [
                 asyncio.create_task(self._read_choice(index, reservations))
@@ -100,7 +103,8 @@ class BatchResponse(Response):
 
     async def _read_stream(self, index: int) -> dict[str, Any] | None:
         """Return the result of choice index, or None if it has to wait for capacity."""
-        with StreamReader(self._context, self._client, self._create_opener(index)) as reader:
+        open_stream, age_s = self._create_opener(index), 0.0 if self._saved_streams else self._request_age_s
+        with StreamReader(self._context, self._client, open_stream, request_age_s=age_s) as reader:
             connection = reader.connection
             connection.is_error_counted = False
             while not (connection.stream or connection.is_closed):

@@ -12,12 +12,13 @@ from orbitmesh.api.errors import ApiError
 from orbitmesh.api.formatting import Delivery, Finish, needs_all_tokens
 from orbitmesh.api.metrics import StationMetrics, StreamMeter
 from orbitmesh.protocol.environment import Cancellable
-from orbitmesh.protocol.streams import FinishReason, StreamError, StreamListener, StreamRequest, Token
+from orbitmesh.protocol.streams import FinishReason, StreamError, StreamRequest, Token
 
 EnterNode = Callable[..., Any]
 """Calls function(*arguments) inside the station's environment, and returns the result."""
 
-StreamOpener = Callable[[StreamListener], Cancellable]
+StreamOpener = Callable[..., Cancellable]
+"""Takes a StreamListener, and the keyword elapsed_s of StreamService.resume_stream."""
 
 _TOKEN_BYTES = 300
 _TRACE_ENTRY_BYTES = 130
@@ -34,9 +35,13 @@ class Connection:
         enter_node: EnterNode,
         metrics: StationMetrics,
         time_scale: float,
-        open_from_start: Callable[..., Cancellable] | None = None,
+        open_from_start: StreamOpener | None = None,
+        request_age_s: float = 0.0,
     ) -> None:
-        """open_from_start replaces open_stream if the stream turns out to need all its tokens."""
+        """open_from_start replaces open_stream if the stream turns out to need all its tokens.
+
+        request_age_s is the wall-clock time that the client has already waited.
+        """
         self.stream: tuple[str, StreamRequest] | None = None
         self.deliveries: deque[Delivery] = deque()
         self.token_count = 0
@@ -60,10 +65,10 @@ class Connection:
         self._metrics = metrics
         self._time_scale = time_scale
         self._loop = asyncio.get_running_loop()
-        self._request_time = self._get_time()
+        self._request_time = self._get_time() - request_age_s / time_scale
         self._meter: StreamMeter | None = None
         """None during the replay of saved tokens, and after the connection has closed."""
-        self._subscription: Cancellable = enter_node(open_stream, self)
+        self._subscription: Cancellable = enter_node(self._open_stream, open_stream)
 
     @property
     def is_between_pages(self) -> bool:
@@ -83,7 +88,7 @@ class Connection:
         open_from_start, self._open_from_start = self._open_from_start, None
         if open_from_start and needs_all_tokens(request):
             self._subscription.cancel()
-            self._subscription = open_from_start(self, elapsed_s=self._get_time() - self._request_time)
+            self._subscription = self._open_stream(open_from_start)
             return
         self.stream = stream_id, request
         self._metrics.queue_time.observe(self._get_time() - self._request_time)
@@ -141,6 +146,9 @@ class Connection:
             self._enter_node(read_next_page)
         await self.changed.wait()
         self.changed.clear()
+
+    def _open_stream(self, open_stream: StreamOpener) -> Cancellable:
+        return open_stream(self, elapsed_s=self._get_time() - self._request_time)
 
     def _count_bytes(self, byte_count: int) -> None:
         self._held_bytes += byte_count

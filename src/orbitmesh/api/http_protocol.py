@@ -25,6 +25,8 @@ READ_BYTES = 8192
 """Bounds the time for parsing one read."""
 WRITE_CHECK_COUNT = 20
 """A blocked write is checked for progress this many times per timeout."""
+_TCP_INFO_LAST_DATA_RECV = struct.Struct("52xI")
+"""tcpi_last_data_recv in Linux's struct tcp_info: the milliseconds since the host last received data."""
 
 
 class SocketTable:
@@ -69,6 +71,7 @@ class LimitedHttpProtocol(H11Protocol, asyncio.BufferedProtocol):
         self._is_chunked = True
         self._unsent_bytes = math.inf
         self._write_progress_time = 0.0
+        self._response_end_time = -math.inf
         self._is_scheduled = False
         self._should_resume_reading = False
         self._read_timeout_s: float | None = None
@@ -112,6 +115,7 @@ class LimitedHttpProtocol(H11Protocol, asyncio.BufferedProtocol):
             self.transport.write(b"%x\r\n%b\r\n" % (len(data), data) if self._is_chunked else data)
 
     def on_response_complete(self) -> None:
+        self._response_end_time = self.loop.time()
         if not self._is_chunked:
             set_reset_on_close(self.transport, False)
         super().on_response_complete()
@@ -144,6 +148,19 @@ class LimitedHttpProtocol(H11Protocol, asyncio.BufferedProtocol):
             self._write_progress_time = self.loop.time()
         self._unsent_bytes = unsent_bytes
         return self.loop.time() - self._write_progress_time
+
+    def measure_request_age(self) -> float:
+        """Return the time since the request's last byte reached the host, which a late process reads later.
+
+        A pipelined request's age starts at the end of the response before it.
+        """
+        if self.transport.is_closing():
+            return 0.0
+        info = self.transport.get_extra_info("socket").getsockopt(
+            socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO_LAST_DATA_RECV.size
+        )
+        age_s: float = _TCP_INFO_LAST_DATA_RECV.unpack(info)[0] / 1000
+        return min(age_s, self.loop.time() - self._response_end_time)
 
     def _check_write_progress(self) -> None:
         if self.measure_blocked_time() >= limits.WRITE_TIMEOUT_S:
@@ -184,7 +201,10 @@ class LimitedHttpProtocol(H11Protocol, asyncio.BufferedProtocol):
             set_reset_on_close(self.transport, True)
         self._client = self._authenticator.identify_client(scope["path"], headers.get(b"authorization", b""))
         scope["state"].update(
-            client=self._client, write_body=self.write_body, measure_blocked_time=self.measure_blocked_time
+            client=self._client,
+            write_body=self.write_body,
+            measure_blocked_time=self.measure_blocked_time,
+            measure_request_age=self.measure_request_age,
         )
         self._sockets.update_socket(self.transport, self._client, is_idle=self._client == ANONYMOUS_CLIENT)
 

@@ -73,12 +73,18 @@ class StreamReader:
         client: str,
         open_stream: StreamOpener,
         open_from_start: StreamOpener | None = None,
+        request_age_s: float = 0.0,
     ) -> None:
         self._context = context
         self._client = client
         self._reservations = ExitStack()
         self.connection = Connection(
-            open_stream, context.enter_node, context.metrics, context.time_scale, open_from_start
+            open_stream,
+            context.enter_node,
+            context.metrics,
+            context.time_scale,
+            open_from_start,
+            request_age_s,
         )
 
     def __enter__(self) -> Self:
@@ -175,8 +181,9 @@ class CompletionResponse(Response):
         return self._connection.token_count if self._connection else 0
 
     async def __call__(self, scope: Scope, receive: Receive, send: Send) -> None:
+        request_age_s = scope["state"]["measure_request_age"]()
         # The block frees the tokens before a slow client reads the body.
-        with self._background_slot or ExitStack(), self._create_reader() as reader:
+        with self._background_slot or ExitStack(), self._create_reader(request_age_s) as reader:
             self._connection = reader.connection
             watcher = asyncio.create_task(_close_on_disconnect(reader.connection, receive))
             try:

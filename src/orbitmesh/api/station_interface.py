@@ -12,7 +12,11 @@ from orbitmesh.protocol.streams import RequestPredicate, StreamError, StreamList
 
 class StreamService(Protocol):
     def create_stream(
-        self, request: StreamRequest, listener: StreamListener, model: str | None = None
+        self,
+        request: StreamRequest,
+        listener: StreamListener,
+        model: str | None = None,
+        elapsed_s: float = 0.0,
     ) -> Cancellable: ...
 
     def resume_stream(

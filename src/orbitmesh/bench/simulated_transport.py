@@ -13,7 +13,8 @@ from orbitmesh.protocol.streams import FinishReason, StreamError, StreamListener
 from orbitmesh.runtime.simulator import Simulation
 from orbitmesh.station.node import Station
 
-Opener = Callable[[Station, StreamListener], Cancellable | None]
+Opener = Callable[[Station, StreamListener, float], Cancellable | None]
+"""The third argument is the time that the request has waited for a paused station."""
 
 
 class SimulatedConnection:
@@ -40,7 +41,9 @@ class SimulatedConnection:
         if station is None:
             self.handle_reset()
         else:
-            self._simulation.call_node(self._node_id, self._open_stream, station, opener)
+            self._simulation.call_node(
+                self._node_id, self._open_stream, station, opener, self._simulation.now
+            )
 
     def cancel(self) -> None:
         self._is_cancelled = True
@@ -82,9 +85,9 @@ class SimulatedConnection:
             ending = Ending("rejected", error.code, error.message)
         self._deliver_event(self._listener.handle_end, ending)
 
-    def _open_stream(self, station: Station, opener: Opener) -> None:
+    def _open_stream(self, station: Station, opener: Opener, arrival_time: float) -> None:
         if not self._is_cancelled:
-            self._handle = opener(station, self)
+            self._handle = opener(station, self, self._simulation.now - arrival_time)
 
     def _send_keep_alive(self) -> None:
         """Run inside the station, so that a paused one is silent."""
@@ -130,9 +133,9 @@ class SimulatedTransport:
         context_limit = get_context_limit(self._simulation.context)
         token_count = len(request.prompt_token_ids) + request.max_tokens
 
-        def open_stream(node: Station, connection: StreamListener) -> Cancellable | None:
+        def open_stream(node: Station, connection: StreamListener, elapsed_s: float) -> Cancellable | None:
             if token_count <= context_limit:
-                return node.streams.create_stream(stream_request, connection)
+                return node.streams.create_stream(stream_request, connection, elapsed_s=elapsed_s)
             message = f"The context limit is {context_limit} tokens, but {token_count} are needed."
             connection.handle_error(StreamError("context_length_exceeded", message))
             return None
@@ -145,7 +148,9 @@ class SimulatedTransport:
         return self._open_connection(
             station,
             listener,
-            lambda node, connection: node.streams.resume_stream(stream_id, "", starting_after, connection),
+            lambda node, connection, elapsed_s: node.streams.resume_stream(
+                stream_id, "", starting_after, connection, elapsed_s=elapsed_s
+            ),
         )
 
     def _open_connection(self, station: int, listener: ConnectionListener, opener: Opener) -> Cancellable:

@@ -11,12 +11,17 @@ from orbitmesh.station.streams.records import SavedToken
 
 GAP_TIMEOUT_S = 8.0
 """Leaves a margin for the error to reach the client within the promised 10 s."""
+MIN_FIRST_TIMEOUT_S = 0.5
+"""However long a request has waited for the station, it has this time to read its saved tokens."""
 
 
 class StreamConnection:
     """An exception in the listener ends only this connection."""
 
-    def __init__(self, environment: Environment, listener: StreamListener, starting_after: int) -> None:
+    def __init__(
+        self, environment: Environment, listener: StreamListener, starting_after: int, elapsed_s: float
+    ) -> None:
+        """elapsed_s is the time since the request reached the host."""
         self._environment = environment
         self._listener = listener
         self.next_number = starting_after + 1
@@ -24,7 +29,7 @@ class StreamConnection:
         self.is_live = False
         """The replay has ended."""
         self.is_closed = False
-        self.deadline = environment.now + GAP_TIMEOUT_S
+        self.deadline = environment.now + max(GAP_TIMEOUT_S - elapsed_s, MIN_FIRST_TIMEOUT_S)
         """When the next token or an error is due, if the stream has a saved token."""
         self.live_deadline = self.deadline
         """The deadline after the replay, whose tokens the listener may discard as already received."""

@@ -61,7 +61,9 @@ class StreamCreation:
         self._connection.handle_close = self._handle_disconnect
         self._services.replaying_connections.pop(self._connection, None)
         transaction = self._entries.build_create(self._record, self._idempotency_key, self._active_until)
-        self._services.committer.submit_transaction(transaction, self._handle_save, self.fail)
+        self._services.committer.submit_transaction(
+            transaction, self._handle_save, self.fail, self._connection.deadline
+        )
         self._start_generation()
 
     def fail(self, error: StreamError) -> None:

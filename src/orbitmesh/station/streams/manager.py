@@ -71,15 +71,19 @@ class StreamManager:
         return self._committer.is_store_reachable
 
     def create_stream(
-        self, request: StreamRequest, listener: StreamListener, model: str | None = None
+        self,
+        request: StreamRequest,
+        listener: StreamListener,
+        model: str | None = None,
+        elapsed_s: float = 0.0,
     ) -> Cancellable:
         """Start a stream, or replay the one that has the same Idempotency-Key. Cancel to disconnect.
 
-        model defaults to the station's choice.
+        model defaults to the station's choice. elapsed_s is as in resume_stream.
         """
         models = self._services.generator.models
         request = replace(request, model=models.choose_model(request) if model is None else model)
-        connection = StreamConnection(self._environment, listener, starting_after=-1)
+        connection = StreamConnection(self._environment, listener, starting_after=-1, elapsed_s=elapsed_s)
         if request.sampling.temperature and request.sampling.seed is None:
             seed = self._services.environment.random.getrandbits(63)
             request = replace(request, sampling=replace(request.sampling, seed=seed))
@@ -100,8 +104,7 @@ class StreamManager:
         If is_read_only holds for the stream's request, no generation follows the replay.
         elapsed_s is the time that the client has already waited, which counts toward its deadline.
         """
-        connection = StreamConnection(self._environment, listener, starting_after)
-        connection.live_deadline -= elapsed_s
+        connection = StreamConnection(self._environment, listener, starting_after, elapsed_s)
         Replay(
             self._services, self, _sanitize_stream_id(stream_id), scope, connection, None, is_read_only
         ).read_page()
