@@ -18,5 +18,24 @@ replaces lost satellites, and does not plan around cut links. Such streams are r
 
 **Cost.** After a stall that was not the lane's fault, the stream's rows are copied to another lane without need.
 
-**Still open.** If the partition cuts every fixed lane, `/health` stays at 200 while requests end with `generation_stalled`. `LaneHealth` gets a reply from each host, and checks no route between stages.
-`test_station_is_healthy_only_if_it_serves_when_every_fixed_lane_is_partitioned` shows it in the simulator, as an expected failure.
+## `/health` stayed 200 while a partition cut every lane
+
+**Cause.** The health check and the lane probe asked each host directly. A station that reaches both sides of a partition hears all of them. Bands had the same defect.
+
+**Fix.** The station sends a `ReadinessQuery` to a member of the first stage, which asks the hosts, and they reply to the station. A lane is complete only if the replies
+through one relay cover every block. Both members are tried, and in a band the first ring's member of each pair of columns. The probe uses the same messages, so a
+decoding stream can now leave a partitioned lane without an error.
+
+**Not chosen.** A bundle already goes through one satellite, but proves nothing: a station's packet that has no route returns to the station, and leaves on another link.
+
+**Tests.** Four cases in `tests/faults/test_progress.py` failed before the fix: `test_station_is_healthy_only_if_it_serves_when_every_fixed_lane_is_partitioned`,
+`test_health_follows_a_partition_between_the_stages` in both layouts, and `test_stream_leaves_a_partitioned_fixed_lane_without_an_error`.
+`test_resume_leaves_a_partitioned_fixed_lane` now disables the probe, so that it still tests the list of stalled lanes.
+
+**Rerun** on real processes: `small` with `ground.antenna_count=12`, and 20 cut links that divide all 8 lanes. After 7 s, 022d613 answered 200 at all three stations, and the fix 503.
+All three answered 200 again after the links returned.
+
+**Cost.** A probe, and a health round after a failed one, ask each host twice. An idle station's usual round has as many messages as before.
+
+**Limit.** With two of the 8 lanes whole, the first request after the cut still got `generation_stalled`. A prefill times out after 5 s and the probe takes 1.8 s,
+which leaves time for one more lane, and that may be cut too.

@@ -2,7 +2,7 @@
 
 import pytest
 
-from orbitmesh.protocol.control_messages import BlockChunk, ChunkRequest
+from orbitmesh.protocol.control_messages import BlockChunk, ChunkRequest, ReadinessQuery, ReadinessRequest
 from orbitmesh.protocol.data_messages import LaneLoads, RowRange, RowsRequest
 from tests.support.mesh_client import create_token_ids, open_stream
 from tests.support.mesh_cluster import create_lane, start_mesh
@@ -28,6 +28,8 @@ MESSAGES = {
     "a chunk beyond the block": ChunkRequest("layer-0-attention", 1000, (0, 1000)),
     "a chunk larger than a frame": ChunkRequest("layer-0-attention", 1, (0,)),
     "a delivered chunk beyond the block": BlockChunk("layer-0-attention", 1000, 1000, b""),
+    "a host beyond the satellites": ReadinessQuery(0, 1, b"", [1, 1 << 20]),
+    "a satellite as the station": ReadinessRequest(0, 1, b"", 1),
     "a lane beyond the plan": LaneLoads([(1, 1, 0, 0, 0)]),
     "a negative lane": LaneLoads([(-1, 1, 0, 0, 0)]),
     "a negative load": LaneLoads([(0, -5, 0, 0, 0)]),

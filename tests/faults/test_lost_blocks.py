@@ -91,7 +91,8 @@ def test_idle_stations_ask_only_one_pair_in_each_ring(tiny_model):
     cluster.run_for(2)
     for satellite in cluster.nodes.satellites:
         cluster.get_node(satellite).network.subscribe(
-            ReadinessRequest, lambda station, _, satellite=satellite: requests.add((station, satellite))
+            ReadinessRequest,
+            lambda _, request, satellite=satellite: requests.add((request.station, satellite)),
         )
     cluster.run_for(HEALTH_TIMEOUT_S)
     assert count_healthy_stations(cluster) == 3

@@ -9,6 +9,7 @@ from orbitmesh.emulation.faults import Fault
 from orbitmesh.placement.plan import Stage
 from orbitmesh.protocol.band_messages import NeighborProbe, Placements
 from orbitmesh.protocol.data_messages import RowsReply, TokenReport
+from orbitmesh.station.lane_prober import LaneProber
 from tests.support.mesh_client import create_token_ids, filter_messages, open_stream, record_messages
 from tests.support.mesh_cluster import create_lane, start_mesh
 
@@ -20,10 +21,10 @@ def start_cluster(checkpoint, layout, *overrides):
     return start_mesh(checkpoint, None, f"service.layout={layout}", *overrides)
 
 
-def partition_shell(cluster, plane):
+def partition_shell(cluster, plane, duration_s=None):
     """Cut every link between plane and the one before it."""
     links = [(f"sat-{plane - 1:02}-{slot:02}", f"sat-{plane:02}-{slot:02}") for slot in range(8)]
-    cluster.inject_fault(Fault(action="cut", links=links))
+    cluster.inject_fault(Fault(action="cut", links=links, duration_s=duration_s))
 
 
 @pytest.mark.parametrize("layout", LAYOUTS)
@@ -112,16 +113,22 @@ def test_workers_are_on_the_members_side_of_a_partition(tiny_model):
         stream.check_reply()
 
 
-def test_resume_leaves_a_partitioned_fixed_lane(tiny_model):
-    """Each station has a link to every plane, so all members of that lane answer."""
+def start_wide_lanes(checkpoint, lane_count):
+    """Lane i crosses into plane 2 * i + 2. Each station has a link to every plane, so all members answer."""
     plan = []
-    for lane, (first, last) in enumerate([((0, 8), (16, 24)), ((17, 25), (33, 41))]):
+    for lane, (first, last) in enumerate([((0, 8), (16, 24)), ((17, 25), (33, 41))][:lane_count]):
         stages, expert_hosts = (
             (Stage(0, 5, first), Stage(5, 10, last)),
             ((first,) * 8,) * 2 + ((last,) * 8,) * 2,
         )
         plan.append(replace(create_lane(lane), stages=stages, expert_hosts=expert_hosts))
-    cluster = start_mesh(tiny_model, tuple(plan), "ground.antenna_count=12")
+    return start_mesh(checkpoint, tuple(plan), "ground.antenna_count=12")
+
+
+def test_resume_leaves_a_partitioned_fixed_lane(tiny_model, monkeypatch):
+    """Without probes, only the stream's list of stalled lanes tells the next station."""
+    monkeypatch.setattr(LaneProber, "probe_lane", lambda _prober, _lane: None)
+    cluster = start_wide_lanes(tiny_model, 2)
     stream = open_stream(cluster, create_token_ids(40), 60)
     stream.wait_for_tokens(3)
     partition_shell(cluster, 2 if 0 in stream.get_satellites() else 4)
@@ -129,19 +136,46 @@ def test_resume_leaves_a_partitioned_fixed_lane(tiny_model):
     stream.resume_until_token(max_refusal_count=1).check_reply()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="LaneHealth checks no route between stages")
+def test_stream_leaves_a_partitioned_fixed_lane_without_an_error(tiny_model):
+    cluster = start_wide_lanes(tiny_model, 2)
+    stream = open_stream(cluster, create_token_ids(10), 60)
+    stream.wait_for_tokens(3)
+    partition_shell(cluster, 2 if 0 in stream.get_satellites() else 4)
+    stream.check_reply()
+
+
 def test_station_is_healthy_only_if_it_serves_when_every_fixed_lane_is_partitioned(tiny_model):
-    """Each station has a link to every plane, so all members answer."""
-    first, last = (0, 8), (16, 24)
-    stages, expert_hosts = (Stage(0, 5, first), Stage(5, 10, last)), ((first,) * 8,) * 2 + ((last,) * 8,) * 2
-    plan = replace(create_lane(), stages=stages, expert_hosts=expert_hosts)
-    cluster = start_mesh(tiny_model, (plan,), "ground.antenna_count=12")
+    cluster = start_wide_lanes(tiny_model, 1)
     partition_shell(cluster, 2)
     cluster.run_for(10)
     stream = open_stream(cluster, create_token_ids(3), 2)
     stream.wait_for_end()
     is_healthy = cluster.get_node(stream.station).find_unavailable_reason() is None
     assert is_healthy == bool(stream.tokens), stream.error
+
+
+@pytest.mark.parametrize("layout", LAYOUTS)
+def test_health_follows_a_partition_between_the_stages(tiny_model, layout):
+    """In both layouts, every lane has its stages in planes 0 and 1 or 2, and the partition separates them."""
+    if layout == "lanes":
+        cluster, plane = start_wide_lanes(tiny_model, 1), 2
+    else:
+        shell = ("constellation.plane_count=2", "constellation.raan_spread_deg=10", "ground.antenna_count=12")
+        cluster, plane = start_cluster(tiny_model, layout, *shell, "service.ring_direction=along_planes"), 1
+    stations = [cluster.get_node(station) for station in cluster.nodes.stations]
+    partition_shell(cluster, plane, duration_s=10)
+    cluster.run_for(7)
+    assert all("does not reply" in str(station.find_unavailable_reason()) for station in stations)
+    cluster.wait_until(lambda: all(station.can_serve() for station in stations), 6)
+
+
+@pytest.mark.parametrize("member", [0, 8])
+def test_health_holds_without_one_member_of_the_first_stage(tiny_model, member):
+    cluster = start_wide_lanes(tiny_model, 1)
+    cluster.inject("kill", [member])
+    for _ in range(30):
+        cluster.run_for(0.5)
+        assert all(cluster.get_node(station).can_serve() for station in cluster.nodes.stations)
 
 
 def test_scheduler_learns_of_a_dead_satellite_whose_nearest_stations_are_down(tiny_model, monkeypatch):

@@ -63,18 +63,32 @@ class ReportRequest(Message):
     """From a station to a satellite, which replies with a SatelliteReport."""
 
 
-class ReadinessRequest(LazyMessage):
-    """From a station to a satellite that the plan names."""
+class ReadinessQuery(LazyMessage):
+    """From a station to a relay, which sends a ReadinessRequest to each of hosts.
+
+    A station can reach both sides of a partition, so only a relayed request shows a route within the lane.
+    """
 
     lane: int
     epoch: int
     plan_digest: bytes
+    hosts: list[int]
+
+
+class ReadinessRequest(LazyMessage):
+    """From a relay to a satellite that the plan names, which replies to station."""
+
+    lane: int
+    epoch: int
+    plan_digest: bytes
+    station: int
 
 
 class ReadinessReply(LazyMessage):
     plan_digest: bytes
     is_ready: bool
     """Whether the satellite has the plan, and the blocks that it may compute in it, backups included."""
+    relay: int
 
 
 class StationReport(Message):
@@ -129,6 +143,7 @@ ControlMessage = (
     | AssignmentUpdate
     | PollSatellites
     | ReportRequest
+    | ReadinessQuery
     | ReadinessRequest
     | ReadinessReply
     | StationReport

@@ -13,6 +13,7 @@ from orbitmesh.protocol.control_messages import (
     HeldLane,
     HeldPlan,
     LaneAssignment,
+    ReadinessQuery,
     ReadinessReply,
     ReadinessRequest,
     SatelliteReport,
@@ -55,6 +56,7 @@ class Inventory:
         self.switch_handlers: list[Callable[[], None]] = []
         """Called after each change of model or catalog."""
         network.subscribe(AssignmentUpdate, self._handle_update)
+        network.subscribe(ReadinessQuery, self._relay_query)
         network.subscribe(ReadinessRequest, self._report_readiness)
         self._load_disk()
 
@@ -95,7 +97,18 @@ class Inventory:
             **self._fetcher.get_status(),
         }
 
-    def _report_readiness(self, station: int, request: ReadinessRequest) -> None:
+    def _relay_query(self, station: int, query: ReadinessQuery) -> None:
+        if not all(host in self._context.nodes.satellites for host in query.hosts):
+            self._network.count_malformed_message()
+            return
+        request = ReadinessRequest(query.lane, query.epoch, query.plan_digest, station)
+        for host in query.hosts:
+            self._network.send(host, request)
+
+    def _report_readiness(self, relay: int, request: ReadinessRequest) -> None:
+        if request.station not in self._context.nodes.stations:
+            self._network.count_malformed_message()
+            return
         plan = self.get_plan(request.lane, request.epoch, request.plan_digest)
         if plan is None:
             is_ready = False
@@ -104,7 +117,7 @@ class Inventory:
         else:
             # A backup host holds its experts for its own lanes.
             is_ready = plan.model == self.model and not any(self._missing_bytes.values())
-        self._network.send(station, ReadinessReply(request.plan_digest, is_ready))
+        self._network.send(request.station, ReadinessReply(request.plan_digest, is_ready, relay))
 
     def _load_disk(self) -> None:
         plans = read_manifest(self._environment.disk, self._context.model_digest)

@@ -1,13 +1,13 @@
 """Whether some lane can produce a token for this station now, and what is missing otherwise."""
 
 import math
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from itertools import pairwise
 
 from orbitmesh.model import steps
 from orbitmesh.placement.plan import LanePlan
 from orbitmesh.protocol.context import NodeContext
-from orbitmesh.protocol.control_messages import ReadinessReply, ReadinessRequest
+from orbitmesh.protocol.control_messages import ReadinessQuery, ReadinessReply
 from orbitmesh.protocol.data_messages import TokenReport
 from orbitmesh.protocol.environment import Environment
 from orbitmesh.routing.network import Network
@@ -28,6 +28,7 @@ HostGroups = dict[tuple[int, ...], str]
 class LaneHealth:
     """The evidence is a token, or a reply from a ready host of every block of one lane.
 
+    Those replies must have the same relay, which shows that the hosts have routes to each other.
     A station that receives tokens sends no requests. An idle one asks one lane, and the others if that fails.
     In a band it asks only the pairs that completed the previous evidence.
     """
@@ -42,12 +43,15 @@ class LaneHealth:
         self._renewal_time = -math.inf
         self._lane_index = environment.node_id
         self._failed_round_count = 0
-        self._ready_pairs: dict[bytes, list[int]] = {}
-        """By plan digest, for the band of the latest evidence only: the members of one pair in each ring."""
+        self._renewal_queries: dict[bytes, dict[int, list[int]]] = {}
+        """By plan digest, for the lane of the latest evidence only: its relay, and the hosts to ask again."""
         self._asked_plans: dict[bytes, LanePlan] = {}
         self._host_groups: dict[bytes, HostGroups] = {}
-        self._replies: dict[tuple[bytes, int], tuple[float, bool]] = {}
-        """By plan digest and satellite, the time of the reply and whether the satellite was ready."""
+        self._replies: dict[tuple[bytes, int | None, int], tuple[float, bool]] = {}
+        """By plan digest, relay and satellite, the time of the reply and whether the satellite was ready.
+
+        The relay None has each satellite's latest reply through any relay.
+        """
         network.subscribe(TokenReport, self._record_token)
         network.subscribe(ReadinessReply, self._record_reply)
         environment.call_at(environment.now + ROUND_INTERVAL_S, self._run_round)
@@ -60,11 +64,13 @@ class LaneHealth:
         if self._environment.now < self._renewal_time + RENEWAL_TIMEOUT_S:
             return None
         for plan in self._asked_plans.values():
-            for block_id, hosts in self._iterate_missing_blocks(plan):
+            for block_id, hosts in self._iterate_missing_blocks(plan, None):
                 states = ", ".join(self._describe_host(plan, host) for host in hosts)
                 return f"no lane is complete; lane {plan.lane} lacks {block_id}: {states}"
-            if not self._is_complete(plan):
+            if not self._is_complete(plan, None):
                 return f"no lane is complete; band {plan.lane} has no two adjacent columns that are ready"
+            if not any(self._is_complete(plan, relay) for relay in get_relayed_hosts(plan)):
+                return f"no lane is complete; the hosts of lane {plan.lane} have no routes to each other"
         return "no lane is open and has replied"
 
     def _record_token(self, _satellite: int, _report: TokenReport) -> None:
@@ -72,12 +78,13 @@ class LaneHealth:
 
     def _record_reply(self, satellite: int, reply: ReadinessReply) -> None:
         now, plan = self._environment.now, self._asked_plans.get(reply.plan_digest)
-        self._replies[reply.plan_digest, satellite] = (now, reply.is_ready)
-        if plan and now >= self._renewal_time and self._is_complete(plan):
-            if plan.decode_mode == "band":
-                self._ready_pairs = {plan.digest: self._find_ready_columns(plan)}
-            request_count = len(self._list_renewal_hosts(plan))
-            self._renewal_time = now + max(MIN_RENEWAL_S, request_count / MAX_REQUESTS_PER_S)
+        for relay in (reply.relay, None):
+            self._replies[reply.plan_digest, relay, satellite] = (now, reply.is_ready)
+        if plan and now >= self._renewal_time and self._is_complete(plan, reply.relay):
+            is_band = plan.decode_mode == "band"
+            hosts = self._find_ready_columns(plan, reply.relay) if is_band else list(plan.satellite_blocks)
+            self._renewal_queries = {plan.digest: {reply.relay: hosts}}
+            self._renewal_time = now + max(MIN_RENEWAL_S, len(hosts) / MAX_REQUESTS_PER_S)
             self._lane_index = plan.lane
 
     def _run_round(self) -> None:
@@ -100,57 +107,65 @@ class LaneHealth:
         for plan in plans[: SEARCH_LANE_COUNT if self._failed_round_count else 1]:
             if plan.digest not in self._asked_plans:
                 self._asked_plans[plan.digest], self._host_groups[plan.digest] = plan, get_host_groups(plan)
-            request = ReadinessRequest(plan.lane, plan.epoch, plan.digest)
-            if self._failed_round_count:
-                for satellite in sorted(plan.named_satellites):
-                    self._network.send(satellite, request)
-            else:
-                self._network.send_bundle(dict.fromkeys(self._list_renewal_hosts(plan), request))
+            queries = None if self._failed_round_count else self._renewal_queries.get(plan.digest)
+            send_queries(self._network, plan, queries or get_relayed_hosts(plan))
         self._failed_round_count += 1
 
-    def _list_renewal_hosts(self, plan: LanePlan) -> list[int]:
-        return self._ready_pairs.get(plan.digest) or list(plan.satellite_blocks)
-
-    def _is_ready(self, plan: LanePlan, host: int) -> bool:
-        return not self._is_drained(plan, host) and self._replies.get((plan.digest, host), (0.0, False))[1]
+    def _is_ready(self, plan: LanePlan, relay: int | None, host: int) -> bool:
+        reply = self._replies.get((plan.digest, relay, host))
+        return reply is not None and reply[1] and not self._is_drained(plan, host)
 
     def _is_drained(self, plan: LanePlan, host: int) -> bool:
         """A drained satellite still computes as another lane's backup host."""
         return host in self._directory.drained_nodes and host in plan.stage_indexes
 
-    def _is_complete(self, plan: LanePlan) -> bool:
+    def _is_complete(self, plan: LanePlan, relay: int | None) -> bool:
         if plan.decode_mode == "band":
-            return bool(self._find_ready_columns(plan))
-        return not any(self._iterate_missing_blocks(plan))
+            return bool(self._find_ready_columns(plan, relay))
+        return not any(self._iterate_missing_blocks(plan, relay))
 
-    def _find_ready_columns(self, plan: LanePlan) -> list[int]:
-        """Return, ring by ring, the members of two adjacent columns that are all ready, or []."""
-        for columns in pairwise(zip(*(stage.members for stage in plan.stages), strict=True)):
-            if all(self._is_ready(plan, member) for column in columns for member in column):
-                return [member for pair in zip(*columns, strict=True) for member in pair]
+    def _find_ready_columns(self, plan: LanePlan, relay: int | None) -> list[int]:
+        """Return the members of two adjacent columns that are all ready, or []."""
+        for members in _iterate_column_pairs(plan):
+            if all(self._is_ready(plan, relay, member) for member in members):
+                return members
         return []
 
-    def _find_ready_pair(self, plan: LanePlan, hosts: tuple[int, ...]) -> tuple[int, ...]:
-        """Return two adjacent ready hosts, or ()."""
-        pairs = (pair for pair in pairwise(hosts) if all(self._is_ready(plan, host) for host in pair))
-        return next(pairs, ())
-
-    def _iterate_missing_blocks(self, plan: LanePlan) -> Iterator[tuple[str, tuple[int, ...]]]:
+    def _iterate_missing_blocks(
+        self, plan: LanePlan, relay: int | None
+    ) -> Iterator[tuple[str, tuple[int, ...]]]:
         for hosts, block_id in self._host_groups[plan.digest].items():
-            if plan.decode_mode == "band":
-                has_host = bool(self._find_ready_pair(plan, hosts))
-            else:
-                has_host = any(self._is_ready(plan, host) for host in hosts)
-            if not has_host:
+            ready_flags = (self._is_ready(plan, relay, host) for host in hosts)
+            if not any(map(all, pairwise(ready_flags)) if plan.decode_mode == "band" else ready_flags):
                 yield block_id, hosts
 
     def _describe_host(self, plan: LanePlan, host: int) -> str:
-        state = "lacks blocks or the plan" if (plan.digest, host) in self._replies else "does not reply"
+        state = "does not reply through the first stage"
         if self._is_drained(plan, host):
             state = "is drained"
-        elif self._is_ready(plan, host):
+        elif self._is_ready(plan, None, host):
             state = "is ready"
+        elif (plan.digest, None, host) in self._replies:
+            state = "lacks blocks or the plan"
         return f"{self._nodes.get_name(host)} {state}"
+
+
+def _iterate_column_pairs(plan: LanePlan) -> Iterator[list[int]]:
+    """Yield the members of each two adjacent columns of a band, starting with one of the first ring."""
+    for first, second in pairwise(zip(*(stage.members for stage in plan.stages), strict=True)):
+        yield [*first, *second]
+
+
+def get_relayed_hosts(plan: LanePlan) -> dict[int, list[int]]:
+    """Return, by each member of the first stage that is a relay, the hosts that its passes can use."""
+    if plan.decode_mode == "band":
+        return {members[0]: members for members in _iterate_column_pairs(plan)}
+    return {member: sorted(plan.named_satellites) for member in plan.stages[0].members}
+
+
+def send_queries(network: Network, plan: LanePlan, relayed_hosts: Mapping[int, list[int]]) -> None:
+    for relay, hosts in relayed_hosts.items():
+        network.send(relay, ReadinessQuery(plan.lane, plan.epoch, plan.digest, hosts))
 
 
 def get_host_groups(plan: LanePlan) -> HostGroups:
