@@ -20,6 +20,7 @@ class FakeGeneration:
     slot_count: int
     state: str = "waiting"
     is_unplaced: bool = False
+    blocking_scopes: frozenset = frozenset()
 
     @property
     def is_stopped(self):

@@ -8,6 +8,7 @@ import pytest
 from orbitmesh.protocol.accounts import Account
 from orbitmesh.protocol.data_messages import CloseRun, LaneLoads, OpenRun
 from orbitmesh.protocol.streams import StreamRequest
+from orbitmesh.station.admission import PREEMPTED_MESSAGE
 from tests.support.mesh_client import create_token_ids, filter_messages, open_stream
 from tests.support.mesh_cluster import create_lane, start_mesh
 
@@ -62,9 +63,6 @@ def test_key_that_waits_for_its_own_prompts_preempts_no_stream(tiny_model, layou
     assert [stream.error for stream in streams] == [None] * 8
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="On fixed lanes a station knows only its own prefills"
-)
 def test_key_that_prefills_at_another_station_preempts_no_stream(tiny_model):
     cluster = start_slow_mesh(tiny_model, "lanes")
     streams = open_decoding_streams(cluster, 8, "chat")
@@ -74,6 +72,17 @@ def test_key_that_prefills_at_another_station_preempts_no_stream(tiny_model):
     open_stream(cluster, create_token_ids(2000, 4), 1, 1, "bulk")
     cluster.run_for(3.5)
     assert [stream.error for stream in streams] == [None] * 8
+
+
+def test_key_that_waits_for_prefill_time_preempts_only_the_key_that_prefills(tiny_model):
+    cluster = start_slow_mesh(tiny_model, "lanes")
+    streams = open_decoding_streams(cluster, 8, "chat")
+    prompts = [open_stream(cluster, create_token_ids(2000, seed), 1, 0, "bulk") for seed in range(4)]
+    cluster.run_for(1.5)
+    open_stream(cluster, create_token_ids(2000, 4), 1, 1, "third")
+    cluster.run_for(3.5)
+    assert [stream.error for stream in streams] == [None] * 8
+    assert prompts[-1].error.message == PREEMPTED_MESSAGE
 
 
 class RetryingResume:

@@ -332,6 +332,8 @@ class LaneLoads(Message):
     """
 
     loads: list[tuple[int, int, int, int, int]]
+    prefill_scopes: tuple[str, ...] = ()
+    """The scopes to which the prefill positions belong."""
 
 
 class StreamLocation(Message):

@@ -45,6 +45,10 @@ class Admissible(Protocol):
     def is_unplaced(self) -> bool:
         """Whether it has started, and still waits for a scheduler to find capacity."""
 
+    @property
+    def blocking_scopes(self) -> frozenset[str]:
+        """The scopes that it may preempt even if slots are free, because it waits for their prefills."""
+
     def fail(self, error: StreamError) -> None:
         """Stop, release the capacity, and report the error to the client."""
 
@@ -88,7 +92,7 @@ class AdmissionQueue(Generic[Generation]):
     ) -> None:
         """try_start starts a generation if it has capacity now. refuse fails one that can wait no longer.
 
-        lacks_capacity returns whether a generation waits for capacity that a preemption would free.
+        lacks_capacity returns whether a generation waits for capacity that any preemption would free.
         """
         self._environment = environment
         self._network = network
@@ -251,11 +255,15 @@ class AdmissionQueue(Generic[Generation]):
         ):
             if now < entry.preemption_time or not usage.keys() - {entry.scope}:
                 continue
-            if self._find_quota_error(entry.generation) or not self._lacks_capacity(entry.generation):
+            if self._find_quota_error(entry.generation):
+                continue
+            is_full = self._lacks_capacity(entry.generation)
+            scopes = [scope for scope in usage if is_full or scope in entry.generation.blocking_scopes]
+            if not scopes:
                 continue
             max_streams = self._accounts.get_limits(entry.scope).max_streams or math.inf
             for _ in range(entry.preemption_count):
-                scope = max(usage, key=lambda scope: self._get_share(scope, usage[scope] - 1))
+                scope = max(scopes, key=lambda scope: self._get_share(scope, usage[scope] - 1))
                 next_count = usage[entry.scope] + claim_counts[entry.scope] + 1
                 if next_count > max_streams or not self._may_preempt(
                     scope, usage[scope], entry.scope, next_count

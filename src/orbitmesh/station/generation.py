@@ -400,7 +400,7 @@ class Generation(GenerationBase):
     def _set_load(self, run: LaneRun, prefill_count: int) -> None:
         stream_counts = (0, 1) if self._is_prefill_only else (1, 0)
         load = (run.plan.lane, *stream_counts, prefill_count, self.reserved_row_count)
-        self._services.chooser.loads.set_load(run.credit.run_id, load)
+        self._services.chooser.loads.set_load(run.credit.run_id, load, self.request.scope)
 
     def _close_run(self, run: LaneRun, is_handover: bool = False) -> None:
         run.close(is_handover)

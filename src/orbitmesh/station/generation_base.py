@@ -38,6 +38,8 @@ class GenerationBase(ABC):
         self.is_stopped = False
         self.shared_row_count = 0
         """The prompt's rows that other streams have cached. Any further reused rows are the stream's own."""
+        self.blocking_scopes: frozenset[str] = frozenset()
+        """The scopes that used prefill time at its last failed admission, unless its own was among them."""
         self._is_finished = False
         needs_logprobs = request.sampling.returns_prompt_logprobs and not generated_token_ids
         self.prompt_logprobs = PromptLogprobTable(len(request.prompt_token_ids) - 1 if needs_logprobs else 0)

@@ -26,21 +26,32 @@ class LoadTable:
         self._network = network
         self.own: NDArray[np.int64] = np.zeros((lane_count, 4), np.int64)
         self.total = self.own.copy()
-        self._run_loads: dict[int, Load] = {}
-        self._peer_loads: dict[int, tuple[float, NDArray[np.int64]]] = {}
+        self._run_loads: dict[int, tuple[Load, str]] = {}
+        """By run id, its load and its scope."""
+        self._peer_loads: dict[int, tuple[float, NDArray[np.int64], tuple[str, ...]]] = {}
+        """By station, the time of its latest LaneLoads, the loads and the prefill scopes."""
         self._is_broadcast_pending = False
         network.subscribe(LaneLoads, self._handle_loads)
         self._send_heartbeat()
 
-    def set_load(self, run_id: int, load: Load) -> None:
-        if self._run_loads.get(run_id) != load:
+    def set_load(self, run_id: int, load: Load, scope: str = "") -> None:
+        if self._run_loads.get(run_id) != (load, scope):
             self.remove_load(run_id)
-            self._run_loads[run_id] = load
+            self._run_loads[run_id] = (load, scope)
             self._change_load(load, 1)
 
     def remove_load(self, run_id: int) -> None:
-        if load := self._run_loads.pop(run_id, None):
-            self._change_load(load, -1)
+        if run_id in self._run_loads:
+            self._change_load(self._run_loads.pop(run_id)[0], -1)
+
+    def get_prefill_scopes(self) -> frozenset[str]:
+        """Return the scopes to which the prefill positions of all stations belong."""
+        peer_scopes = (scopes for _, _, scopes in self._peer_loads.values())
+        return frozenset(self._list_own_prefill_scopes()).union(*peer_scopes)
+
+    def _list_own_prefill_scopes(self) -> tuple[str, ...]:
+        scopes = {scope for load, scope in self._run_loads.values() if load[1 + PREFILL_POSITIONS]}
+        return tuple(sorted(scopes))
 
     def _change_load(self, load: Load, sign: int) -> None:
         change = sign * np.array(load[1:])
@@ -53,7 +64,9 @@ class LoadTable:
     def _broadcast_loads(self) -> None:
         self._is_broadcast_pending = False
         lanes = np.flatnonzero(self.own.any(axis=1))
-        message = LaneLoads(np.column_stack((lanes, self.own[lanes])).tolist())
+        message = LaneLoads(
+            np.column_stack((lanes, self.own[lanes])).tolist(), self._list_own_prefill_scopes()
+        )
         self._network.send_to_stations(message)
 
     def _handle_loads(self, station: int, message: LaneLoads) -> None:
@@ -65,16 +78,16 @@ class LoadTable:
         self._remove_peer(station)
         loads = np.array(message.loads, np.int64).reshape(-1, 5)
         self.total[loads[:, 0]] += loads[:, 1:]
-        self._peer_loads[station] = (self._environment.now, loads)
+        self._peer_loads[station] = (self._environment.now, loads, message.prefill_scopes)
 
     def _remove_peer(self, station: int) -> None:
         if station in self._peer_loads:
-            _, loads = self._peer_loads.pop(station)
+            _, loads, _ = self._peer_loads.pop(station)
             self.total[loads[:, 0]] -= loads[:, 1:]
 
     def _send_heartbeat(self) -> None:
         now = self._environment.now
-        for station, (time, _) in list(self._peer_loads.items()):
+        for station, (time, _, _) in list(self._peer_loads.items()):
             if now - time > PEER_TIMEOUT_S:
                 self._remove_peer(station)
         self._broadcast_loads()

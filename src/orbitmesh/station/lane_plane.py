@@ -48,9 +48,13 @@ class LanePlane:
     def try_start(self, generation: GenerationBase) -> bool:
         assert isinstance(generation, Generation)
         demand = generation.locate_rows(self._services)
-        if not (
-            self._chooser.can_admit(demand, generation.has_output) and self._chooser.can_open_run(demand)
-        ):
+        generation.blocking_scopes = frozenset()
+        if not self._chooser.can_admit(demand, generation.has_output):
+            scopes = self._chooser.loads.get_prefill_scopes()
+            if generation.request.scope not in scopes:
+                generation.blocking_scopes = scopes
+            return False
+        if not self._chooser.can_open_run(demand):
             return False
         if generation not in self._running:
             self._running.append(generation)
@@ -58,12 +62,9 @@ class LanePlane:
         return True
 
     def is_full(self, generation: GenerationBase) -> bool:
-        """Return whether generation waits for a slot or for prefill time that its own key does not use."""
+        """Return whether generation waits for a slot or for KV memory, which every generation holds."""
         assert isinstance(generation, Generation)
-        demand, scope = generation.locate_rows(self._services), generation.request.scope
-        if any(item.request.scope == scope and not item.has_token for item in self._running):
-            return not self._chooser.has_free_slot(demand, generation.has_output)
-        return not self._chooser.can_admit(demand, generation.has_output)
+        return not self._chooser.has_free_slot(generation.locate_rows(self._services), generation.has_output)
 
     def run_tick(self, is_congested: bool) -> None:
         """Follow the forecasts, and start at most one move."""
