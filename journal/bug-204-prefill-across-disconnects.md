@@ -18,16 +18,24 @@ A token that is generated in that time without a client is not saved, and so not
 **Rerun.** The reproduction script `gateway_never_finishes_prefill_on_bands` got status 200 after 16 s and 2 connections.
 
 **A hole in the first fix.** The independent test of it found that a last hop that is up for 6 s and down for 3 s still delivered nothing on slow boards: no position finished in 8 s.
-A client that has reconnected once now gets 30 s. A new prompt that is abandoned still stops after 2 s. The rerun got status 200 after 39 s and 5 connections.
+A client that has reconnected once then got 30 s. A new prompt that is abandoned still stops after 2 s. The rerun got status 200 after 39 s and 5 connections.
 
-**Cost.** An abandoned prompt uses its workers for 2 or 30 s longer, and leaves evictable rows on them.
+**Two more holes,** found while testing that, on simulated boards of 0.7 GFLOPS, where a prompt of 48 tokens takes 46 s:
 
-**Still so.** A prompt whose log probabilities are requested starts again after an outage of over 2 s. They exist only at the station, and KV rows do not yield them.
-A station that crashes announces nothing, so on bands its prefills are repeated.
+- An outage of over 30 s stopped the prefill, and discarded the positions that had not finished every layer. After an outage of 35 s the token took another 31 s.
+- A first token that was generated in an outage was discarded, and the resume took 5.3 s to compute it again. Eight connections of 3 s got no token.
+  With `echo` and `logprobs` the whole prefill was repeated each time, because the prompt's log probabilities are saved only with that token.
 
-**Still open.** Two expected failures use simulated boards of 0.7 GFLOPS, on which a prompt of 48 tokens takes 46 s.
+**Their fix.** A client that has reconnected is now treated like one that was refused after 8 s: the generation continues until its next token is saved, for at most 300 s.
+The constant of 30 s is gone. Each reconnect so gains a token, however short the connection is.
 
-- An outage of over 30 s stops the prefill, and discards the positions that have not finished every layer. After an outage of 35 s the token took another 31 s, and after one of 25 s only 17 s.
-  Test: `test_prefill_on_slow_bands_keeps_its_progress_across_a_long_outage`.
-- Found while writing that test: a first token that is generated in an outage is discarded, and the resume took 5.3 s to compute it again. With outages of 25 s, eight connections of 3 s got no token,
-  and connections of 6 s got one. Test: `test_connections_shorter_than_the_last_prefill_pass_get_a_token`.
+**Not chosen.** The station could keep that token unsaved until the client returns, and bill nothing. It would have to keep the stream in memory for the whole outage, outside admission, and would lose it in a longer one.
+
+**Tests.** `test_prefill_on_slow_bands_keeps_its_progress_across_a_long_outage` and `test_connections_shorter_than_the_last_prefill_pass_get_a_token` were expected failures. The second now also runs with the prompt's log probabilities.
+`test_connections_shorter_than_every_resume_finish_a_stream` and `test_prefill_of_a_reconnected_client_stops_at_its_token_or_its_timeout` fail without the fix too. These two holes were shown and rerun in the simulator only.
+
+**Cost.** An abandoned new prompt uses its workers for 2 s longer, and leaves evictable rows on them. One that was abandoned after a reconnect holds its seat, and counts toward `max_streams`, until its token.
+That token, and with a first token the prompt, counts in the usage. A `DELETE` ends the work at once.
+
+**Still so.** A stream's first outage of over 2 s stops its prefill, as does one in which the prefill needs over 300 s more. That loses the positions that have not finished every layer,
+and all of them if the prompt's log probabilities are requested. A station that crashes announces nothing, so on bands its prefills are repeated.

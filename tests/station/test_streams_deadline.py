@@ -203,6 +203,37 @@ def test_disconnect_in_a_prefill_saves_no_token(cluster, stations, prefill_s):
     assert cluster.read_keys(f"streams/{client.stream_id}/tokens/") == []
 
 
+@pytest.mark.parametrize("station_index", [0, 1])
+@pytest.mark.parametrize(("prefill_s", "expected_count"), [(100, 1), (1000, 0)])
+def test_prefill_of_a_reconnected_client_stops_at_its_token_or_its_timeout(
+    cluster, stations, station_index, prefill_s, expected_count
+):
+    stations[0].prefill_s = prefill_s
+    client = stations[0].create_stream(create_request())
+    cluster.run_for(1)
+    client.disconnect()
+    client = stations[station_index].resume_stream(client.stream_id)
+    cluster.run_for(1)
+    client.disconnect()
+    cluster.run_for(min(prefill_s, 301))
+    assert [generation.is_stopped for generation in list_generations(stations)] == [True]
+    assert len(cluster.read_keys(f"streams/{client.stream_id}/tokens/")) == expected_count
+
+
+def test_connections_shorter_than_every_resume_finish_a_stream(cluster, stations):
+    client = suspend_stream(cluster, stations, prefill_s=5)
+    texts = list(client.texts)
+    for index in range(10):
+        client = stations[index % 3].resume_stream(client.stream_id, len(texts) - 1)
+        cluster.run_for(1)
+        texts += client.texts
+        if client.ending:
+            break
+        client.disconnect()
+        cluster.run_for(400)
+    assert "".join(texts) == REPLY[:10]
+
+
 def test_disconnect_of_the_last_follower_suspends_generation(cluster, stations):
     first = stations[0].create_stream(create_request(max_tokens=200))
     cluster.run_for(1)

@@ -24,11 +24,10 @@ from orbitmesh.station.streams.services import GenerationHandle, StreamServices
 from orbitmesh.station.streams.usage_records import PendingUsage, count_stream_usage
 
 RETRY_TIMEOUT_S = 300.0
-"""After a connection's gap timeout, work on the next token continues for at most this long."""
+"""For a client that is likely to return, work continues until the next token is saved, for at most this long.
+Such a client got the gap timeout, or has reconnected and then left before the generation's first token."""
 RECONNECT_TIMEOUT_S = 2.0
-"""A prefill continues this long without a client. A request that needs its capacity waits longer."""
-REPEATED_RECONNECT_TIMEOUT_S = 30.0
-"""The same for a client that has reconnected before, and so is likely to return."""
+"""Any other prefill continues this long without a client. A request that needs its capacity waits longer."""
 STATUS_POLL_INTERVAL_S = 2.0
 """A stream that is saving no tokens checks this often for other stations' tokens and for a DELETE."""
 MAX_TOKENS_PER_SAVE = 32
@@ -75,7 +74,7 @@ class ActiveStream:
         self._has_generated_last_token = False
         self._has_generated_token = False
         self._is_following = False
-        self._reconnect_timeout_s = RECONNECT_TIMEOUT_S
+        self._has_reconnected = False
         self._retry_deadline = -math.inf
         self._reconnect_deadline = math.inf
 
@@ -93,7 +92,7 @@ class ActiveStream:
 
     def add_connection(self, connection: StreamConnection) -> None:
         """Take over a connection from its replay. The first one loads the tokens and resumes generation."""
-        self._reconnect_timeout_s = REPEATED_RECONNECT_TIMEOUT_S
+        self._has_reconnected = True
         self._register_connection(connection)
         if self._generation is None or connection.next_number > len(self._saved_tokens):
             self.read_from_store()
@@ -116,7 +115,7 @@ class ActiveStream:
     def handle_claim_change(self, error: StreamError | None) -> None:
         """error has ended another station's generation."""
         if self._services.claims.has_follower(self._entries.stream_id):
-            self._reconnect_timeout_s = REPEATED_RECONNECT_TIMEOUT_S
+            self._has_reconnected = True
         saved_count = self._services.claims.get_saved_count(self._entries.stream_id)
         has_lost_generator = self._is_following and not self._can_follow()
         if has_lost_generator and error and error.code == _STALLED.code and not self._saved_tokens:
@@ -195,8 +194,11 @@ class ActiveStream:
         ):
             self._reconnect_deadline = math.inf
             return
-        self._reconnect_deadline = min(self._reconnect_deadline, now + self._reconnect_timeout_s)
         is_prefilling = is_generating and self._is_admitted and not self._has_generated_token
+        if self._reconnect_deadline == math.inf:  # The last client has just left.
+            self._reconnect_deadline = now + RECONNECT_TIMEOUT_S
+            if is_prefilling and self._has_reconnected:
+                self._retry_deadline = now + RETRY_TIMEOUT_S
         expects_reconnect = is_prefilling and now < self._reconnect_deadline
         if not (expects_reconnect or now < self._retry_deadline):
             self._close()
