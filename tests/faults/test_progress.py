@@ -6,6 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from orbitmesh.emulation.faults import Fault
+from orbitmesh.model.sampling_options import GREEDY, SamplingOptions
 from orbitmesh.placement.plan import Stage
 from orbitmesh.protocol.band_messages import NeighborProbe, Placements
 from orbitmesh.protocol.data_messages import RowsReply, TokenReport
@@ -58,11 +59,8 @@ def test_prompt_keeps_its_prefill_across_disconnects(tiny_model, layout, outage_
     assert stream.cached_count == 0
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="A stopped prefill keeps only positions that passed all layers"
-)
 def test_prefill_on_slow_bands_keeps_its_progress_across_a_long_outage(stand_in):
-    """The first token takes 46 s, of which 34 s have passed when the prefill stops in the outage."""
+    """The first token takes 46 s, of which 35 s are in the second outage."""
     cluster = start_cluster(stand_in, "bands", "board.gflops=0.7")
     stream = open_stream(cluster, create_token_ids(48), 1)
     for connection_s, outage_s in [(1, 0), (3, 35)]:
@@ -74,13 +72,13 @@ def test_prefill_on_slow_bands_keeps_its_progress_across_a_long_outage(stand_in)
     assert stream.tokens, stream.error
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="A first token that is generated without a client is discarded"
+@pytest.mark.parametrize(
+    "sampling", [GREEDY, SamplingOptions(top_logprob_count=1, returns_prompt_logprobs=True)]
 )
-def test_connections_shorter_than_the_last_prefill_pass_get_a_token(stand_in):
+def test_connections_shorter_than_the_last_prefill_pass_get_a_token(stand_in, sampling):
     """The first token takes 46 s, and 5.3 s after a resume of the finished prefill."""
     cluster = start_cluster(stand_in, "bands", "board.gflops=0.7")
-    stream = open_stream(cluster, create_token_ids(48), 1)
+    stream = open_stream(cluster, create_token_ids(48), 1, sampling=sampling)
     for outage_s in (0, 25, 25, 25, 25):
         cluster.run_for(3)
         if stream.tokens:
