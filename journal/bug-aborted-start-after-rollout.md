@@ -10,9 +10,14 @@ but that writes `--model`, while the store's lanes have the deployed model. The 
 
 **Cost.** Such a start no longer preloads while the store starts.
 
-**Limit.** A start that is aborted after the store has answered has begun to replace the weights. A return to the earlier options still fetches the deployed model.
-Preloading each lane's deployed model would remove that, and was not attempted.
-
 **Test.** `test_start_keeps_the_previous_preload_until_the_store_answers` in `tests/runtime/test_changed_starts.py`.
 
 **Rerun.** The reproduction script `models-aborted-start-after-rollout` exits 0: nothing is fetched, and the cluster is ready after 11 s.
+
+## A start that is aborted after the store has answered
+
+That start has begun to replace the weights. A return to the earlier options preloaded `--model`, and then fetched the deployed model: 192 MB on a real `small` cluster.
+
+**Fix.** A preload writes the model that the directory's rollout snapshot gives the satellite's lane, from the copy in `models/`.
+
+**Test.** `test_return_from_an_aborted_preload_fetches_no_block`. The real case now fetches nothing.

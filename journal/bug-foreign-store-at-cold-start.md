@@ -1,9 +1,21 @@
-# Another cluster's directory replaces the store at a cold start (open)
+# Another cluster's directory replaced the store at a cold start
 
 **Found by** the independent test of the storage fixes, on fa76de4. With the first host's directory taken from a later cluster of several hosts, a confirmed stream got 404, and the real disk was then refused as rolled back (2 of 2).
 
-**Cause,** from reading the code. A store has no identity, so a later generation looks like a restore into a new directory.
+**Cause.** A store had no identity, so a later generation looked like a restore into a new directory.
 
-**Not fixed, and not yet attempted.** The store and its witnesses need an id that a restore preserves.
+**Fix.** A store has a random id, and every host saves it. A launcher compares the hosts' ids before it starts any node, and reads the store's id with a volatile witness before its first other request.
+That also covers a foreign `store-0` or etcd address on one host. A host writes its id into a store that lacks one, so a restore or an accepted loss keeps it.
 
-**Test.** `test_directory_of_another_cluster_is_refused_at_a_cold_start`, an expected failure. It shows the mechanism without a cluster.
+My first plan was to carry the id in the backup. A test cluster that was made from a backup would then have had the id of the real one, and a later generation.
+So a restore into new directories makes another store. To let [one old disk return](bug-old-disk-after-restore.md) after it, a later store wins if most hosts have served it.
+
+**Tests.** `test_directory_of_another_cluster_is_refused_at_a_cold_start`, `test_store_choice` and, on real processes, `test_foreign_store_leaves_the_witnesses_unchanged`, in `tests/store/test_store_identity.py`.
+They replace the expected failure, which required a refusal from two generations alone. Those also differ after an accepted loss.
+
+**Rerun,** on three launchers. Before: 404. After: the start exits, and the stream replays with the real disk.
+
+**Cost.** After a restore into new directories, a cold start in which half of the hosts or more have their earlier directories is refused until those are emptied.
+
+**Limits.** Two stores of 022d613 have no ids until their first start. The id is checked at a launcher's start only. By the code, a foreign store of a later generation that replaces the store
+under running hosts makes them exit, and the real one then needs `--accept-stale-store`, which loses nothing. That was not run.

@@ -1,14 +1,22 @@
 """The finished streams of a rolled-out model replay after any number of rollouts, and after a restore."""
 
+import asyncio
 import dataclasses
+import shutil
+from types import SimpleNamespace
+from unittest.mock import AsyncMock
 
 import pytest
 
-from orbitmesh.protocol.rollouts import MODEL_PREFIX
+from orbitmesh.model.checkpoint import load_checkpoint
+from orbitmesh.protocol.rollouts import MODEL_PREFIX, RolloutSnapshot
 from orbitmesh.protocol.transactions import Transaction
+from orbitmesh.runtime.backups import stage_restore
 from orbitmesh.runtime.rollouts import MAX_MODEL_COUNT
-from orbitmesh.store.backup import CLUSTER_PREFIX
-from tests.control.test_rollouts import LANES, replay_stream, wait_for_end
+from orbitmesh.satellite.inventory import preload_disk
+from orbitmesh.store.backup import write_backup
+from tests.control.test_rollouts import LANES, list_held_models, replay_stream, wait_for_end
+from tests.store.test_host_store import create_host_store
 from tests.support.mesh_client import create_token_ids, open_stream
 from tests.support.mesh_cluster import create_lane, start_mesh
 
@@ -54,32 +62,76 @@ def test_stream_replays_after_many_later_deployments(tiny_model, next_model):
     assert_stream_replays(cluster, stream, "next-model")
 
 
-@pytest.mark.parametrize(
-    "omitted_prefixes",
-    [
-        pytest.param((CLUSTER_PREFIX,), id="current"),
-        pytest.param(
-            (CLUSTER_PREFIX, MODEL_PREFIX),
-            id="022d613",
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="A backup of 022d613 lists no served models"
-            ),
-        ),
-    ],
-)
-def test_streams_of_both_models_replay_from_the_keys_of_a_backup(tiny_model, next_model, omitted_prefixes):
+def restore_entries(checkpoint, entries, directory):
+    """Pass entries through a backup file and a launcher's restore, and return a cluster with the result."""
+
+    async def read_snapshot():
+        yield entries
+
+    directory.mkdir()
+    with (directory / "backup").open("wb") as file:
+        asyncio.run(write_backup(SimpleNamespace(read_snapshot=read_snapshot), file))
+    stage_restore(directory / "staged", directory / "backup")
+    host_store = create_host_store(shutil.copytree(directory / "staged", directory / "state"))
+    restored = start_two_lanes(checkpoint)
+    restored.inject("kill", restored.nodes.stations, 1)
+    store = AsyncMock(execute=AsyncMock(side_effect=restored.store.execute))
+    asyncio.run(host_store.apply_operator_decisions(store, is_cluster_running=False))
+    restored.run_for(3)
+    return restored
+
+
+@pytest.mark.parametrize("has_model_keys", [True, False], ids=["current", "022d613"])
+def test_streams_of_both_models_replay_from_a_backup(tiny_model, next_model, tmp_path, has_model_keys):
     cluster = start_two_lanes(tiny_model)
     old_stream = finish_stream(cluster)
     cluster.deploy_model(next_model)
     wait_for_end(cluster)
     new_stream = finish_stream(cluster)
-    backup = {
-        key: value for key, value in read_values(cluster).items() if not key.startswith(omitted_prefixes)
+    entries = {
+        key: value
+        for key, value in read_values(cluster).items()
+        if has_model_keys or not key.startswith(MODEL_PREFIX)
     }
     for checkpoint in (tiny_model, next_model):
-        restored = start_two_lanes(checkpoint)
-        restored.inject("kill", restored.nodes.stations, 1)
-        restored.store.execute([Transaction(writes=backup)])
-        restored.run_for(3)
-        assert_stream_replays(restored, old_stream, "tiny-model")
-        assert_stream_replays(restored, new_stream, "next-model")
+        restored = restore_entries(checkpoint, entries, tmp_path / checkpoint.config.name)
+        for stream, model in ((old_stream, tiny_model), (new_stream, next_model)):
+            is_named = has_model_keys or model is checkpoint
+            name = model.config.name if is_named else f"model-{model.identity.weights_digest[:12]}"
+            assert_stream_replays(restored, stream, name)
+
+
+def test_backup_without_a_rollout_is_refused_under_another_model(tiny_model, next_model, tmp_path):
+    cluster = start_two_lanes(tiny_model)
+    stream = finish_stream(cluster)
+    replay = replay_stream(restore_entries(next_model, read_values(cluster), tmp_path / "restore"), stream)
+    replay.wait_for_end()
+    assert replay.error.code == "model_changed"
+
+
+def test_same_weights_from_another_directory_keep_their_name(tiny_model, next_model, tmp_path):
+    cluster = start_two_lanes(tiny_model)
+    cluster.deploy_model(next_model)
+    wait_for_end(cluster)
+    stream = finish_stream(cluster)
+    cluster.deploy_model(load_checkpoint(shutil.copytree(next_model.directory, tmp_path / "moved")))
+    cluster.run_for(3)
+    assert_stream_replays(cluster, stream, "next-model")
+    assert cluster.get_status()["models"][-1]["source"] == str(tmp_path / "moved")
+
+
+def test_return_from_an_aborted_preload_fetches_no_block(tiny_model, next_model):
+    cluster = start_two_lanes(tiny_model)
+    cluster.deploy_model(next_model)
+    wait_for_end(cluster)
+    lane_models = {plan.lane: plan.model for plan in cluster.get_current_plan()}
+    snapshot = RolloutSnapshot(cluster._plans.rollout, lane_models)
+    cluster.inject("kill", cluster.nodes.satellites, 1)
+    for satellite in cluster.nodes.satellites:
+        disk = cluster.disks[satellite]
+        preload_disk(disk, satellite, cluster.initial_plan, next_model, False)
+        cluster._deployment.preload_satellite(satellite, disk, True, snapshot)
+    cluster.run_for(30)
+    assert list_held_models(cluster) == {next_model.identity.weights_digest}
+    assert cluster.sum_statuses("migrated_bytes", cluster.nodes.satellites) == 0
+    finish_stream(cluster)

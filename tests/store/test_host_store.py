@@ -14,10 +14,12 @@ from orbitmesh.protocol.rollouts import Rollout, RolloutSnapshot
 from orbitmesh.protocol.transactions import Transaction
 from orbitmesh.runtime.backups import stage_restore
 from orbitmesh.runtime.cluster import Cluster
+from orbitmesh.runtime.cluster_file import Host
 from orbitmesh.runtime.host_store import HostStore
 from orbitmesh.runtime.state_directory import StateDirectory
 from orbitmesh.store.backup import write_backup
 from orbitmesh.store.etcd_client import KEY_NAMESPACE
+from orbitmesh.store.identity import StoreIdentity
 from orbitmesh.store.sqlite import SqliteStore
 from orbitmesh.store.witness import Evidence, Witness
 from tests.store.test_state_directory import EMBEDDED_DATA, open_version_1_directory
@@ -45,21 +47,22 @@ def test_version_1_directory_with_local_data_accepts_only_an_external_store_that
         asyncio.run(start_twice(etcd))
 
 
-PEER = SimpleNamespace(name="b")
+HOSTS = LOCAL_HOST, PEER, THIRD_HOST = tuple(Host(name=name, address="127.0.0.1") for name in "abc")
 
 
-def create_host_store(directory, was_single_host=False):
+def create_host_store(directory, was_single_host=False, store_id="", has_accept_option=False):
     """Its witness has generation 5."""
     state = StateDirectory(directory)
     state.manifest.was_single_host = was_single_host
+    state.manifest.store_identity = StoreIdentity(store_id, state.manifest.store_identity.restore_ids)
     Witness(path=state.get_witness_path()).record_evidence(Evidence(5, 10))
     ports = SimpleNamespace(etcd_members={}, store_url="", store_key=b"", store_tls=None)
     return HostStore(
         SimpleNamespace(stations=(), controllers=()),
-        SimpleNamespace(hosts=("a",), local_host="a"),
+        SimpleNamespace(hosts=HOSTS, local_host=LOCAL_HOST, store="embedded"),
         ports,
         state,
-        False,
+        has_accept_option,
     )
 
 
@@ -96,9 +99,15 @@ def test_old_disk_does_not_repeat_a_restore_but_the_operator_can(tmp_path):
         assert database.execute([Transaction(conditions={"streams/later": None})])[0].succeeded == is_restored
 
 
-def test_replaced_host_bootstraps_with_the_rollout_that_a_peer_remembers():
-    snapshots = [None, *(RolloutSnapshot(Rollout(deployment, "v3"), {}) for deployment in ("other", "own"))]
+@pytest.mark.parametrize("newest_deployment", ["own", "other", ""])
+def test_replaced_host_bootstraps_with_the_newest_rollout_that_a_peer_remembers(newest_deployment):
+    snapshots = [
+        None,
+        RolloutSnapshot(Rollout("own", "v2"), {}, (5, 90)),
+        RolloutSnapshot(Rollout(newest_deployment, "v3"), {}, (6, 20)),
+        RolloutSnapshot(Rollout("other", "v3"), {}, (6, 10)),
+    ]
     peer_states = {index: SimpleNamespace(rollout_snapshot=each) for index, each in enumerate(snapshots)}
     cluster = MagicMock(peer_states=peer_states)
     cluster.plans.keys.deployment, cluster._programs.state.manifest.rollout_snapshot = "own", None
-    assert Cluster.find_rollout_snapshot(cluster) == snapshots[2]
+    assert Cluster.find_rollout_snapshot(cluster) == (snapshots[2] if newest_deployment == "own" else None)

@@ -7,6 +7,7 @@ import msgspec
 from orbitmesh.placement.plan import Plan
 from orbitmesh.protocol.context import NodeContext
 from orbitmesh.protocol.lane_records import (
+    CONTROL_PREFIX,
     DEPLOYMENT_KEY,
     LAST_EPOCH_KEY,
     DeploymentKeys,
@@ -14,8 +15,11 @@ from orbitmesh.protocol.lane_records import (
     encode_first_plan,
     verify_values,
 )
-from orbitmesh.protocol.rollouts import ROLLOUT_KEY, RolloutSnapshot
+from orbitmesh.protocol.rollouts import ROLLOUT_KEY, RolloutSnapshot, decode_rollout
 from orbitmesh.protocol.transactions import Transaction
+
+SNAPSHOT_GENERATION_KEY = CONTROL_PREFIX + "snapshot-generation"
+"""The last generation of the store that has received the hosts' RolloutSnapshot, in decimal."""
 
 
 def get_deployment_keys(initial_plan: Plan, context: NodeContext, placement: str) -> DeploymentKeys:
@@ -25,7 +29,7 @@ def get_deployment_keys(initial_plan: Plan, context: NodeContext, placement: str
 
 
 def create_bootstrap_transactions(
-    initial_plan: Plan, context: NodeContext, placement: str, snapshot: RolloutSnapshot | None = None
+    initial_plan: Plan, context: NodeContext, placement: str
 ) -> list[Transaction]:
     """Return idempotent transactions that select the deployment and, in a new store, commit initial_plan.
 
@@ -34,20 +38,9 @@ def create_bootstrap_transactions(
     """
     keys = get_deployment_keys(initial_plan, context, placement)
     last_epoch = max(lane_plan.epoch for lane_plan in initial_plan)
-    rollout_transactions = []
-    if snapshot and snapshot.rollout.deployment == keys.deployment:
-        initial_plan = tuple(
-            msgspec.structs.replace(
-                plan, model=snapshot.lane_models.get(plan.lane, snapshot.rollout.target_model)
-            )
-            for plan in initial_plan
-        )
-        writes = add_checksums({ROLLOUT_KEY: msgspec.msgpack.encode(snapshot.rollout)})
-        rollout_transactions.append(Transaction(conditions={ROLLOUT_KEY: None}, writes=writes))
     return [
         # This is first, because an epoch counter without DEPLOYMENT_KEY marks an unfinished restore.
         Transaction(writes=add_checksums({DEPLOYMENT_KEY: keys.deployment.encode()})),
-        *rollout_transactions,
         Transaction(
             conditions={LAST_EPOCH_KEY: None},
             writes=add_checksums(
@@ -55,6 +48,42 @@ def create_bootstrap_transactions(
             ),
         ),
     ]
+
+
+def create_snapshot_read(keys: DeploymentKeys) -> Transaction:
+    return Transaction(read_prefixes=(SNAPSHOT_GENERATION_KEY, LAST_EPOCH_KEY, ROLLOUT_KEY, keys.prefix))
+
+
+def create_snapshot_transactions(
+    initial_plan: Plan,
+    keys: DeploymentKeys,
+    snapshot: RolloutSnapshot | None,
+    generation: int,
+    values: dict[str, bytes],
+) -> list[Transaction]:
+    """Put snapshot's models into a store that is new or rolled back. No node may serve meanwhile.
+
+    Either case starts a generation, so only a generation's first start does this. Afterwards the store is at
+    least as current as any snapshot. values is the result of create_snapshot_read.
+    """
+    payloads, damaged_keys = verify_values(values)
+    marker = b"%d" % generation
+    if payloads.get(SNAPSHOT_GENERATION_KEY) == marker:
+        return []
+    conditions = {SNAPSHOT_GENERATION_KEY: values.get(SNAPSHOT_GENERATION_KEY)}
+    writes = add_checksums({SNAPSHOT_GENERATION_KEY: marker})
+    if snapshot is None or {SNAPSHOT_GENERATION_KEY, LAST_EPOCH_KEY}.intersection(damaged_keys):
+        return [Transaction(conditions=conditions, writes=writes)]
+    lane_models = {lane: record.plan.model for lane, record in keys.decode_records(payloads).items()}
+    if (decode_rollout(payloads.get(ROLLOUT_KEY)), lane_models) == (snapshot.rollout, snapshot.lane_models):
+        return [Transaction(conditions=conditions, writes=writes)]
+    writes |= add_checksums({ROLLOUT_KEY: msgspec.msgpack.encode(snapshot.rollout)})
+    writes |= create_first_plan_transaction(snapshot.assign_models(initial_plan), keys, values).writes
+    # An epoch counter without DEPLOYMENT_KEY marks an unfinished restore.
+    writes |= add_checksums({DEPLOYMENT_KEY: keys.deployment.encode()})
+    if keys.drains_key in values:
+        writes[keys.drains_key] = values[keys.drains_key]
+    return [Transaction(conditions=conditions, delete_prefixes=(keys.prefix,), writes=writes)]
 
 
 def create_first_plan_transaction(

@@ -6,6 +6,7 @@ from typing import Literal
 import msgspec
 
 from orbitmesh.model.identity import FIRST_MODEL
+from orbitmesh.placement.plan import Plan
 from orbitmesh.protocol.lane_records import CONTROL_PREFIX, ROLLOUT_PHASES, LaneRecord
 
 ROLLOUT_KEY = CONTROL_PREFIX + "rollout"
@@ -48,10 +49,18 @@ class Rollout(msgspec.Struct, frozen=True):
 
 
 class RolloutSnapshot(msgspec.Struct, frozen=True):
-    """What a state directory remembers, so that a new store continues with the same models."""
+    """What a state directory remembers, so that a new or rolled-back store continues with the same models."""
 
     rollout: Rollout
     lane_models: dict[int, str]
+    store_version: tuple[int, int] = (0, 0)
+    """The generation and revision that the host had witnessed, which order the hosts' snapshots."""
+
+    def assign_models(self, plan: Plan) -> Plan:
+        return tuple(
+            msgspec.structs.replace(each, model=self.lane_models.get(each.lane, self.rollout.target_model))
+            for each in plan
+        )
 
 
 def decode_rollout(payload: bytes | None) -> Rollout:

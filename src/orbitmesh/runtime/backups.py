@@ -43,11 +43,13 @@ def stage_restore(state_path: Path, backup_path: Path) -> int:
     """Have the next start in state_path load the backup, and return its number of entries."""
     entry_count = count_entries(backup_path)
     state = StateDirectory(state_path)
-    pending_path = state.get_pending_restore_path()
-    with _create_file_atomically(state.get_restore_id_path()) as file:
-        file.write(secrets.token_bytes(16))
-    with _create_file_atomically(pending_path) as file, backup_path.open("rb") as backup_file:
-        shutil.copyfileobj(backup_file, file)
+    with _create_file_atomically(state.get_pending_restore_path()) as file:
+        with backup_path.open("rb") as backup_file:
+            shutil.copyfileobj(backup_file, file)
+        file.flush()
+        state.finish_restore()  # After the copy, because backup_path may be the earlier pending file.
+        with _create_file_atomically(state.get_restore_id_path()) as id_file:
+            id_file.write(secrets.token_bytes(16))
     return entry_count
 
 

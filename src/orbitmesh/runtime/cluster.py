@@ -10,6 +10,7 @@ from typing import Any
 import numpy as np
 from msgspec.structs import replace
 
+from orbitmesh.controller.bootstrap import create_snapshot_read, create_snapshot_transactions
 from orbitmesh.emulation.faults import Fault, FaultSelection, create_fault_record, split_fault_records
 from orbitmesh.errors import UsageError
 from orbitmesh.protocol.rollouts import RolloutSnapshot
@@ -23,12 +24,14 @@ from orbitmesh.runtime.node_programs import NodePrograms
 from orbitmesh.runtime.peers import PeerExchange, PeerState
 from orbitmesh.runtime.plan_history import PlanHistory
 from orbitmesh.runtime.status import NodeStatus, StatusBuilder
+from orbitmesh.store.interface import StoreClient
 
 
 class Cluster:
     def __init__(self, programs: NodePrograms, layout: Layout, local_host: LocalHost, keys: HostKeys) -> None:
         self.keys = keys
         self.create_store_client = programs.store.create_client
+        self.get_store_version = programs.store.witness.table.get_version
         self.deployment = programs.deployment
         self.local_host = local_host
         self.clock = programs.shared.clock
@@ -67,11 +70,20 @@ class Cluster:
         self._lateness.add_sample(self.get_time())
 
     def find_rollout_snapshot(self) -> RolloutSnapshot | None:
-        """Return the deployment's rollout as this host remembers it, or else as another one does."""
+        """Return the newest snapshot of any host, if it has a rollout of this deployment."""
         snapshots = [self._programs.state.manifest.rollout_snapshot]
         snapshots += [state.rollout_snapshot for state in self.peer_states.values()]
-        deployment = self.plans.keys.deployment
-        return next((each for each in snapshots if each and each.rollout.deployment == deployment), None)
+        newest = max(filter(None, snapshots), key=lambda each: each.store_version, default=None)
+        return newest if newest and newest.rollout.deployment == self.plans.keys.deployment else None
+
+    async def apply_rollout_snapshot(self, store: StoreClient) -> None:
+        """A host that rejoins writes nothing, since its disk may be old. Raises StoreUnavailableError."""
+        keys = self.plans.keys
+        (result,) = await store.execute([create_snapshot_read(keys)])
+        if not self.clock.is_started:
+            snapshot, generation = self.find_rollout_snapshot(), self.get_store_version().generation
+            plan = self.deployment.initial_plan
+            await store.execute(create_snapshot_transactions(plan, keys, snapshot, generation, result.values))
 
     def get_node_statuses(self) -> dict[int, NodeStatus]:
         return self._merge_statuses(self._get_host_reports())
@@ -159,6 +171,7 @@ class Cluster:
             list(cleared_ids),
             self.local_host.get_report() if is_report_requested else None,
             self._programs.store.witness.table.get_evidence(),
+            self._programs.state.manifest.store_identity,
             self._programs.store.pending_decision,
             None if self.clock.is_started else self._programs.state.manifest.rollout_snapshot,
             self.clock.get_time(),
@@ -189,6 +202,7 @@ class Cluster:
             return
         # The peer's reading is already in the past, so following it never overtakes the fastest clock.
         self.clock.advance_time(state.time)
+        self._programs.store.record_peer_identity(host, state.store_identity)
         self._programs.store.record_peer_decision(host, state.store_decision, self.clock.is_started)
         self._programs.store.record_peer_evidence(host, state.store_evidence, state.is_prepared)
         self.peer_states[host.name] = state

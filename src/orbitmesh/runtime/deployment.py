@@ -7,6 +7,7 @@ from orbitmesh.controller.node import Controller
 from orbitmesh.emulation.failure_draw import FailureDraw
 from orbitmesh.model.arithmetic import FloatArray
 from orbitmesh.model.checkpoint import Checkpoint
+from orbitmesh.model.identity import FIRST_MODEL
 from orbitmesh.model.kernels import Kernels
 from orbitmesh.model.library import ModelLibrary, check_compatibility
 from orbitmesh.model.packing import pack_quarters
@@ -52,11 +53,21 @@ class Deployment:
             return Station(environment, self.context, self.checkpoint, self.get_id())
         return Controller(environment, self.context, self.placement, self.initial_plan)
 
-    def preload_satellite(self, satellite: int, disk: Disk, keeps_rollout: bool = False) -> None:
-        preload_disk(disk, satellite, self.initial_plan, self.checkpoint, keeps_rollout)
+    def preload_satellite(
+        self, satellite: int, disk: Disk, keeps_rollout: bool = False, snapshot: RolloutSnapshot | None = None
+    ) -> None:
+        """Write the model that snapshot gives the satellite's lane if this host has it, or else the first."""
+        plan, checkpoint = self.initial_plan, self.checkpoint
+        if snapshot and snapshot.rollout.deployment == self.get_id():
+            deployed_plan = snapshot.assign_models(plan)
+            models = {lane.model for lane in deployed_plan if any(lane.iterate_assignments(satellite))}
+            model = models.pop() if len(models) == 1 else FIRST_MODEL
+            if model != FIRST_MODEL and (catalog := self.context.models.find_catalog(model)) is not None:
+                plan, checkpoint = deployed_plan, replace(checkpoint, catalog=catalog)
+        preload_disk(disk, satellite, plan, checkpoint, keeps_rollout)
 
-    def create_bootstrap_transactions(self, snapshot: RolloutSnapshot | None = None) -> list[Transaction]:
-        return create_bootstrap_transactions(self.initial_plan, self.context, self.placement, snapshot)
+    def create_bootstrap_transactions(self) -> list[Transaction]:
+        return create_bootstrap_transactions(self.initial_plan, self.context, self.placement)
 
     def add_model(self, checkpoint: Checkpoint) -> str:
         """Give this host's nodes the blocks of another model, and return its id. Raises UsageError."""

@@ -4,7 +4,7 @@ import asyncio
 import logging
 from collections.abc import Callable
 
-import msgspec
+from msgspec.structs import replace
 from pydantic import BaseModel, ConfigDict, Field
 
 from orbitmesh.errors import UsageError
@@ -53,7 +53,8 @@ class HostRollouts:
         self._local_host = cluster.local_host
         self.exchange = ModelExchange(self._files, layout)
         self._saved_models: dict[str, ModelEntry] = {}
-        self._saved_snapshot = state.manifest.rollout_snapshot
+        self._saved_snapshot: RolloutSnapshot | None = None
+        self._get_store_version = cluster.get_store_version
         self._lock = asyncio.Lock()
         """Held while the model files may differ from the record."""
 
@@ -91,7 +92,7 @@ class HostRollouts:
         if deployment := self._plans.foreign_deployment:
             transaction = create_rollout_transaction(self._plans, self._plans.rollout)
             prefixes = (DeploymentKeys(deployment).prefix,)
-            await self._store.execute([msgspec.structs.replace(transaction, delete_prefixes=prefixes)])
+            await self._store.execute([replace(transaction, delete_prefixes=prefixes)])
 
     async def _load_missing_models(self) -> None:
         async with self._lock:
@@ -107,12 +108,15 @@ class HostRollouts:
             self._local_host.model_error = None
 
     def _save_snapshot(self, rollout: Rollout) -> None:
+        """Also save the absence of a rollout, which supersedes the snapshot of an old disk."""
         snapshot = RolloutSnapshot(
             rollout, {plan.lane: plan.model for plan in self._plans.get_current_plans()}
         )
-        if rollout.deployment and snapshot != self._saved_snapshot:
-            self._state.manifest.rollout_deployment = rollout.deployment
-            self._state.manifest.rollout_snapshot = snapshot
+        if snapshot != self._saved_snapshot:
+            manifest = self._state.manifest
+            manifest.rollout_deployment = rollout.deployment or manifest.rollout_deployment
+            generation, revision = self._get_store_version()
+            manifest.rollout_snapshot = replace(snapshot, store_version=(generation, revision))
             self._state.save_manifest()
             self._saved_snapshot = snapshot
 

@@ -11,9 +11,11 @@ from dataclasses import astuple
 import aiohttp
 import msgspec
 from aiohttp import web
+from msgspec.structs import replace
 
 from orbitmesh.errors import UsageError
 from orbitmesh.protocol.transactions import Transaction
+from orbitmesh.runtime.backup_models import infer_model_entries
 from orbitmesh.runtime.cluster_file import Host
 from orbitmesh.runtime.disks import sync_directory
 from orbitmesh.runtime.layout import Layout
@@ -26,11 +28,13 @@ from orbitmesh.store.backup import (
     accept_unfinished_restore,
     is_restore_unfinished,
     load_backup,
+    read_backup,
 )
 from orbitmesh.store.client import StoreClient, create_store_client
 from orbitmesh.store.etcd_maintenance import MemberMaintainer
 from orbitmesh.store.etcd_members import EtcdMember, MemberDisk, MemberReport, get_quota_bytes
 from orbitmesh.store.etcd_start import MemberStarter
+from orbitmesh.store.identity import StoreIdentity, choose_store_id, complete_identity, read_identity
 from orbitmesh.store.interface import ACCEPT_OPTION, StaleStoreError, StoreUnavailableError, StoreVersion
 from orbitmesh.store.sqlite import SqliteStore
 from orbitmesh.store.witness import Evidence, EvidenceTable, Witness
@@ -50,6 +54,7 @@ class OperatorDecision(msgspec.Struct, frozen=True):
     has_accept_option: bool
     backup_digest: bytes | None = None
     """The SHA-256 of the file to restore."""
+    restore_id: str = ""
 
 
 class HostStore:
@@ -83,7 +88,15 @@ class HostStore:
         if (backup_path := state.get_pending_restore_path()).exists():
             with backup_path.open("rb") as file:
                 digest = hashlib.file_digest(file, "sha256").digest()
-            self.pending_decision = OperatorDecision(is_loss_accepted, digest)
+            self.pending_decision = OperatorDecision(is_loss_accepted, digest, state.read_restore_id())
+        else:
+            state.finish_restore()
+        self._peer_identities: dict[Host, StoreIdentity] = {}
+        self._peer_evidences: dict[Host, Evidence] = {}
+        self._accepted_store_id: str | None = None
+        """The store_id of the latest peer whose start the store has accepted."""
+        self._expected_store_id = ""
+        """The store_id that the store must have before a witness records any of its replies."""
         self._peer_decisions: dict[Host, OperatorDecision | None] = {}
         self._served_generation: int | None = None
         """The generation whose plans and tokens this host's nodes may hold in memory."""
@@ -99,6 +112,10 @@ class HostStore:
     def has_any_accept_option(self) -> bool:
         return any(each and each.has_accept_option for each in self._list_decisions())
 
+    def record_peer_identity(self, host: Host, identity: StoreIdentity) -> None:
+        """Call before record_peer_decision and record_peer_evidence."""
+        self._peer_identities[host] = identity
+
     def record_peer_decision(
         self, host: Host, decision: OperatorDecision | None, is_cluster_running: bool
     ) -> None:
@@ -110,12 +127,16 @@ class HostStore:
 
         has_reached_store says that the store has accepted the peer's evidence since the peer's start.
         """
-        version = self._evidence.get_version()
-        is_other_history = (
+        version, identity = self._evidence.get_version(), self._state.manifest.store_identity
+        peer_store_id = self._peer_identities.get(host, StoreIdentity()).store_id
+        self._peer_evidences[host] = evidence
+        if has_reached_store:
+            self._accepted_store_id = peer_store_id
+        is_other_history = len({identity.store_id, peer_store_id} - {""}) > 1 or (
             version != StoreVersion() and evidence != Evidence() and evidence.generation != version.generation
         )
         if is_other_history and not self.is_loss_accepted():
-            is_ahead = has_reached_store and version.generation > evidence.generation
+            is_ahead = has_reached_store and version.generation >= evidence.generation
             # The peer's reply may predate a generation that this launch has read from the store.
             is_from_disk = self._served_generation is None and version.generation == self._initial_generation
             if is_from_disk and (is_ahead or self._state.manifest.was_single_host):
@@ -123,19 +144,38 @@ class HostStore:
                     f"--state-directory has served another store than that of host {host.name!r}; "
                     "give an empty directory to the host whose store you do not want"
                 )
-            if not has_reached_store:
+            if is_ahead or not has_reached_store:
                 return
+            self._state.save_store_identity(replace(identity, store_id=peer_store_id))
         self.witness.record_evidence(evidence)
+
+    def select_store(self) -> None:
+        """Call once the peers have answered, and before any node starts. Raises UsageError."""
+        if self.is_loss_accepted():
+            return
+        if self._accepted_store_id is not None:
+            self._expected_store_id = self._accepted_store_id
+            return
+        identities = {self._layout.local_host: self._state.manifest.store_identity, **self._peer_identities}
+        evidences = {self._layout.local_host: self._evidence.get_evidence(), **self._peer_evidences}
+        stores = {
+            host.name: (identities[host].store_id, evidence.generation)
+            for host, evidence in evidences.items()
+            if evidence != Evidence()
+        }
+        self._expected_store_id = choose_store_id(stores, len(self._layout.hosts))
 
     async def apply_operator_decisions(self, store: StoreClient, is_cluster_running: bool) -> None:
         """Return once the store has every host's decision, and is complete. Raises StoreUnavailableError."""
-        if self.pending_decision is not None:
+        if self._expected_store_id:
+            await self._verify_store_id()
+        if (decision := self.pending_decision) is not None:
             if is_cluster_running:
                 await self._check_rejoin(store)
             else:
                 hosts = self._layout.hosts
                 self._require_applied_decisions(hosts[: hosts.index(self._layout.local_host)])
-                await self._apply_decision(store, self.pending_decision)
+                await self._apply_decision(store, decision)
             self.pending_decision = None
             self._update_accept_flags(is_cluster_running)
         if not is_cluster_running:
@@ -149,6 +189,46 @@ class HostStore:
             )
         if self._served_generation is None:
             self._served_generation = self._evidence.get_version().generation
+        await self._save_identity(store)
+
+    async def _verify_store_id(self) -> None:
+        """Read with a volatile witness, because a foreign store's generation would supersede the real one."""
+        witness = Witness()
+        witness.record_evidence(self._evidence.get_evidence())
+        store = self._create_client(witness)
+        try:
+            store_id = (await read_identity(store)).store_id
+        finally:
+            await store.close()
+        if store_id not in ("", self._expected_store_id):
+            raise UsageError(
+                f"--store is {self._layout.store}, and its id is {store_id}, but the hosts have served "
+                f"another store, {self._expected_store_id}; put that store's disk or address back, or start "
+                f"with {ACCEPT_OPTION} to accept the loss of its streams"
+            )
+        identity = replace(self._state.manifest.store_identity, store_id=self._expected_store_id)
+        self._state.save_store_identity(identity)
+        self._expected_store_id = ""
+
+    async def _save_identity(self, store: StoreClient) -> None:
+        """Save the finished restores first, because a full store refuses the write of its id."""
+        identities = self._list_identities()
+        known = StoreIdentity(
+            next((each.store_id for each in identities if each.store_id), ""),
+            self._get_finished_restore_ids() | (await read_identity(store)).restore_ids,
+        )
+        self._state.save_store_identity(replace(identities[0], restore_ids=known.restore_ids))
+        if self._state.read_restore_id() in known.restore_ids:
+            path = self._state.get_pending_restore_path()
+            logger.warning("deleting %s, because that restore was already applied or cancelled", path)
+            self._state.finish_restore()
+        self._state.save_store_identity(await complete_identity(store, known))
+
+    def _list_identities(self) -> list[StoreIdentity]:
+        return [self._state.manifest.store_identity, *self._peer_identities.values()]
+
+    def _get_finished_restore_ids(self) -> frozenset[str]:
+        return frozenset().union(*(each.restore_ids for each in self._list_identities()))
 
     async def _start_first_generation(self, store: StoreClient) -> None:
         """Refuse an empty external store if release 0.1.0, which kept no witness, has left local data."""
@@ -165,6 +245,15 @@ class HostStore:
         return [self.pending_decision, *self._peer_decisions.values()]
 
     def _update_accept_flags(self, is_cluster_running: bool) -> None:
+        """A restore that any host knows to be finished comes from an old disk, and accepts no loss."""
+        finished_ids = self._get_finished_restore_ids()
+
+        def filter_decision(decision: OperatorDecision | None) -> OperatorDecision | None:
+            is_finished = decision and decision.restore_id in finished_ids and not decision.has_accept_option
+            return None if is_finished else decision
+
+        self.pending_decision = filter_decision(self.pending_decision)
+        self._peer_decisions = {host: filter_decision(each) for host, each in self._peer_decisions.items()}
         self._accept_flags[0] = any(self._list_decisions()) and not is_cluster_running
         self._accept_flags[1] = self.pending_decision is not None
 
@@ -177,7 +266,8 @@ class HostStore:
 
     async def _check_rejoin(self, store: StoreClient) -> None:
         """Refuse to change the store's history under nodes that hold its plans and tokens in memory."""
-        if (backup_path := self._state.get_pending_restore_path()).exists():
+        backup_path = self._state.get_pending_restore_path()
+        if backup_path.exists() and self._state.read_restore_id() not in self._get_finished_restore_ids():
             raise UsageError(
                 f"{backup_path} would replace the streams while other hosts serve them; "
                 "stop every host first, or delete that file"
@@ -197,12 +287,10 @@ class HostStore:
         await store.accept_stale_store()
         if backup_path.exists():
             logger.warning("replacing the store's streams with %s", backup_path)
-            id_path = self._state.get_restore_id_path()
-            restore_id = id_path.read_bytes().hex() if id_path.exists() else ""
-            await load_backup(store, backup_path, get_quota_bytes() if self._members else None, restore_id)
-            for path in (backup_path, id_path):
-                path.unlink(missing_ok=True)
-            sync_directory(backup_path.parent)
+            quota_bytes = get_quota_bytes() if self._members else None
+            model_entries = await asyncio.to_thread(infer_model_entries, read_backup(backup_path))
+            await load_backup(store, backup_path, quota_bytes, decision.restore_id, model_entries)
+            self._state.finish_restore()
         elif decision.has_accept_option and await is_restore_unfinished(store):
             await accept_unfinished_restore(store)
 
@@ -214,6 +302,9 @@ class HostStore:
             witness = Witness(self._evidence, self._client_nodes.index(node), path)
             for directory in path.parents[:2]:  # The file, and the node's directory, may be new.
                 sync_directory(directory)
+        return self._create_client(witness)
+
+    def _create_client(self, witness: Witness) -> StoreClient:
         ports = self._ports
         return create_store_client(
             ports.store_url, ports.store_key, ports.store_tls, witness, is_external=not self._members

@@ -267,6 +267,7 @@ class Launcher:
         cluster, state = self._cluster, self._programs.state
         clock = cluster.clock
         await self._wait_for_hosts()
+        self._programs.store.select_store()
         is_rejoining = clock.is_started
         digest = self._layout.get_preload_digest(cluster.deployment.get_digest())
         if state.manifest.preloaded_digest not in ("", digest):
@@ -283,7 +284,7 @@ class Launcher:
         state.manifest.store = self._layout.store
         state.manifest.was_single_host = len(self._layout.hosts) == 1
         if state.manifest.rollout_deployment != cluster.plans.keys.deployment:
-            state.manifest.rollout_deployment, state.manifest.rollout_snapshot = "", None
+            state.manifest.rollout_deployment = ""
         self._save_manifest()
         cluster.is_prepared = True
         await self._wait_for_prepared_hosts()
@@ -362,8 +363,8 @@ class Launcher:
 
     async def _bootstrap_store(self, store: StoreClient) -> None:
         await self._programs.store.apply_operator_decisions(store, self._cluster.clock.is_started)
-        snapshot = self._cluster.find_rollout_snapshot()
-        await store.execute(self._cluster.deployment.create_bootstrap_transactions(snapshot))
+        await self._cluster.apply_rollout_snapshot(store)
+        await store.execute(self._cluster.deployment.create_bootstrap_transactions())
         if not (deployment := self._cluster.deployment).context.nodes.controllers:
             (counter,) = await store.execute([Transaction(read_prefixes=(LAST_EPOCH_KEY,))])
             keys = self._cluster.plans.keys

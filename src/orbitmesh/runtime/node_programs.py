@@ -65,8 +65,9 @@ class NodePrograms:
         disk = self._retry_call(node, lambda: self._create_disk(node))
         if should_preload and node in nodes.satellites:
             # This reads every lane's plan. A temporary child keeps the copied pages out of the node.
+            snapshot = self.state.manifest.rollout_snapshot
             preload_disk = partial(
-                self.deployment.preload_satellite, node, disk, not self.has_foreign_rollout
+                self.deployment.preload_satellite, node, disk, not self.has_foreign_rollout, snapshot
             )
             os.waitpid(fork_process(lambda: self.disk_errors.retry_call(preload_disk)), 0)
         disk.guard_write = self.disk_errors.suppress_full_disk  # A running node can fetch its files again.

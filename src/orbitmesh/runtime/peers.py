@@ -18,6 +18,7 @@ from orbitmesh.runtime.layout import Layout
 from orbitmesh.runtime.local_host import HostReport
 from orbitmesh.runtime.shared_timelines import PublishedTimeline, SharedTimelines
 from orbitmesh.runtime.signed_requests import create_signed_route, send_signed_request
+from orbitmesh.store.identity import StoreIdentity
 from orbitmesh.store.witness import Evidence
 
 logger = logging.getLogger(__name__)
@@ -43,9 +44,10 @@ class PeerState(msgspec.Struct, frozen=True):
     cleared_fault_ids: list[str]
     report: HostReport | None
     store_evidence: Evidence
+    store_identity: StoreIdentity
     store_decision: OperatorDecision | None
     rollout_snapshot: RolloutSnapshot | None
-    """Until the start, for a host without one that bootstraps a new store."""
+    """Until the start, for the host that bootstraps a new or rolled-back store."""
     time: float
     """Emulated time when the reply was made, or -inf before the start."""
 

@@ -25,7 +25,13 @@ def start_rollout(deployment: Deployment, plans: PlanHistory, checkpoint: Checkp
     """Return the record that rolls checkpoint out. Raises UsageError."""
     first, rollout, digest = deployment.checkpoint, plans.rollout, checkpoint.identity.weights_digest
     model, lanes = first.identity.get_model_id(digest), plans.get_current_plans()
-    entry = ModelEntry(checkpoint.config.name, source)
+    # Saved streams repeat the name, so another directory of known weights changes only the source.
+    known_entry = (
+        rollout.models.get(digest) if model != FIRST_MODEL else _get_entry(deployment, rollout, model)
+    )
+    entry = ModelEntry(
+        known_entry.name if known_entry and known_entry.source else checkpoint.config.name, source
+    )
     if is_rollout_pending(plans):
         if model != rollout.model:
             raise UsageError(

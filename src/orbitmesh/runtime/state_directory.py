@@ -15,14 +15,16 @@ import msgspec
 
 from orbitmesh.errors import UsageError
 from orbitmesh.protocol.rollouts import RolloutSnapshot
-from orbitmesh.runtime.disks import replace_file
+from orbitmesh.runtime.disk_errors import convert_full_disk_error
+from orbitmesh.runtime.disks import replace_file, sync_directory
 from orbitmesh.runtime.options import EMBEDDED_STORE, MANAGED_ETCD_STORE
 from orbitmesh.store.etcd_members import DATA_DIRECTORY_NAME
+from orbitmesh.store.identity import StoreIdentity
 from orbitmesh.store.witness import Evidence, read_evidence
 
 logger = logging.getLogger(__name__)
 
-STATE_VERSION = 2
+STATE_VERSION = 3
 MANIFEST_NAME = "state.json"
 LOCK_NAME = "lock"
 DATABASE_NAME = "store.sqlite"
@@ -46,9 +48,11 @@ class Manifest(msgspec.Struct):
     """The --store of the last start that reached its store. Version 1 did not record it."""
     rollout_deployment: str = ""
     """The deployment in which a rollout may have replaced the preloaded blocks."""
+    # Version 2 lacks the following fields. The first start that reaches its store sets them.
     rollout_snapshot: RolloutSnapshot | None = None
     was_single_host: bool = False
     """Whether the last start that reached its store had no other host."""
+    store_identity: StoreIdentity = StoreIdentity()
 
 
 class StoreAccess(msgspec.Struct):
@@ -138,6 +142,20 @@ class StateDirectory:
         """Return the file with the random id of the pending restore, which the store records with it."""
         return self._path / f"{PENDING_RESTORE_NAME}-id"
 
+    def read_restore_id(self) -> str:
+        """Return "" without a pending restore, or for one that 022d613 staged."""
+        path = self.get_restore_id_path()
+        return path.read_bytes().hex() if path.exists() else ""
+
+    def finish_restore(self) -> None:
+        """Record that the restore was applied, cancelled or replaced, so that no old disk brings it back."""
+        if restore_id := self.read_restore_id():
+            identity = self.manifest.store_identity
+            self.save_store_identity(StoreIdentity(identity.store_id, identity.restore_ids | {restore_id}))
+        for path in (self.get_pending_restore_path(), self.get_restore_id_path()):
+            path.unlink(missing_ok=True)
+        sync_directory(self._path)
+
     def get_shared_block_directory(self) -> Path:
         return self._path / "blocks"
 
@@ -162,6 +180,13 @@ class StateDirectory:
 
     def save_manifest(self) -> None:
         self._write_json(MANIFEST_NAME, self.manifest)
+
+    def save_store_identity(self, identity: StoreIdentity) -> None:
+        """Raises UsageError if the disk is full."""
+        if identity != self.manifest.store_identity:
+            self.manifest.store_identity = identity
+            with convert_full_disk_error(self._path):
+                self.save_manifest()
 
     def save_store_access(self, access: StoreAccess) -> None:
         self._write_json(STORE_ACCESS_NAME, access)

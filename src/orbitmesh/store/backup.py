@@ -15,6 +15,7 @@ import secrets
 import time
 import zlib
 from collections.abc import Container, Iterator
+from itertools import chain
 from pathlib import Path
 from typing import BinaryIO
 
@@ -32,7 +33,7 @@ CLUSTER_PREFIX = "control/"
 RESTORE_KEY = CLUSTER_PREFIX + "restore"
 """Names the step of a restore that may write, so that a timed-out request cannot apply in a later one."""
 APPLIED_RESTORE_PREFIX = CLUSTER_PREFIX + "applied-restores/"
-"""Has the id of each finished restore, so that an old disk on which it is pending does not repeat it."""
+"""Has the id of each applied or cancelled restore, so that an old disk does not bring it back."""
 STEP_ATTEMPT_COUNT = 5
 FULL_STORE_TIMEOUT_S = 300.0
 """How long a write waits for the space of deleted entries to be reclaimed."""
@@ -89,9 +90,16 @@ def read_backup(path: Path) -> Iterator[dict[str, bytes]]:
 
 
 async def load_backup(
-    store: StoreClient, path: Path, quota_bytes: int | None = None, restore_id: str = ""
+    store: StoreClient,
+    path: Path,
+    quota_bytes: int | None = None,
+    restore_id: str = "",
+    added_entries: dict[str, bytes] | None = None,
 ) -> None:
-    """Replace the store's streams. No station may run. After StoreUnavailableError, call it again."""
+    """Replace the store's streams with the file's entries and added_entries.
+
+    No station may run. After StoreUnavailableError, call it again.
+    """
     applied_entry = {APPLIED_RESTORE_PREFIX + restore_id: b""} if restore_id else {}
     if (await store.execute([Transaction(read_prefixes=tuple(applied_entry))]))[0].values:
         _logger.warning("the store has already had this restore, so %s is ignored", path)
@@ -110,7 +118,7 @@ async def load_backup(
         await _delete_streams(store, {DEPLOYMENT_KEY: None})
     await _delete_streams(store, await _begin_step(store, deployment_entry))
     conditions = await _begin_step(store, {})
-    for page in read_backup(path):
+    for page in chain(read_backup(path), [added_entries] if added_entries else []):
         await _execute_step(
             store, [Transaction(conditions=conditions, writes=each) for each in _split_page(page)]
         )
