@@ -10,7 +10,7 @@ either, because its `--initial-cluster` omitted the old URL.
 **Test.** `test_member_with_a_new_address_votes_again`, beside running members and after a restart of all. Both failed on 022d613. The reproduction script `replaced_host_with_new_address` exits 0.
 
 **Adding hosts,** tried once on real processes: from one to two and from two to three, the saved stream replayed, at the end also without `store-0`. From one directly to three, two members move, and no quorum can
-record that. They wait, and `status` names the two ways on. Letting one join under its old URL was not built, because the leader could not send it a snapshot.
+record that. Letting one join under its old URL was not built, because the leader could not send it a snapshot.
 
-That is still open. `test_member_may_start_after_growth_from_one_host_to_three` shows the refusal that the launcher retries without end, as an expected failure. It mocks the first member's answers,
-so a fix also needs a test with real members.
+Such a start used to wait without end. The docs never promised it, so it is now refused: a host exits with an error that names the two ways on, and no disk has changed.
+`test_move_of_two_members_without_their_data_is_refused_and_loses_nothing` shows that with real members.

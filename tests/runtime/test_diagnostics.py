@@ -20,10 +20,11 @@ from tests.support.mesh_cluster import SLICED_BANDS
 ALERTS_PATH = Path(__file__).parents[2] / "deploy" / "alerts.yml"
 
 
-@pytest.fixture(scope="module", params=[(), SLICED_BANDS], ids=["lanes", "bands"])
-def cluster(request, tmp_path_factory, tiny_model_directory):
+@pytest.fixture(params=[(), SLICED_BANDS], ids=["lanes", "bands"])
+def cluster(request, tmp_path, tiny_model_directory):
+    """Not shared: one test needs an unused cluster, another loses a station, and their order may vary."""
     arguments = [f"--set={setting}" for setting in request.param]
-    with start_cluster(tmp_path_factory.mktemp("cluster"), tiny_model_directory, *arguments) as cluster:
+    with start_cluster(tmp_path, tiny_model_directory, *arguments) as cluster:
         yield cluster
 
 

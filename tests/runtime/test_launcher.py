@@ -20,11 +20,18 @@ COMPLETION = {"prompt": [5, 6, 7], "max_tokens": 3, "ignore_eos": True}
 
 
 @pytest.fixture(scope="module")
-def cluster(tmp_path_factory, tiny_model_directory):
+def shared_cluster(tmp_path_factory, tiny_model_directory):
     with start_cluster(
         tmp_path_factory.mktemp("cluster"), tiny_model_directory, "--api-key", "secret"
     ) as cluster:
         yield cluster
+
+
+@pytest.fixture
+def cluster(shared_cluster):
+    """A worker may receive a module's tests in any order, so none may leave a fault behind."""
+    yield shared_cluster
+    shared_cluster.restore_all_nodes()
 
 
 def run_command(*arguments, **options):
@@ -85,18 +92,18 @@ def test_bad_fault_is_a_400_that_names_the_problem(cluster, body, message):
 
 def test_pause_stops_the_process_until_it_ends(cluster):
     process = psutil.Process(cluster.get_node("sat-05-00")["pid"])
-    cluster.inject_fault("pause", 1.5, nodes=["sat-05-00"])
+    cluster.inject_fault("pause", 5, nodes=["sat-05-00"])
     wait_until(lambda: process.status() == psutil.STATUS_STOPPED)
     wait_until(lambda: process.status() != psutil.STATUS_STOPPED)
     assert cluster.get_node("sat-05-00")["pid"] == process.pid
 
 
 def test_killed_station_refuses_connections_and_restarts(cluster):
-    url, pid = f"{cluster.station_urls[1]}/health", cluster.get_node("station-01")["pid"]
-    cluster.inject_fault("kill", 2, nodes=["station-01"])
-    wait_until(lambda: not psutil.pid_exists(pid))
+    url = f"{cluster.station_urls[1]}/health"
+    cluster.kill_nodes(["station-01"])
     with pytest.raises(httpx.ConnectError):
         httpx.get(url)
+    cluster.clear_faults()
     cluster.wait_for_state("station-01", "running")
     wait_until(lambda: httpx.get(url).status_code == 200)
 

@@ -36,11 +36,6 @@ def wait_for_replay(cluster, stream):
     return reply.raise_for_status().json()["choices"]
 
 
-def kill_nodes(cluster, names, duration_s):
-    cluster.inject_fault("kill", duration_s, nodes=names)
-    wait_until(lambda: not any(cluster.get_node(name)["pid"] for name in names))
-
-
 def get_start_error(directory, model_directory, *arguments):
     with RunningCluster(directory, model_directory, arguments) as cluster:
         return cluster.wait_for_start_error()
@@ -55,10 +50,10 @@ def test_stale_embedded_store_is_refused_until_it_is_accepted(tmp_path, tiny_mod
         late_stream = create_stream(cluster)
         # The stations lose their memory and their disks together with the store.
         stations = [node["name"] for node in cluster.get_status()["nodes"] if node["role"] == "station"]
-        cluster.inject_fault("wipe", 1, nodes=[*stations, "controller-0", "controller-1"])
-        cluster.inject_fault("pause", 1, nodes=["store-0"])
+        cluster.inject_fault("wipe", nodes=[*stations, "controller-0", "controller-1"])
+        cluster.kill_nodes(["store-0"])
         shutil.rmtree(state / "store-0")
-        kill_nodes(cluster, ["store-0"], 1)
+        cluster.clear_faults()
         cluster.wait_for_state("store-0", "running")
         cluster.wait_for_state("station-01", "running")
         wait_until(lambda: "rolled back or emptied" in (cluster.get_status().get("store_error") or ""), 20)
@@ -82,10 +77,11 @@ def test_truncated_database_gives_one_error_and_an_intact_copy_restores_service(
     store_directory, copy = tmp_path / "state/store-0", tmp_path / "copy"
     with start_cluster(tmp_path, tiny_model_directory) as cluster:
         stream = create_stream(cluster)
-        kill_nodes(cluster, ["store-0"], 3)
+        cluster.kill_nodes(["store-0"])
         shutil.copytree(store_directory, copy)
         (store_directory / "store.sqlite-wal").unlink()
         os.truncate(store_directory / "store.sqlite", 50)
+        cluster.clear_faults()
         node = wait_until(lambda: (node := cluster.get_node("store-0"))["details"] and node)
         assert "put an intact copy" in node["details"]["waiting_reason"]
         wait_until(lambda: "cannot open the store" in cluster.log_path.read_text())
@@ -122,9 +118,10 @@ def test_satellite_with_a_full_disk_keeps_running(tmp_path, tiny_model_directory
     with start_cluster(tmp_path, tiny_model_directory) as cluster:
         name = "sat-00-00"
         block_count = wait_until(lambda: cluster.get_node(name)["details"].get("block_count"))
-        kill_nodes(cluster, [name], 3)
+        cluster.kill_nodes([name])
         shutil.rmtree(cluster.state_directory / name)
         fill_node_disk(cluster.state_directory, name)
+        cluster.clear_faults()
         wait_until(lambda: "its disk is full" in cluster.log_path.read_text())
         wait_until(lambda: cluster.get_node(name)["details"].get("block_count") == block_count)
         assert "Traceback" not in (log := cluster.log_path.read_text()) and "will restart" not in log
@@ -138,20 +135,27 @@ def etcd_cluster(tmp_path, tiny_model_directory):
 
 def test_stale_etcd_members_do_not_outvote_the_intact_one(etcd_cluster):
     cluster = etcd_cluster
-    kill_nodes(cluster, ["store-0"], 8)
+    cluster.kill_nodes(["store-0"])
     stream = create_stream(cluster)
-    assert cluster.get_node("store-0")["state"] == "killed"
-    kill_nodes(cluster, ["store-1"], 14)
-    kill_nodes(cluster, ["store-2"], 4)
+    cluster.kill_nodes(["store-1", "store-2"])
     shutil.rmtree(cluster.state_directory / "store-2/etcd/member")
+    names = ["store-2", "store-0"]
+    cluster.clear_faults(nodes=names)
+    wait_until(
+        lambda: all("behind that of store-1" in str(cluster.get_node(name)["details"]) for name in names)
+    )
+    cluster.clear_faults()
     assert wait_for_replay(cluster, stream) == stream["choices"]
 
 
 def test_etcd_survives_a_wipe_while_another_member_rejoins(etcd_cluster):
     cluster = etcd_cluster
     stream = create_stream(cluster)
-    kill_nodes(cluster, ["store-1"], 6)
-    wait_until(lambda: not (cluster.state_directory / "store-1/etcd/member").exists(), interval_s=0.001)
+    cluster.kill_nodes(["store-1"])
+    create_stream(cluster)  # Its log is now behind, so it restarts without its data directory.
+    (marker := cluster.state_directory / "store-1/etcd/marker").touch()
+    cluster.clear_faults()
+    wait_until(lambda: not marker.exists(), interval_s=0.001)
     cluster.inject_fault("wipe", 1, nodes=["store-2"])
     cluster.wait_for_state("store-2", "running")
     create_stream(cluster)
@@ -175,7 +179,7 @@ def test_etcd_with_a_space_alarm_starts_and_serves_again(etcd_cluster, tmp_path,
     tls = TlsFiles(*(state / "tls" / name for name in ("ca.pem", "certificate.pem", "key.pem")))
 
     async def raise_alarm():
-        async with aclosing(EtcdGateway([address], tls)) as gateway:
+        async with aclosing(EtcdGateway([address], tls, 60)) as gateway:
             member_id = (await gateway.call_method("maintenance/status", {}))["header"]["member_id"]
             arguments = {"action": "ACTIVATE", "alarm": "NOSPACE", "memberID": member_id}
             await gateway.call_method("maintenance/alarm", arguments)

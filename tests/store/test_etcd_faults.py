@@ -8,19 +8,20 @@ import time
 from contextlib import closing, suppress
 from dataclasses import replace
 from random import Random
-from unittest.mock import AsyncMock
 
 import pytest
 
+from orbitmesh.errors import UsageError
 from orbitmesh.protocol.lane_records import DEPLOYMENT_KEY, LAST_EPOCH_KEY
 from orbitmesh.protocol.transactions import Transaction
 from orbitmesh.runtime.ports import find_free_ports
-from orbitmesh.store import backup, etcd_client, etcd_gateway, etcd_maintenance, etcd_start
+from orbitmesh.store import backup, etcd_client, etcd_gateway, etcd_maintenance
 from orbitmesh.store.client import create_store_client
 from orbitmesh.store.etcd_log import LogPosition, read_log_position
-from orbitmesh.store.etcd_members import QUOTA_VARIABLE, EtcdMember, MemberDisk, MemberReport, create_command
-from orbitmesh.store.etcd_start import MemberStarter, UnprovenStartError, choose_source
+from orbitmesh.store.etcd_members import QUOTA_VARIABLE, MemberDisk, MemberReport, create_command
+from orbitmesh.store.etcd_start import UnprovenStartError, choose_source
 from orbitmesh.store.interface import StaleStoreError, StoreFullError, StoreUnavailableError
+from orbitmesh.store.retries import retry_store_call
 from orbitmesh.store.witness import Evidence, Witness
 from tests.support.store_processes import EtcdCluster, execute_with_retries, pause_process, stop_process
 
@@ -59,6 +60,11 @@ def client(cluster, run):
 
 def write_key(run, client, key, value=b"1"):
     run(execute_with_retries(client, Transaction(writes={key: value})))
+
+
+def write_large_value(run, client, key):
+    """Raises StoreFullError. A timeout, which a busy disk can cause, is retried."""
+    run(retry_store_call(lambda: client.execute([Transaction(writes={key: bytes(300_000)})])))
 
 
 def read_keys(run, client):
@@ -265,7 +271,7 @@ def test_rollback_of_every_disk_is_refused_until_it_is_accepted(cluster, client,
     for transaction in (READ_ALL, Transaction(writes={"refused": b"1"})):
         with pytest.raises(StaleStoreError, match="rolled back or emptied"):
             run(client.execute([transaction]))
-    run(client.accept_stale_store())
+    run(retry_store_call(client.accept_stale_store))
     cluster.is_loss_accepted = False
     run(cluster.start_member(ranking[0]))
     write_key(run, client, "third")
@@ -379,7 +385,7 @@ def test_full_store_refuses_writes_until_deletions_free_it(cluster, client, run,
     confirmed_keys = set()
     with pytest.raises(StoreFullError, match="space exceeded"):
         for index in range(200):
-            run(client.execute([Transaction(writes={f"large/{index}": bytes(300_000)})]))
+            write_large_value(run, client, f"large/{index}")
             confirmed_keys.add(f"large/{index}")
     assert confirmed_keys <= read_keys(run, client)
     run(execute_with_retries(client, Transaction(delete_prefixes=("large/",))))
@@ -458,33 +464,27 @@ def test_member_with_a_new_address_votes_again(tmp_path, run, is_running):
         run(client.close())
 
 
-@pytest.mark.xfail(strict=True, raises=UnprovenStartError, reason="No quorum can record two new addresses")
-def test_member_may_start_after_growth_from_one_host_to_three(run, monkeypatch):
-    """store-0 runs with the only log, and lists all members at its own host. The others have empty disks."""
-    members = [
-        EtcdMember(f"store-{index}", f"127.0.0.{index + 1}", 1 + index, 4 + index) for index in range(3)
-    ]
-    entries = [
-        {"name": each.name, "peerURLs": [replace(each, host=members[0].host).peer_url]} for each in members
-    ]
-    responses = {"/members": entries, "/version": {"etcdcluster": "3.4.0"}}
-    monkeypatch.setattr(
-        etcd_start, "request_peer_port", AsyncMock(side_effect=lambda _url, path, _tls: responses[path])
-    )
-    empty = LogPosition(0, 0)
-    reports = dict.fromkeys(members, MemberReport(False, empty, empty))
-    reports[members[0]] = MemberReport(True, LogPosition(2, 10), empty)
-    starter = MemberStarter(
-        members[1],
-        members,
-        None,
-        None,
-        Witness().table,
-        AsyncMock(side_effect=reports.get),
-        lambda: False,
-        lambda: False,
-    )
-    assert run(starter._find_source())
+def test_move_of_two_members_without_their_data_is_refused_and_loses_nothing(tmp_path, run):
+    """As in the growth from one host to three."""
+    with closing(EtcdCluster(tmp_path)) as cluster:
+        run(cluster.start_all_members())
+        client = create_store_client(cluster.url, None, cluster.tls, cluster.witness)
+        write_key(run, client, "saved")
+        run(cluster.start_member(cluster.members[0]))
+        cluster.close()
+        first, *others = cluster.members
+        for member in others:
+            change_disk(cluster, member, "wiped")
+        cluster.members[1:] = [replace(member, peer_port=find_free_ports(1)) for member in others]
+        run(cluster.start_process(first))
+        for member in cluster.members[1:]:
+            with pytest.raises(UsageError, match="only one member at a time"):
+                run(asyncio.wait_for(cluster.wait_for_proof(member), 60))
+        cluster.close()
+        cluster.members[1:] = others
+        run(cluster.start_all_members())
+        assert read_keys(run, client) == {"saved"}
+        run(client.close())
 
 
 def test_snapshot_survives_the_loss_of_the_member_that_it_reads(cluster, client, run, monkeypatch):
@@ -530,7 +530,7 @@ def test_restore_frees_a_full_store_and_marks_it_meanwhile(cluster, client, run,
         patch.setattr(etcd_maintenance.MemberMaintainer, "_reclaim_space", lambda _: asyncio.sleep(0))
         with pytest.raises(StoreFullError):
             for index in range(200):
-                run(client.execute([Transaction(writes={f"large/{index}": bytes(300_000)})]))
+                write_large_value(run, client, f"large/{index}")
         run(asyncio.wait_for(interrupt_restore(), 20))
         assert run(backup.is_restore_unfinished(client))
     run(asyncio.wait_for(restore_with_retries(), 60))
@@ -555,7 +555,7 @@ def test_longer_log_of_an_earlier_store_does_not_replace_the_current_one(cluster
     run(cluster.start_all_members())
     client = create_store_client(cluster.url, None, cluster.tls, cluster.witness)
     read_keys(run, client)
-    run(client.accept_stale_store())
+    run(retry_store_call(client.accept_stale_store))
     write_key(run, client, "new")
     pattern = f"store-?/etcd/generation-{cluster.witness.table.get_version().generation}"
     run(wait_for_condition(lambda: len(list(cluster.directory.glob(pattern))) == 3))

@@ -12,6 +12,7 @@ from pathlib import Path
 from typing import Any, TypeVar
 
 import httpx
+import psutil
 
 from orbitmesh.runtime.ports import find_free_ports
 
@@ -99,6 +100,23 @@ class RunningCluster:
         """targets is nodes=[...] or links=[[a, b], ...]."""
         body = {"action": action, "duration_s": duration_s, **targets}
         httpx.post(f"{self.admin_url}/faults", json=body, timeout=REQUEST_TIMEOUT_S).raise_for_status()
+
+    def kill_nodes(self, names: Sequence[str]) -> None:
+        """Return once their processes have exited, which is later than the status shows. They stay down."""
+        pids = [self.get_node(name)["pid"] for name in names]
+        self.inject_fault("kill", nodes=names)
+        wait_until(lambda: not any(pid and psutil.pid_exists(pid) for pid in pids))
+
+    def clear_faults(self, **selection: Any) -> None:
+        url = f"{self.admin_url}/faults"
+        httpx.request("DELETE", url, json=selection, timeout=REQUEST_TIMEOUT_S).raise_for_status()
+
+    def restore_all_nodes(self) -> None:
+        """End every fault, and wait until the cluster is as healthy as at its start."""
+        self.clear_faults()
+        wait_until(lambda: all(node["state"] == "running" for node in self.get_status()["nodes"]))
+        for url in self.station_urls:
+            wait_until(lambda url=url: httpx.get(f"{url}/health", timeout=REQUEST_TIMEOUT_S).is_success)
 
 
 @contextmanager

@@ -7,10 +7,11 @@ import socket
 import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, aclosing
+from contextlib import aclosing
 from pathlib import Path
 
 from orbitmesh.protocol.transactions import Transaction, TransactionResult
+from orbitmesh.runtime.ports import find_free_ports
 from orbitmesh.store.etcd_client import check_store_version
 from orbitmesh.store.etcd_gateway import EtcdGateway
 from orbitmesh.store.etcd_maintenance import MemberMaintainer
@@ -79,10 +80,8 @@ class EtcdCluster:
         self.unreachable_hosts: set[EtcdMember] = set()
         self.is_loss_accepted = False
         self.waiting_reasons: dict[EtcdMember, str] = {}
-        with ExitStack() as stack:
-            sockets = [stack.enter_context(socket.create_server(("127.0.0.1", 0))) for _ in range(6)]
-            ports = [each.getsockname()[1] for each in sockets]
-        self.members = [EtcdMember(f"store-{i}", "127.0.0.1", ports[i], ports[i + 3]) for i in range(3)]
+        port = find_free_ports(6)  # They stay reserved, so no other test takes those of a stopped member.
+        self.members = [EtcdMember(f"store-{i}", "127.0.0.1", port + i, port + i + 3) for i in range(3)]
         self.url = get_etcd_url(self.members)
         self.processes: dict[EtcdMember, subprocess.Popen] = {}
         self._executor = ThreadPoolExecutor(1)
@@ -94,7 +93,7 @@ class EtcdCluster:
         return None if member in self.unreachable_hosts else self.get_disk(member).read_report()
 
     async def call_member(self, member: EtcdMember, method: str, arguments: dict) -> dict:
-        async with aclosing(EtcdGateway([member.client_address], self.tls)) as gateway:
+        async with aclosing(EtcdGateway([member.client_address], self.tls, 30)) as gateway:
             return await gateway.call_method(method, arguments)
 
     async def wait_for_proof(self, member: EtcdMember) -> tuple[list[str], int]:

@@ -21,6 +21,7 @@ from contextlib import AsyncExitStack, aclosing
 from dataclasses import dataclass
 from typing import Any
 
+from orbitmesh.errors import UsageError
 from orbitmesh.store.etcd_client import check_store_version
 from orbitmesh.store.etcd_gateway import EtcdGateway, request_peer_port
 from orbitmesh.store.etcd_members import (
@@ -206,17 +207,37 @@ class MemberStarter:
         source = next(each for each in self.members if each.name == source_name)
         entries: list[dict[str, Any]] = await request_peer_port(source.peer_url, "/members", self.tls) or []
         entry = find_entry(entries, self.member)
-        if entry is not None and self.member.peer_url not in entry["peerURLs"]:
+        if old_url := _find_old_url(entries, self.member):
+            self._check_third_member(source, entries, reports)
             raise UnprovenStartError(
-                f"its address was {entry['peerURLs'][0]}; waiting for both other members to serve and record "
-                "the new one. If several members moved, return to the previous cluster file and move one "
-                "at a time, or restore a backup after deleting every store-N directory"
+                f"its address was {old_url}; waiting for both other members to serve and record the new one"
             )
         if (await request_peer_port(source.peer_url, "/version", self.tls))["etcdcluster"] == "not_decided":
             return None  # No member can join before the first election. The source still wins that.
         if entry is None or entry.get("isLearner"):
             raise UnprovenStartError("it is not a voter; waiting for the quorum of the other members")
         return entries
+
+    def _check_third_member(
+        self, source: EtcdMember, entries: Sequence[dict[str, Any]], reports: Mapping[str, MemberReport]
+    ) -> None:
+        """Raise UsageError if that member awaits a new address too, because no quorum can record either."""
+        (third,) = (each for each in self._peers if each != source)
+        report, evidence = reports.get(third.name), self._get_required_evidence()
+        if report is None or report.is_running or not _find_old_url(entries, third):
+            return
+        if report.rank_best_data(evidence) < reports[source.name].rank_best_data(evidence):
+            raise UsageError(
+                f"--cluster gives {self.member.name} and {third.name} new addresses without their data, and "
+                "etcd can move only one member at a time; start with the previous options, then add one host "
+                "at a time, or make a backup, delete every store-N directory and restore it"
+            )
+
+
+def _find_old_url(entries: Sequence[dict[str, Any]], member: EtcdMember) -> str | None:
+    """Return the URL that etcd has recorded for the member, if its address has changed since."""
+    entry = find_entry(entries, member)
+    return entry["peerURLs"][0] if entry and member.peer_url not in entry["peerURLs"] else None
 
 
 def find_entry(entries: Sequence[dict[str, Any]], member: EtcdMember) -> dict[str, Any] | None:
