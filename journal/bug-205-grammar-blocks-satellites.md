@@ -18,8 +18,23 @@ token, and a child with a slow mask continues at niceness 19. The simulator keep
 resume got `grammar_failed` after 1.7 s.
 
 **Cost.** Each satellite that computes a constrained run's head forks once, which blocks it for about 12 ms, and the child has about 6 MB of private memory. Both were measured
-outside a cluster, and nothing was measured at full size. The limit is CPU time, so whether a grammar near it fails depends on the host, and a slow grammar that runs can fail on a
-resume. The tokens never depend on it. `orbitmesh reference` has no limit after the first mask.
+outside a cluster, and nothing was measured at full size. The limit is CPU time, so whether a grammar near it fails depends on the host.
+The tokens never depend on it. `orbitmesh reference` has no limit after the first mask.
 
-**Still open.** A resume must match all earlier tokens within little more than one mask's limit. `test_slow_grammar_within_the_cpu_limit_gets_its_masks` uses a matcher with a fixed CPU time per token:
-it passes token by token, and its resumed case is an expected failure.
+## A slow schema could not be resumed
+
+A new child had to match all earlier tokens within little more than one mask's limit, so the stream got `grammar_failed` for good. Each earlier token now has the limit that it had when it was generated.
+
+That alone passed the unit test, and failed on a real cluster: after 80 tokens of the schema above, the replay took longer than a run may wait. Each restart killed the child and began again, and 10 resumes in 90 s got no token.
+So a satellite's `GrammarPool` keeps a child whose run ends during a slow replay, and gives it to the next run with that grammar and prefix. The matcher also keeps its state at the replay's end,
+because a member that has chosen the next token would otherwise start again from the first.
+
+Not chosen: reporting the replay as progress, which needs a new message and longer timeouts in both layouts.
+
+**Tests.** The resumed case of `test_slow_grammar_within_the_cpu_limit_gets_its_masks`, and `test_slow_replay_outlives_its_run_and_serves_only_its_prefix`. A test that required `grammar_failed` for a long replay
+now requires it for one slow token.
+
+**Rerun.** `small` on two cores, with 80 tokens and then a kill of all satellites. On bands, the second resume had tokens, after 11 s in all. On fixed lanes that took about 85 s, because each `generation_stalled` moved the
+stream to another lane, which began a replay of its own.
+
+**Cost.** A satellite keeps up to 4 children without a run. Each finishes its replay, at most the CPU time that the reply has had, and exits after 300 s without a request. A fifth evicts the oldest.

@@ -9,14 +9,11 @@ from contextlib import closing
 import numpy as np
 import pytest
 
-from orbitmesh.model import grammar_process
+from orbitmesh.model import grammar_pool, grammar_process
 from orbitmesh.model.grammar import GrammarError, GrammarMatcher, create_json_grammar
+from orbitmesh.model.grammar_pool import GrammarPool
 from orbitmesh.model.grammar_process import GrammarProcess
 from tests.support.cluster import wait_until
-
-AMBIGUOUS_SCHEMA = {
-    "anyOf": [{"type": "array", "items": {"$ref": "#"}, "minItems": count} for count in range(1, 451)]
-}
 
 
 @pytest.fixture(autouse=True)
@@ -41,43 +38,76 @@ def test_masks_equal_the_matchers_in_any_order(tiny_model):
             process.compute_mask(token_ids[1:])
 
 
-def test_replay_of_an_ambiguous_grammar_exceeds_the_cpu_limit(tiny_model):
-    with closing(GrammarProcess(*create_arguments(tiny_model, AMBIGUOUS_SCHEMA))) as process:
+class SlowMatcher(GrammarMatcher):
+    """Each token takes TOKEN_CPU_S of CPU time on any host."""
+
+    TOKEN_CPU_S = 0.05
+
+    def consume_tokens(self, token_ids):
+        for index in super().consume_tokens(token_ids):
+            yield index
+            deadline = time.process_time() + self.TOKEN_CPU_S
+            while time.process_time() < deadline:
+                pass
+
+
+def test_replay_ends_at_a_token_that_exceeds_the_cpu_limit(tiny_model, monkeypatch):
+    monkeypatch.setattr(grammar_process, "GrammarMatcher", SlowMatcher)
+    monkeypatch.setattr(SlowMatcher, "TOKEN_CPU_S", 2.0)
+    with closing(GrammarProcess(*create_arguments(tiny_model, {}), cpu_limit_s=0.3)) as process:
         process.compute_mask([])
         with pytest.raises(GrammarError, match="s to compile"):
-            process.compute_mask(tiny_model.tokenizer.encode_text("[", False) * 200)
+            process.compute_mask(tiny_model.tokenizer.encode_text("[", False) * 2)
 
 
-class SlowMatcher(GrammarMatcher):
-    """Each token takes 0.05 s of CPU time on any host."""
-
-    def compute_mask(self, token_ids):
-        deadline = time.process_time() + 0.05 * (len(token_ids) - len(self._token_ids))
-        while time.process_time() < deadline:
-            pass
-        return super().compute_mask(token_ids)
-
-
-@pytest.mark.parametrize(
-    "is_resumed",
-    [
-        False,
-        pytest.param(
-            True,
-            marks=pytest.mark.xfail(
-                strict=True,
-                raises=GrammarError,
-                reason="One mask's CPU limit covers all tokens before a resume",
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("is_resumed", [False, True])
 def test_slow_grammar_within_the_cpu_limit_gets_its_masks(tiny_model, monkeypatch, is_resumed):
     monkeypatch.setattr(grammar_process, "GrammarMatcher", SlowMatcher)
     token_ids = tiny_model.tokenizer.encode_text("[", False) * 20
     with closing(GrammarProcess(*create_arguments(tiny_model, {}), cpu_limit_s=0.3)) as process:
         for count in range(len(token_ids) if is_resumed else 0, len(token_ids) + 1):
             assert process.compute_mask(token_ids[:count]).any()
+
+
+def test_slow_replay_outlives_its_run_and_serves_only_its_prefix(tiny_model, monkeypatch):
+    consumed_count, may_finish = multiprocessing.RawValue("i", 0), multiprocessing.RawValue("b", False)
+
+    class CountingMatcher(SlowMatcher):
+        def consume_tokens(self, token_ids):
+            for index in super().consume_tokens(token_ids):
+                while index == 8 and not may_finish.value:
+                    time.sleep(0.01)
+                consumed_count.value += 1
+                yield index
+
+    monkeypatch.setattr(grammar_process, "GrammarMatcher", CountingMatcher)
+    monkeypatch.setattr(grammar_process, "SLOW_MASK_CPU_S", 0.2)
+    pool, arguments = GrammarPool(), create_arguments(tiny_model, {})
+    token_ids = tiny_model.tokenizer.encode_text("[", False) * 10
+    with closing(pool.create_mask_source(*arguments)) as source:
+        source.prepare_mask(token_ids)
+        wait_until(lambda: consumed_count.value == 8)
+    with closing(pool.create_mask_source(*arguments)) as source:
+        source.compute_mask(token_ids[:2])  # Another stream's.
+    may_finish.value, matcher = True, GrammarMatcher(*arguments)
+    # Each run ends one token ahead of the next one's start.
+    for _ in range(2):
+        with closing(pool.create_mask_source(*arguments)) as source:
+            for ids in (token_ids, token_ids + tiny_model.tokenizer.encode_text("1", False)):
+                assert np.array_equal(source.compute_mask(ids), matcher.compute_mask(ids))
+    assert consumed_count.value == 10 + 2 + 2
+    monkeypatch.setattr(grammar_pool, "MAX_KEPT_PROCESS_COUNT", 0)
+    with closing(pool.create_mask_source(*arguments)) as source:
+        source.compute_mask(token_ids)
+    assert pool.take_process(arguments, token_ids) is None
+
+
+def test_idle_child_exits_without_blaming_the_grammar(tiny_model, monkeypatch):
+    monkeypatch.setattr(grammar_process, "IDLE_TIMEOUT_S", 0.01)
+    with closing(GrammarProcess(*create_arguments(tiny_model, {}))) as process:
+        wait_until(lambda: not process.is_alive)
+        with pytest.raises(ChildProcessError):
+            process.compute_mask([])
 
 
 def test_memory_is_limited(tiny_model, monkeypatch):

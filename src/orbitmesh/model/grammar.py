@@ -6,7 +6,7 @@ any node can continue a constrained stream.
 
 import json
 import re
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from functools import lru_cache
 from typing import Any, Protocol
 
@@ -134,6 +134,8 @@ class GrammarMatcher:
         self._initial_matcher = LLMatcher(self._vocabulary, grammar, log_level=0, limits=_PARSER_LIMITS)
         self._matcher = self._initial_matcher.deep_copy()
         self._token_ids: list[int] = []
+        self._checkpoint: tuple[LLMatcher, list[int]] = self._initial_matcher, []
+        """The state after the latest replay of several tokens, to which a restarted run returns."""
         self._raise_error()
 
     def prepare_mask(self, token_ids: Sequence[int]) -> bool:
@@ -158,15 +160,26 @@ class GrammarMatcher:
         self._move_to(token_ids)
         return self._matcher.is_stopped()
 
-    def _move_to(self, token_ids: Sequence[int]) -> None:
-        consumed_count = len(self._token_ids)
-        if self._matcher.is_error() or list(token_ids[:consumed_count]) != self._token_ids:
-            self._matcher, self._token_ids, consumed_count = self._initial_matcher.deep_copy(), [], 0
-        for token_id in map(int, token_ids[consumed_count:]):
+    def consume_tokens(self, token_ids: Sequence[int]) -> Iterator[int]:
+        """Move to the end of token_ids. Before each token that is matched, yield its index."""
+        if self._matcher.is_error() or not has_prefix(token_ids, self._token_ids):
+            matcher, prefix = self._checkpoint
+            if not has_prefix(token_ids, prefix):
+                matcher, prefix = self._initial_matcher, []
+            self._matcher, self._token_ids = matcher.deep_copy(), list(prefix)
+        new_ids = token_ids[len(self._token_ids) :]
+        for token_id in map(int, new_ids):
+            yield len(self._token_ids)
             self._token_ids.append(token_id)
             if not (self._matcher.is_stopped() and token_id in self._eos_token_ids):
                 self._matcher.consume_token(token_id)
         self._raise_error()
+        if len(new_ids) > 1:
+            self._checkpoint = self._matcher.deep_copy(), list(self._token_ids)
+
+    def _move_to(self, token_ids: Sequence[int]) -> None:
+        for _ in self.consume_tokens(token_ids):
+            pass
 
     def _raise_error(self) -> None:
         if self._matcher.is_error():
@@ -176,6 +189,10 @@ class GrammarMatcher:
             ]
             reason = re.sub(r"^at \d+\(\d+\): ", "", " ".join(lines).replace("<non-verbose/>", "").strip())
             raise GrammarError(f"the schema cannot be enforced: {reason[:300]}")
+
+
+def has_prefix(token_ids: Sequence[int], prefix: list[int]) -> bool:
+    return list(token_ids[: len(prefix)]) == prefix
 
 
 @lru_cache(maxsize=4)

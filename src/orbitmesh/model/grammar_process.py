@@ -6,6 +6,7 @@ it shares the index of the vocabulary.
 
 import faulthandler
 import gc
+import math
 import multiprocessing
 import os
 import resource
@@ -25,14 +26,16 @@ from orbitmesh.model.tokenizer import Tokenizer
 MAX_COMPILE_CPU_S = 0.25
 """For a new request's compilation and first mask."""
 MAX_MASK_CPU_S = 1.0
-"""For one mask of a reply. A child's first mask includes the compilation and all earlier tokens."""
+"""For one token and the mask after it. A new child has it for its compilation, and for each earlier token."""
 MAX_TOKEN_CPU_S = 0.0002
-"""Added to the limit for each token that precedes the mask, so that a long reply can be resumed."""
+"""Added to a token's limit for each token that precedes it."""
 MAX_MEMORY_BYTES = 256 * 2**20
 SLOW_MASK_CPU_S = 0.1
-"""A child that takes longer for a mask other than its first continues at the lowest CPU priority."""
+"""A child that takes longer for one token and its mask continues at the lowest CPU priority."""
 MASK_TIMEOUT_S = 3.0
 """In wall-clock seconds, for a caller that blocks."""
+IDLE_TIMEOUT_S = 300.0
+"""In wall-clock seconds. A child that gets no request for this long exits."""
 
 
 class GrammarProcess:
@@ -48,6 +51,8 @@ class GrammarProcess:
         """Those of the latest request to the child, which gets one at a time."""
         self._result: bytes | Exception | None = b""
         """The mask's bits or an error. None while the child computes."""
+        self.replayed_ids: list[int] = []
+        """Those of the latest request that did not just add one token."""
         self._connection, child_connection = multiprocessing.Pipe()
         self._process = multiprocessing.get_context("fork").Process(
             target=_serve_masks,
@@ -57,10 +62,26 @@ class GrammarProcess:
         with child_connection:
             self._process.start()
 
+    @property
+    def has_slow_replay(self) -> bool:
+        """Whether the child is still replaying replayed_ids, and has used CPU time that is worth keeping."""
+        if self._result is not None or self._token_ids != self.replayed_ids:
+            return False
+        with suppress(psutil.Error):
+            times = psutil.Process(self._process.pid).cpu_times()
+            return bool(times.user + times.system > SLOW_MASK_CPU_S)
+        return False
+
+    @property
+    def is_alive(self) -> bool:
+        return self._process.is_alive()
+
     def prepare_mask(self, token_ids: Sequence[int]) -> bool:
         if self._result is None and self._connection.poll():
             self._result = self._receive_result()
         if self._result is not None and self._token_ids != list(token_ids):
+            if list(token_ids[:-1]) != (self._token_ids or []):
+                self.replayed_ids = list(token_ids)
             self._token_ids, self._result = list(token_ids), None
             with suppress(ConnectionError):  # _receive_result reports why the child has ended.
                 self._connection.send(self._token_ids)
@@ -87,8 +108,8 @@ class GrammarProcess:
             return result
         except (EOFError, OSError):
             self._process.join()
-        if self._process.exitcode in (-signal.SIGKILL, -signal.SIGTERM):
-            return ChildProcessError("the grammar's process was killed")
+        if self._process.exitcode in (0, -signal.SIGKILL, -signal.SIGTERM):
+            return ChildProcessError("the grammar's process was killed or has expired")
         return GrammarError(
             f"the schemas take more than {MAX_MEMORY_BYTES // 2**20} MiB or {self._cpu_limit_s} s to compile "
             "and match one token; use fewer alternatives, properties or patterns, or a smaller multipleOf"
@@ -106,18 +127,25 @@ def _serve_masks(
 ) -> None:
     """The child's program. It ends with EOFError if the parent dies."""
     _isolate_process(connection.fileno())
-    matcher = None
-    while True:
+    matcher, start_time = None, math.inf
+
+    def lower_priority_if_slow() -> None:
+        if time.process_time() - start_time > SLOW_MASK_CPU_S:
+            os.setpriority(os.PRIO_PROCESS, 0, 19)
+
+    while connection.poll(IDLE_TIMEOUT_S):
         token_ids = connection.recv()
-        is_first_mask, start_time = matcher is None, time.process_time()
-        signal.setitimer(signal.ITIMER_PROF, cpu_limit_s + MAX_TOKEN_CPU_S * len(token_ids))
+        signal.setitimer(signal.ITIMER_PROF, cpu_limit_s)
         try:
             matcher = matcher or GrammarMatcher(tokenizer, vocabulary_size, grammar)
+            for index in matcher.consume_tokens(token_ids):
+                lower_priority_if_slow()
+                start_time = time.process_time()
+                signal.setitimer(signal.ITIMER_PROF, cpu_limit_s + MAX_TOKEN_CPU_S * (index + 1))
             connection.send(np.packbits(matcher.compute_mask(token_ids)).tobytes())
         except GrammarError as error:
             connection.send(error)
-        if not is_first_mask and time.process_time() - start_time > SLOW_MASK_CPU_S:
-            os.setpriority(os.PRIO_PROCESS, 0, 19)
+        lower_priority_if_slow()
 
 
 def _isolate_process(kept_descriptor: int) -> None:

@@ -11,7 +11,7 @@ import numpy as np
 
 from orbitmesh.emulation.burst_timing import time_burst
 from orbitmesh.emulation.transmitter import compile_transmitter_functions
-from orbitmesh.model.grammar_process import GrammarProcess
+from orbitmesh.model.grammar_pool import GrammarPool
 from orbitmesh.model.kernels import specialize_operation
 from orbitmesh.placement.bands.step_timing import FRAME_COUNT
 from orbitmesh.protocol.environment import Disk
@@ -75,7 +75,7 @@ class SatelliteDriver(ProcessDriver):
         self._ports = array("q")
         self._port_neighbors: set[int] = set()
         super().__init__(node_id, deployment, shared, endpoint, disk)
-        self.environment.create_mask_source = GrammarProcess
+        self.environment.create_mask_source = GrammarPool().create_mask_source
         node = self.environment.node
         self._lender = node if isinstance(node, BandSatellite) else None
         self._network = node.network if isinstance(node, BandSatellite | Satellite) else None
