@@ -20,6 +20,8 @@ from tests.support.last_hop import LastHop, start_gateway
 PROXY_RESPONSES = {
     "page": b"HTTP/1.1 200 OK\r\nContent-Type: text/html\r\n\r\n<p>The link is down.</p>",
     "no route": b"HTTP/1.1 404 Not Found\r\nContent-Type: text/plain\r\n\r\nno backend",
+    "json error": b"HTTP/1.1 404 Not Found\r\nContent-Type: application/json\r\n\r\n"
+    b'{"error": {"code": "NOT_FOUND", "message": "no backend"}}',
     "redirect": b"HTTP/1.1 302 Found\r\nLocation: /offline\r\n\r\n",
     "json": b'HTTP/1.1 200 OK\r\nContent-Type: application/json\r\n\r\n{"link": "down"}',
     "truncated": b'HTTP/1.1 200 OK\r\nContent-Type: application/json\r\n\r\n{"object": "chat.completion",',

@@ -10,6 +10,7 @@ import msgspec
 
 from orbitmesh.client.resumption import Ending, is_retryable_status
 from orbitmesh.protocol.environment import Cancellable
+from orbitmesh.protocol.http_codes import STATUS_BY_CODE
 
 _BAD_REQUEST_STATUSES = (400, 413, 414, 431)
 """These describe the request itself, so another station's proxy would answer the same."""
@@ -117,8 +118,8 @@ class HttpStations:
         is_json = body and response.content_type == "application/json"
         error = msgspec.json.decode(body, type=Refusal).error if is_json else None
         error = error or ErrorBody(response.reason or "")
-        # A station's error has a code, except for HEAD and for a request that its HTTP server rejects.
-        is_from_proxy = error.code is None and response.method != "HEAD"
+        # A station's error has its status's code, except for HEAD and its HTTP server's own errors.
+        is_from_proxy = STATUS_BY_CODE.get(error.code or "") != response.status and response.method != "HEAD"
         if is_from_proxy and not (
             is_retryable_status(response.status) or response.status in _BAD_REQUEST_STATUSES
         ):
