@@ -16,6 +16,7 @@ from tests.support.api_requests import (
     assert_error,
     create_body,
     parse_events,
+    parse_typed_events,
 )
 from tests.support.byte_fallback import create_byte_fallback_model
 from tests.support.fake_station import serve_fake_station
@@ -176,39 +177,84 @@ def test_a_stream_with_options_of_version_2_keeps_its_calls(station, client):
     assert list_calls(client.get(f"{CHAT_PATH}/{completion_id}").json()["choices"][0]) == EXPECTED_CALLS
 
 
+STRICT_FIELDS = {"tools": [create_tool(strict=True)]}
+JSON_FIELDS = {"response_format": JSON_FORMAT, "tools": []}
+
+
 @pytest.mark.parametrize(
-    ("fields", "reply", "expected_content", "call_count"),
+    ("fields", "reply", "stop", "expected_content", "call_count"),
     [
-        ({"response_format": JSON_FORMAT, "tools": []}, REPLIES["json"], REPLIES["json"], 0),
-        ({"tool_choice": "required"}, REPLIES["two"], None, 2),
-        ({"tools": [create_tool(strict=True)]}, "See. " + REPLIES["two"], "See. ", 2),
-        ({"tools": [create_tool(strict=True)]}, "A city. " + REPLIES["two"], "A ", 0),
+        (JSON_FIELDS, REPLIES["json"], "}}", REPLIES["json"], 0),
+        ({"tool_choice": "required"}, REPLIES["two"], "</tool_call>", None, 1),
+        (STRICT_FIELDS, "See. " + REPLIES["two"], "</tool_call>", "See. ", 1),
+        (STRICT_FIELDS, "A city. " + REPLIES["two"], "city", "A ", 0),
     ],
 )
-def test_a_stop_string_cuts_only_unconstrained_text(
-    station, client, fields, reply, expected_content, call_count
+def test_a_stop_string_outside_enforced_json_ends_the_reply(
+    station, client, fields, reply, stop, expected_content, call_count
 ):
     station.reply_text = reply
-    (choice,) = client.post(CHAT_PATH, json=BODY | fields | {"stop": "city"}).json()["choices"]
-    assert (choice["message"]["content"], list_calls(choice)) == (
+    (choice,) = client.post(CHAT_PATH, json=BODY | fields | {"stop": stop}).json()["choices"]
+    assert (choice["message"]["content"], list_calls(choice), choice["finish_reason"]) == (
         expected_content,
         EXPECTED_CALLS[:call_count],
+        "tool_calls" if call_count else "stop",
     )
 
 
 @pytest.mark.parametrize(
-    "draft",
+    ("fields", "reply", "stop"),
     [
-        pytest.param("no call", id="text"),
-        pytest.param(
-            render_calls(CALLS[:1]),
-            id="call",
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="A call marker in reasoning disables stop strings"
-            ),
-        ),
+        (JSON_FIELDS, REPLIES["json"], "Oslo"),
+        ({"response_format": JSON_FORMAT}, REPLIES["json"], "Oslo"),
+        ({"tool_choice": "required"}, REPLIES["two"], "name"),
+        ({"tool_choice": "required"}, REPLIES["two"], "Troms"),
+        (STRICT_FIELDS, "<think></think>See. " + REPLIES["two"], "Oslo"),
     ],
 )
+def test_a_stop_string_inside_enforced_json_is_an_error(station, client, fields, reply, stop):
+    station.reply_text, body = reply, BODY | fields | {"stop": stop}
+    response = client.post(CHAT_PATH, json=body)
+    assert_error(response, 400, "grammar_failed", "stop")
+    assert_error(client.post(CHAT_PATH, json=body | {"n": 2}), 400, "grammar_failed", "stop")
+    assert "".join(text for _, text, _ in station.saved_streams["s0"].reply) == reply.partition(stop)[0]
+    url = f"{CHAT_PATH}/{response.headers['X-Stream-Id']}?stream=true&starting_after="
+    *chunks, error = parse_events(client.get(f"{url}-1").text)
+    assert (error, {chunk["choices"][0]["finish_reason"] for chunk in chunks}) == (response.json(), {None})
+    assert parse_events(client.get(f"{url}{len(chunks) - 1}").text) == [error]
+
+
+def test_a_stop_string_inside_enforced_json_fails_a_response_and_a_completion(station, client):
+    station.reply_text = REPLIES["json"]
+    body = {"input": "Hello", "stop": "Oslo", "text": {"format": {"type": "json_object"}}}
+    assert_error(client.post("/v1/responses", json=body), 400, "grammar_failed", "stop")
+    *_, delta, error = parse_typed_events(client.post("/v1/responses", json=body | {"stream": True}).text)
+    assert (delta["type"], error["code"]) == ("response.output_text.delta", "grammar_failed")
+    body = {"prompt": "Hello", "stop": "Oslo", "response_format": JSON_FORMAT}
+    assert_error(client.post("/v1/completions", json=body), 400, "grammar_failed", "stop")
+
+
+def test_a_stream_with_options_of_version_2_keeps_its_cut_json(station, client):
+    station.reply_text = REPLIES["json"]
+    completion_id = client.post(CHAT_PATH, json=BODY | JSON_FIELDS | {"stop": "Oslo"}).headers["X-Stream-Id"]
+    stream = station.saved_streams["s0"]
+    stream.request = replace(stream.request, options=VERSION_2_OPTIONS.replace(b"hermes", b""))
+    (choice,) = client.get(f"{CHAT_PATH}/{completion_id}").json()["choices"]
+    assert (choice["message"]["content"], choice["finish_reason"]) == ('{"city": "', "stop")
+
+
+@pytest.mark.parametrize(
+    ("fields", "expected_suffix"), [({}, ""), ({"skip_special_tokens": False}, "</s></s>")]
+)
+def test_ignore_eos_adds_no_text_to_enforced_json(station, client, fields, expected_suffix):
+    station.reply_text = REPLIES["json"] + "</s></s>"
+    body = BODY | JSON_FIELDS | fields | {"ignore_eos": True}
+    body["max_tokens"] = len(station.tokenizer.encode_text(station.reply_text, False)) + 1
+    (choice,) = client.post(CHAT_PATH, json=body).json()["choices"]
+    assert choice["message"]["content"] == REPLIES["json"] + expected_suffix
+
+
+@pytest.mark.parametrize("draft", ["no call", render_calls(CALLS[:1])], ids=["text", "call"])
 def test_a_stop_string_applies_to_free_text_after_reasoning(station, client, draft):
     expected_content = f"<think>Maybe {draft}? No.</think>One "
     station.reply_text = expected_content + "END two"

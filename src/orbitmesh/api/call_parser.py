@@ -65,6 +65,11 @@ class CallParser:
     def has_complete_calls(self) -> bool:
         return self._call_count > 0 and not self._is_in_arguments
 
+    @property
+    def can_end(self) -> bool:
+        """Whether the text so far is whole calls or free text, and so is no part of a JSON value."""
+        return self.has_complete_calls or (self._has_free_text and not self._call_count)
+
     def add_text(self, text: str, is_last: bool) -> list[ReplyPart]:
         if self._format is None:
             return [ReplyPart(text)] if text else []

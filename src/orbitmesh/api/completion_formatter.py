@@ -77,6 +77,8 @@ class CompletionFormatter(Formatter):
         return encode_event(chunk)
 
     def encode_final_events(self, finish: Finish) -> bytes:
+        if self.error:
+            return self.encode_error_event(self.error)
         finish_reason, token_count, held_text, cached_count = finish
         events = b""
         if finish_reason == "cancelled":  # The only reason that no token carries.
@@ -101,6 +103,8 @@ class CompletionFormatter(Formatter):
         tokens = [token for token, _, _ in deliveries]
         text = "".join(text for _, text, _ in deliveries) + held_text
         choice = self._create_choice("message", tokens, text, finish_reason)
+        if self.error:
+            raise self.error
         reply_tokens = [] if self._options.omits_reply else tokens
         completion: dict[str, Any] = {
             **self._header,
@@ -124,6 +128,10 @@ class CompletionFormatter(Formatter):
             self._add_message(choice, chat_key, tokens, text, finish_reason)
         else:
             tokens = self._add_text(choice, tokens, text)
+        if tokens:
+            self._check_ending(self._parser, tokens[-1], finish_reason)
+        if self.error:
+            choice["finish_reason"] = None
         if finish_reason == "cancelled":
             # OpenAI's types have no such reason, and "stop" would call the reply complete.
             choice |= {"finish_reason": "length", "stop_reason": "cancelled"}

@@ -24,17 +24,12 @@ class Constraints(NamedTuple):
     reasoning: Reasoning = "none"
 
     def adapt_request(self, request: StreamRequest, tokenizer: Tokenizer) -> StreamRequest:
-        """Let no stop string cut constrained text, and keep the markers that CallParser reads in the text."""
-        if self.grammars and self.reasoning == "none":  # The reply has no free text.
-            request = replace(request, stop=())
+        """Keep the markers that CallParser reads in the text."""
         if call_format := CALL_FORMATS.get(self.call_format):
             markers = (*call_format.start_markers, call_format.end_marker, REASONING_START, REASONING_END)
             token_ids = map(tokenizer.find_special_id, markers if request.skip_special_tokens else ())
-            request = replace(
-                request,
-                kept_token_ids=tuple(token_id for token_id in token_ids if token_id is not None),
-                constraint_markers=call_format.start_markers if self.grammars else (),
-            )
+            kept_token_ids = tuple(token_id for token_id in token_ids if token_id is not None)
+            request = replace(request, kept_token_ids=kept_token_ids)
         return request
 
 

@@ -59,7 +59,13 @@ def needs_all_tokens(request: StreamRequest) -> bool:
     """Return whether a token's events depend on earlier tokens, which a resume must then read too."""
     options = decode_options(request)
     has_offsets = not options.is_chat and request.sampling.top_logprob_count is not None
-    return has_offsets or bool(options.call_format) or options.response_fields is not None
+    is_parsed = bool(options.call_format) or _checks_stop_string(request, options)
+    return has_offsets or is_parsed or options.response_fields is not None
+
+
+def _checks_stop_string(request: StreamRequest, options: ResponseOptions) -> bool:
+    """Before version 3, JSON that a stop string had cut ended like a whole reply, and it replays so."""
+    return bool(request.stop and request.sampling.grammar) and options.version >= 3
 
 
 def encode_event(payload: dict[str, Any]) -> bytes:
@@ -86,6 +92,8 @@ class Formatter(ABC):
         model: ServedModel,
     ) -> None:
         self.completion_id = ID_PREFIXES[endpoint] + stream_id
+        self.error: ApiError | None = None
+        """Set by the last token if the reply is invalid. It replaces the result and the final events."""
         self._stream_id = stream_id
         self._request = request
         self._options = options
@@ -95,6 +103,22 @@ class Formatter(ABC):
         tokenizer, options = self._model.tokenizer, self._options
         markers = [tokenizer.get_token_bytes(token_id).decode() for token_id in self._request.kept_token_ids]
         return CallParser(options.call_format, options.reasoning, markers)
+
+    def _check_ending(
+        self, parser: CallParser | None, token: Token, finish_reason: FinishReason | None
+    ) -> None:
+        """Set error if a stop string has cut enforced JSON. parser has read the token's text."""
+        if (
+            finish_reason == "stop"
+            and token.token_id not in self._model.tokenizer.eos_token_ids
+            and _checks_stop_string(self._request, self._options)
+            and not (parser and parser.can_end)
+        ):
+            message = (
+                "A string in stop matched inside the JSON that a schema enforces, so the reply is "
+                "incomplete; remove that string from stop."
+            )
+            self.error = ApiError("grammar_failed", message, "stop")
 
     @property
     @abstractmethod
@@ -117,7 +141,7 @@ class Formatter(ABC):
     def create_result(
         self, deliveries: Sequence[Delivery], first_traces: list[msgspec.Raw], finish: Finish
     ) -> dict[str, Any]:
-        """Return the body of a response without streaming."""
+        """Return the body of a response without streaming, or raise self.error."""
 
 
 def format_trace(token: Token, nodes: NodeDirectory) -> list[dict[str, Any]]:

@@ -233,12 +233,18 @@ class CompletionResponse(Response):
             )
             if await writer.skip_received_events():
                 await writer.write_response()
+                if formatter.error:
+                    context.metrics.count_error(formatter.error.code)
                 return None
             response = (connection.error or self._create_position_error()).create_response()
         elif connection.finish:
-            result = await reader.create_result()
-            body = await context.worker.run_function(self._client, msgspec.json.encode, result)
-            response = BufferedResponse(context, self._client, body)
+            try:
+                result = await reader.create_result()
+                body = await context.worker.run_function(self._client, msgspec.json.encode, result)
+                response = BufferedResponse(context, self._client, body)
+            except ApiError as error:
+                context.metrics.count_error(error.code)
+                response = error.create_response()
         if response:
             response.headers["X-Stream-Id"] = formatter.completion_id
         return response

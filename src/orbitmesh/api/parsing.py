@@ -139,9 +139,9 @@ class RequestParser:
             _check_prompt_logprob_count(sampling, len(token_ids))
             text = prompt if isinstance(prompt, str) else "".join(self._tokenizer.decode_prompt(token_ids))
             options = replace(options, echo_text=text)
-        skips_special_tokens = (
-            not body.ignore_eos if body.skip_special_tokens is None else body.skip_special_tokens
-        )
+        skips_special_tokens = body.skip_special_tokens
+        if skips_special_tokens is None:  # After a grammar's end, ignore_eos gives only EOS tokens.
+            skips_special_tokens = not body.ignore_eos or bool(sampling.grammar)
         return StreamRequest(
             prompt_token_ids=tuple(token_ids),
             max_tokens=max_tokens,

@@ -73,9 +73,12 @@ class ResponsesFormatter(Formatter):
             self._unsent_logprobs.append(msgspec.Raw(msgspec.json.encode(entry)))
         for part in self._parser.add_text(text, finish_reason is not None):
             self._add_part(part)
+        self._check_ending(self._parser, token, finish_reason)
         return self._take_events()
 
     def encode_final_events(self, finish: Finish) -> bytes:
+        if self.error:
+            return self.encode_error_event(self.error)
         response = self._finish_response(finish)
         is_completed = response["status"] == "completed"
         self._add_event("response.completed" if is_completed else "response.incomplete", response=response)
@@ -90,6 +93,8 @@ class ResponsesFormatter(Formatter):
         self._starting_after = math.inf
         for delivery in deliveries:
             self.encode_token_event(*delivery)
+        if self.error:
+            raise self.error
         return self._finish_response(finish)
 
     def create_pending_result(self) -> dict[str, Any]:

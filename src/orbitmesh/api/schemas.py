@@ -197,7 +197,7 @@ class GenerationBody(PromptOptions, kw_only=True):
     stop: StopString | Annotated[list[StopString], Meta(max_length=limits.MAX_STOP_COUNT)] = ""
     ignore_eos: bool = False
     skip_special_tokens: bool | None = None
-    """The default is true, unless ignore_eos is set."""
+    """The default is true, unless ignore_eos is set and no grammar applies."""
     return_token_ids: bool = False
     return_trace: bool = False
     cache_salt: str = ""

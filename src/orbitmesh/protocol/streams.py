@@ -52,8 +52,6 @@ class StreamRequest(msgspec.Struct, frozen=True, kw_only=True):
     skip_special_tokens: bool = False
     kept_token_ids: tuple[int, ...] = ()
     """Special tokens that keep their text despite skip_special_tokens, because they mark function calls."""
-    constraint_markers: tuple[str, ...] = ()
-    """After one of these in the reply's text, a grammar constrains the rest, and stop does not apply."""
     continues_prompt: bool = False
     """The reply's text continues the prompt's, and so keeps a leading space. A new chat message does not."""
     cache_salt: str = ""

@@ -16,7 +16,6 @@ class ReplyDecoder:
         self._stop_strings = [stop for stop in request.stop if stop]
         self._eos_token_ids = () if request.ignore_eos else eos_token_ids
         self._remaining_count = request.max_tokens
-        self._constraint_markers = request.constraint_markers if self._stop_strings else ()
         self.held_text = ""
 
     def add_token(self, token_id: int) -> tuple[str, FinishReason | None]:
@@ -35,24 +34,16 @@ class ReplyDecoder:
                 finish_reason = "length"
         if finish_reason is not None:
             text += self._decoder.flush()
-        marker_ends = [
-            text.index(marker) + len(marker) for marker in self._constraint_markers if marker in text
-        ]
-        free_text = text[: min(marker_ends)] if marker_ends else text
-        stop_indices = [free_text.index(stop) for stop in self._stop_strings if stop in free_text]
+        stop_indices = [text.index(stop) for stop in self._stop_strings if stop in text]
         if stop_indices:
             return text[: min(stop_indices)], "stop"
-        if marker_ends:
-            self._stop_strings, self._constraint_markers = [], ()
         held_index = len(text) if finish_reason else self._find_partial_stop(text)
         self.held_text = text[held_index:]
         return text[:held_index], finish_reason
 
     def _find_partial_stop(self, text: str) -> int:
-        """Return the index of the longest suffix of text with which a stop string or a marker starts."""
+        """Return the index of the longest suffix of text with which a stop string starts."""
         for index in range(len(text) if self._stop_strings else 0):
-            if any(
-                stop.startswith(text[index:]) for stop in (*self._stop_strings, *self._constraint_markers)
-            ):
+            if any(stop.startswith(text[index:]) for stop in self._stop_strings):
                 return index
         return len(text)
