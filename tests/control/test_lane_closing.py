@@ -1,5 +1,8 @@
 """Repairs, drains and rollouts count failed, drained and switching satellites before they close a lane."""
 
+import asyncio
+from unittest.mock import AsyncMock, MagicMock
+
 import pytest
 from msgspec.structs import replace
 
@@ -106,6 +109,36 @@ def test_drain_is_refused_if_no_other_lane_or_station_works(tiny_model):
     ]:
         with pytest.raises(UsageError, match="the drain would leave no"):
             check_drain(record, failed, drained)
+
+
+def test_drain_counts_a_fetching_satellite_as_failed_only_if_its_committed_plan_lacks_blocks(tiny_model):
+    cluster = start_control_plane(tiny_model)
+    members = [stage.members for stage in cluster.initial_plan[0].stages]
+    cluster.propose_lane(create_lane_plan(0, members[::-1]))
+    satellites = cluster.initial_plan[0].satellite_blocks
+    cluster.wait_until(
+        lambda: all(cluster.get_inventory(node).get_status()["missing_block_count"] for node in satellites),
+        10,
+    )
+    host = MagicMock()
+    host.deployment.context.nodes = cluster.nodes
+    host.local_host.faults.get_link_faults().is_isolated = False
+    host.get_node_statuses.return_value = {
+        node: MagicMock(state="running", report=MagicMock(details=cluster.get_inventory(node).get_status()))
+        for node in satellites
+    }
+    store = AsyncMock(**{"execute.return_value": [MagicMock(values={})]})
+
+    def drain_other_lane(record):
+        host.plans.keys.decode_records.return_value = {0: record, 1: cluster.get_record(1)}
+        check_service = drains.Drains(host, MagicMock(), store)._check_remaining_service
+        asyncio.run(check_service(frozenset(), frozenset([10]), is_shutdown=False))
+
+    record = cluster.get_record(0)
+    assert record.phase == "preparing"
+    drain_other_lane(record)
+    with pytest.raises(UsageError, match="no lane in service"):
+        drain_other_lane(LaneRecord(max(record.live_plans, key=lambda plan: plan.epoch)))
 
 
 def test_grace_period_restarts_when_a_leader_regains_its_lease(tiny_model, next_model):

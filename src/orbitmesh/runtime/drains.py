@@ -162,7 +162,10 @@ class Drains:
             node
             for node, status in self._cluster.get_node_statuses().items()
             if status.state != "running"
-            or status.report.details.get("missing_block_count")
+            or any(
+                lane in records and epoch <= records[lane].plan.epoch  # A later epoch is only being prepared.
+                for lane, epoch in status.report.details.get("incomplete_epochs", ())
+            )
             or self._cluster.local_host.faults.get_link_faults(node).is_isolated
         )
         check_drain(records.values(), self._nodes, failed, before, after, is_shutdown)

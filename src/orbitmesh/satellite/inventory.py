@@ -88,6 +88,9 @@ class Inventory:
     def get_status(self) -> dict[str, Any]:
         return {
             "epochs": sorted([plan.lane, plan.epoch] for plan in self._plans.values()),
+            "incomplete_epochs": sorted(
+                [plan.lane, plan.epoch] for plan in self._plans.values() if not self.is_ready(plan)
+            ),
             "model": self.model,
             "block_count": len(self._store.blocks),
             "weight_bytes": self._store.used_bytes,
