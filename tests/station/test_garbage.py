@@ -45,6 +45,6 @@ def test_expired_rows_are_freed_without_a_collection(tiny_model, monkeypatch, di
     gc.collect()
     expected_count = count_stream_rows() - 3
     stream.check_reply()
-    assert count_stream_rows() == expected_count + 4
+    assert count_stream_rows() == expected_count + 5  # The four members' rows, and one backup.
     cluster.run_for(45)
     assert count_stream_rows() == expected_count

@@ -104,6 +104,13 @@ class OpenRun(LazyMessage):
     model: str = FIRST_MODEL
 
 
+class BackupRequest(LazyMessage):
+    """Asks a member to cache the rows of another stage, which has only one member with them. Has no reply."""
+
+    run_id: int
+    source: RowSource
+
+
 class RunOpened(LazyMessage):
     run_id: int
     row_count: int
@@ -394,6 +401,7 @@ class ClockReading(Message):
 DataMessage = (
     Credit
     | OpenRun
+    | BackupRequest
     | RunOpened
     | RunRejected
     | RunFailed

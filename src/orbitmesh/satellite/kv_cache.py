@@ -25,6 +25,11 @@ MEMORY_FULL: Final = StreamError(
 )
 
 
+def get_backup_id(stream_id: str) -> str:
+    """Return the id under which a member caches the rows of another stage, so that no run pins them."""
+    return f"{stream_id}/backup"
+
+
 class LayerRows:
     """One stream's rows in one layer. They may arrive in any order; row_count is the gapless prefix."""
 

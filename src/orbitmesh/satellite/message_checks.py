@@ -6,7 +6,14 @@ from typing import Final
 from orbitmesh.placement.bands.group_model import DELAY_COUNT
 from orbitmesh.protocol.band_messages import GroupHandoff, HoldRows
 from orbitmesh.protocol.context import NodeContext
-from orbitmesh.protocol.data_messages import ExpertRequest, Handoff, Mirror, OpenRun, RowsRequest
+from orbitmesh.protocol.data_messages import (
+    BackupRequest,
+    ExpertRequest,
+    Handoff,
+    Mirror,
+    OpenRun,
+    RowsRequest,
+)
 from orbitmesh.satellite.kv_cache import StreamRows
 
 FIXED_BYTES: Final = 8
@@ -50,6 +57,14 @@ class MessageChecks:
             and {len(pipeline) for pipeline in plan.workers} == {2 * len(layers)}
             and len(plan.earlier_workers) in (0, len(layers))
             and plan.chunk_size > 0 <= plan.start_position
+        )
+
+    def is_valid_backup(self, request: BackupRequest, stream: StreamRows) -> bool:
+        source = request.source
+        return (
+            0 < source.row_count <= stream.capacity
+            and source.pending_count == 0
+            and all(0 <= layer < self._layer_count for layer in source.holders)
         )
 
     def is_valid_handoff(self, handoff: Handoff, stream: StreamRows, is_first_stage: bool) -> bool:

@@ -18,7 +18,7 @@ from orbitmesh.protocol.data_messages import (
 )
 from orbitmesh.protocol.environment import MAX_LATENESS_S, Cancellable, Environment
 from orbitmesh.routing.network import Network
-from orbitmesh.satellite.kv_cache import KvCache, StreamRows
+from orbitmesh.satellite.kv_cache import KvCache, StreamRows, get_backup_id
 from orbitmesh.satellite.message_checks import MessageChecks
 
 CHUNK_BYTES: Final = 304 * 1024
@@ -119,11 +119,11 @@ class RowTransfers:
             return
         refused_ids: list[int] = []
         for part in request.ranges:
-            if not (
-                stream
-                and part.layer in stream.layers
-                and stream.get_chain_digest(part.digest_row_count) == part.chain_digest
-            ):
+            if stream is None or stream.get_chain_digest(part.digest_row_count) != part.chain_digest:
+                refused_ids.append(part.request_id)
+            elif self._has_longer_backup(request.stream_id, stream, part):
+                self._send_rows(requester, get_backup_id(request.stream_id), part)
+            elif part.layer not in stream.layers:
                 refused_ids.append(part.request_id)
             elif stream.layers[part.layer].row_count < part.end_row and (
                 part.digest_row_count <= stream.layers[part.layer].row_count
@@ -137,6 +137,16 @@ class RowTransfers:
                 refused_ids.append(part.request_id)
         if refused_ids:
             self.network.send(requester, RowsRefusal(refused_ids, stream is not None))
+
+    def _has_longer_backup(self, stream_id: str, stream: StreamRows, part: RowRange) -> bool:
+        """Return whether the backup has more rows of part than stream, computed from the same token ids."""
+        backup = self._cache.get_stream(get_backup_id(stream_id))
+        if backup is None or part.layer not in backup.layers or part.digest_row_count < part.end_row:
+            return False
+        row_count = min(backup.layers[part.layer].row_count, part.end_row)
+        own_count = stream.layers[part.layer].row_count if part.layer in stream.layers else 0
+        is_longer = row_count > max(own_count, part.first_row)
+        return is_longer and backup.get_chain_digest(row_count) == stream.get_chain_digest(row_count)
 
     def _send_rows(self, requester: int, stream_id: str, part: RowRange) -> None:
         stream = self._cache.get_stream(stream_id)

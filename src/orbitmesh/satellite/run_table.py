@@ -3,12 +3,22 @@
 from functools import partial
 from math import inf
 
-from orbitmesh.protocol.data_messages import CloseRun, Credit, OpenRun, Presence, RunOpened, RunRejected
+from msgspec.structs import replace
+
+from orbitmesh.protocol.data_messages import (
+    BackupRequest,
+    CloseRun,
+    Credit,
+    OpenRun,
+    Presence,
+    RunOpened,
+    RunRejected,
+)
 from orbitmesh.satellite.executor import Executor
-from orbitmesh.satellite.kv_cache import KvCache
+from orbitmesh.satellite.kv_cache import KvCache, get_backup_id
 from orbitmesh.satellite.message_checks import MessageChecks
 from orbitmesh.satellite.row_transfer import RowTransfers
-from orbitmesh.satellite.run_lease import COPY_REPORT_INTERVAL_S, RUN_LEASE_S, RunLeases
+from orbitmesh.satellite.run_lease import COPY_REPORT_INTERVAL_S, HANDOVER_CACHE_S, RUN_LEASE_S, RunLeases
 from orbitmesh.satellite.run_sampler import RunSampler
 from orbitmesh.satellite.runner import Services
 from orbitmesh.satellite.state import Run
@@ -26,6 +36,7 @@ class RunTable:
         self._transfers = RowTransfers(environment, services.context, network, self._cache)
         self._executor = Executor(services, self._runs, self._cache)
         network.subscribe(OpenRun, self._handle_open)
+        network.subscribe(BackupRequest, self._back_up_rows)
         network.subscribe(Credit, self._handle_credit)
         network.subscribe(CloseRun, self._handle_close)
         self._leases = RunLeases(environment, services.context, network, self._cache, self._close_idle_runs)
@@ -113,6 +124,30 @@ class RunTable:
         ):
             self._report_rows(run)
 
+    def _back_up_rows(self, _station: int, request: BackupRequest) -> None:
+        """Admission does not count these rows, so they are a cache that any run may evict."""
+        run, source = self._runs.get(request.run_id), request.source
+        if run is None or run.backup_copy:
+            return
+        if not self._checks.is_valid_backup(request, run.stream):
+            self._network.count_malformed_message()
+            return
+        token_ids = run.stream.read_tokens(0, run.stream.count_known_tokens(source.row_count))
+        backup_id = get_backup_id(run.request.stream_id)
+        backup = self._cache.acquire_stream(
+            replace(run.request, stream_id=backup_id, token_ids=token_ids), list(source.holders)
+        )
+        if backup is None:
+            return
+        if backup.record_tokens(0, token_ids):
+            source = replace(source, row_count=len(token_ids))
+            run.backup_copy = self._transfers.start_copy(backup, source, partial(self._handle_backup, run))
+        self._cache.release_stream(backup, self._environment.now + HANDOVER_CACHE_S)
+
+    def _handle_backup(self, run: Run, is_finished: bool) -> None:
+        if is_finished:
+            run.backup_copy = None
+
     def _report_rows(self, run: Run) -> None:
         run.report_time = self._environment.now
         row_count, source = run.get_row_count(), run.request.source
@@ -138,14 +173,16 @@ class RunTable:
 
     def _close_run(self, run: Run, is_handover: bool = False) -> None:
         del self._runs[run.run_id]
-        if run.row_copy:
-            run.row_copy.cancel()
-        run.row_copy = run.start_request = None
+        for copy in filter(None, (run.row_copy, run.backup_copy)):
+            copy.cancel()
+        run.row_copy = run.backup_copy = run.start_request = None
         self._executor.drop_visits(run)
         if run.sampler is not None:
             run.sampler.close()
         is_spare = run.member_index != run.run_id % len(run.stage.members)
         self._leases.release_stream(run.stream, is_handover, is_spare)
+        if backup := self._cache.get_stream(get_backup_id(run.request.stream_id)):
+            backup.expiry_time = min(backup.expiry_time, run.stream.expiry_time)
 
     def _drop_runs(self) -> None:
         """The runs and rows belong to the previous model."""

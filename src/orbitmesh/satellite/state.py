@@ -45,6 +45,8 @@ class Run:
     partials: dict[int, dict[int, Partial]] = field(default_factory=dict)
     """The partner's shares that are not yet joined, by position and step."""
     row_copy: RowCopy | None = None
+    backup_copy: RowCopy | None = None
+    """The copy of another stage's rows."""
     start_request: OpenRun | None = None
     """The request whose tokens the first stage admits. A later request also lists generated tokens."""
     feed_position: int = 0

@@ -28,6 +28,7 @@ from orbitmesh.station.lane_run import (
 from orbitmesh.station.migration import Migration
 from orbitmesh.station.plan_directory import PlanDirectory
 from orbitmesh.station.prefix_index import PrefixIndex
+from orbitmesh.station.row_backups import RowBackups
 from orbitmesh.station.timeline import TimelineRecorder
 
 LEASE_RENEWAL_S = 10.0
@@ -69,6 +70,7 @@ class Generation(GenerationBase):
         self._lost_row_count = 0
         """The rows that the last attempt could not copy, if there was no time to recompute them."""
         self._location: RowLocation | None = None
+        self._backups = RowBackups()
         self._stalled_lanes: tuple[int, ...] = ()
         self._is_prefill_only = False
         self._is_decoding = False
@@ -243,6 +245,9 @@ class Generation(GenerationBase):
         self._stalled_lanes, self._timed_out_lane = (), None
         self._advance_migration(self._run, run, report.token.sequence_number)
         self._begin_decoding(run)
+        if not self._services.window.is_congested:
+            location = self._get_own_location(run.plan)
+            self._backups.request_backups(run, location, report.absent_members, self._environment.now)
         self._location = self._get_own_location(run.plan)
         self._track_degradation(run, report.absent_members)
         if is_first:
@@ -298,7 +303,9 @@ class Generation(GenerationBase):
         )
 
     def _get_own_location(self, plan: LanePlan) -> RowLocation:
-        return RowLocation(self.stream_id, plan, len(self.token_ids) - 1)
+        return RowLocation(
+            self.stream_id, plan, len(self.token_ids) - 1, backup_holders=self._backups.holders
+        )
 
     def _get_demand(self) -> Demand:
         return Demand(len(self.token_ids), get_row_capacity(self.request), self._location, self.request.model)

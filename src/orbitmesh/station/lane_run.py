@@ -1,13 +1,14 @@
 """A station's side of one run: opening it on a lane's members, starting it and granting credit."""
 
 from collections.abc import Container, Iterable, Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Protocol, get_args
 
 from msgspec.structs import replace
 
 from orbitmesh.placement.plan import LanePlan, Stage
 from orbitmesh.protocol.data_messages import (
+    BackupRequest,
     CloseRun,
     Credit,
     OpenRun,
@@ -48,6 +49,8 @@ class RowLocation:
     pending_count: int = 0
     pending_s: float = 0.0
     """See RowSource."""
+    backup_holders: Mapping[int, int] = field(default_factory=dict)
+    """By layer. They are asked after the members."""
 
     @classmethod
     def from_match(cls, match: PrefixMatch | None, plans: Mapping[int, LanePlan]) -> "RowLocation | None":
@@ -70,6 +73,8 @@ class RowLocation:
             for layer in self.plan.get_attention_layers(stage)
             if layer in layers
         }
+        for layer in holders.keys() & self.backup_holders.keys():
+            holders[layer] += (self.backup_holders[layer],)
         return RowSource(self.stream_id, self.row_count, holders, self.pending_count, self.pending_s)
 
 
@@ -176,6 +181,9 @@ class LaneRun:
         """Have each of members copy the rows that it lacks."""
         self._request_number += 1
         self._send_requests(location, members)
+
+    def request_backup(self, holder: int, source: RowSource) -> None:
+        self._registry.network.send(holder, BackupRequest(self.credit.run_id, source))
 
     def switch_epoch(self, plan: LanePlan) -> None:
         """Use plan, which has the same stages, from a position that the head has not reached yet."""
