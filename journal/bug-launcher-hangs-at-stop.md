@@ -19,3 +19,5 @@ CI kept no log, so the causes below are the ones that reproduce both symptoms.
 **Cost.** With the store down, `/drains` answers 503 after 10 s. The last host of an etcd cluster stops in 3 s instead of 1.8 s.
 
 **Tests.** `tests/runtime/test_shutdown.py`. With the leader moved to b, the drain now succeeds on real processes (3 of 3).
+
+With each iteration of the launcher's loop delayed by 0.25 s and etcd paused, 2 of 5 stops hung before the fix, and none of 5 after it.
