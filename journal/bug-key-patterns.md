@@ -25,3 +25,19 @@ The first was left open by the fix above. I found the others while I probed it.
 
 **Cost.** A pattern with a `|` that requires NUL gets a 400. llguidance has one setting for all escapes of a schema, so the values of such an open object lose the control characters without a short escape, such as ESC.
 A `const` that requires one then gives a 400 or `grammar_failed`. Other characters could never be escaped in values.
+
+## The dialect, references and functions that are not strict
+
+The independent test of the API found the escaped key too, on a real cluster, and these.
+
+| How it showed | Cause | Fix |
+| --- | --- | --- |
+| `^.$` gave a carriage return, `\S` allowed U+FEFF, and `\s` U+0085 | Rust's classes differ from those of ECMA-262 | The three are rewritten |
+| A date behind `$ref: "#/components/enum"` was not narrowed | The walk took that name for the keyword | A reference to a value that the walk does not treat as a schema is refused |
+| A function that is not strict got a 400 for a lookahead | llguidance's `lenient` does not cover regex errors | We detect lookarounds and backreferences, and omit that keyword alone |
+| So it did for a bound of 1.8e308 | llguidance cannot print that range | Such a bound is narrowed to 2^63, in strict schemas too |
+
+14 cases of `test_dot_and_whitespace_have_the_meaning_of_ecma_262`, `test_reference_cannot_reach_a_schema_that_is_not_narrowed` and `test_function_that_is_not_strict_ignores_only_an_unenforceable_keyword` failed before.
+
+**Cost and limits.** Each rewritten item adds about 20 bytes toward the limit of 32 KiB. Overlapping `patternProperties` still get a 400 without `strict`: only the compilation finds them, and a fallback
+would have to drop enforceable keywords too.

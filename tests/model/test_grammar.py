@@ -176,7 +176,7 @@ def create_nested_schema(depth):
         ({"type": "array", "uniqueItems": True}, "uniqueItems"),
         ({"$ref": "other.json"}, "cannot be enforced"),
         ({"type": "integer", "minimum": 2, "maximum": 1}, "cannot be enforced"),
-        ({"patternProperties": {f"^a{index}_.*$": {} for index in range(1500)}}, "s to compile"),
+        ({"patternProperties": {f"^a{index}_b*$": {} for index in range(1500)}}, "s to compile"),
         ({"type": "integer", "multipleOf": 2**30}, "s to compile"),
         ({"properties": {"id": {"enum": [1, 2**53 + 1]}}}, "9007199254740993 in enum would be rounded"),
         ({"const": {"ids": [123456789.12345679]}}, "in const would be rounded"),
@@ -244,3 +244,51 @@ def test_escaped_key_does_not_evade_its_schema(tiny_model, keywords, key):
 def test_object_without_unlisted_keys_allows_control_characters(tiny_model):
     value = {"title": "\x1b", "unit": "°C", "count": 1}
     assert is_accepted(tiny_model, create_json_grammar(SCHEMA), json.dumps(value, ensure_ascii=False))
+
+
+@pytest.mark.parametrize(
+    ("pattern", "valid_characters"),
+    [
+        (".", 'a" \x85\ufeff'),
+        (r"\s", " \r\u2028\ufeff"),
+        (r"\S", 'a"\x85'),
+        (r'[^\s"]', "a\x85"),
+        (r"[^\S\r]", " \u2028\ufeff"),
+    ],
+)
+def test_dot_and_whitespace_have_the_meaning_of_ecma_262(tiny_model, pattern, valid_characters):
+    grammar = create_json_grammar({"type": "string", "pattern": f"^{pattern}$"})
+    texts = {character: json.dumps(character, ensure_ascii=False) for character in 'a" \r\x85\u2028\ufeff'}
+    assert (
+        "".join(key for key, text in texts.items() if is_accepted(tiny_model, grammar, text))
+        == valid_characters
+    )
+
+
+@pytest.mark.parametrize("name", ["enum", "const", "properties", "day"])
+@pytest.mark.parametrize("container", ["components", "$defs"])
+def test_reference_cannot_reach_a_schema_that_is_not_narrowed(tiny_model, container, name):
+    schema = {"$ref": f"#/{container}/{name}", container: {name: {"type": "string", "format": "date"}}}
+    if container == "$defs" or name == "day":
+        assert is_accepted(tiny_model, create_json_grammar(schema), '"2024-02-29"')
+        assert not is_accepted(tiny_model, create_json_grammar(schema), '"2023-02-29"')
+    else:
+        with pytest.raises(GrammarError, match=r"\$defs"):
+            create_json_grammar(schema)
+
+
+@pytest.mark.parametrize(
+    ("schema", "value"),
+    [
+        *(({"type": "string", "pattern": item}, "a") for item in ("(?!b)a", "(?<=^)a", r"\ba", r"(a)\1?")),
+        ({"type": "object", "patternProperties": {"^(?=a)": {}}, "additionalProperties": False}, {"a": 1}),
+        ({"type": "number", "minimum": -1.7976931348623157e308, "maximum": 1.7976931348623157e308}, 1.5),
+    ],
+)
+def test_function_that_is_not_strict_ignores_only_an_unenforceable_keyword(tiny_model, schema, value):
+    properties = {"a": schema, "b": {"type": "string", "pattern": r"^[(?!\\b]\\1$"}}
+    parameters = {"type": "object", "properties": properties}
+    grammar = create_call_grammar(tiny_model.tokenizer, CALL_FORMATS["mistral"], {"f": (parameters, False)})
+    for text, is_valid in [("!\\1", True), ("c", False)]:
+        call = json.dumps({"name": "f", "arguments": {"a": value, "b": text}})
+        assert is_accepted(tiny_model, grammar, CALL_FORMATS["mistral"].render_calls([call])) == is_valid

@@ -5,6 +5,7 @@ import re
 import reprlib
 from decimal import Decimal
 from typing import Any
+from urllib.parse import unquote
 
 MAX_EXACT_INTEGER = 2**53
 """llguidance converts a schema's numbers to float64."""
@@ -19,10 +20,14 @@ _CLASS_ITEM = re.compile(r"\\.|\[:\^?\w+:\]|[^\]\\]", re.DOTALL)
 # An unclosed class matches too, which keeps the time linear. llguidance then rejects it.
 _CLASS_OR_ESCAPE = re.compile(
     rf"(\[\^?\]?(?:{_CLASS_ITEM.pattern})*\]?|\\[pP](?:\w|\{{[\w =:!^-]*\}}))"
-    r"|(\\?\x00|\\x00|\\u0000|\\U0{8}|\\[xuU]\{0+\})|\\.",
+    r"|(\\?\x00|\\x00|\\u0000|\\U0{8}|\\[xuU]\{0+\})|\\.|\.|\(\?<?[=!]",
     re.DOTALL,
 )
-"""Group 1 is a character class, and group 2 a NUL outside of one."""
+"""Group 1 is a character class, and group 2 a NUL outside of one. Escapes, dots and lookarounds match too."""
+_LOOKAROUND_OR_BACKREFERENCE = re.compile(r"\(\?<?[=!]|\\[1-9bBk]")
+_CLASS_BY_SHORTHAND = {r"\s": r"[\s\ufeff--\x85]", r"\S": r"[^\s\ufeff--\x85]"}
+_DOT_CLASS = r"[^\n\r\u2028\u2029]"
+"""These are the classes of ECMA-262, which is JSON Schema's dialect. llguidance has those of Rust."""
 
 _MULTIPLE_OF_FOUR = "(0[48]|[2468][048]|[13579][26])"
 _NONZERO_YEAR = "([1-9]...|0[1-9]..|00[1-9].|000[1-9])"
@@ -66,6 +71,8 @@ def narrow_schema(schema: Any, problems: list[str]) -> Any:
             result[key] = {name: narrow_schema(item, problems) for name, item in value.items()}
         else:
             result[key] = value if key in ("const", "enum") else narrow_schema(value, problems)
+    if "patternProperties" in schema and "patternProperties" not in result:
+        result.pop("additionalProperties", None)  # It would apply to the keys of the omitted patterns.
     extra_schema, schemas = _EXTRA_SCHEMA_BY_FORMAT.get(str(schema.get("format"))), result.get("allOf", [])
     if extra_schema and isinstance(schemas, list):
         result["allOf"] = [*schemas, extra_schema]
@@ -95,6 +102,11 @@ def _find_problem(schema: dict[str, Any], key: str) -> str | None:
             classes = (re.sub(r"\\.", "_", item) for item, _ in _CLASS_OR_ESCAPE.findall(str(pattern)))
             if any(re.search("&&|--|~~", item) for item in classes):
                 return f"{key} has {reprlib.repr(pattern)}, with the set operator &&, -- or ~~; escape it"
+            items = (match[0] for match in _CLASS_OR_ESCAPE.finditer(str(pattern)))
+            if any(map(_LOOKAROUND_OR_BACKREFERENCE.fullmatch, items)):
+                return f"{key} has {reprlib.repr(pattern)}, with a lookaround or a backreference; remove it"
+    if key == "$ref" and isinstance(value, str) and not _is_narrowed_target(value):
+        return f"$ref is {reprlib.repr(value)}, which names a keyword's value; move that schema to $defs"
     if key == "minProperties" and isinstance(value, int | float):
         # Only keys that the schema does not list can repeat, and llguidance counts each repetition.
         can_repeat_keys = schema.get("additionalProperties") is not False or "patternProperties" in schema
@@ -105,6 +117,16 @@ def _find_problem(schema: dict[str, Any], key: str) -> str | None:
                 f"minProperties is {reprlib.repr(value)}, but a key could repeat; list more keys in required"
             )
     return None
+
+
+def _is_narrowed_target(reference: str) -> bool:
+    """Return whether narrow_schema treats the value at the JSON pointer of reference as a schema."""
+    is_in_map = False
+    for segment in unquote(reference.partition("#")[2]).split("/"):
+        if not is_in_map and segment in ("const", "enum"):
+            return False
+        is_in_map = not is_in_map and segment in SCHEMA_MAP_KEYWORDS
+    return not is_in_map
 
 
 def _list_inexact_numbers(value: Any) -> list[float]:
@@ -134,17 +156,22 @@ def _narrow_pattern(pattern: str) -> str:
     def narrow_item(match: re.Match[str]) -> str:
         if match[1] and match[1].startswith("["):
             # llguidance would start a nested class at a bracket, which is a literal in JSON Schema's dialect.
-            items = _CLASS_ITEM.sub(lambda item: r"\[" if item[0] == "[" else item[0], match[1][1:])
+            replacements = _CLASS_BY_SHORTHAND | {"[": r"\["}
+            items = _CLASS_ITEM.sub(lambda item: replacements.get(item[0], item[0]), match[1][1:])
             return rf"[[{items}--\x00]"
         if match[1]:
             return rf"[{match[1]}--\x00]"
-        return r"[^\s\S]" if match[2] and has_alternatives else match[0]
+        if match[2] and has_alternatives:
+            return r"[^\s\S]"
+        return _DOT_CLASS if match[0] == "." else _CLASS_BY_SHORTHAND.get(match[0], match[0])
 
     return _CLASS_OR_ESCAPE.sub(narrow_item, pattern)
 
 
 def _narrow_bound(bound: float, direction: int) -> float:
     """Parsing and printing each round a large bound by up to one unit in the last place."""
-    if not MAX_EXACT_INTEGER <= abs(bound) <= 2**63:  # llguidance allows no number beyond 64 bits there.
+    if abs(bound) > 2**63:  # llguidance allows no number beyond 64 bits there, or fails.
+        bound = 2**63 if bound > 0 else -(2**63)
+    if abs(bound) < MAX_EXACT_INTEGER:
         return bound
     return int(bound) + direction * 2 * int(math.ulp(bound))
