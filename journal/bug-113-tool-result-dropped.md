@@ -15,3 +15,6 @@ The download of Granite 3.0 failed, so its own template was not tried.
 **Rerun.** The reproduction script `granite_30_tool_result_dropped` exits 0, and both prompts have their result.
 
 **Cost.** Up to five more renderings, and a prompt that differs from that of `transformers` where this omits input.
+
+**An empty system message lost the tools,** as the independent test of the API found later. It passed the trial because it had no text to lose, and then received the instructions. The trial of system messages
+now comes last. The same test covers it, and failed before.

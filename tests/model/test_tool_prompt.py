@@ -111,3 +111,6 @@ def test_nothing_that_a_template_omits_is_lost(tiny_model_directory, tmp_path, r
     assert expected_result in render_prompt(directory, messages[-1:], [])
     text = render_prompt(directory, [{"role": "system", "content": "red"}, messages[0]], [])
     assert "<|turn|>user red\n\nblue" in text
+    assert json.dumps(tools[0]) in render_prompt(
+        directory, [{"role": "system", "content": ""}, messages[0]], tools
+    )

@@ -52,8 +52,6 @@ class ToolPrompt:
                 {**item, "role": "tool_response"} if item["role"] == "tool" else item for item in messages
             ]
             messages = renamed if is_rendered(renamed, "tool_response") else _convert_results(messages)
-        if not is_rendered(messages, "system"):
-            messages = _convert_system_messages(messages)
         trial_tools = [_rename_function(tool) for tool in template_tools]
         if trial_tools and _SENTINEL not in render(messages, trial_tools):
             template_tools = ()
@@ -61,6 +59,9 @@ class ToolPrompt:
             call = CALL_FORMATS[self.format_name].render_calls([_EXAMPLE_CALL])
             instructions = _INSTRUCTIONS.format(tools="\n".join(map(_encode_json, tools)), call=call)
             messages = [{**messages[0], "content": instructions + messages[0]["content"]}, *messages[1:]]
+        # This comes last, because the instructions may have filled an empty system message.
+        if not is_rendered(messages, "system"):
+            messages = _convert_system_messages(messages)
         return render(messages, template_tools)
 
     def _inline_calls(self, message: Message) -> Message:
