@@ -13,3 +13,7 @@
 **The same mistake in streams.** I had judged `slow_reader` harmless. The independent check of this fix then got it at a steady 80 KB/s: the kernel's send buffer
 holds megabytes, and a write stays blocked while that drains. Both timeouts now count the kernel's queue too. The test is `test_steady_reader_of_a_stream_is_no_slow_reader`.
 The reproduction script `api-steady-stream-reader-disconnected` exits 0.
+
+**And in a stream's final events.** The independent test of the API lost `response.completed` at a steady 12 KB/s, and got a clean EOF on a cut HTTP/1.0 stream. A response counted as complete while the transport still
+held its last message, so the idle timeout ran and the reset was disabled. It is now complete only once the kernel has every byte, and the write timeout applies until then.
+`test_idle_timeout_discards_no_unsent_event` and `test_http_1_0_stream_is_reset_only_if_its_final_events_are_cut` failed without the fix.

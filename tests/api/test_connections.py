@@ -1,16 +1,20 @@
 import contextlib
 import http.client
 import json
+import select
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 import httpx
+import psutil
 import pytest
 
 from orbitmesh.api import limits
+from orbitmesh.api.completion_formatter import CompletionFormatter
 from tests.support.api_requests import CHAT_PATH, create_body, open_socket, parse_events
 from tests.support.cluster import wait_until
+from tests.support.fake_station import serve_fake_station
 
 
 @contextlib.contextmanager
@@ -111,6 +115,43 @@ def test_steady_reader_keeps_its_socket_beyond_the_write_timeout(station, monkey
             byte_count += len(data)
             time.sleep(0.03)
     assert byte_count == expected_count
+
+
+@pytest.mark.parametrize("is_reading", [True, False])
+def test_idle_timeout_discards_no_unsent_event(tiny_model, monkeypatch, is_reading):
+    """One event exceeds the kernel's buffers, so the response is complete while the transport holds it."""
+    monkeypatch.setattr(limits, "IDLE_TIMEOUT_S", 0.5)
+    monkeypatch.setattr(limits, "WRITE_TIMEOUT_S", 60 if is_reading else 0.1)
+    final_events = b": %b\n\ndata: [DONE]\n\n" % (b"x" * 2**25)
+    monkeypatch.setattr(CompletionFormatter, "encode_final_events", lambda *_: final_events)
+    with serve_fake_station(tiny_model) as station, send_request(station, stream=True) as connection:
+        response = connection.getresponse()
+        time.sleep(1.5)
+        if is_reading:
+            assert response.read().endswith(final_events)
+        else:
+            wait_until(lambda: not is_open_at_server(connection.sock))
+
+
+def test_http_1_0_stream_is_reset_only_if_its_final_events_are_cut(station, monkeypatch):
+    final_events = b": %b\n\ndata: [DONE]\n\n" % (b"x" * 2**25)
+    monkeypatch.setattr(CompletionFormatter, "encode_final_events", lambda *_: final_events)
+    body = json.dumps(create_body(stream=True))
+    request = f"POST {CHAT_PATH} HTTP/1.0\r\nContent-Length: {len(body)}\r\n\r\n{body}".encode()
+    with open_socket(station) as client_socket, client_socket.makefile("rb") as reader:
+        client_socket.sendall(request)
+        assert reader.read().endswith(final_events)
+    monkeypatch.setattr(limits, "WRITE_TIMEOUT_S", 0.1)
+    with open_socket(station) as client_socket, client_socket.makefile("rb") as reader:
+        client_socket.sendall(request)
+        select.select([client_socket], [], [], 30)
+        wait_until(lambda: not is_open_at_server(client_socket))
+        with pytest.raises(ConnectionResetError):
+            reader.read()
+
+
+def is_open_at_server(client_socket):
+    return any(item.raddr == client_socket.getsockname() for item in psutil.Process().net_connections("tcp"))
 
 
 def test_tokenizing_does_not_block_a_stream(station, client, monkeypatch):

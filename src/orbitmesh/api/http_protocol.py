@@ -69,6 +69,7 @@ class LimitedHttpProtocol(H11Protocol, asyncio.BufferedProtocol):
         self._sockets = sockets
         self._client = NEW_CLIENT
         self._is_chunked = True
+        self._is_draining = False
         self._unsent_bytes = math.inf
         self._write_progress_time = 0.0
         self._response_end_time = -math.inf
@@ -115,6 +116,11 @@ class LimitedHttpProtocol(H11Protocol, asyncio.BufferedProtocol):
             self.transport.write(b"%x\r\n%b\r\n" % (len(data), data) if self._is_chunked else data)
 
     def on_response_complete(self) -> None:
+        """A socket is not idle, and an HTTP/1.0 stream not whole, until the kernel has every byte."""
+        if self.transport.get_write_buffer_size():
+            self._is_draining = True
+            self.transport.set_write_buffer_limits(0)  # The write timeout applies until resume_writing.
+            return
         self._response_end_time = self.loop.time()
         if not self._is_chunked:
             set_reset_on_close(self.transport, False)
@@ -136,6 +142,11 @@ class LimitedHttpProtocol(H11Protocol, asyncio.BufferedProtocol):
     def resume_writing(self) -> None:
         super().resume_writing()
         _cancel_timer(self._write_timer)
+        if self._is_draining:
+            self._is_draining = False
+            self.transport.set_write_buffer_limits()
+            if self.cycle.response_complete:  # Otherwise a pipelined request has begun.
+                self.on_response_complete()
 
     def measure_blocked_time(self) -> float:
         """Return for how long a write has been blocked while the client has received nothing."""
