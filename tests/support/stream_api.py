@@ -12,6 +12,7 @@ import httpx
 from orbitmesh.api.server import serve_api
 from orbitmesh.protocol.streams import StreamError
 from tests.support import fake_station
+from tests.support.cluster import wait_until
 from tests.support.stream_cluster import FakeStation, StreamCluster
 
 STEP_S = 0.025
@@ -22,7 +23,7 @@ class HttpStation(FakeStation):
         super().__init__(cluster, node_id, checkpoint.identity)
         self.context = fake_station.FakeStation(checkpoint).context
         self.tokenizer = checkpoint.tokenizer
-        self.client = None
+        self.client = self.loop = None
         self.max_running_count = None
 
     def start_generation(self, stream_id, request, generated_token_ids, listener):
@@ -65,5 +66,6 @@ def serve_stream_cluster(checkpoint, **options):
         first_url = resources.enter_context(fake_station.serve_in_thread(serve))
         for station, url in zip(stations, (first_url, second_url), strict=True):
             station.client = resources.enter_context(httpx.Client(base_url=url, timeout=30, verify=False))
+        wait_until(lambda: all(station.loop for station in stations))
         yield stations
     assert cluster.violations == []
