@@ -143,3 +143,30 @@ def test_first_choice_does_not_expire_while_the_others_run(tiny_model, monkeypat
     with serve_stream_cluster(tiny_model, retention_s=30) as (station, _):
         station.prefill_s = 20
         assert post_completion(station, n=5).json() == post_completion(station, n=5).json()
+
+
+@pytest.mark.parametrize("is_first_cancelled", [False, True])
+def test_only_a_repeat_that_generates_renews_the_finished_choices(stations, monkeypatch, is_first_cancelled):
+    monkeypatch.setattr(limits, "CHOICE_RENEWAL_INTERVAL_S", 3600)
+    station, renewed_ids = stations[0], []
+    stream_ids = interrupt_batch(station, n=8).json()["error"]["stream_ids"]
+    station.prefill_s = 0.1
+    station.client.request(
+        "DELETE" if is_first_cancelled else "GET", f"{PATH}/{stream_ids[0]}"
+    ).raise_for_status()
+    activity_key, execute = (
+        f"streams/{stream_ids[0].removeprefix('cmpl-')}/active",
+        station.cluster.store.execute,
+    )
+
+    def record_renewals(transactions):
+        results = execute(transactions)
+        for transaction, result in zip(transactions, results, strict=True):
+            if result.succeeded and activity_key in transaction.writes:
+                renewed_ids.append(stream_ids[0])
+        return results
+
+    monkeypatch.setattr(station.cluster.store, "execute", record_renewals)
+    for _ in range(2):  # The second request only replays.
+        post_completion(station, n=8).raise_for_status()
+        assert renewed_ids == stream_ids[:1]

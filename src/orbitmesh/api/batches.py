@@ -46,6 +46,8 @@ class BatchResponse(Response):
         self._connections: dict[int, Connection] = {}
         """By choice index, the latest connection whose stream has started."""
         self._saved_streams: dict[int, tuple[str, StreamRequest]] = {}
+        self._renewed_ids: set[str] = set()
+        """The streams that were renewed in the current interval."""
         self._is_admitted = asyncio.Event()
         self._highest_token_count = 0
         self._progress_time = time.monotonic()
@@ -64,7 +66,7 @@ class BatchResponse(Response):
             ]
             results = asyncio.gather(*tasks)
             watcher = asyncio.create_task(wait_for_disconnect(receive))
-            renewer = asyncio.create_task(self._renew_streams())
+            renewer = asyncio.create_task(self._repeat_renewals())
             try:
                 futures: list[asyncio.Future[Any]] = [results, watcher]
                 await asyncio.wait(futures, return_when=asyncio.FIRST_COMPLETED)
@@ -81,12 +83,19 @@ class BatchResponse(Response):
                 await asyncio.gather(results, *tasks, return_exceptions=True)
         await response(scope, receive, send)
 
-    async def _renew_streams(self) -> None:
-        """Keep the finished choices, and so the Idempotency-Key, for as long as the last choice."""
+    async def _repeat_renewals(self) -> None:
         while True:
             await asyncio.sleep(limits.CHOICE_RENEWAL_INTERVAL_S)
+            self._renewed_ids.clear()
+            self._renew_streams()
+
+    def _renew_streams(self) -> None:
+        """Keep the finished choices, and so the Idempotency-Key, for as long as the last that generates."""
+        if any(connection.is_live for connection in self._connections.values()):
             for stream_id, _ in self._saved_streams.values():
-                self._context.enter_node(self._streams.renew_stream, stream_id)
+                if stream_id not in self._renewed_ids:
+                    self._renewed_ids.add(stream_id)
+                    self._context.enter_node(self._streams.renew_stream, stream_id)
 
     async def _read_choice(self, index: int, reservations: ExitStack) -> dict[str, Any]:
         context = self._context
@@ -106,12 +115,13 @@ class BatchResponse(Response):
         open_stream, age_s = self._create_opener(index), 0.0 if self._saved_streams else self._request_age_s
         with StreamReader(self._context, self._client, open_stream, request_age_s=age_s) as reader:
             connection = reader.connection
-            connection.is_error_counted = False
+            connection.is_error_counted, connection.handle_live = False, self._renew_streams
             while not (connection.stream or connection.is_closed):
                 await connection.wait_for_change()
             if connection.stream:
                 self._connections[index], self._saved_streams[index] = connection, connection.stream
                 self._check_model(index)
+                self._renew_streams()
                 self._is_admitted.set()
             await reader.wait_for_status(is_streaming=False)
             if self.count_tokens() > self._highest_token_count:

@@ -53,6 +53,8 @@ class Connection:
         """Whether the station has stopped calling this listener."""
         self.is_live = False
         """Whether all further tokens are newly generated."""
+        self.handle_live: Callable[[], None] | None = None
+        """Called when is_live is set."""
         self.replayed_bytes = 0
         """An estimate of the peak memory of all replayed tokens, which no other connection shares."""
         self.encoded_traces: list[Raw] = []
@@ -115,6 +117,8 @@ class Connection:
         stream_id, prompt_length = self.stream[0], len(self.stream[1].prompt_token_ids)
         self._meter = self._metrics.get_stream_meter(stream_id, prompt_length, self._request_time)
         self.is_live = True
+        if self.handle_live:
+            self._loop.call_soon(self.handle_live)
         self.changed.set()
 
     def handle_finish(

@@ -150,8 +150,12 @@ class StreamEntries:
         conditions = {self._status_key: _OPEN, self.get_token_key(token_count): None}
         return Transaction(conditions=conditions, writes=self._encode_activity(active_until))
 
-    def build_renewal(self, active_until: int) -> Transaction:
-        return Transaction(conditions={self._status_key: _OPEN}, writes=self._encode_activity(active_until))
+    def build_renewals(self, active_until: int) -> list[Transaction]:
+        """One of these succeeds if the stream exists."""
+        writes = self._encode_activity(active_until)
+        return [
+            Transaction(conditions={self._status_key: each}, writes=writes) for each in (_OPEN, _CANCELLED)
+        ]
 
     def build_cancel(self) -> Transaction:
         return Transaction(conditions={self._status_key: _OPEN}, writes={self._status_key: _CANCELLED})

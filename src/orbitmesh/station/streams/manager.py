@@ -133,9 +133,9 @@ class StreamManager:
         self._committer.submit_transaction(entries.build_read_request(), cancel_stream, callback)
 
     def renew_stream(self, stream_id: str) -> None:
-        """Restart the retention period of a stream, even a finished one."""
-        transaction = StreamEntries(stream_id).build_renewal(self._services.get_lease_end())
-        self._committer.submit_transaction(transaction)
+        """Restart the retention period of a stream, even a finished or cancelled one."""
+        for transaction in StreamEntries(stream_id).build_renewals(self._services.get_lease_end()):
+            self._committer.submit_transaction(transaction)
 
     def find_request(self, scope: str, idempotency_key: str, callback: RequestCallback) -> None:
         """Call back with the saved request that holds idempotency_key, or with None if the key is free."""

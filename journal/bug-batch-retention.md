@@ -1,0 +1,12 @@
+# A continued batch lost its finished choices early
+
+**Found by** the independent test of the API. A request with two prompts was interrupted after choice 0, and was continued late in the retention period. Choice 0 and the `Idempotency-Key` then expired by their
+old time, and a repeat generated and billed the request again.
+
+**Cause.** The finished choices were renewed every 10 s, starting after 10 s, so a shorter continuation renewed nothing. A renewal also required an open stream, and so skipped a cancelled choice.
+
+**Fix.** All known choices are renewed as soon as one generates, and each further one when it is found. A cancelled choice is renewed too. A request that only replays renews nothing, however long it takes.
+
+**Test.** Both cases of `test_only_a_repeat_that_generates_renews_the_finished_choices` failed without the fix.
+
+**Cost.** Each choice has one more renewal, and a renewal is two conditional transactions.
