@@ -54,6 +54,7 @@ class HostRollouts:
         self.exchange = ModelExchange(self._files, layout)
         self._saved_models: dict[str, ModelEntry] = {}
         self._saved_snapshot: RolloutSnapshot | None = None
+        self._unsaved_snapshot: RolloutSnapshot | None = None
         self._get_store_version = cluster.get_store_version
         self._lock = asyncio.Lock()
         """Held while the model files may differ from the record."""
@@ -117,8 +118,13 @@ class HostRollouts:
             manifest.rollout_deployment = rollout.deployment or manifest.rollout_deployment
             generation, revision = self._get_store_version()
             manifest.rollout_snapshot = replace(snapshot, store_version=(generation, revision))
-            self._state.save_manifest()
-            self._saved_snapshot = snapshot
+            try:
+                self._state.save_manifest()
+                self._saved_snapshot = snapshot
+            except OSError as error:  # The rollout must still get its model, or the reason why it has none.
+                if snapshot != self._unsaved_snapshot:
+                    logger.error("cannot save the rollout in the state directory: %s", error)
+                self._unsaved_snapshot = snapshot
 
     async def _load_recorded_model(self, rollout: Rollout, model: str) -> None:
         source = rollout.models[model].source

@@ -103,7 +103,8 @@ class ModelFiles(ModelLibrary):
             file.close()
         for path in set(self._directory.glob("*")).difference(map(self._get_path, models)):
             if FILE_NAME_PATTERN.fullmatch(path.name):
-                path.unlink()
+                with suppress(OSError):  # A read-only disk must not block a rollout. Each call retries.
+                    path.unlink()
 
     def _iterate_content(self, name: str, catalog: BlockCatalog) -> Iterator[bytes]:
         digest = hashlib.sha256(name.encode())
