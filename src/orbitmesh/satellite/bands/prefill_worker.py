@@ -308,8 +308,9 @@ class PrefillWorker:
                     break
         if result.task == TASKS_PER_LAYER * self._layer_count:
             duration_s += self._score_chunk(run, result)
-        # The first chunk's delays add up over all layers, and the station has no other sign of progress.
-        slack_s = run.plan.slack_s if chunk.position > run.plan.start_position else 0.0
+        # The station sees no progress while the first chunk waits, or while a lost layer repeats its work.
+        is_rebuilt = (chunk.task + 1) // TASKS_PER_LAYER in run.plan.lost_layers
+        slack_s = run.plan.slack_s if chunk.position > run.plan.start_position and not is_rebuilt else 0.0
         chunk.start_time = min(chunk.start_time, self._environment.now)
         yield_s = MAX_YIELD_S * math.tanh(slack_s / YIELD_SCALE_S)
         priority = chunk.start_time + yield_s + chunk.position * _POSITION_PRIORITY
@@ -358,6 +359,8 @@ class PrefillWorker:
     def _report_chunk(self, run: PrefillRun, chunk: Chunk, layer: int) -> None:
         """Some layers, and slow ones, report their first chunk, their last, and one in each interval."""
         now, position = self._environment.now, chunk.end_position
+        if position == len(run.held.request.token_ids):
+            run.finished_layers.add(layer)
         spacing = -(-self._layer_count // REPORTING_LAYER_COUNT)
         is_reporting = not (self._layer_count - 1 - layer) % spacing or layer in run.plan.lost_layers
         is_slow = now > chunk.start_time + REPORT_INTERVAL_S
@@ -371,8 +374,6 @@ class PrefillWorker:
             self._send_progress(run, layer, position)
 
     def _send_progress(self, run: PrefillRun, layer: int, position: int) -> None:
-        if position == len(run.held.request.token_ids):
-            run.finished_layers.add(layer)
         row_count = position if layer == self._layer_count - 1 else 0
         step, lateness_s = steps.get_attention_step(layer), self._environment.lateness_s
         report = PrefillProgress(run.held.run_id, row_count, lateness_s, position, step)

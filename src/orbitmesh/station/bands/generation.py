@@ -376,6 +376,8 @@ class BandGeneration(GenerationBase):
             return
         if self._failed_source:
             self._check_failed_source(placement, self._failed_source)
+        if self.phase is Phase.COPYING and self._job and self._is_job_needed(self._job):
+            self._enter_phase(Phase.PREFILLING)
         if self.phase is Phase.PREFILLING:
             self._advance_prefill(placement)
         if self.phase is Phase.COPYING and self._source:
@@ -407,13 +409,23 @@ class BandGeneration(GenerationBase):
         )
         if job is None:
             return
-        if job.is_finished:
+        if not self._is_job_needed(job):
             self._enter_phase(Phase.COPYING)
         elif workers:
-            self._record_failover(job.find_workers(self._services.lost_satellites).difference(*workers))
+            failed_workers = job.find_workers(self._services.lost_satellites).difference(*workers)
+            self._record_failover(failed_workers)
+            self._holders.restart_copies(failed_workers)
             job.replace_workers(workers, self._services.lost_satellites)
             if job.row_count > job.start_position:
                 self._source = job.get_source()
+
+    def _is_job_needed(self, job: PrefillJob) -> bool:
+        """Until the lane has all rows, job can recompute a lost layer alone. A new one would repeat all."""
+        row_count = len(self.token_ids) - 1
+        return job.row_count < row_count or (
+            job.has_lost_layer(self._services.lost_satellites)
+            and self._holders.get_source(row_count).row_count < row_count
+        )
 
     def _create_job(self, workers: Workers, deadline: float) -> PrefillJob:
         services = self._services

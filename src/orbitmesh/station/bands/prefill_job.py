@@ -56,12 +56,12 @@ class PrefillJob:
         return self._owner.prompt_logprobs.limit_row_count(self.start_position + self.finished_counts[-1])
 
     @property
-    def is_finished(self) -> bool:
-        return self.row_count >= len(self._request.token_ids) and not self._plan.lost_layers
-
-    @property
     def loss_count(self) -> int:
         return len(self._plan.losses)
+
+    def has_lost_layer(self, lost_satellites: set[int]) -> bool:
+        """Return whether a layer is being computed again, or will be once its workers are replaced."""
+        return bool(self._plan.lost_layers or _find_lost_layers(self._plan.workers, lost_satellites))
 
     def list_finished_counts(self) -> tuple[int, ...]:
         """Return finished_counts for the scheduler. A lost layer before the last one starts again."""
@@ -138,8 +138,6 @@ class PrefillJob:
 
     def _record_losses(self, lost: set[int], previous_workers: Workers) -> None:
         plan = self._plan
-        by_layer = zip(*(pipeline[::2] for pipeline in previous_workers), strict=True)
-        lost_layers = {layer for layer, workers in enumerate(by_layer) if lost.issuperset(workers)}
         self._receivers = {worker: None for worker in self._receivers if worker not in lost}
         self._plan = replace(
             plan,
@@ -149,7 +147,7 @@ class PrefillJob:
             ),
             losses=tuple((dict(plan.losses) | dict.fromkeys(sorted(lost), plan.version)).items()),
             finished_position=self.row_count,
-            lost_layers=tuple(lost_layers.union(plan.lost_layers)),
+            lost_layers=tuple(_find_lost_layers(previous_workers, lost).union(plan.lost_layers)),
         )
 
     def _send_plan(self, workers: Iterable[int]) -> None:
@@ -163,3 +161,8 @@ class PrefillJob:
         environment = self._directory.environment
         chain = WorkerChain(environment.node_id, request, tuple(others), environment.now)
         self._directory.network.send(first, chain)
+
+
+def _find_lost_layers(workers: Workers, lost_satellites: set[int]) -> set[int]:
+    by_layer = zip(*(pipeline[::2] for pipeline in workers), strict=True)
+    return {layer for layer, satellites in enumerate(by_layer) if lost_satellites.issuperset(satellites)}

@@ -429,9 +429,9 @@ class BandScheduler:
     def _update_workers(self, streams: list[ScheduledStream], now: float) -> Iterator[None]:
         for stream in streams:
             requirements = stream.requirements
-            if stream.workers and (
-                not requirements.prefill_count or requirements.job_number != stream.job_number
-            ):
+            # A job stays open while the lane copies its rows, and may still lose a worker.
+            has_job = requirements.prefill_count or requirements.finished_counts
+            if stream.workers and not (has_job and requirements.job_number == stream.job_number):
                 stream.workers = ()
                 self._update_placement(stream)
         is_review = now >= self._worker_review_time + WORKER_REVIEW_INTERVAL_S
@@ -440,7 +440,7 @@ class BandScheduler:
         elif all(stream.workers or not stream.requirements.prefill_count for stream in streams):
             return
         self._reset_timetable(streams, now)
-        streams = [stream for stream in streams if stream.requirements.prefill_count]
+        streams = [stream for stream in streams if stream.workers or stream.requirements.prefill_count]
         queue = PrefillQueue(
             ((stream.requirements, stream.prefill_deadline) for stream in streams if stream.workers),
             self._context.scenario.service.context_limit,
@@ -453,7 +453,6 @@ class BandScheduler:
             assert stream.placement is not None
             # The workers must reach the members. A partition can separate a mirror from them.
             origin = stream.placement.lane.groups[0][0]
-            # The rows of a lost worker cannot be copied, so its station starts a new job.
             stream.workers, remaining_s = self._workers.place_job(
                 stream.requirements, origin, stream.workers, is_review
             )
