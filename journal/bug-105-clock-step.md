@@ -19,6 +19,18 @@ The offsets go to the station's disk every minute. A station without that file a
 **Tests.** `test_step_of_all_clocks_neither_shortens_nor_ends_retention` has steps in both directions, with stations that run, restart or are wiped. Its five cases failed before the fix.
 `test_frequent_restarts_do_not_prevent_deletion` guards against the third option. The reproduction script `clock_step_deletes_streams` exits 0, also with `--single-host`.
 
-**Cost.** To a process that starts, two hours of downtime and a clock that is two hours ahead look the same. One of "kept for at least the period" and "deleted 35 s later" had to give way, and
-I kept the data: after all stations were down, deletion is late by the downtime, and is due at most one period after the start. A short step forward lengthens the retention of the next
-period's streams by the size of the step. Each station syncs one small file per minute.
+**Cost.** A short step forward lengthens the retention of the next period's streams by the size of the step. Each station syncs one small file per minute.
+
+## Downtime delayed deletion
+
+The first fix counted all downtime as a clock step, so after any stop of all stations, deletion was late by the downtime. That broke "deleted about 35 s later".
+
+**Fix.** The history also has the host's boot id and `CLOCK_BOOTTIME`, which no step changes. A station that starts in the same boot advances its offsets by the measured downtime. It saves the history at its start too.
+
+Other stations may have saved streams in that downtime, by a clock that was slow only then. So a station leaves the leases that end after its own stop unexpired for one period. If all stations were down, there is no such lease.
+
+**Tests.** Three cases of `test_downtime_of_all_stations_delays_deletion_only_across_a_reboot` failed before the fix. `test_returning_station_keeps_a_stream_that_a_slow_clock_saved_in_its_downtime` fails without the second rule.
+
+**Across a reboot, no fix is possible.** Take one host with a stream that is a minute old, and two cases. In one, the host is off for two hours. In the other, it reboots at once, with its clock two hours ahead.
+The disks, the wall clock and the uptime at the start are equal, so a station acts the same in both. The first case requires deletion within 35 s, and the second forbids it for 59 minutes. I keep the data:
+deletion is then late by the downtime, and is due at most one period after the start.

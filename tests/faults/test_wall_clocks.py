@@ -67,3 +67,53 @@ def test_frequent_restarts_do_not_prevent_deletion(tiny_model):
         cluster.run_for(62)
         cluster.inject("kill", cluster.nodes.stations, 1)
     assert not cluster.store.execute([Transaction(read_prefixes=("streams/",))])[0].values
+
+
+def is_stream_stored(cluster, stream):
+    read = Transaction(read_prefixes=(f"streams/{stream.stream_id}/request",))
+    return bool(cluster.store.execute([read])[0].values)
+
+
+@pytest.mark.parametrize(
+    ("downtime_s", "step_s", "has_rebooted", "min_age_s", "max_age_s"),
+    [
+        (150, 0, False, 200, 236),
+        (150, 7200, False, 200, 236),
+        (400, 0, False, 400, 436),
+        (150, 7200, True, 200, 150 + 236),
+    ],
+)
+def test_downtime_of_all_stations_delays_deletion_only_across_a_reboot(
+    tiny_model, monkeypatch, downtime_s, step_s, has_rebooted, min_age_s, max_age_s
+):
+    error_s = 0
+    monkeypatch.setattr(Simulation, "get_wall_time", lambda _, clock: 1e6 + clock.now + error_s)
+    cluster = start_mesh(tiny_model, None, "service.retention_s=200")
+    cluster.run_for(100)
+    stream = open_stream(cluster, create_token_ids(4), 2)
+    stream.check_reply()
+    cluster.inject("kill", cluster.nodes.stations, downtime_s)
+    error_s = step_s
+    if has_rebooted:
+        monkeypatch.setattr(
+            Simulation, "get_uptime", lambda _, clock: ("new", clock.now + 7200), raising=False
+        )
+    cluster.run_for(min_age_s)
+    assert is_stream_stored(cluster, stream)
+    cluster.run_for(max_age_s - min_age_s)
+    assert not is_stream_stored(cluster, stream)
+
+
+def test_returning_station_keeps_a_stream_that_a_slow_clock_saved_in_its_downtime(tiny_model, monkeypatch):
+    error_s = 0
+    monkeypatch.setattr(Simulation, "get_wall_time", lambda _, clock: 1e6 + clock.now + error_s)
+    cluster = start_mesh(tiny_model, None, f"service.retention_s={RETENTION_S}")
+    cluster.run_for(2)
+    cluster.inject("kill", cluster.nodes.stations[1:], 250)
+    error_s = -150
+    cluster.run_for(235)
+    stream = open_stream(cluster, create_token_ids(4), 2)
+    stream.check_reply()
+    error_s = 0
+    cluster.run_for(RETENTION_S)
+    assert is_stream_stored(cluster, stream)

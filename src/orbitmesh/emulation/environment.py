@@ -34,6 +34,8 @@ class Driver(Protocol):
 
     def get_wall_time(self, clock: NodeClock) -> float: ...
 
+    def get_uptime(self, clock: NodeClock) -> tuple[str, float]: ...
+
 
 def _send_no_shares(_loan: int, _lower: int, _upper: int, _now: float) -> int:
     return 0
@@ -90,6 +92,9 @@ class EmulatedEnvironment(NodeClock):
     @property
     def wall_time(self) -> float:
         return self._driver.get_wall_time(self)
+
+    def get_uptime(self) -> tuple[str, float]:
+        return self._driver.get_uptime(self)
 
     def call_now(self, callback: Callable[[], None]) -> None:
         self.call_at(self.now, callback)

@@ -66,6 +66,12 @@ class Environment(Protocol):
     def wall_time(self) -> float:
         """Unix time in a real process, which continues across cluster restarts; `now` in the simulator."""
 
+    def get_uptime(self) -> tuple[str, float]:
+        """Return the id of the host's boot, or "" if it is unknown, and the wall-clock seconds since it.
+
+        They continue across restarts of the node, and no step of wall_time changes them.
+        """
+
     def call_at(self, time: float, callback: Callable[..., None], *arguments: Any) -> Cancellable: ...
 
     def transmit_frame(self, neighbor: int, frame: bytes, extra_bytes: int, copy_count: int = 1) -> float:

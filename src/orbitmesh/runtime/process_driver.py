@@ -3,6 +3,7 @@
 import math
 import os
 import time
+from pathlib import Path
 from random import SystemRandom
 from typing import Any, Final
 
@@ -85,6 +86,13 @@ class ProcessDriver:
 
     def get_wall_time(self, clock: NodeClock) -> float:
         return time.time()
+
+    def get_uptime(self, clock: NodeClock) -> tuple[str, float]:
+        try:
+            boot_id = Path("/proc/sys/kernel/random/boot_id").read_text()
+        except OSError:
+            boot_id = ""
+        return boot_id, time.clock_gettime(time.CLOCK_BOOTTIME)
 
     def is_node_ready(self) -> bool:
         return True

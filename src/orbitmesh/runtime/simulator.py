@@ -168,6 +168,9 @@ class Simulation:
     def get_wall_time(self, clock: NodeClock) -> float:
         return clock.now
 
+    def get_uptime(self, clock: NodeClock) -> tuple[str, float]:
+        return "simulation", clock.now
+
     def _serve_transactions(
         self, source: int, incarnation: int, transactions: list[Transaction], callback: StoreCallback
     ) -> None:

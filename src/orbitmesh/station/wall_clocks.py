@@ -2,7 +2,8 @@
 
 The bounds cover the clocks of all stations, and each offset that the latest of them has had from this
 station's monotonic clock during the last retention period. So a step takes effect only after every stream
-that was saved before it has had its period. Downtime cannot be distinguished from a step, and counts as one.
+that was saved before it has had its period.
+The host's uptime measures a station's downtime. Across a reboot nothing does, and it counts as a step.
 """
 
 import logging
@@ -22,10 +23,25 @@ OFFSET_MARGIN_S = 10.0
 SAVE_INTERVAL_S = 60.0
 MAX_OFFSET_COUNT = 64
 HISTORY_FILE_NAME = "clock-history-v1"
+UNSAVED_INTERVAL_S = SAVE_INTERVAL_S + 30.0
+"""A station's leases end at most this long after its last saved history, with a margin for a late process."""
 
-ClockHistory = list[tuple[float, float]]
-"""For each offset, the wall time that it gives, and the seconds of running time since it was last seen."""
-_UNKNOWN_HISTORY: ClockHistory = [(0.0, 0.0)]
+AgedTimes = list[tuple[float, float]]
+"""Wall times, each with its age in seconds."""
+
+
+class ClockHistory(msgspec.Struct, frozen=True):
+    offset_times: AgedTimes
+    """For each offset, the wall time that it gives, and the time since it was last seen."""
+    downtime_starts: AgedTimes = []
+    """For each downtime, the wall time of its start, and the time since its end."""
+    latest_time: float = 0.0
+    """The latest of the stations' clocks."""
+    boot_id: str = ""
+    uptime_s: float = 0.0
+
+
+_UNKNOWN_HISTORY = ClockHistory([(0.0, 0.0)])
 """Without a record, the clock may just have stepped from any earlier time."""
 
 _logger = logging.getLogger(__name__)
@@ -36,24 +52,38 @@ class WallClocks:
         self._environment = environment
         self._network = network
         self._time_scale = scenario.emulation.time_scale
-        self._offset_lifetime_s = scenario.service.retention_s + OFFSET_MARGIN_S * self._time_scale
+        self._retention_s = scenario.service.retention_s
+        self._offset_lifetime_s = self._retention_s + OFFSET_MARGIN_S * self._time_scale
         self._readings: dict[int, tuple[float, float]] = {}
         """By station, the arrival time and the wall time of its last reading."""
-        now_s = self._get_monotonic_time()
-        self._offsets = {round(time - now_s): now_s - age_s for time, age_s in self._read_history()}
+        history, now_s = self._add_downtime(self._read_history()), self._get_monotonic_time()
+        self._offsets = {round(time - now_s): now_s - age_s for time, age_s in history.offset_times}
         """By offset in whole seconds, the monotonic time at which it was last seen."""
+        self._downtimes = {time: now_s - age_s for time, age_s in history.downtime_starts}
+        """By the wall time of its start, the monotonic time of a downtime's end."""
         network.subscribe(ClockReading, self._record_reading)
         environment.call_at(environment.now, self._send_reading)
-        environment.call_at(environment.now + SAVE_INTERVAL_S, self._save_history)
+        environment.call_at(environment.now, self._save_history)
 
     def list_wall_times(self) -> list[float]:
-        """Return the last reading of each station that was heard recently, and the time by each offset."""
+        """Return the last reading of each station that was heard recently, and the time by each offset.
+
+        Other stations' leases from a downtime have unknown offsets, so a further time keeps them unexpired.
+        """
+        readings, now_s = self._list_readings(), self._get_monotonic_time()
+        self._record_offset(round(max(readings) - now_s), now_s)
+        oldest_s = now_s - self._offset_lifetime_s
+        self._downtimes = {start: end_s for start, end_s in self._downtimes.items() if end_s > oldest_s}
+        return [
+            *readings,
+            *(now_s + offset_s for offset_s in self._offsets),
+            *(min(start + self._retention_s, *readings) for start in self._downtimes),
+        ]
+
+    def _list_readings(self) -> list[float]:
         oldest_time = self._environment.now - READING_LIFETIME_S
         readings = [wall_time for time, wall_time in self._readings.values() if time > oldest_time]
-        readings.append(self._environment.wall_time)
-        now_s = self._get_monotonic_time()
-        self._record_offset(round(max(readings) - now_s), now_s)
-        return [*readings, *(now_s + offset_s for offset_s in self._offsets)]
+        return [*readings, self._environment.wall_time]
 
     def _get_monotonic_time(self) -> float:
         """Return the node's clock in wall-clock seconds."""
@@ -79,13 +109,31 @@ class WallClocks:
         if (data := self._environment.disk.read_file(HISTORY_FILE_NAME)) is not None:
             try:
                 return msgspec.msgpack.decode(verify_checksum(HISTORY_FILE_NAME, data), type=ClockHistory)
-            except DamagedValueError as error:
+            except (DamagedValueError, msgspec.DecodeError) as error:
                 _logger.error("this station deletes no stream for service.retention_s: %s", error)
         return _UNKNOWN_HISTORY
 
+    def _add_downtime(self, history: ClockHistory) -> ClockHistory:
+        """Advance history to the present, if the host has not rebooted since it was saved."""
+        boot_id, uptime_s = self._environment.get_uptime()
+        if not boot_id or boot_id != history.boot_id or uptime_s < history.uptime_s:
+            return history
+        elapsed_s, unsaved_s = uptime_s - history.uptime_s, UNSAVED_INTERVAL_S * max(1.0, self._time_scale)
+        downtime_s = max(0.0, elapsed_s - unsaved_s)
+        new_starts = [(history.latest_time + unsaved_s, 0.0)] if downtime_s else []
+        return ClockHistory(
+            [(time + elapsed_s, age_s + downtime_s) for time, age_s in history.offset_times],
+            [(time, age_s + downtime_s) for time, age_s in history.downtime_starts] + new_starts,
+        )
+
     def _save_history(self) -> None:
         now_s = self._get_monotonic_time()
-        history = [(now_s + offset_s, now_s - time) for offset_s, time in self._offsets.items()]
+        history = ClockHistory(
+            [(now_s + offset_s, now_s - time) for offset_s, time in self._offsets.items()],
+            [(start, now_s - end_s) for start, end_s in self._downtimes.items()],
+            max(self._list_readings()),
+            *self._environment.get_uptime(),
+        )
         data = add_checksum(HISTORY_FILE_NAME, msgspec.msgpack.encode(history))
         self._environment.disk.write_file(HISTORY_FILE_NAME, data)
         self._environment.call_at(self._environment.now + SAVE_INTERVAL_S, self._save_history)
