@@ -18,8 +18,20 @@ three cases of existing fault tests failed. The mark per body needs none.
 `store_pause_keeps_refused_key` (5 of 5 keys free) and `repeated_response_fails_after_parent_expires` exit 0. `refused_batch_keeps_idempotency_key` now fails in its set-up:
 its request is served instead of refused, which takes 87 s, and the script waits 60 s. With a longer timeout it reports that the promise holds.
 
-**Still open.** If the store applies a claim and its reply is lost, the station answers 503. If it then dies before the store returns, the key stays with that body.
-The store cannot tell this from a station that received the reply, answered 200 and died, whose key must stay. A further write only moves the same doubt to that write. The key also
-stays if the same body is repeated before the release and is refused too. That could be fixed by sharing only after the admission, which I did not try. In both cases the same body can still use the key.
+**Still open, and no complete fix is possible.** If the store applies a claim and its reply is lost, the station answers 503. If it then dies before the store returns, the key stays with that body.
+
+In any protocol, some write is the first after which a surviving station gives another body a 422. Let the store fail at that write, and the station die after its answer, with its messages to other stations lost. The station
+cannot know whether the write was applied, and must answer within 10 s, so it gives one answer in both cases:
+
+| Its answer | Wrong if |
+| --- | --- |
+| A refusal | The write was applied: the key is not free |
+| A 200 with the stream's id | It was not applied: another body takes the key of an accepted request |
+
+A further write only moves that step. We refuse, because that error is an explicit 422, and the same body can still use the key. `test_refused_and_accepted_claims_leave_equal_entries_if_the_station_dies`
+shows that the refused and the accepted request leave the same bytes in the store.
+
+Not built: a pending release on the station's disk, which would free the key only once that station returns. The key also stays if the same body is repeated before the release and is refused too.
+That could be fixed by sharing only after the admission, which I did not try.
 
 **Cost.** A 422 takes up to 4 s while the key's stream has no token.

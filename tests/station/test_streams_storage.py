@@ -263,3 +263,23 @@ def test_idempotency_key_is_free_if_the_station_dies_after_an_unconfirmed_claim(
     retry = FakeStation(cluster).create_stream(OTHER_BODY_REQUEST)
     cluster.run_for(60)
     assert (refused.ending, retry.ending) == ("store_unavailable", ("length", 3))
+
+
+def test_refused_and_accepted_claims_leave_equal_entries_if_the_station_dies():
+    """So no later station can free the first key and keep the second."""
+    results = []
+    for claim_reply_delay_s, lifetime_s in [(None, 9), (0.05, 0.15)]:
+        cluster = StreamCluster()
+        station = FakeStation(cluster)
+        behaviors = {0: (0.025, 0.05), 1: (0.025, claim_reply_delay_s)}
+        cluster.draw_store_behavior = lambda cluster=cluster, behaviors=behaviors: behaviors.get(
+            int(cluster.now / 0.04), (None, None)
+        )
+        client = station.create_stream(KEYED_REQUEST)
+        cluster.run_for(lifetime_s)
+        results.append((client.stream_id is not None, client.ending, cluster.read_values("")))
+    (*refused, refused_entries), (*accepted, accepted_entries) = results
+    assert (refused, accepted) == ([False, "store_unavailable"], [True, None])
+    assert refused_entries == accepted_entries and any(
+        key.startswith("idempotency/") for key in refused_entries
+    )
