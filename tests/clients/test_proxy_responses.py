@@ -112,6 +112,14 @@ def test_retry_after_of_a_proxy_delays_neither_another_station_nor_the_retry_tim
     assert client.post(CHAT_PATH, json=create_body()).status_code == 503
 
 
+def test_idempotency_keys_that_are_not_utf_8_stay_distinct(station, stack):
+    client, keys = connect_gateway(stack, [station.url]), []
+    for key in (b"a\xc5", b"a\xd8", b"a\xc5", b"a", b"a\xc3\x85"):
+        client.post(CHAT_PATH, json=create_body(), headers={"Idempotency-Key": key}).raise_for_status()
+        keys.append(station.get_last_request().idempotency_key)
+    assert (keys[0], len(set(keys)), keys[3:]) == (keys[2], 4, ["a", "a\xc3\x85"])
+
+
 @pytest.mark.parametrize("segment", ["..", "%2e%2E"])
 def test_dot_segments_do_not_reach_other_paths(station, stack, segment):
     client = connect_gateway(stack, [station.url])

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import hashlib
 import logging
 from collections.abc import AsyncIterator, Mapping, Sequence
 
@@ -68,6 +69,8 @@ class Gateway:
 
     async def _relay_request(self, request: web.Request, body: bytes) -> web.StreamResponse:
         headers = _select_headers(request.headers, _REQUEST_HEADERS)
+        if key := headers.get("Idempotency-Key"):
+            headers["Idempotency-Key"] = _encode_key(key)
         relayed = HttpRequest(request.method, request.rel_url.raw_path_qs, headers, body)
         timeout_s = 0.0 if request.path == "/health" else self._retry_timeout_s
         client = RelayClient(self._stations, self._station, relayed, timeout_s, _log_failure)
@@ -127,6 +130,12 @@ def _encode_last_event(client: RelayClient, request: web.Request) -> bytes:
 
 def _select_headers(headers: Mapping[str, str], prefixes: tuple[str, ...]) -> dict[str, str]:
     return {name.title(): value for name, value in headers.items() if name.title().startswith(prefixes)}
+
+
+def _encode_key(key: str) -> str:
+    """aiohttp sends only UTF-8, and omits other bytes, so a key with such bytes is replaced by its digest."""
+    data = key.encode(errors="surrogateescape")
+    return key if data.decode(errors="ignore") == key else hashlib.sha256(data).hexdigest()
 
 
 def _convert_ending(ending: Ending) -> ApiError:
