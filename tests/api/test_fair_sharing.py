@@ -55,6 +55,18 @@ def test_queue_shares_time_and_gives_an_idle_client_no_credit():
     assert served[50:].count("slow") == 5  # 50 s for each client.
 
 
+def test_share_of_requests_leaves_sockets_under_a_low_limit(start_station):
+    station, first, second = start_station(MAX_SOCKET_COUNT=16)
+    station.token_limit = 1
+    with contextlib.ExitStack() as stack:
+        responses = [
+            stack.enter_context(first.stream("POST", CHAT_PATH, json=create_body(stream=True)))
+            for _ in range(16)
+        ]
+        assert [response.status_code for response in responses] == [200] * 7 + [429] * 9
+        assert (second.get("/v1/models").status_code, second.get("/health").status_code) == (200, 200)
+
+
 def test_one_key_cannot_take_all_requests(start_station):
     station, first, second = start_station(MAX_REQUEST_COUNT=4)
     station.token_limit = 1

@@ -4,7 +4,6 @@ import asyncio
 import contextlib
 import fcntl
 import math
-import resource
 import socket
 import struct
 import termios
@@ -41,8 +40,7 @@ class SocketTable:
 
     def add_socket(self, transport: asyncio.Transport) -> None:
         self.update_socket(transport, NEW_CLIENT, is_idle=True)
-        descriptor_limit, _ = resource.getrlimit(resource.RLIMIT_NOFILE)
-        if len(self._clients) > min(limits.MAX_SOCKET_COUNT, descriptor_limit * 3 // 4):
+        if len(self._clients) > limits.get_max_socket_count():
             idle_sockets = max(self._idle_sockets.values(), key=len)
             evicted = next(iter(idle_sockets))
             self.remove_socket(evicted)

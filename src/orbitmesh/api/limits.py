@@ -1,5 +1,7 @@
 """The limits that a station enforces on its clients. Timeouts are in wall-clock seconds."""
 
+import resource
+
 MAX_HEADER_BYTES = 64 * 1024
 MAX_BODY_BYTES = 1024 * 1024
 MAX_NESTING_DEPTH = 32
@@ -48,3 +50,13 @@ SLOW_READER_TIMEOUT_S = 10.0
 """A write that blocks for this long suspends the stream and queues a slow_reader error."""
 WRITE_TIMEOUT_S = 60.0
 """A write that blocks for this long closes the socket."""
+
+
+def get_max_socket_count() -> int:
+    descriptor_limit, _ = resource.getrlimit(resource.RLIMIT_NOFILE)
+    return min(MAX_SOCKET_COUNT, descriptor_limit * 3 // 4)
+
+
+def get_max_request_count() -> int:
+    """A request's socket is never evicted, so some sockets must remain for refusals and for /health."""
+    return min(MAX_REQUEST_COUNT, get_max_socket_count() * 7 // 8)

@@ -20,7 +20,7 @@ class RequestLimiter:
     def __init__(self, app: ASGIApp, metrics: StationMetrics) -> None:
         self._app = app
         self._metrics = metrics
-        self._requests = FairPool(limits.MAX_REQUEST_COUNT, "open requests")
+        self._requests = FairPool(limits.get_max_request_count(), "open requests")
         metrics.open_requests.set_function(lambda: self._requests.used_amount)
 
     async def __call__(self, scope: Scope, receive: Receive, send: Send) -> None:
