@@ -28,9 +28,14 @@ def test_congested_hosts_end_no_admitted_stream_of_a_burst(tiny_model):
     check_admitted_streams(cluster, streams)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Admission on bands counts no link time")
-def test_bands_on_slow_links_stall_no_admitted_stream(tiny_model):
-    cluster = start_mesh(tiny_model, None, *BANDS, "links.rate_mbit_s=2")
+DECODING_FILLS_LINKS = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="A band's seats count no link time of decoding"
+)
+
+
+@pytest.mark.parametrize("rate_mbit_s", [3, 2, pytest.param(0.5, marks=DECODING_FILLS_LINKS)])
+def test_bands_on_slow_links_stall_no_admitted_stream(tiny_model, rate_mbit_s):
+    cluster = start_mesh(tiny_model, None, *BANDS, f"links.rate_mbit_s={rate_mbit_s}")
     streams = []
     for index, prompt_length in enumerate([10, 10, 400, 100, 30, 200]):
         streams.append(open_stream(cluster, create_token_ids(prompt_length, index), 40, index % 3))

@@ -187,7 +187,11 @@ class CostModel:
 
     def get_mirror_interval(self, row_count: int) -> float:
         """Return the least time in which a member may prefill, and so mirror, row_count KV rows."""
-        return self.get_transmission_time(row_count * self.kv_row_bytes) / PREFILL_LINK_SHARE
+        return self.get_prefill_interval(row_count * self.kv_row_bytes)
+
+    def get_prefill_interval(self, byte_count: int) -> float:
+        """Return the least duration of a prefill operation that sends byte_count bytes."""
+        return self.get_transmission_time(byte_count) / PREFILL_LINK_SHARE
 
     def get_block_bytes(self, block_id: str) -> int:
         """Return the full size of "embedding", "head" or "layer-L-KIND[-E]"."""

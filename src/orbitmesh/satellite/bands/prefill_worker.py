@@ -308,6 +308,8 @@ class PrefillWorker:
                     break
         if result.task == TASKS_PER_LAYER * self._layer_count:
             duration_s += self._score_chunk(run, result)
+        link_interval_s = self._get_link_interval(run, result, has_peers and new_layer is not None)
+        duration_s = max(duration_s, link_interval_s)
         # The station sees no progress while the first chunk waits, or while a lost layer repeats its work.
         is_rebuilt = (chunk.task + 1) // TASKS_PER_LAYER in run.plan.lost_layers
         slack_s = run.plan.slack_s if chunk.position > run.plan.start_position and not is_rebuilt else 0.0
@@ -318,6 +320,14 @@ class PrefillWorker:
         chunk.operation = self._environment.run_operation(
             work, priority, self._finish_tasks, run, chunk, result, new_layer
         )
+
+    def _get_link_interval(self, run: PrefillRun, result: Chunk, sends_rows: bool) -> float:
+        """A link's queue is first in, first out. Paced chunks wait on the board, where prompts take turns."""
+        byte_count = sends_rows * (result.end_position - result.position) * self._costs.kv_row_bytes
+        if result.task < run.end_task and run.get_worker(result.pipeline, result.task) != self._node_id:
+            assert result.state is not None
+            byte_count += len(result.state) * self._costs.state_bytes
+        return self._costs.get_prefill_interval(byte_count)
 
     def _wait_for_rows(self, run: PrefillRun, chunk: Chunk, rows: LayerRows) -> None:
         rows.wait_for_rows(chunk.position, partial(self._resume_chunk, run, chunk, chunk.task))
