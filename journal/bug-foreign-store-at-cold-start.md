@@ -6,6 +6,7 @@
 
 **Fix.** A store has a random id, and every host saves it. A launcher compares the hosts' ids before it starts any node, and reads the store's id with a volatile witness before its first other request.
 That also covers a foreign `store-0` or etcd address on one host. A host writes its id into a store that lacks one, so a restore or an accepted loss keeps it.
+The embedded store's process also compares the id when it opens its file. Without that, a foreign `store-0` under a running launcher made it exit with superseded witnesses (`test_running_cluster_does_not_open_a_foreign_store`).
 
 My first plan was to carry the id in the backup. A test cluster that was made from a backup would then have had the id of the real one, and a later generation.
 So a restore into new directories makes another store. To let [one old disk return](bug-old-disk-after-restore.md) after it, a later store wins if most hosts have served it.
@@ -17,5 +18,5 @@ They replace the expected failure, which required a refusal from two generations
 
 **Cost.** After a restore into new directories, a cold start in which half of the hosts or more have their earlier directories is refused until those are emptied.
 
-**Limits.** Two stores of 022d613 have no ids until their first start. The id is checked at a launcher's start only. By the code, a foreign store of a later generation that replaces the store
-under running hosts makes them exit, and the real one then needs `--accept-stale-store`, which loses nothing. That was not run.
+**Limits.** Two stores of 022d613 have no ids until their first start. An external etcd's id is checked at a launcher's start only. By the code, a later cluster that takes over
+its address under running hosts makes them exit, and the real one then needs `--accept-stale-store`, which loses nothing. That was not run.

@@ -8,7 +8,7 @@ The current disk was then refused as rolled back.
 **Fix.** Every host saves the ids in `state.json` before its nodes serve, and launchers exchange them before the store starts. A restore that any host knows accepts nothing, so the old store is refused as stale.
 It is the same record as [the store's id](bug-foreign-store-at-cold-start.md): what identifies the store's history must also be outside its disk.
 
-The same mistake had two more forms. A restore that the operator had cancelled or replaced was recorded nowhere, so an old disk would have run it. And a rejoining host exited because of a finished restore (reproduced).
+The same mistake had two more forms. A restore that the operator had cancelled or replaced was recorded nowhere, so an old disk ran it (404 on real launchers, and a replay after the fix). And a rejoining host exited because of a finished restore (reproduced).
 
 With `--accept-stale-store` on that host, the file is still loaded into a store that lacks it: the operator has chosen the old disk, and the file is part of it.
 

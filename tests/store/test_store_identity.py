@@ -20,12 +20,20 @@ from orbitmesh.runtime.rollouts import create_rollout_transaction
 from orbitmesh.runtime.state_directory import STATE_VERSION, StateDirectory, read_host_evidence
 from orbitmesh.scenario.loading import load_scenario
 from orbitmesh.store.backup import write_backup
-from orbitmesh.store.identity import STORE_ID_KEY, StoreIdentity, choose_store_id, read_identity
+from orbitmesh.store.client import create_store_client
+from orbitmesh.store.identity import (
+    STORE_ID_KEY,
+    StoreIdentity,
+    choose_store_id,
+    complete_identity,
+    read_identity,
+)
 from orbitmesh.store.sqlite import SqliteStore
 from orbitmesh.store.witness import Evidence
 from tests.store.test_cluster_disks import create_stream, get_start_error, wait_for_replay
 from tests.store.test_host_store import PEER, THIRD_HOST, create_host_store
-from tests.support.cluster import start_cluster
+from tests.support.cluster import start_cluster, wait_until
+from tests.support.store_processes import EtcdCluster
 
 
 def create_store():
@@ -145,17 +153,59 @@ def test_version_2_directory_gains_an_identity(tmp_path):
     assert STATE_VERSION > 2 and manifest.store_identity.store_id == "x"
 
 
-def test_foreign_store_leaves_the_witnesses_unchanged(tmp_path, tiny_model_directory):
-    directory = tmp_path / "state/store-0"
+def replace_store(directory):
+    """Rename the embedded store's directory to real, and put a store of a later generation in its place."""
+    with closing(SqliteStore(directory / "foreign/store.sqlite")) as store:
+        store.start_generation(read_host_evidence(directory / "state").generation + 1)
+        store.execute([Transaction(writes=add_checksums({STORE_ID_KEY: b"foreign"}))])
+    (directory / "state/store-0").rename(directory / "real")
+    (directory / "foreign").rename(directory / "state/store-0")
+
+
+def return_store(directory):
+    shutil.rmtree(directory / "state/store-0")
+    (directory / "real").rename(directory / "state/store-0")
+
+
+def test_running_cluster_does_not_open_a_foreign_store(tmp_path, tiny_model_directory):
     with start_cluster(tmp_path, tiny_model_directory) as cluster:
         stream = create_stream(cluster)
-    directory.rename(tmp_path / "real")
-    with closing(SqliteStore(directory / "store.sqlite")) as store:
-        store.start_generation(read_host_evidence(tmp_path / "state").generation + 1)
-        store.execute([Transaction(writes=add_checksums({STORE_ID_KEY: b"foreign"}))])
+        cluster.kill_nodes(["store-0"])
+        replace_store(tmp_path)
+        cluster.clear_faults()
+        wait_until(lambda: "its id is foreign" in str(cluster.get_node("store-0")["details"]))
+        cluster.kill_nodes(["store-0"])
+        return_store(tmp_path)
+        cluster.clear_faults()
+        assert wait_for_replay(cluster, stream) == stream["choices"]
+
+
+def test_foreign_external_store_leaves_the_witnesses_unchanged(tmp_path):
+    async def start_on_foreign_store(etcd):
+        await etcd.start_all_members()
+        foreign_client = create_store_client(etcd.url, b"", etcd.tls, is_external=True)
+        await foreign_client.accept_stale_store()
+        await complete_identity(foreign_client, StoreIdentity("foreign"))
+        await foreign_client.close()
+        host_store = create_host_store(tmp_path / "state", store_id="real")
+        host_store._ports.store_url, host_store._ports.store_tls = etcd.url, etcd.tls
+        host_store.select_store()
+        client = host_store.create_client()
+        with pytest.raises(UsageError, match="its id is foreign"):
+            await host_store.apply_operator_decisions(client, is_cluster_running=False)
+        await client.close()
+
+    with closing(EtcdCluster(tmp_path)) as etcd:
+        asyncio.run(start_on_foreign_store(etcd))
+    assert read_host_evidence(tmp_path / "state") == Evidence(5, 10)
+
+
+def test_foreign_store_leaves_the_witnesses_unchanged(tmp_path, tiny_model_directory):
+    with start_cluster(tmp_path, tiny_model_directory) as cluster:
+        stream = create_stream(cluster)
+    replace_store(tmp_path)
     assert "its id is foreign" in get_start_error(tmp_path, tiny_model_directory)
-    shutil.rmtree(directory)
-    (tmp_path / "real").rename(directory)
+    return_store(tmp_path)
     with start_cluster(tmp_path, tiny_model_directory) as cluster:
         assert wait_for_replay(cluster, stream) == stream["choices"]
 

@@ -6,6 +6,7 @@ import logging
 import mmap
 import time
 from collections.abc import Callable
+from contextlib import ExitStack
 from dataclasses import astuple
 
 import aiohttp
@@ -34,7 +35,15 @@ from orbitmesh.store.client import StoreClient, create_store_client
 from orbitmesh.store.etcd_maintenance import MemberMaintainer
 from orbitmesh.store.etcd_members import EtcdMember, MemberDisk, MemberReport, get_quota_bytes
 from orbitmesh.store.etcd_start import MemberStarter
-from orbitmesh.store.identity import StoreIdentity, choose_store_id, complete_identity, read_identity
+from orbitmesh.store.identity import (
+    STORE_ID_KEY,
+    StoreIdentity,
+    check_store_id,
+    choose_store_id,
+    complete_identity,
+    decode_store_id,
+    read_identity,
+)
 from orbitmesh.store.interface import ACCEPT_OPTION, StaleStoreError, StoreUnavailableError, StoreVersion
 from orbitmesh.store.sqlite import SqliteStore
 from orbitmesh.store.witness import Evidence, EvidenceTable, Witness
@@ -200,12 +209,7 @@ class HostStore:
             store_id = (await read_identity(store)).store_id
         finally:
             await store.close()
-        if store_id not in ("", self._expected_store_id):
-            raise UsageError(
-                f"--store is {self._layout.store}, and its id is {store_id}, but the hosts have served "
-                f"another store, {self._expected_store_id}; put that store's disk or address back, or start "
-                f"with {ACCEPT_OPTION} to accept the loss of its streams"
-            )
+        check_store_id(store_id, self._expected_store_id)
         identity = replace(self._state.manifest.store_identity, store_id=self._expected_store_id)
         self._state.save_store_identity(identity)
         self._expected_store_id = ""
@@ -311,7 +315,15 @@ class HostStore:
         )
 
     def open_embedded_store(self, node: int) -> SqliteStore:
-        return SqliteStore(self._state.get_database_path(self._nodes.get_name(node)))
+        """Refuse a foreign file, since running clients would adopt its generation. Raises UsageError."""
+        with ExitStack() as stack:
+            store = SqliteStore(self._state.get_database_path(self._nodes.get_name(node)))
+            stack.callback(store.close)
+            if not self.is_loss_accepted():
+                (result,) = store.execute([Transaction(read_prefixes=(STORE_ID_KEY,))])
+                check_store_id(decode_store_id(result.values), self._state.read_store_id())
+            stack.pop_all()
+        return store
 
     def wait_for_member_start(self, node: int, report_reason: Callable[[str], None]) -> list[str]:
         """Return the command of the node's etcd member, once it may vote. This process must execute it."""

@@ -181,6 +181,10 @@ class StateDirectory:
     def save_manifest(self) -> None:
         self._write_json(MANIFEST_NAME, self.manifest)
 
+    def read_store_id(self) -> str:
+        """For a forked process, whose manifest is that of the fork."""
+        return self._read_manifest().store_identity.store_id
+
     def save_store_identity(self, identity: StoreIdentity) -> None:
         """Raises UsageError if the disk is full."""
         if identity != self.manifest.store_identity:

@@ -13,7 +13,7 @@ from orbitmesh.errors import UsageError
 from orbitmesh.protocol.lane_records import add_checksums, verify_values
 from orbitmesh.protocol.transactions import Transaction
 from orbitmesh.store.backup import APPLIED_RESTORE_PREFIX, CLUSTER_PREFIX
-from orbitmesh.store.interface import StoreClient
+from orbitmesh.store.interface import ACCEPT_OPTION, StoreClient
 
 STORE_ID_KEY = CLUSTER_PREFIX + "store-id"
 
@@ -30,7 +30,7 @@ async def read_identity(store: StoreClient) -> StoreIdentity:
     (result,) = await store.execute([Transaction(read_prefixes=(STORE_ID_KEY, APPLIED_RESTORE_PREFIX))])
     restore_keys = result.values.keys() - {STORE_ID_KEY}
     return StoreIdentity(
-        _decode_store_id(result.values),
+        decode_store_id(result.values),
         frozenset(key.removeprefix(APPLIED_RESTORE_PREFIX) for key in restore_keys),
     )
 
@@ -43,7 +43,7 @@ async def complete_identity(store: StoreClient, known: StoreIdentity) -> StoreId
         for restore_id in sorted(known.restore_ids - stored.restore_ids)
     ]
     (result,) = await store.execute([Transaction(read_prefixes=(STORE_ID_KEY,))])
-    if not _decode_store_id(result.values):
+    if not decode_store_id(result.values):
         writes = add_checksums({STORE_ID_KEY: (known.store_id or secrets.token_hex(16)).encode()})
         # The condition fails if another launcher was first.
         conditions = {STORE_ID_KEY: result.values.get(STORE_ID_KEY)}
@@ -52,8 +52,18 @@ async def complete_identity(store: StoreClient, known: StoreIdentity) -> StoreId
     return await read_identity(store)
 
 
-def _decode_store_id(values: Mapping[str, bytes]) -> str:
+def decode_store_id(values: Mapping[str, bytes]) -> str:
     return verify_values(values)[0].get(STORE_ID_KEY, b"").decode()
+
+
+def check_store_id(store_id: str, expected_id: str) -> None:
+    """Raise UsageError if both ids are known, and differ."""
+    if store_id and expected_id and store_id != expected_id:
+        raise UsageError(
+            f"--store is another store than this cluster's: its id is {store_id}, expected {expected_id}; "
+            f"put the right disk or address back, or stop every host and start with {ACCEPT_OPTION} to "
+            "accept the loss of this cluster's streams"
+        )
 
 
 def choose_store_id(stores: Mapping[str, tuple[str, int]], host_count: int) -> str:
