@@ -12,7 +12,7 @@ from orbitmesh.protocol.data_messages import TokenReport
 from orbitmesh.station.bands.fleet_view import FleetView
 from orbitmesh.station.bands.lane_holders import LaneHolders
 from orbitmesh.station.bands.scheduler_host import SchedulerHost
-from tests.support.mesh_client import create_token_ids, filter_messages, open_stream
+from tests.support.mesh_client import create_token_ids, filter_messages, open_stream, record_messages
 from tests.support.mesh_cluster import BANDS, PAIR_PRICE, SLICED_BANDS, start_mesh
 
 PLANE_SIZE = 8
@@ -150,6 +150,17 @@ def test_prefill_survives_a_faulty_worker(tiny_model, monkeypatch, action):
     if action != "duplicate":
         cluster.inject(action, workers[-1:], 6)
     stream.check_reply()
+
+
+@pytest.mark.parametrize("ring", [0, 1])
+def test_pair_whose_link_drops_frames_keeps_its_rows(tiny_model, monkeypatch, ring):
+    """Each member reports the other as silent, and no mirror has the rows."""
+    cluster, stream = start_stream(tiny_model, f"service.spare_price={PAIR_PRICE}", "service.mirror_count=0")
+    chunks = record_messages(monkeypatch, PrefillChunk)
+    first, second = map(cluster.nodes.get_name, list_group(stream, ring))
+    cluster.inject_fault(Fault(action="drop", links=[(first, second)]))
+    stream.check_reply()
+    assert not chunks
 
 
 def test_streams_continue_without_a_scheduler(tiny_model, monkeypatch):

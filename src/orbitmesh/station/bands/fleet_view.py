@@ -175,9 +175,8 @@ class FleetView:
     def _apply_failures(self) -> None:
         self._is_stale = False
         graph, delays = self._contact_plan.graph, self._link_delays.copy()
-        self._lost = set(self._dead_satellites)
+        self._lost = set(self._dead_satellites | self.find_silent_satellites())
         for _, report in self._reports.values():
-            self._lost.update(report.silent_neighbors)
             for neighbor in report.failed_neighbors:
                 delays[self._contact_plan.get_link_index(report.satellite, neighbor)] = np.inf
         for satellite in self._lost:
