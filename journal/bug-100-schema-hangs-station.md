@@ -14,6 +14,15 @@ Not chosen: a limit on `multipleOf`, which covers one keyword, and a new interpr
 
 **Tests.** `tests/model/test_grammar.py` refuses the schema. `test_grammar_process.py` checks the memory limit alone, the sockets and a killed child.
 
+The tests import the fix's module, so I saw them fail by removing one part of the fix at a time, under `ulimit -d` and `timeout`. All pass with the whole fix.
+
+| Removed | Test | Failure |
+| --- | --- | --- |
+| Both limits | The `multipleOf` case of `test_a_schema_that_cannot_be_enforced_is_refused` | No answer within 3 s |
+| `RLIMIT_DATA` | `test_memory_is_limited` | The child ran until its CPU limit of 20 s |
+| Closing the descriptors | `test_child_holds_no_socket_of_its_parent_and_ends_at_close` | The socket stayed open |
+| The case of a killed child | `test_killed_child_is_not_the_grammars_error` | The schema was blamed |
+
 **Rerun.** The reproduction script `schema_hangs_station` exits 0: a 400 for the schema, a 200 for the other key, and 0 MB of growth. With the CPU limit
 raised to 15 s, the memory limit ended the child after 3.4 s.
 

@@ -18,6 +18,13 @@ three cases of existing fault tests failed. The mark per body needs none.
 `store_pause_keeps_refused_key` (5 of 5 keys free) and `repeated_response_fails_after_parent_expires` exit 0. `refused_batch_keeps_idempotency_key` now fails in its set-up:
 its request is served instead of refused, which takes 87 s, and the script waits 60 s. With a longer timeout it reports that the promise holds.
 
+`refused_batch_by_max_streams` shows the same case on real processes with `max_streams = 2` instead of full KV memory. It sends `n=8`, and then another body with the same key:
+
+| Capacity | 022d613 | Now |
+| --- | --- | --- |
+| Two choices | 429, then 422, which is the bug | 200, then 422 |
+| None | 429, then 200 | 429, then 200 |
+
 **Still open, and no complete fix is possible.** If the store applies a claim and its reply is lost, the station answers 503. If it then dies before the store returns, the key stays with that body.
 
 In any protocol, some write is the first after which a surviving station gives another body a 422. Let the store fail at that write, and the station die after its answer, with its messages to other stations lost. The station

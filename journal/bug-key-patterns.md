@@ -41,3 +41,6 @@ The independent test of the API found the escaped key too, on a real cluster, an
 
 **Cost and limits.** Each rewritten item adds about 20 bytes toward the limit of 32 KiB. Overlapping `patternProperties` still get a 400 without `strict`: only the compilation finds them, and a fallback
 would have to drop enforceable keywords too.
+
+**Rerun.** `clients-non-strict-pattern-refused` exits 0. `clients-escaped-key-bypasses-schema` now fails in its set-up, because its biases repeat one key until `max_tokens`. With those biases a real cluster wrote no `\u`
+in a key, no carriage return for `^.$`, and no quote for `([^"]|\x00)`.

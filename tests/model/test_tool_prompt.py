@@ -1,6 +1,7 @@
 """Tools, calls and results reach every kind of chat template, and stay text."""
 
 import json
+import re
 
 import pytest
 import transformers
@@ -114,3 +115,17 @@ def test_nothing_that_a_template_omits_is_lost(tiny_model_directory, tmp_path, r
     assert json.dumps(tools[0]) in render_prompt(
         directory, [{"role": "system", "content": ""}, messages[0]], tools
     )
+
+
+@pytest.mark.parametrize("kind", ["none"])
+def test_results_that_become_text_follow_the_order_of_their_calls(directory):
+    calls = [{"id": call_id, "function": {"name": "f", "arguments": {}}} for call_id in "ab"]
+    messages = [{"role": "user", "content": "red"}]
+    for turn, (call_ids, result_ids) in enumerate([("ab", "cba"), ("ba", "ab")]):
+        turn_calls = [calls["ab".index(call_id)] for call_id in call_ids]
+        messages.append({"role": "assistant", "content": "", "tool_calls": turn_calls})
+        messages += [
+            {"role": "tool", "tool_call_id": item, "content": f"{item}{turn}"} for item in result_ids
+        ]
+    text = render_prompt(directory, messages, [])
+    assert re.findall(r"<tool_response>\n(\w+)", text) == ["a0", "b0", "c0", "b1", "a1"]

@@ -3,6 +3,7 @@
 import hashlib
 import json
 import re
+import sys
 from collections.abc import Callable, Mapping, Sequence
 from typing import Any
 
@@ -42,16 +43,20 @@ class ToolPrompt:
 
         if self._renders_calls and self.format_name == "mistral":
             messages = [_shorten_ids(message) for message in messages]
+        result_order = _find_result_order(messages)
         if not (self._renders_calls and is_rendered(messages, "assistant", "tool_calls")):
             messages = [self._inline_calls(message) for message in messages]
         if uses_functions and not self._renders_tools:
-            messages = _convert_results(messages)
+            messages = _convert_results([messages[index] for index in result_order])
         elif not is_rendered(messages, "tool"):
             # Granite 3.0 has this name for the role.
             renamed = [
                 {**item, "role": "tool_response"} if item["role"] == "tool" else item for item in messages
             ]
-            messages = renamed if is_rendered(renamed, "tool_response") else _convert_results(messages)
+            if is_rendered(renamed, "tool_response"):
+                messages = renamed
+            else:
+                messages = _convert_results([messages[index] for index in result_order])
         trial_tools = [_rename_function(tool) for tool in template_tools]
         if trial_tools and _SENTINEL not in render(messages, trial_tools):
             template_tools = ()
@@ -84,6 +89,24 @@ def _rename_function(tool_or_call: Mapping[str, Any]) -> dict[str, Any]:
 
 def _encode_json(value: Any) -> str:
     return json.dumps(value, ensure_ascii=False)
+
+
+def _find_result_order(messages: Sequence[Message]) -> list[int]:
+    """Return the indices of messages, with consecutive results in the order of their calls.
+
+    As text, calls and results have no ids, so only their positions connect them.
+    """
+    keys: list[tuple[int, int]] = []
+    start_index = -1
+    call_indices: dict[str | None, int] = {}
+    for index, message in enumerate(messages):
+        if message["role"] == "tool":
+            keys.append((start_index, call_indices.get(message.get("tool_call_id"), sys.maxsize)))
+        else:
+            start_index = index
+            call_indices = {call.get("id"): i for i, call in enumerate(message.get("tool_calls", ()))}
+            keys.append((start_index, -1))
+    return sorted(range(len(messages)), key=keys.__getitem__)
 
 
 def _convert_results(messages: Sequence[Message]) -> list[Message]:
