@@ -1,12 +1,15 @@
-"""How a launcher treats a peer that has other API keys."""
+"""How a launcher treats a peer that has other API keys, or runs another release."""
 
+import asyncio
 import math
-from unittest.mock import MagicMock
+from unittest.mock import AsyncMock, MagicMock
 
+import msgspec
 import pytest
 
 from orbitmesh.errors import UsageError
 from orbitmesh.runtime import cluster as cluster_module
+from orbitmesh.runtime import peers
 from orbitmesh.runtime.host_clock import HostClock
 from orbitmesh.scenario.loading import load_scenario
 
@@ -39,3 +42,17 @@ def test_restarted_host_names_a_running_peer_with_other_keys_and_ignores_a_start
 def test_starting_host_exits_beside_a_running_peer_with_other_keys(cluster):
     with pytest.raises(UsageError, match="has other API keys"):
         receive_state(cluster, "b", b"other", 5.0)
+
+
+@pytest.mark.parametrize("is_running", [False, True])
+def test_peer_of_another_release_ends_only_a_starting_host(cluster, monkeypatch, caplog, is_running):
+    if is_running:
+        cluster.clock.advance_time(5.0)
+    reply = msgspec.msgpack.encode({"launch_id": "a state with other fields"})
+    # The second poll ends the loop.
+    monkeypatch.setattr(peers, "send_signed_request", AsyncMock(side_effect=[reply, EOFError]))
+    cluster.exchange.peers = [host := MagicMock()]
+    with pytest.raises(EOFError if is_running else UsageError) as error:
+        asyncio.run(cluster.exchange._poll_peer(None, host))
+    assert "runs another release" in (caplog.text if is_running else str(error.value))
+    assert not cluster.exchange.is_reachable(host)

@@ -61,7 +61,7 @@ class PeerExchange:
         refuse_host: Callable[[Host, str], None],
         timelines: SharedTimelines,
     ) -> None:
-        """refuse_host receives a host that has another cluster key, and the reason."""
+        """refuse_host receives a host that has another cluster key or release, and the reason."""
         self.peers = [host for host in layout.hosts if host != layout.local_host]
         self._layout = layout
         self._get_state = get_state
@@ -108,7 +108,7 @@ class PeerExchange:
                 async with asyncio.timeout(PEER_TIMEOUT_S):
                     reply = await send_signed_request(session, key, host, TIMELINES_PATH, id_prefix.encode())
                 entries.extend(msgspec.msgpack.decode(reply, type=list[PublishedTimeline]))
-            except (PermissionError, aiohttp.ClientError, TimeoutError):
+            except (PermissionError, aiohttp.ClientError, TimeoutError, msgspec.DecodeError):
                 unreachable_hosts.append(host.name)
 
         async with aiohttp.ClientSession() as session:
@@ -131,6 +131,9 @@ class PeerExchange:
                 state = await self._request_state(session, host, time.monotonic() >= next_report_time)
             except PermissionError:
                 problem = "has another cluster key; set the same ORBITMESH_CLUSTER_KEY on every host"
+                self._refuse_host(host, problem)
+            except msgspec.DecodeError:
+                problem = "runs another release of orbitmesh; stop every host, and install the same release"
                 self._refuse_host(host, problem)
             except (aiohttp.ClientError, TimeoutError):
                 problem = "is unreachable"
