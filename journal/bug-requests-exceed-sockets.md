@@ -9,3 +9,6 @@
 **Test.** `test_share_of_requests_leaves_sockets_under_a_low_limit` failed without the fix.
 
 **Cost.** Below about 6,250 files, one key gets fewer than 2,048 requests: 672 at a limit of 2,048.
+
+**The same mistake in unsent responses.** A review found two kinds of socket that could not be evicted and counted toward no share: one whose final events were still unsent, and one whose 429 was blocked.
+`RequestLimiter` now protects a socket from eviction exactly while its request counts, which is until the kernel has the last byte. `test_request_counts_until_its_final_events_are_sent` failed without that.

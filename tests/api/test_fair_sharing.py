@@ -9,6 +9,7 @@ import httpx
 import pytest
 
 from orbitmesh.api import grammar_checker, limits
+from orbitmesh.api.completion_formatter import CompletionFormatter
 from orbitmesh.api.fair_sharing import FairQueue
 from tests.support.api_requests import CHAT_PATH, assert_error, create_body, open_socket, parse_events
 from tests.support.cluster import wait_until
@@ -65,6 +66,21 @@ def test_share_of_requests_leaves_sockets_under_a_low_limit(start_station):
         ]
         assert [response.status_code for response in responses] == [200] * 7 + [429] * 9
         assert (second.get("/v1/models").status_code, second.get("/health").status_code) == (200, 200)
+
+
+def test_request_counts_until_its_final_events_are_sent(start_station, monkeypatch):
+    """The final events exceed the kernel's buffers, and their socket cannot be evicted."""
+    final_events = b": final %b\n\ndata: [DONE]\n\n" % (b"x" * 2**25)
+    monkeypatch.setattr(CompletionFormatter, "encode_final_events", lambda *_: final_events)
+    _, first, second = start_station(MAX_REQUEST_COUNT=2)
+    with first.stream("POST", CHAT_PATH, json=create_body(stream=True)) as response:
+        pieces, data = response.iter_bytes(), b""
+        while b": final" not in data:
+            data += next(pieces)
+        assert_error(first.get("/v1/models"), 429, "too_many_connections")
+        assert second.get("/v1/models").status_code == 200
+        assert (data + b"".join(pieces)).endswith(final_events)
+    wait_until(lambda: count_open_requests(second) == 0)
 
 
 def test_one_key_cannot_take_all_requests(start_station):

@@ -8,6 +8,7 @@ import socket
 import struct
 import termios
 from collections import OrderedDict, defaultdict
+from collections.abc import AsyncIterator
 from typing import Any
 from urllib.parse import urlsplit
 
@@ -15,7 +16,7 @@ import h11
 from uvicorn.protocols.http.h11_impl import H11Protocol, RequestResponseCycle
 
 from orbitmesh.api import limits
-from orbitmesh.api.authentication import ANONYMOUS_CLIENT, Authenticator
+from orbitmesh.api.authentication import Authenticator
 from orbitmesh.api.fair_sharing import LoopScheduler
 
 NEW_CLIENT = "new"
@@ -31,7 +32,7 @@ _TCP_INFO_LAST_DATA_RECV = struct.Struct("52xI")
 class SocketTable:
     """At the limit, a new socket replaces the longest idle one of the client that has the most.
 
-    A socket is idle unless it carries a request of an authenticated client.
+    A socket is idle unless it carries a request that counts toward its client's share.
     """
 
     def __init__(self) -> None:
@@ -112,6 +113,14 @@ class LimitedHttpProtocol(H11Protocol, asyncio.BufferedProtocol):
             await self.flow.drain()
         if not self.transport.is_closing():
             self.transport.write(b"%x\r\n%b\r\n" % (len(data), data) if self._is_chunked else data)
+
+    @contextlib.asynccontextmanager
+    async def hold_socket(self) -> AsyncIterator[None]:
+        """Prevent eviction during a response, and exit only once the kernel has its last byte."""
+        if not self.transport.is_closing():
+            self._sockets.update_socket(self.transport, self._client, is_idle=False)
+        yield
+        await self.flow.drain()
 
     def on_response_complete(self) -> None:
         """A socket is not idle, and an HTTP/1.0 stream not whole, until the kernel has every byte."""
@@ -211,11 +220,12 @@ class LimitedHttpProtocol(H11Protocol, asyncio.BufferedProtocol):
         self._client = self._authenticator.identify_client(scope["path"], headers.get(b"authorization", b""))
         scope["state"].update(
             client=self._client,
+            hold_socket=self.hold_socket,
             write_body=self.write_body,
             measure_blocked_time=self.measure_blocked_time,
             measure_request_age=self.measure_request_age,
         )
-        self._sockets.update_socket(self.transport, self._client, is_idle=self._client == ANONYMOUS_CLIENT)
+        self._sockets.update_socket(self.transport, self._client, is_idle=True)
 
     def _set_read_timeout(self, timeout_s: float | None) -> None:
         """Setting the same value again does not restart the timer."""

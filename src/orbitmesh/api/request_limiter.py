@@ -14,7 +14,7 @@ from orbitmesh.api.metrics import StationMetrics
 class RequestLimiter:
     """ASGI middleware that passes send through unwrapped, so that it adds no work per chunk.
 
-    Anonymous requests are not counted: their sockets are evicted first instead.
+    Anonymous and refused requests are not counted: their sockets can be evicted instead.
     """
 
     def __init__(self, app: ASGIApp, metrics: StationMetrics) -> None:
@@ -25,9 +25,11 @@ class RequestLimiter:
 
     async def __call__(self, scope: Scope, receive: Receive, send: Send) -> None:
         client, app = scope["state"]["client"], self._app
-        with contextlib.ExitStack() as stack:
+        async with contextlib.AsyncExitStack() as stack:
             try:
-                stack.enter_context(self._requests.reserve_amount(client, int(client != ANONYMOUS_CLIENT)))
+                if client != ANONYMOUS_CLIENT:
+                    stack.enter_context(self._requests.reserve_amount(client, 1))
+                    await stack.enter_async_context(scope["state"]["hold_socket"]())
             except ApiError as error:
                 self._metrics.count_error(error.code)
                 app = error.create_response()
