@@ -112,12 +112,18 @@ def test_retry_after_of_a_proxy_delays_neither_another_station_nor_the_retry_tim
     assert client.post(CHAT_PATH, json=create_body()).status_code == 503
 
 
-def test_idempotency_keys_that_are_not_utf_8_stay_distinct(station, stack):
-    client, keys = connect_gateway(stack, [station.url]), []
-    for key in (b"a\xc5", b"a\xd8", b"a\xc5", b"a", b"a\xc3\x85"):
-        client.post(CHAT_PATH, json=create_body(), headers={"Idempotency-Key": key}).raise_for_status()
-        keys.append(station.get_last_request().idempotency_key)
-    assert (keys[0], len(set(keys)), keys[3:]) == (keys[2], 4, ["a", "a\xc3\x85"])
+@pytest.mark.parametrize("keys", [[b"a\xc5"], [b"a\xc3\x85"], [b"a%C5"], [b"%41 \xd8" * 51], [b"a", b"b"]])
+def test_idempotency_key_is_the_same_through_the_gateway_and_at_a_station(station, stack, keys):
+    client, headers = connect_gateway(stack, [station.url]), [(b"Idempotency-Key", key) for key in keys]
+    for url in ("", station.url):
+        client.post(url + CHAT_PATH, json=create_body(), headers=headers).raise_for_status()
+        assert station.get_last_request().idempotency_key == keys[0].decode("latin-1")
+
+
+def test_api_key_with_a_byte_that_is_not_utf_8_stays_invalid(tiny_model, stack):
+    client = connect_gateway(stack, [stack.enter_context(serve_fake_station(tiny_model, ["a"])).url])
+    assert client.get("/v1/models", headers={"Authorization": b"Bearer a"}).status_code == 200
+    assert_error(client.get("/v1/models", headers={"Authorization": b"Bearer a\xff"}), 401, "invalid_api_key")
 
 
 @pytest.mark.parametrize("segment", ["..", "%2e%2E"])
@@ -154,11 +160,17 @@ def test_error_of_a_responses_stream_keeps_its_event_type(station, stack):
     assert relayed == direct and relayed.startswith("event: error\n")
 
 
-def open_http_1_0_stream(stack, url):
+def open_http_1_0_stream(stack, url, headers=""):
     body = json.dumps(create_body(stream=True))
     connection = stack.enter_context(socket.create_connection(("127.0.0.1", httpx.URL(url).port), 30))
-    connection.sendall(f"POST {CHAT_PATH} HTTP/1.0\r\nContent-Length: {len(body)}\r\n\r\n{body}".encode())
+    request = f"POST {CHAT_PATH} HTTP/1.0\r\n{headers}Content-Length: {len(body)}\r\n\r\n{body}"
+    connection.sendall(request.encode())
     return stack.enter_context(connection.makefile("rb"))
+
+
+def test_http_1_0_stream_ends_although_its_client_asks_for_keep_alive(station, stack):
+    url = connect_gateway(stack, [station.url]).base_url
+    assert open_http_1_0_stream(stack, url, "Connection: keep-alive\r\n").read().endswith(b"data: [DONE]\n\n")
 
 
 def test_stopped_gateway_resets_only_an_unfinished_http_1_0_stream(station, stack):

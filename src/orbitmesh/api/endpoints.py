@@ -7,6 +7,7 @@ from collections.abc import AsyncIterator, Callable
 from contextlib import ExitStack, asynccontextmanager
 from functools import partial
 from typing import Any
+from urllib.parse import unquote
 
 import msgspec
 from fastapi import Request, Response
@@ -30,7 +31,7 @@ from orbitmesh.api.responses_request import InputItem, ResponsesRequest, append_
 from orbitmesh.api.result_events import ResultEventsResponse
 from orbitmesh.api.station_interface import StationInterface
 from orbitmesh.protocol.context import get_context_limit
-from orbitmesh.protocol.http_codes import RESULT_EVENTS_HEADER
+from orbitmesh.protocol.http_codes import KEY_ENCODING_HEADER, RESULT_EVENTS_HEADER
 from orbitmesh.protocol.streams import StreamError, StreamRequest
 
 _DELETED_OBJECT_TYPES: dict[Endpoint, str] = {
@@ -276,7 +277,10 @@ def _is_background(request: StreamRequest) -> bool:
 
 
 def _get_origin(request: Request) -> Origin:
-    return Origin(authenticate_request(request), request.headers.get("idempotency-key"))
+    key = request.headers.get("idempotency-key")
+    if key and request.headers.get(KEY_ENCODING_HEADER) == "percent":
+        key = unquote(key, encoding="latin-1")  # Starlette's encoding of headers.
+    return Origin(authenticate_request(request), key)
 
 
 def _get_endpoint(request: Request) -> Endpoint:

@@ -2,9 +2,9 @@
 
 import asyncio
 import contextlib
-import hashlib
 import logging
 from collections.abc import AsyncIterator, Mapping, Sequence
+from urllib.parse import quote
 
 from aiohttp import HttpVersion11, web
 
@@ -16,7 +16,7 @@ from orbitmesh.api.responses_formatter import encode_response_error
 from orbitmesh.client.http_stations import HttpStations, create_http_session
 from orbitmesh.client.relay import HttpReply, HttpRequest, RelayClient, StreamEvent
 from orbitmesh.client.resumption import Ending
-from orbitmesh.protocol.http_codes import STATUS_BY_CODE
+from orbitmesh.protocol.http_codes import KEY_ENCODING_HEADER, STATUS_BY_CODE
 
 MAX_REQUEST_COUNT = 448
 """Each has two sockets, and a common open-file limit is 1,024."""
@@ -68,9 +68,7 @@ class Gateway:
             self._request_count -= 1
 
     async def _relay_request(self, request: web.Request, body: bytes) -> web.StreamResponse:
-        headers = _select_headers(request.headers, _REQUEST_HEADERS)
-        if key := headers.get("Idempotency-Key"):
-            headers["Idempotency-Key"] = _encode_key(key)
+        headers = _create_request_headers(request)
         relayed = HttpRequest(request.method, request.rel_url.raw_path_qs, headers, body)
         timeout_s = 0.0 if request.path == "/health" else self._retry_timeout_s
         client = RelayClient(self._stations, self._station, relayed, timeout_s, _log_failure)
@@ -93,6 +91,7 @@ class Gateway:
 async def _write_stream(client: RelayClient, request: web.Request, response: web.StreamResponse) -> None:
     is_chunked = request.version >= HttpVersion11
     if not is_chunked and request.transport:
+        response.force_close()  # aiohttp honors Connection: keep-alive, although only EOF ends this body.
         set_reset_on_close(request.transport, True)
         request.transport.set_write_buffer_limits(0)  # write_eof then waits until the kernel has every byte.
     await response.prepare(request)
@@ -129,13 +128,24 @@ def _encode_last_event(client: RelayClient, request: web.Request) -> bytes:
 
 
 def _select_headers(headers: Mapping[str, str], prefixes: tuple[str, ...]) -> dict[str, str]:
-    return {name.title(): value for name, value in headers.items() if name.title().startswith(prefixes)}
+    """Replace bytes that are not UTF-8 with U+FFFD. aiohttp omits them, which can make a value valid."""
+    return {
+        name.title(): value.encode(errors="surrogateescape").decode(errors="replace")
+        for name, value in headers.items()
+        if name.title().startswith(prefixes)
+    }
 
 
-def _encode_key(key: str) -> str:
-    """aiohttp sends only UTF-8, and omits other bytes, so a key with such bytes is replaced by its digest."""
-    data = key.encode(errors="surrogateescape")
-    return key if data.decode(errors="ignore") == key else hashlib.sha256(data).hexdigest()
+def _create_request_headers(request: web.Request) -> dict[str, str]:
+    """Preserve the bytes of the first Idempotency-Key, which is the one that a station reads."""
+    headers = _select_headers(request.headers, _REQUEST_HEADERS)
+    if (key := request.headers.get("Idempotency-Key")) is not None:
+        try:
+            key.encode()
+        except UnicodeEncodeError:
+            key, headers[KEY_ENCODING_HEADER] = quote(key, errors="surrogateescape"), "percent"
+        headers["Idempotency-Key"] = key
+    return headers
 
 
 def _convert_ending(ending: Ending) -> ApiError:

@@ -1,6 +1,8 @@
 """The error codes and headers that the HTTP API and its clients share."""
 
 RESULT_EVENTS_HEADER = "X-Result-Events"
+KEY_ENCODING_HEADER = "X-Idempotency-Key-Encoding"
+"""With the value "percent", the bytes of Idempotency-Key are percent-encoded."""
 RETRY_AFTER_S = 2
 OVERLOAD_RETRY_AFTER_S = 10
 """A slot is held for minutes, and each refusal costs the station a tokenization and two store writes."""
