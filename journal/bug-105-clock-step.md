@@ -31,6 +31,9 @@ Other stations may have saved streams in that downtime, by a clock that was slow
 
 **Tests.** Three cases of `test_downtime_of_all_stations_delays_deletion_only_across_a_reboot` failed before the fix. `test_returning_station_keeps_a_stream_that_a_slow_clock_saved_in_its_downtime` fails without the second rule.
 
+**Rerun.** On a real cluster with a period of 100 s, 60 s of downtime and a step of two hours, the stream replayed at 100 s and was gone at 140 s. My first version failed that: it did not age any offset during the first 90 s of
+a downtime, not even a new disk's unknown one. `test_restart_does_not_extend_the_first_period_of_a_new_disk` covers it. `clock_step_deletes_streams --single-host` still exits 0.
+
 **Across a reboot, no fix is possible.** Take one host with a stream that is a minute old, and two cases. In one, the host is off for two hours. In the other, it reboots at once, with its clock two hours ahead.
 The disks, the wall clock and the uptime at the start are equal, so a station acts the same in both. The first case requires deletion within 35 s, and the second forbids it for 59 minutes. I keep the data:
 deletion is then late by the downtime, and is due at most one period after the start.

@@ -117,3 +117,15 @@ def test_returning_station_keeps_a_stream_that_a_slow_clock_saved_in_its_downtim
     error_s = 0
     cluster.run_for(RETENTION_S)
     assert is_stream_stored(cluster, stream)
+
+
+def test_restart_does_not_extend_the_first_period_of_a_new_disk(tiny_model, monkeypatch):
+    monkeypatch.setattr(Simulation, "get_wall_time", lambda _, clock: 1e6 + clock.now)
+    cluster = start_mesh(tiny_model, None, f"service.retention_s={RETENTION_S}")
+    stream = open_stream(cluster, create_token_ids(4), 2)
+    stream.check_reply()
+    cluster.inject("kill", cluster.nodes.stations, 60)
+    cluster.run_for(RETENTION_S)
+    assert is_stream_stored(cluster, stream)
+    cluster.run_for(36)
+    assert not is_stream_stored(cluster, stream)

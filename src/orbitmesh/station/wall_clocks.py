@@ -121,10 +121,10 @@ class WallClocks:
         elapsed_s, unsaved_s = uptime_s - history.uptime_s, UNSAVED_INTERVAL_S * max(1.0, self._time_scale)
         downtime_s = max(0.0, elapsed_s - unsaved_s)
         new_starts = [(history.latest_time + unsaved_s, 0.0)] if downtime_s else []
-        return ClockHistory(
-            [(time + elapsed_s, age_s + downtime_s) for time, age_s in history.offset_times],
-            [(time, age_s + downtime_s) for time, age_s in history.downtime_starts] + new_starts,
-        )
+        offset_times = [(time + elapsed_s, age_s + elapsed_s) for time, age_s in history.offset_times]
+        offset_times.append((history.latest_time + elapsed_s, downtime_s))  # It was in use until the stop.
+        starts = [(time, age_s + elapsed_s) for time, age_s in history.downtime_starts]
+        return ClockHistory(offset_times, starts + new_starts)
 
     def _save_history(self) -> None:
         now_s = self._get_monotonic_time()
