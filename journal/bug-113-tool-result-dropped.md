@@ -21,3 +21,5 @@ now comes last. The same test covers it, and failed before.
 
 **Results as text lost their `tool_call_id`,** a lead of the same test. Results that a client sent in another order than the calls then appeared to answer the wrong call. They are now sorted by their calls.
 The ids stay omitted, because the notation of the calls has none. `test_results_that_become_text_follow_the_order_of_their_calls` failed before.
+
+**Rerun.** `clients-empty-system-message-drops-tools` exits 0.

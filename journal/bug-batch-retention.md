@@ -10,3 +10,5 @@ old time, and a repeat generated and billed the request again.
 **Test.** Both cases of `test_only_a_repeat_that_generates_renews_the_finished_choices` failed without the fix.
 
 **Cost.** Each choice has one more renewal, and a renewal is two conditional transactions.
+
+**Rerun.** `clients-continued-batch-expires-early` exits 0.

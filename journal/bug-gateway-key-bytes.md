@@ -12,3 +12,5 @@ A comparison of the gateway with a station then showed that it accepted `Bearer 
 **Tests.** Three cases of `test_idempotency_key_is_the_same_through_the_gateway_and_at_a_station`, and `test_api_key_with_a_byte_that_is_not_utf_8_stays_invalid`, failed with the first attempt.
 
 **Cost.** The header `X-Idempotency-Key-Encoding`. An earlier station ignores it, and uses the encoded text as the key.
+
+**Rerun.** `clients-gateway-merges-idempotency-keys` now gets three different streams.

@@ -24,3 +24,5 @@ with the first fix. Cost: a program that cut its JSON on purpose gets an error, 
 
 **`ignore_eos` appended `</s>` to constrained JSON,** a later lead. After a grammar's end only EOS tokens follow, and `ignore_eos` made their text the default. With a grammar, `skip_special_tokens` now
 defaults to true. The saved request has the resolved value, so earlier streams keep their text. An explicit `false` still shows the tokens. Test: `test_ignore_eos_adds_no_text_to_enforced_json`.
+
+**Rerun.** On a real cluster, a `stop` string inside a `const` gave `grammar_failed`, and `ignore_eos` gave the bare JSON.

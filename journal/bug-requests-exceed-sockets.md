@@ -12,3 +12,5 @@
 
 **The same mistake in unsent responses.** A review found two kinds of socket that could not be evicted and counted toward no share: one whose final events were still unsent, and one whose 429 was blocked.
 `RequestLimiter` now protects a socket from eviction exactly while its request counts, which is until the kernel has the last byte. `test_request_counts_until_its_final_events_are_sent` failed without that.
+
+**Rerun.** In `clients-one-key-holds-all-sockets`, the other key and `/health` now get a 200.

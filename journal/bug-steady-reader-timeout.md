@@ -17,3 +17,5 @@ The reproduction script `api-steady-stream-reader-disconnected` exits 0.
 **And in a stream's final events.** The independent test of the API lost `response.completed` at a steady 12 KB/s, and got a clean EOF on a cut HTTP/1.0 stream. A response counted as complete while the transport still
 held its last message, so the idle timeout ran and the reset was disabled. It is now complete only once the kernel has every byte, and the write timeout applies until then.
 `test_idle_timeout_discards_no_unsent_event` and `test_http_1_0_stream_is_reset_only_if_its_final_events_are_cut` failed without the fix.
+
+**Rerun.** `clients-idle-timeout-cuts-final-events` exits 0, with `[DONE]` after 3.59 MB and 306 s. So does `clients-http-1-0-cut-without-reset`.
