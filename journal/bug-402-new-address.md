@@ -14,3 +14,6 @@ record that. Letting one join under its old URL was not built, because the leade
 
 Such a start used to wait without end. The docs never promised it, so it is now refused: a host exits with an error that names the two ways on, and no disk has changed.
 `test_move_of_two_members_without_their_data_is_refused_and_loses_nothing` shows that with real members.
+
+The operations test suspected that a single host without `--cluster` never becomes ready under a cluster file. All three members then move, and none can reach another.
+The launcher now refuses that before it starts a node (`tests/store/test_moved_members.py`).

@@ -9,3 +9,5 @@
 **Limit.** Releases are not compared. One whose state has the same fields is not detected, and a host of 022d613 still ends with its own traceback.
 
 **Test.** `test_peer_of_another_release_ends_only_a_starting_host`.
+
+The reproduction script keeps both running hosts through two starts of 022d613. It needed an empty state directory for that host, because 022d613 refuses the present version.

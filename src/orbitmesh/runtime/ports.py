@@ -112,7 +112,10 @@ class HostPorts:
             if host == layout.local_host:
                 for port in ports:
                     self._reserve_port("--store etcd", (host.address, port))
-        return get_etcd_url(list(self.etcd_members.values()))
+        members = list(self.etcd_members.values())
+        if layout.cluster_key:
+            check_member_addresses(members, state.find_single_host_etcd_port())
+        return get_etcd_url(members)
 
     def _bind_node_sockets(self) -> AddressBook:
         layout = self._layout
@@ -125,6 +128,19 @@ class HostPorts:
             udp_socket.setblocking(False)
             self.udp_sockets[node] = udp_socket
         return AddressBook(create_inboxes(local_nodes), addresses, layout.cluster_key)
+
+
+def check_member_addresses(members: list[EtcdMember], recorded_port: int) -> None:
+    """Raise UsageError if no member is at its recorded loopback address. Those begin at recorded_port."""
+    if recorded_port and not any(
+        (member.host, member.client_port) == (LOOPBACK_ADDRESS, recorded_port + 2 * index)
+        for index, member in enumerate(members)
+    ):
+        raise UsageError(
+            f"--cluster moves all three etcd members from {LOOPBACK_ADDRESS}:{recorded_port}, so they could "
+            "not reach each other; start with the previous options, make a backup, delete every store-N "
+            "directory and restore it"
+        )
 
 
 def bind_socket(key: str, kind: socket.SocketKind, address: Address) -> socket.socket:

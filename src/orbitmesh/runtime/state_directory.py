@@ -18,6 +18,7 @@ from orbitmesh.protocol.rollouts import RolloutSnapshot
 from orbitmesh.runtime.disk_errors import convert_full_disk_error
 from orbitmesh.runtime.disks import replace_file, sync_directory
 from orbitmesh.runtime.options import EMBEDDED_STORE, MANAGED_ETCD_STORE
+from orbitmesh.scenario.nodes import STORE_COUNT
 from orbitmesh.store.etcd_members import DATA_DIRECTORY_NAME
 from orbitmesh.store.identity import StoreIdentity
 from orbitmesh.store.witness import Evidence, read_evidence
@@ -216,6 +217,11 @@ class StateDirectory:
     def find_stores_with_data(self) -> list[str]:
         stores = [store for store, pattern in _STORE_DATA_PATTERNS.items() if any(self._path.glob(pattern))]
         return stores or ([MANAGED_ETCD_STORE] if self.manifest.etcd_port else [])
+
+    def find_single_host_etcd_port(self) -> int:
+        """Return the first port on loopback if the directory has the data of all etcd members, or else 0."""
+        paths = self._path.glob(_STORE_DATA_PATTERNS[MANAGED_ETCD_STORE])
+        return self._recover_etcd_port() if len({path.parent for path in paths}) == STORE_COUNT else 0
 
     def _recover_etcd_port(self) -> int:
         """Return the first port according to the member lists in the etcd databases, or 0 without any."""
