@@ -19,8 +19,12 @@ A lost layer no longer delays a stream whose lane has the rows. A worker records
 
 **Tests.** `tests/faults/test_lost_workers.py` has one for each cause. Without the fix, two end with `generation_stalled`, and the third has a restart.
 
+**Rerun,** simulated on `lumara`, with 200 sessions, replies of 3 tokens and 10% of the links down. Before the fix, 50 s had two prompts without progress for over 4.5 s, and one restart.
+After it, two runs of 60 s had no restart, and no gap of 3 s. The samples are small, and the main job itself was not rerun to its end.
+
 **Wrong guess.** I expected the rebuild of one layer to be the usual stall. Once the last layer has finished, the lane copies the rebuilt rows as they appear, and those copies are progress.
 
 **Cost.** The scheduler reviews a job's workers for about a second longer. A rebuild delays the other prompts on its board by up to 2.5 s per operation. Neither was measured.
 
 **Still so.** If one layer's rebuild takes over 8.5 s while nothing else advances, the stream gets the retryable error. On `lumara` that needs the loss of that layer's workers in all pipelines of a long prompt, or a new worker without free time.
+The core tester suspects one more cause, which I did not examine: a new seat during a long copy repeats rows, and those are no progress.

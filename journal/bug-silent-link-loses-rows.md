@@ -10,5 +10,6 @@ Routing already knew that two satellites that report each other are alive.
 **Test.** `test_pair_whose_link_drops_frames_keeps_its_rows` fails without the fix in both rings.
 
 **Rerun.** The tester's script, with a prompt of 3,500 tokens, once each: a prefill and a gap of 7.5 s without the fix, and no prefill and 0.8 s with it.
+With 3,950 tokens the tester had errors in both runs, and the fix gave a gap of 0.9 s and no error.
 
 **Cost.** If one of the two then dies, it counts as lost only once another neighbor reports it, or its own report expires after 12.5 s.
