@@ -53,6 +53,13 @@ def test_no_stream_is_seated_beyond_a_lost_plane(tiny_model):
     assert first.free_seat_count == 0 < second.free_seat_count
 
 
+def test_station_makes_no_suspect_of_a_satellite_beyond_a_lost_plane(tiny_model):
+    driver = SchedulerDriver(tiny_model, "emulation.start_time_s=92")
+    driver.report_silence(range(16, 24))
+    driver.place_streams([], suspects=(8, 30))
+    assert driver.scheduler.view.get_usable()[[8, 30]].tolist() == [True, False]
+
+
 def test_stream_that_fits_nowhere_blocks_no_other(tiny_model):
     driver = SchedulerDriver(tiny_model, "board.kv_memory_mb=70")
     streams = [create_requirements(key, context_length=length) for key, length in enumerate((8000, 20))]
@@ -175,6 +182,21 @@ def test_chunks_of_an_unknown_run_expire(tiny_model):
     assert len(worker._early_messages) == 1
     cluster.run_for(RUN_LEASE_S)
     assert not worker._early_messages
+
+
+def test_seated_streams_that_lose_their_rows_get_workers_in_turn(tiny_model):
+    driver = SchedulerDriver(tiny_model, "constellation.plane_count=20", "constellation.raan_spread_deg=100")
+    streams = [create_requirements(key, context_length=60 - key) for key in range(24)]
+    driver.place_streams(streams)
+    streams = [
+        replace(item, is_resume=True, prefill_count=item.context_length - 1, job_number=1) for item in streams
+    ]
+
+    def list_jobs(streams):
+        return sorted(key for key, item in driver.place_streams(streams).items() if item.workers)
+
+    assert list_jobs(streams) == list(range(8, 24))
+    assert list_jobs(streams[:-1]) == list(range(7, 23))
 
 
 def test_rebuilds_of_one_key_leave_a_turn_for_another(tiny_model):

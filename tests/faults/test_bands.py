@@ -96,6 +96,18 @@ def test_rows_that_return_during_their_rebuild_are_used(tiny_model):
     assert cluster.sum_statuses("prefill_pass_total", cluster.nodes.satellites) > chunk_count
 
 
+def test_resume_of_a_partial_rebuild_uses_the_rows_that_have_returned(tiny_model):
+    cluster, stream = start_stream(tiny_model, "board.gflops=2.5", prompt_length=600, max_tokens=60)
+    cluster.inject("isolate", list_holders(cluster), 12)
+    cluster.run_for(7.5)
+    stream.disconnect()
+    cluster.run_for(7)
+    assert cluster.get_node(stream.station)._generator._prefixes.find_prefill(stream.stream_id)
+    stream = stream.resume(1)
+    cluster.wait_until(lambda: stream.times, 4)
+    stream.check_reply()
+
+
 def test_one_message_reveals_a_whole_lost_region(tiny_model):
     cluster = start_mesh(tiny_model, None, *SLICED_BANDS)
     region = {plane * PLANE_SIZE + slot for plane in range(2, 7) for slot in (0, 1)}

@@ -1,25 +1,73 @@
-"""Open bugs of hosts that lose their CPU for some seconds.
+"""Hosts that lose their CPU for some seconds. A timeout then starts no work that would add to their load.
 
-At full size, `orbitmesh bench lumara --workload faults --store etcd` shows both on a contended host.
+At full size, `orbitmesh bench lumara --workload faults --store etcd` has these cases on a contended host.
 """
 
 import pytest
 
-from tests.support.mesh_client import create_token_ids, open_stream
+from orbitmesh.protocol.band_messages import RowsHeld, StationRequirements
+from orbitmesh.protocol.data_messages import TokenReport
+from orbitmesh.station.congestion_window import MIN_SIZE
+from tests.support.mesh_client import (
+    create_token_ids,
+    delay_messages,
+    filter_messages,
+    open_stream,
+    record_messages,
+)
 from tests.support.mesh_cluster import BANDS, start_mesh
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A congested station ends every stalled stream")
-def test_short_congestion_turns_no_decoding_stream_into_a_resume(tiny_model):
-    cluster = start_mesh(tiny_model, None, *BANDS)
+def set_lateness(cluster, lateness_s):
+    for satellite in cluster.nodes.satellites:
+        cluster._environments[satellite].lateness_s = lateness_s
+
+
+def start_congested_streams(checkpoint):
+    cluster = start_mesh(checkpoint, None, *BANDS)
     streams = [open_stream(cluster, create_token_ids(2, seed), 400, return_trace=False) for seed in range(6)]
     streams[-1].wait_for_tokens(1)
-    for satellite in cluster.nodes.satellites:
-        cluster._environments[satellite].lateness_s = 0.02
+    set_lateness(cluster, 0.02)
     cluster.run_for(2)
+    return cluster, streams
+
+
+def test_short_congestion_turns_no_decoding_stream_into_a_resume(tiny_model):
+    cluster, streams = start_congested_streams(tiny_model)
     cluster.inject("pause", cluster.nodes.satellites, 2)
     cluster.run_for(3)
     assert not any(stream.error for stream in streams)
+
+
+@pytest.mark.parametrize("is_congestion_lasting", [False, True])
+def test_stalled_streams_wait_for_the_end_of_congestion(tiny_model, monkeypatch, is_congestion_lasting):
+    """Every pass is lost. Only MIN_SIZE streams restart, and their reports show the state of the hosts."""
+    cluster, streams = start_congested_streams(tiny_model)
+    with monkeypatch.context() as patch:
+        filter_messages(patch, lambda _network, _destination, message: not isinstance(message, TokenReport))
+        cluster.run_for(0.5)
+    set_lateness(cluster, 0.02 if is_congestion_lasting else 0.0)
+    start_time = cluster.now
+    cluster.run_for(7)
+    assert not any(stream.error for stream in streams)
+    served_count = sum(stream.times[-1] > start_time + 6 for stream in streams)
+    assert served_count == (MIN_SIZE if is_congestion_lasting else len(streams))
+    for stream in streams:
+        stream.wait_for_end()
+        while stream.error:
+            stream = stream.resume(1)
+            stream.wait_for_end()
+        stream.check_reply()
+
+
+def test_late_replies_make_no_holder_a_suspect(tiny_model, monkeypatch):
+    cluster, _ = start_congested_streams(tiny_model)
+    delay_messages(monkeypatch, cluster, RowsHeld, 3)
+    reports = record_messages(monkeypatch, StationRequirements)
+    cluster.inject("pause", cluster.nodes.satellites, 2)
+    cluster.run_for(7)
+    assert cluster.sum_statuses("restart_total", cluster.nodes.stations)
+    assert not any(report.suspects for report in reports)
 
 
 def test_resume_that_a_late_station_reads_is_refused_within_ten_seconds(tiny_model):

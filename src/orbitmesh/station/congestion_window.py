@@ -49,6 +49,11 @@ class CongestionWindow:
     def is_congested(self) -> bool:
         return self.host_delay_s > 0
 
+    @property
+    def is_recently_congested(self) -> bool:
+        """Stays true for about as long as the congestion lasted, because it often returns."""
+        return self.is_congested or self._congested_count > 0
+
     def has_room(self, running_count: int) -> bool:
         return running_count < MIN_SIZE or (running_count < self._size and not self.is_congested)
 

@@ -63,6 +63,11 @@ class GenerationBase(ABC):
         return False
 
     @property
+    def max_wait_s(self) -> float:
+        """How long a stalled run waits for the end of congestion before the generation is shed."""
+        return 0.0
+
+    @property
     def reserved_row_count(self) -> int:
         return count_reserved_rows(len(self.token_ids), get_row_capacity(self.request))
 

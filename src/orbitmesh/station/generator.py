@@ -182,6 +182,13 @@ class Generator:
         else:
             generation.fail(StreamError("overloaded", HOST_OVERLOAD_MESSAGE))
 
+    def _must_end(self, generation: GenerationBase, running_count: int) -> bool:
+        """Return whether a congested station sheds generation."""
+        is_protected = generation.has_token or generation.max_wait_s > 0
+        return generation.needs_recovery(self._window.host_delay_s + generation.max_wait_s) or (
+            self._window.is_exceeded(running_count) and not is_protected
+        )
+
     def _run_tick(self) -> None:
         self._environment.call_at(self._environment.now + TICK_INTERVAL_S, self._run_tick)
         if self._plane is None and self._directory.lanes:
@@ -207,10 +214,7 @@ class Generator:
                 generation.fail(DRAINED_ERROR)
             elif not self.models.is_served(generation.request.model):
                 generation.fail(NO_MODEL_ERROR)
-            elif should_shed and (
-                generation.needs_recovery(self._window.host_delay_s)
-                or (self._window.is_exceeded(running_count) and not generation.has_token)
-            ):
+            elif should_shed and self._must_end(generation, running_count):
                 # A new run would open on every member, and copy or recompute rows, and so add load.
                 generation.fail(StreamError("overloaded", HOST_OVERLOAD_MESSAGE))
             else:
@@ -218,7 +222,10 @@ class Generator:
             if isinstance(generation, Generation) and generation.needs_admission:
                 self._running.remove(generation)
                 self._admission.resubmit_generation(generation, generation.requeue_time)
-            running_count -= generation.is_stopped
+            # A generation that waits sends no report, so only the others can show that congestion has ended.
+            running_count -= generation.is_stopped or (
+                should_shed and generation.max_wait_s > 0 and generation.needs_recovery(0.0)
+            )
         self._stopped_statuses.extend(
             generation.get_status(self._environment.now)
             for generation in self._running

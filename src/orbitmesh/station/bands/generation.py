@@ -29,6 +29,7 @@ from orbitmesh.protocol.data_messages import (
 from orbitmesh.protocol.environment import Environment
 from orbitmesh.protocol.streams import GenerationListener, StreamError, StreamRequest
 from orbitmesh.routing.network import Network
+from orbitmesh.satellite.run_lease import RUN_LEASE_S
 from orbitmesh.station.admission import MAX_QUEUE_TIME_S
 from orbitmesh.station.bands.holder_set import HolderSet
 from orbitmesh.station.bands.lane_holders import LaneHolders
@@ -48,6 +49,8 @@ VACANCY_TIMEOUT_S = 3.0
 """After this time, a stream shares its lane's boards with the lane that has not vacated them."""
 DETOUR_TIMEOUT_S = GAP_TIMEOUT_S / 2
 """The forecast does not hold for a pass over a detour, so it restarts only in time to be repeated once."""
+CONGESTION_WAIT_S = RUN_LEASE_S / 2
+"""Waiting adds no load, and keeps the holders. A resume would copy every row to those of another seat."""
 CACHED_COPY_COUNT = 2
 
 _logger = logging.getLogger(__name__)
@@ -114,6 +117,8 @@ class BandGeneration(GenerationBase):
         self._ready_holders: tuple[int, ...] | None = None
         self._vacancy_deadline = math.inf
         self._pass_start_time = 0.0
+        self._may_restart = True
+        """False while the hosts are congested. A timeout is then no evidence of a loss."""
         self._cached_count: int | None = len(self.token_ids) - 1
         """The leading rows that no job of this generation has computed, or None once it has decoded."""
         self._holders: LaneHolders
@@ -127,10 +132,12 @@ class BandGeneration(GenerationBase):
         self.routes = RouteSender(services.environment, services.network)
         self.key = services.environment.random.getrandbits(62)
         match = services.prefixes.find_rows(self.stream_id, self.request, self.token_ids)
-        if source := services.prefixes.find_prefill(self.stream_id):
-            self._set_source(source)
-        elif location := RowLocation.from_match(match, services.directory.lanes):
+        if location := RowLocation.from_match(match, services.directory.lanes):
             self._set_source(location.get_source(range(services.context.model.shape.layer_count), 0))
+        if source := services.prefixes.find_prefill(self.stream_id):
+            if self._source and self._source.row_count > source.row_count:
+                self._failed_source = self._source
+            self._set_source(source)
         self._stalls.record_progress(self._start_time)
 
     def list_satellites(self) -> list[int]:
@@ -149,6 +156,10 @@ class BandGeneration(GenerationBase):
     @property
     def is_unplaced(self) -> bool:
         return self._placement is None
+
+    @property
+    def max_wait_s(self) -> float:
+        return CONGESTION_WAIT_S if self.has_output else 0.0
 
     def get_requirements(self) -> StreamRequirements:
         source = self._source
@@ -225,12 +236,16 @@ class BandGeneration(GenerationBase):
             if now > self._start_time + MAX_QUEUE_TIME_S:
                 self.fail(StreamError("overloaded", "Every lane is at capacity. Retry later."))
             return
+        self._may_restart, window = may_restart, self._services.window
+        if self.has_output and not may_restart and self.needs_recovery(0.0):
+            self._stalls.record_progress(now)  # Its connections have their own deadline.
         if self._fail_if_prefill_stalled(now):
             return
-        extension_s = 0.0 if self._stalls.has_token else self._services.window.host_delay_s
-        if failed := self._holders.run.check_replies(extension_s, is_idle=not is_decoding):
-            # A station that reaches no satellite has no evidence against these.
-            self._services.report_change(failed if self._services.network.has_usable_link else ())
+        extension_s = window.host_delay_s
+        if failed := self._holders.run.check_replies(extension_s, not is_decoding, may_restart):
+            # Other streams would leave a suspect, so it must have had a fair chance to reply.
+            has_evidence = self._services.network.has_usable_link and not window.is_recently_congested
+            self._services.report_change(failed if has_evidence else ())
         if self._job:
             self._job.renew_leases(now)
         if self._job and self.phase is Phase.PREFILLING:
@@ -380,7 +395,7 @@ class BandGeneration(GenerationBase):
             self._enter_phase(Phase.PREFILLING)
         if self.phase is Phase.PREFILLING:
             self._advance_prefill(placement)
-        if self.phase is Phase.COPYING and self._source:
+        if self.phase is Phase.COPYING and self._source and self._may_restart:
             self._check_source(placement, self._source)
         source = self._failed_source or self._source
         self._holders.update_holders(placement, self.routes.groups, self.token_ids, source)

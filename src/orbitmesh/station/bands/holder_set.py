@@ -51,6 +51,7 @@ class HolderSet:
         self._environment = directory.environment
         self._network = directory.network
         self._owner = owner
+        self._timeout_start_time = -math.inf
         self.request_number = 0
         self.run_id = directory.open_run(self._handle_reply)
         self.holders: dict[int, Holder] = {}
@@ -72,14 +73,17 @@ class HolderSet:
             self.holders[satellite] = Holder(request, now, now, *counts)
         self._send_messages({satellite: self.holders[satellite].request for satellite in sources})
 
-    def check_replies(self, extension_s: float, is_idle: bool) -> list[int]:
+    def check_replies(self, extension_s: float, is_idle: bool, may_time_out: bool) -> list[int]:
         """Repeat overdue requests, and return the satellites that have just become unresponsive.
 
-        is_idle means that no pass renews the satellites' leases.
+        is_idle means that no pass renews the satellites' leases. may_time_out=False restarts each timeout.
         """
         now, failed = self._environment.now, []
+        if not may_time_out:
+            self._timeout_start_time = now
         for satellite, holder in self.holders.items():
-            if holder.is_pending and now > holder.contact_time + MEMBER_TIMEOUT_S + extension_s:
+            start_time = max(holder.contact_time, self._timeout_start_time)
+            if holder.is_pending and now > start_time + MEMBER_TIMEOUT_S + extension_s:
                 self.record_failure(satellite)
                 failed.append(satellite)
             elif holder.is_pending or is_idle:

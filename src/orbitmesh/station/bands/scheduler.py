@@ -42,9 +42,9 @@ MIN_MOVE_LIMIT = 4
 holder, so unlimited moves overload the links and hosts, which causes more (journal/overload.md)."""
 RECOVERING_SHARE = 0.04
 MIN_RECOVERY_LIMIT = 16
-"""A resume is seated only while fewer than that share of the streams, or this many, rebuild their rows.
-More would congest the links and hosts until the rebuilds time out and start again. An API key without a
-rebuild has twice the limit, so that another key cannot take every turn."""
+"""A stream with output gets a seat, or workers, only while fewer than that share of the streams, or this
+many, rebuild their rows. More would congest the links and hosts until the rebuilds time out and start again.
+An API key without a rebuild has twice the limit, so that another key cannot take every turn."""
 PRICED_BACKLOG_S = 0.5
 """The prefill backlog at which an idle board costs service.spare_price."""
 PRICE_SMOOTHING_S = 10.0
@@ -115,7 +115,10 @@ class BandScheduler:
         """Replace the station's streams."""
         self._budget.advance_time(now)
         if message.suspects:
-            self._stale_homes |= self.view.record_suspects(message.suspects, now)
+            # A satellite beyond a partition cannot reply to this station, and still serves the others.
+            delays = self.view.get_route_delays(station)
+            suspects = [satellite for satellite in message.suspects if delays[satellite] < np.inf]
+            self._stale_homes |= self.view.record_suspects(suspects, now)
         streams = self._streams.setdefault(station, {})
         for key in streams.keys() - {requirements.key for requirements in message.streams}:
             stream = streams.pop(key)
@@ -244,7 +247,6 @@ class BandScheduler:
         rebuild_counts = Counter(
             item.scope for item in seated if item.is_resume and item.ready_holders is None
         )
-        recovery_limit = max(MIN_RECOVERY_LIMIT, RECOVERING_SHARE * len(seated))
         resuming_scopes, full_stations = set(), set()
         shares: dict[ScheduledStream, float] = {}
         waiting = (stream for stream in streams if stream.lane is None)
@@ -252,8 +254,7 @@ class BandScheduler:
             shares[stream] = seat_counts[stream.requirements.scope] / stream.requirements.weight
             seat_counts[stream.requirements.scope] += 1
         for stream in sorted(shares, key=shares.__getitem__):
-            limit = recovery_limit * (1 if rebuild_counts[stream.requirements.scope] else 2)
-            if stream.requirements.is_resume and rebuild_counts.total() >= limit:
+            if not _may_start(stream.requirements, rebuild_counts, len(seated)):
                 resuming_scopes.add(stream.requirements.scope)
                 continue
             if self._seat_stream(stream, np.inf):
@@ -434,22 +435,22 @@ class BandScheduler:
             if stream.workers and not (has_job and requirements.job_number == stream.job_number):
                 stream.workers = ()
                 self._update_placement(stream)
+        jobs = _list_jobs(streams)
         is_review = now >= self._worker_review_time + WORKER_REVIEW_INTERVAL_S
         if is_review:
             self._worker_review_time = now
-        elif all(stream.workers or not stream.requirements.prefill_count for stream in streams):
+        elif all(stream.workers for stream in jobs):
             return
         self._reset_timetable(streams, now)
-        streams = [stream for stream in streams if stream.workers or stream.requirements.prefill_count]
         queue = PrefillQueue(
-            ((stream.requirements, stream.prefill_deadline) for stream in streams if stream.workers),
+            ((stream.requirements, stream.prefill_deadline) for stream in jobs if stream.workers),
             self._context.scenario.service.context_limit,
         )
-        for stream in streams:
+        for stream in jobs:
             if not stream.workers:
                 stream.job_number, stream.prefill_start_time = stream.requirements.job_number, now
                 stream.prefill_deadline = queue.add_job(stream.requirements, now)
-        for stream in sorted(streams, key=lambda item: item.prefill_deadline - item.prefill_start_time):
+        for stream in sorted(jobs, key=lambda item: item.prefill_deadline - item.prefill_start_time):
             assert stream.placement is not None
             # The workers must reach the members. A partition can separate a mirror from them.
             origin = stream.placement.lane.groups[0][0]
@@ -470,6 +471,25 @@ class BandScheduler:
     def _count_free_seats(self, stream_count: int) -> int:
         link_count = int((self.view.link_ends_s > 0).sum())
         return max((link_count + len(self._bands)) // 2 * self._ring_count - stream_count, 1)
+
+
+def _may_start(requirements: StreamRequirements, rebuild_counts: Counter[str], stream_count: int) -> bool:
+    """Return whether the recovery limit lets the stream start. rebuild_counts is by scope."""
+    limit = max(MIN_RECOVERY_LIMIT, RECOVERING_SHARE * stream_count)
+    limit *= 1 if rebuild_counts[requirements.scope] else 2
+    return not requirements.is_resume or rebuild_counts.total() < limit
+
+
+def _list_jobs(streams: list[ScheduledStream]) -> list[ScheduledStream]:
+    """Return the streams that have or get workers. Seated streams lose their rows together in a partition."""
+    jobs = {stream for stream in streams if stream.workers}
+    rebuild_counts = Counter(stream.requirements.scope for stream in jobs if stream.requirements.is_resume)
+    waiting = (stream for stream in streams if stream.requirements.prefill_count and not stream.workers)
+    for stream in sorted(waiting, key=lambda item: item.requirements.prefill_count):
+        if _may_start(stream.requirements, rebuild_counts, len(streams)):
+            jobs.add(stream)
+            rebuild_counts[stream.requirements.scope] += stream.requirements.is_resume
+    return [stream for stream in streams if stream in jobs]
 
 
 def get_row_limit(context: NodeContext, plan: LanePlan) -> int:
