@@ -23,3 +23,6 @@ now comes last. The same test covers it, and failed before.
 The ids stay omitted, because the notation of the calls has none. `test_results_that_become_text_follow_the_order_of_their_calls` failed before.
 
 **Rerun.** `clients-empty-system-message-drops-tools` exits 0.
+
+**That order missed Granite,** as the second independent test of the API found. It applied only to results that became user messages, but Granite's and Hermes's templates render the role `tool` without ids too.
+Results are now sorted for every template, so a Mistral prompt with results out of order changes as well. The test is now `test_results_follow_the_order_of_their_calls`, and covers each kind of template. Three of its cases failed before.

@@ -24,7 +24,7 @@ The first was left open by the fix above. I found the others while I probed it.
 `test_escaped_key_does_not_evade_its_schema` failed before the fix.
 
 **Cost.** A pattern with a `|` that requires NUL gets a 400. llguidance has one setting for all escapes of a schema, so the values of such an open object lose the control characters without a short escape, such as ESC.
-A `const` that requires one then gives a 400 or `grammar_failed`. Other characters could never be escaped in values.
+A `const` that requires one then lost it, which is [a bug of its own](bug-control-character-omitted.md). Other characters could never be escaped in values.
 
 ## The dialect, references and functions that are not strict
 

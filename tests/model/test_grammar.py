@@ -292,3 +292,44 @@ def test_function_that_is_not_strict_ignores_only_an_unenforceable_keyword(tiny_
     for text, is_valid in [("!\\1", True), ("c", False)]:
         call = json.dumps({"name": "f", "arguments": {"a": value, "b": text}})
         assert is_accepted(tiny_model, grammar, CALL_FORMATS["mistral"].render_calls([call])) == is_valid
+
+
+@pytest.mark.parametrize("character", [*map(chr, range(32)), "\x7f"])
+def test_control_character_in_a_literal_of_an_open_object_is_kept(tiny_model, character):
+    text, code = f"a{character}b", ord(character)
+    literals = [text, rf"a\x{code:02x}b", rf"a\u{code:04X}b", rf"a\x{{{code:x}}}b"]
+    schemas = [{"const": text}, {"enum": [text]}]
+    schemas += [{"type": "string", "pattern": f"^{literal}$"} for literal in literals]
+    for schema in schemas:
+        grammar = create_json_grammar({"type": "object", "properties": {"a": schema}})
+        assert is_accepted(tiny_model, grammar, json.dumps({"a": text}))
+        assert not is_accepted(tiny_model, grammar, '{"a": "ab"}')
+        assert not is_accepted(tiny_model, grammar, r'{"\u0061": 2}')
+
+
+def test_control_character_in_a_class_of_an_open_object_is_not_omitted(tiny_model):
+    value_schema = {"type": "string", "pattern": r"^(a[\x1f]b|c[\x00-\x7f])$"}
+    grammar = create_json_grammar({"type": "object", "properties": {"a": value_schema}})
+    assert is_accepted(tiny_model, grammar, r'{"a": "c\n", "b": 1}')
+    assert not is_accepted(tiny_model, grammar, '{"a": "ab"}')
+
+
+def test_closed_objects_do_not_make_the_branches_of_one_of_disjoint():
+    branches = [{"type": "object", "properties": {key: {"const": "\x1b"}}, "required": [key]} for key in "ab"]
+    with pytest.raises(GrammarError, match="oneOf"):
+        create_json_grammar({"oneOf": branches})
+
+
+@pytest.mark.parametrize(
+    ("pattern", "expected"),
+    [
+        ("(?s)^..$", ["\na", "a\n"]),
+        ("^(?s:.).$", ["\na"]),
+        ("(?is)^(?-s:(.)).$", ["a\n"]),
+        ("^((?s).).$", ["\na"]),
+        (r"^[(?s)]?\(?s?..$", []),
+    ],
+)
+def test_dot_matches_a_newline_in_the_scope_of_the_flag_s(tiny_model, pattern, expected):
+    grammar = create_json_grammar({"type": "string", "pattern": pattern})
+    assert [text for text in ("\na", "a\n") if is_accepted(tiny_model, grammar, json.dumps(text))] == expected

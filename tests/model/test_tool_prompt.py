@@ -117,8 +117,8 @@ def test_nothing_that_a_template_omits_is_lost(tiny_model_directory, tmp_path, r
     )
 
 
-@pytest.mark.parametrize("kind", ["none"])
-def test_results_that_become_text_follow_the_order_of_their_calls(directory):
+@pytest.mark.parametrize("kind", TEMPLATES)
+def test_results_follow_the_order_of_their_calls(directory):
     calls = [{"id": call_id, "function": {"name": "f", "arguments": {}}} for call_id in "ab"]
     messages = [{"role": "user", "content": "red"}]
     for turn, (call_ids, result_ids) in enumerate([("ab", "cba"), ("ba", "ab")]):
@@ -128,4 +128,4 @@ def test_results_that_become_text_follow_the_order_of_their_calls(directory):
             {"role": "tool", "tool_call_id": item, "content": f"{item}{turn}"} for item in result_ids
         ]
     text = render_prompt(directory, messages, [])
-    assert re.findall(r"<tool_response>\n(\w+)", text) == ["a0", "b0", "c0", "b1", "a1"]
+    assert re.findall(r"(?:<tool_response>\n|>tool )(\w\d)", text) == ["a0", "b0", "c0", "b1", "a1"]

@@ -4,7 +4,7 @@ import math
 import re
 import reprlib
 from decimal import Decimal
-from typing import Any
+from typing import Any, Literal
 from urllib.parse import unquote
 
 MAX_EXACT_INTEGER = 2**53
@@ -13,6 +13,9 @@ MAX_EXACT_POWER_OF_TEN = 22
 MAX_INNER_BOUND = 2**63 - 2**12
 """llguidance saturates the bounds of an integer to int64, and _narrow_bound needs a margin."""
 
+AliasGuard = Literal["none", "short_escapes", "closed_objects"]
+r"""How a listed key is kept from evading its schema: llguidance takes "\u0061" for an unlisted one."""
+
 SCHEMA_MAP_KEYWORDS = frozenset({"properties", "patternProperties", "$defs", "definitions"})
 _INWARD_DIRECTION_BY_BOUND = {"minimum": 1, "exclusiveMinimum": 1, "maximum": -1, "exclusiveMaximum": -1}
 
@@ -20,10 +23,17 @@ _CLASS_ITEM = re.compile(r"\\.|\[:\^?\w+:\]|[^\]\\]", re.DOTALL)
 # An unclosed class matches too, which keeps the time linear. llguidance then rejects it.
 _CLASS_OR_ESCAPE = re.compile(
     rf"(\[\^?\]?(?:{_CLASS_ITEM.pattern})*\]?|\\[pP](?:\w|\{{[\w =:!^-]*\}}))"
-    r"|(\\?\x00|\\x00|\\u0000|\\U0{8}|\\[xuU]\{0+\})|\\.|\.|\(\?<?[=!]",
+    r"|(\\?\x00|\\x00|\\u0000|\\U0{8}|\\[xuU]\{0+\})|\\.|\.|\(\?<?[=!]|\(\?([a-zA-Z-]*)[:)]|[()]",
     re.DOTALL,
 )
-"""Group 1 is a character class, and group 2 a NUL outside of one. Escapes, dots and lookarounds match too."""
+"""Group 1 is a character class, group 2 a NUL outside of one, and group 3 inline flags.
+
+Escapes, dots, lookarounds and parentheses match too.
+"""
+_CONTROL_CLASS = r"[\x00-\x07\v\x0e-\x1f\x7f]"
+"""The characters that llguidance can write only as a Unicode escape."""
+_PATTERN_ESCAPE = re.compile(r"\\(?:(?:x|u00|U0{6}|[xuU]\{0*(?=\w\w?\}))([0-9a-fA-F]{1,2})|.)")
+"""Group 1 is the hexadecimal code of a character below 256."""
 _LOOKAROUND_OR_BACKREFERENCE = re.compile(r"\(\?<?[=!]|\\[1-9bBk]")
 _CLASS_BY_SHORTHAND = {r"\s": r"[\s\ufeff--\x85]", r"\S": r"[^\s\ufeff--\x85]"}
 _DOT_CLASS = r"[^\n\r\u2028\u2029]"
@@ -46,31 +56,34 @@ _EXTRA_SCHEMA_BY_FORMAT: dict[str, dict[str, Any]] = {
 }
 
 
-def narrow_schema(schema: Any, problems: list[str]) -> Any:
+def narrow_schema(schema: Any, problems: list[str], guard: AliasGuard = "none") -> Any:
     """Return a schema that allows no invalid value, but for the keywords that it omits and adds to problems.
 
     Unknown keywords are visited too, because $ref can point into them.
     """
     if isinstance(schema, list):
-        return [narrow_schema(item, problems) for item in schema]
+        return [narrow_schema(item, problems, guard) for item in schema]
     if not isinstance(schema, dict):
         return schema
     result: dict[str, Any] = {}
     for key, value in schema.items():
-        if problem := _find_problem(schema, key):
+        if problem := _find_problem(schema, key, guard):
             problems.append(problem)
         elif key in _INWARD_DIRECTION_BY_BOUND and isinstance(value, int | float):
             result[key] = _narrow_bound(value, _INWARD_DIRECTION_BY_BOUND[key])
         elif key == "pattern" and isinstance(value, str):
-            result[key] = _narrow_pattern(value)
+            result[key] = _narrow_pattern(value, guard)
         elif key == "patternProperties" and isinstance(value, dict):
             result[key] = {
-                _narrow_pattern(name): narrow_schema(item, problems) for name, item in value.items()
+                _narrow_pattern(name, guard): narrow_schema(item, problems, guard)
+                for name, item in value.items()
             }
         elif key in SCHEMA_MAP_KEYWORDS and isinstance(value, dict):
-            result[key] = {name: narrow_schema(item, problems) for name, item in value.items()}
+            result[key] = {name: narrow_schema(item, problems, guard) for name, item in value.items()}
         else:
-            result[key] = value if key in ("const", "enum") else narrow_schema(value, problems)
+            result[key] = value if key in ("const", "enum") else narrow_schema(value, problems, guard)
+    if guard == "closed_objects" and _has_listed_and_unlisted_keys(schema):
+        result["additionalProperties"] = False
     if "patternProperties" in schema and "patternProperties" not in result:
         result.pop("additionalProperties", None)  # It would apply to the keys of the omitted patterns.
     extra_schema, schemas = _EXTRA_SCHEMA_BY_FORMAT.get(str(schema.get("format"))), result.get("allOf", [])
@@ -79,27 +92,56 @@ def narrow_schema(schema: Any, problems: list[str]) -> Any:
     return result
 
 
-def allows_key_aliases(schema: Any) -> bool:
-    r"""Return whether a listed key could evade its schema: llguidance takes "\u0061" for an unlisted one."""
+def choose_alias_guard(schema: Any) -> AliasGuard:
+    """Without Unicode escapes, llguidance silently omits the characters of _CONTROL_CLASS from a literal."""
+    if not _allows_key_aliases(schema):
+        return "none"
+    return "closed_objects" if _has_control_literal(schema) else "short_escapes"
+
+
+def _allows_key_aliases(schema: Any) -> bool:
     if isinstance(schema, list):
-        return any(map(allows_key_aliases, schema))
+        return any(map(_allows_key_aliases, schema))
     if not isinstance(schema, dict):
         return False
-    has_listed_keys = schema.get("properties") or schema.get("patternProperties")
-    if has_listed_keys and schema.get("additionalProperties") is not False:
-        return True
-    return any(map(allows_key_aliases, schema.values()))
+    return _has_listed_and_unlisted_keys(schema) or any(map(_allows_key_aliases, schema.values()))
 
 
-def _find_problem(schema: dict[str, Any], key: str) -> str | None:
+def _has_listed_and_unlisted_keys(schema: dict[str, Any]) -> bool:
+    has_listed_keys = bool(schema.get("properties") or schema.get("patternProperties"))
+    return has_listed_keys and schema.get("additionalProperties") is not False
+
+
+def _has_control_literal(value: Any) -> bool:
+    if isinstance(value, dict):
+        key_patterns = value.get("patternProperties")
+        patterns = [value.get("pattern"), *(key_patterns if isinstance(key_patterns, dict) else ())]
+        literals = [_decode_literals(pattern) for pattern in patterns if isinstance(pattern, str)]
+        value = [*value, *value.values(), *literals]
+    if isinstance(value, list):
+        return any(map(_has_control_literal, value))
+    return isinstance(value, str) and re.search(_CONTROL_CLASS, value) is not None
+
+
+def _decode_literals(pattern: str) -> str:
+    """Remove the classes of pattern, and decode its escapes of control characters."""
+    return _PATTERN_ESCAPE.sub(
+        lambda match: chr(int(match[1], 16)) if match[1] else {r"\a": "\a", r"\v": "\v"}.get(match[0], ""),
+        _CLASS_OR_ESCAPE.sub(lambda match: "" if match[1] else match[0], pattern),
+    )
+
+
+def _find_problem(schema: dict[str, Any], key: str, guard: AliasGuard) -> str | None:
     value = schema[key]
+    if key == "oneOf" and guard == "closed_objects":  # Closing can make overlapping branches appear disjoint.
+        return "oneOf and a control character require additionalProperties: false in each object; add that"
     if key in ("const", "enum") and (numbers := _list_inexact_numbers(value)):
         return f"the number {reprlib.repr(numbers[0])} in {key} would be rounded; use a string"
     if isinstance(value, int | float) and _INWARD_DIRECTION_BY_BOUND.get(key, 0) * value > MAX_INNER_BOUND:
         return f"{key} is {reprlib.repr(value)}, which allows no number of 64 bits; use a string"
     if key in ("pattern", "patternProperties"):
         for pattern in value if isinstance(value, dict) else [value]:
-            classes = (re.sub(r"\\.", "_", item) for item, _ in _CLASS_OR_ESCAPE.findall(str(pattern)))
+            classes = (re.sub(r"\\.", "_", item) for item, *_ in _CLASS_OR_ESCAPE.findall(str(pattern)))
             if any(re.search("&&|--|~~", item) for item in classes):
                 return f"{key} has {reprlib.repr(pattern)}, with the set operator &&, -- or ~~; escape it"
             items = (match[0] for match in _CLASS_OR_ESCAPE.finditer(str(pattern)))
@@ -146,24 +188,33 @@ def _list_inexact_numbers(value: Any) -> list[float]:
     return [] if is_exact else [value]
 
 
-def _narrow_pattern(pattern: str) -> str:
+def _narrow_pattern(pattern: str, guard: AliasGuard) -> str:
     """Exclude NUL from each class. llguidance adds the quote and the backslash to one with all controls.
 
     It also merges alternatives into classes, so a pattern with alternatives loses its literal NULs too.
     """
     has_alternatives = "|" in pattern
+    excluded = _CONTROL_CLASS if guard == "short_escapes" else r"\x00"  # A class of one becomes a literal.
+    dot_classes = [_DOT_CLASS]
+    """The meaning of a dot in each open group."""
 
     def narrow_item(match: re.Match[str]) -> str:
         if match[1] and match[1].startswith("["):
             # llguidance would start a nested class at a bracket, which is a literal in JSON Schema's dialect.
             replacements = _CLASS_BY_SHORTHAND | {"[": r"\["}
             items = _CLASS_ITEM.sub(lambda item: replacements.get(item[0], item[0]), match[1][1:])
-            return rf"[[{items}--\x00]"
+            return f"[[{items}--{excluded}]"
         if match[1]:
-            return rf"[{match[1]}--\x00]"
+            return f"[{match[1]}--{excluded}]"
         if match[2] and has_alternatives:
             return r"[^\s\S]"
-        return _DOT_CLASS if match[0] == "." else _CLASS_BY_SHORTHAND.get(match[0], match[0])
+        if match[0].startswith("(") and not match[0].endswith(")"):
+            dot_classes.append(dot_classes[-1])
+        elif match[0] == ")" and len(dot_classes) > 1:
+            dot_classes.pop()
+        if "s" in (flags := match[3] or ""):
+            dot_classes[-1] = r"[^\x00]" if "s" in flags.partition("-")[0] else _DOT_CLASS
+        return dot_classes[-1] if match[0] == "." else _CLASS_BY_SHORTHAND.get(match[0], match[0])
 
     return _CLASS_OR_ESCAPE.sub(narrow_item, pattern)
 

@@ -22,7 +22,7 @@ from orbitmesh.model.call_formats import (
     CallFormat,
     Reasoning,
 )
-from orbitmesh.model.exact_schema import SCHEMA_MAP_KEYWORDS, allows_key_aliases, narrow_schema
+from orbitmesh.model.exact_schema import SCHEMA_MAP_KEYWORDS, choose_alias_guard, narrow_schema
 from orbitmesh.model.tokenizer import Tokenizer
 
 MAX_GRAMMAR_BYTES = 32 * 1024
@@ -228,10 +228,11 @@ def _render_marker(tokenizer: Tokenizer, marker: str) -> str:
 def _render_schema(schema: Schema, is_strict: bool) -> str:
     _check_depth(schema, MAX_SCHEMA_DEPTH)
     options = {"x-guidance": _JSON_OPTIONS | {"lenient": not is_strict}}
-    if allows_key_aliases(schema):
+    schema = _remove_annotations(schema)
+    if (guard := choose_alias_guard(schema)) == "short_escapes":
         options["x-guidance"]["json_allowed_escapes"] = _SHORT_ESCAPES
     problems: list[str] = []
-    narrowed_schema = narrow_schema(_remove_annotations(schema), problems)
+    narrowed_schema = narrow_schema(schema, problems, guard)
     if problems and is_strict:
         raise GrammarError(f"the schema cannot be enforced: {problems[0]}")
     return "%json " + json.dumps(narrowed_schema | options, separators=(",", ":"))

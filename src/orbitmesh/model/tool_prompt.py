@@ -41,22 +41,19 @@ class ToolPrompt:
             count = str(trial).count(_SENTINEL) - str(messages).count(_SENTINEL)
             return count <= 0 or render(trial, template_tools).count(_SENTINEL) >= count
 
+        messages = [messages[index] for index in _find_result_order(messages)]
         if self._renders_calls and self.format_name == "mistral":
             messages = [_shorten_ids(message) for message in messages]
-        result_order = _find_result_order(messages)
         if not (self._renders_calls and is_rendered(messages, "assistant", "tool_calls")):
             messages = [self._inline_calls(message) for message in messages]
         if uses_functions and not self._renders_tools:
-            messages = _convert_results([messages[index] for index in result_order])
+            messages = _convert_results(messages)
         elif not is_rendered(messages, "tool"):
             # Granite 3.0 has this name for the role.
             renamed = [
                 {**item, "role": "tool_response"} if item["role"] == "tool" else item for item in messages
             ]
-            if is_rendered(renamed, "tool_response"):
-                messages = renamed
-            else:
-                messages = _convert_results([messages[index] for index in result_order])
+            messages = renamed if is_rendered(renamed, "tool_response") else _convert_results(messages)
         trial_tools = [_rename_function(tool) for tool in template_tools]
         if trial_tools and _SENTINEL not in render(messages, trial_tools):
             template_tools = ()
@@ -94,7 +91,7 @@ def _encode_json(value: Any) -> str:
 def _find_result_order(messages: Sequence[Message]) -> list[int]:
     """Return the indices of messages, with consecutive results in the order of their calls.
 
-    As text, calls and results have no ids, so only their positions connect them.
+    Most templates omit the ids of calls and results, so only their positions connect them.
     """
     keys: list[tuple[int, int]] = []
     start_index = -1
