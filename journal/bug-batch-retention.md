@@ -12,3 +12,9 @@ old time, and a repeat generated and billed the request again.
 **Cost.** Each choice has one more renewal, and a renewal is two conditional transactions.
 
 **Rerun.** `clients-continued-batch-expires-early` exits 0.
+
+**A repeat that waited for capacity renewed nothing,** a lead of the same test, so choice 0 could expire during that wait. A request now renews from its first wait on.
+`test_first_choice_is_renewed_while_a_repeat_waits_for_capacity` failed before.
+
+**Still open.** Resuming one choice by its id renews only that choice, so the others and the `Idempotency-Key` can expire before it. A saved choice does not name the others, and without a key nothing in the store connects them.
+A fix needs a new stored entry, which I did not try. `test_first_choice_is_renewed_when_another_is_resumed_by_id` is an expected failure.

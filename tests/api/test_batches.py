@@ -4,6 +4,7 @@ import json
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from types import SimpleNamespace
+from unittest.mock import patch
 
 import pytest
 
@@ -170,3 +171,38 @@ def test_only_a_repeat_that_generates_renews_the_finished_choices(stations, monk
     for _ in range(2):  # The second request only replays.
         post_completion(station, n=8).raise_for_status()
         assert renewed_ids == stream_ids[:1]
+
+
+def interrupt_second_choice(station):
+    """Return the stream ids of a request whose choice 0 is complete, and whose choice 1 has no token."""
+    start_generation = station.start_generation
+
+    def delay_second_choice(*arguments):
+        station.prefill_s = 10**6 if station.generations else 0.1
+        return start_generation(*arguments)
+
+    with patch.object(station, "start_generation", delay_second_choice), ThreadPoolExecutor() as executor:
+        response = executor.submit(post_completion, station, n=2)
+        wait_until(lambda: len(station.generations) == 2 and station.generations[0].is_stopped)
+        wait_until(lambda: station.streams.get_status()["stream_count"] == 1)
+        station.prefill_s = 0.1
+        station.fail_generations("no_lane_available")
+        return response.result().json()["error"]["stream_ids"]
+
+
+def test_first_choice_is_renewed_while_a_repeat_waits_for_capacity(stations, monkeypatch):
+    monkeypatch.setattr(limits, "CHOICE_RENEWAL_INTERVAL_S", 3600)
+    first_id = interrupt_second_choice(stations[0])[0].removeprefix("cmpl-")
+    monkeypatch.setattr(limits, "CHOICE_ADMISSION_TIMEOUT_S", 2)
+    stations[1].max_running_count = 0
+    with patch.object(stations[1].streams, "renew_stream") as renew_stream:
+        assert_error(post_completion(stations[1], n=2), 429, "rate_limit_exceeded")
+    renew_stream.assert_any_call(first_id)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A saved choice does not name the others")
+def test_first_choice_is_renewed_when_another_is_resumed_by_id(stations):
+    first_id, second_id = interrupt_second_choice(stations[0])
+    with patch.object(stations[1].streams, "renew_stream") as renew_stream:
+        stations[1].client.get(f"{PATH}/{second_id}").raise_for_status()
+    renew_stream.assert_any_call(first_id.removeprefix("cmpl-"))

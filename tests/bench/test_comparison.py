@@ -82,3 +82,9 @@ def test_long_trace_is_read_only_up_to_the_limit(tmp_path, monkeypatch):
     assert read_arrivals(path, 1.5) == [(0, 1, 1), (1, 1, 1)]
     with pytest.raises(UsageError, match="give a --duration below 2"):
         read_arrivals(path, None)
+
+
+def test_repeated_variation_key_is_refused(tmp_path):
+    options = ["--vary=board.gflops=5,50", "--vary=board.gflops =7", "--model", tmp_path / "missing"]
+    result = subprocess.run([*COMMAND, "compare", "small", *options], capture_output=True, text=True)
+    assert result.returncode != 0 and "--vary board.gflops is repeated" in result.stderr

@@ -14,6 +14,7 @@ from orbitmesh.client.chat import Chat
 from orbitmesh.client.gateway import Gateway
 from orbitmesh.protocol.streams import StreamError
 from tests.support.api_requests import CHAT_PATH, assert_error, create_body, parse_events
+from tests.support.cluster import wait_until
 from tests.support.fake_station import get_token_text, serve_fake_station, serve_in_thread
 from tests.support.last_hop import LastHop, start_gateway
 
@@ -181,3 +182,22 @@ def test_stopped_gateway_resets_only_an_unfinished_http_1_0_stream(station, stac
         assert any(b"sequence_number" in line for line in reader)
     with pytest.raises(ConnectionResetError):
         reader.read()
+
+
+@pytest.mark.parametrize("content_type", ["text/event-stream", "application/json"])
+def test_gateway_closes_the_connection_of_a_stalled_reader(stack, monkeypatch, content_type):
+    monkeypatch.setattr(limits, "WRITE_TIMEOUT_S", 0.2)
+    monkeypatch.setattr("orbitmesh.client.gateway.MAX_REQUEST_COUNT", 1)
+    body = b'{"sequence_number": 0, "object": "%b"}' % (b"a" * 50_000)
+    if content_type == "application/json":
+        body = body.replace(b"a" * 50_000, b"a" * 16_000_000)
+    else:
+        body = b"data: %b\n\n" % body * 320 + b"data: [DONE]\n\n"
+    head = f"HTTP/1.1 200 OK\r\nContent-Type: {content_type}\r\nX-Stream-Id: a\r\n\r\n"
+    hop = LastHop(responses={1: head.encode() + body})
+    client = connect_gateway(stack, [stack.enter_context(hop.serve_link("http://127.0.0.1:1"))])
+    with socket.create_connection(("127.0.0.1", client.base_url.port), 30) as reader:
+        reader.sendall(b"GET /v1/completions/a HTTP/1.1\r\nHost: a\r\n\r\n")
+        assert reader.recv(12) == b"HTTP/1.1 200"
+        wait_until(lambda: reader.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR), 20)
+    assert_error(client.get("/health"), 503, "stations_unreachable")

@@ -48,6 +48,8 @@ class BatchResponse(Response):
         self._saved_streams: dict[int, tuple[str, StreamRequest]] = {}
         self._renewed_ids: set[str] = set()
         """The streams that were renewed in the current interval."""
+        self._has_waited = False
+        """Whether a choice has had to wait for capacity, so that the request is more than a replay."""
         self._is_admitted = asyncio.Event()
         self._highest_token_count = 0
         self._progress_time = time.monotonic()
@@ -90,8 +92,8 @@ class BatchResponse(Response):
             self._renew_streams()
 
     def _renew_streams(self) -> None:
-        """Keep the finished choices, and so the Idempotency-Key, for as long as the last that generates."""
-        if any(connection.is_live for connection in self._connections.values()):
+        """Keep the finished choices, and so the Idempotency-Key, while another waits or generates."""
+        if self._has_waited or any(connection.is_live for connection in self._connections.values()):
             for stream_id, _ in self._saved_streams.values():
                 if stream_id not in self._renewed_ids:
                     self._renewed_ids.add(stream_id)
@@ -103,6 +105,8 @@ class BatchResponse(Response):
             await self._is_admitted.wait()
         async with self._slots:
             while (result := await self._read_stream(index)) is None:
+                self._has_waited = True
+                self._renew_streams()
                 await asyncio.sleep(limits.CHOICE_RETRY_DELAY_S)
         choice = result["choices"][0] | {"index": index, "stream_id": result["id"]}
         choice |= {name: result.pop(name) for name in _CHOICE_FIELDS if name in result}

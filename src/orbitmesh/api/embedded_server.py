@@ -1,6 +1,8 @@
 """An HTTP server on the event loop of a process that has other work."""
 
+import asyncio
 import contextlib
+import logging
 import socket
 from collections.abc import Iterator
 from typing import Any
@@ -26,11 +28,20 @@ class EmbeddedServer(uvicorn.Server):
             listening_socket.listen(LISTEN_BACKLOG)  # asyncio uses one value for both limits.
 
 
+def _should_log_record(record: logging.LogRecord) -> bool:
+    """uvicorn logs the cancellation of a pending request at shutdown as the application's exception."""
+    if not (record.exc_info and isinstance(record.exc_info[1], asyncio.CancelledError)):
+        return True
+    task = asyncio.current_task()
+    return not (task and task.cancelling())
+
+
 async def serve_app(app: FastAPI, listening_socket: socket.socket, http: Any = "h11", **options: Any) -> None:
     """Serve until canceled. http and options are arguments of uvicorn.Config.
 
     The parser is h11, because httptools drops the body of a request that offers an upgrade to HTTP/2.
     """
+    logging.getLogger("uvicorn.error").addFilter(_should_log_record)
     config = uvicorn.Config(
         app,
         http=http,

@@ -159,9 +159,7 @@ class LimitedHttpProtocol(H11Protocol, asyncio.BufferedProtocol):
         """Return for how long a write has been blocked while the client has received nothing."""
         if not (self.flow.write_paused and self.transport.get_write_buffer_size()):
             return 0.0
-        # The kernel's buffer can hold megabytes, and accepts more only once a third of it is free.
-        queue = fcntl.ioctl(self.transport.get_extra_info("socket"), termios.TIOCOUTQ, bytes(4))
-        unsent_bytes = self.transport.get_write_buffer_size() + struct.unpack("i", queue)[0]
+        unsent_bytes = count_unsent_bytes(self.transport)
         if unsent_bytes < self._unsent_bytes:
             self._write_progress_time = self.loop.time()
         self._unsent_bytes = unsent_bytes
@@ -234,6 +232,12 @@ class LimitedHttpProtocol(H11Protocol, asyncio.BufferedProtocol):
             _cancel_timer(self._read_timer)
             if timeout_s is not None:
                 self._read_timer = self.loop.call_later(timeout_s, self.transport.abort)
+
+
+def count_unsent_bytes(transport: asyncio.WriteTransport) -> int:
+    """Include the kernel's buffer, which can hold megabytes, and accepts more only once a third is free."""
+    queue = fcntl.ioctl(transport.get_extra_info("socket"), termios.TIOCOUTQ, bytes(4))
+    return transport.get_write_buffer_size() + int(struct.unpack("i", queue)[0])
 
 
 def set_reset_on_close(transport: asyncio.BaseTransport, is_enabled: bool) -> None:

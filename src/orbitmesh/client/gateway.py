@@ -11,7 +11,7 @@ from aiohttp import HttpVersion11, web
 from orbitmesh.api import limits
 from orbitmesh.api.errors import ApiError
 from orbitmesh.api.formatting import DONE_EVENT, KEEP_ALIVE_COMMENT, encode_event
-from orbitmesh.api.http_protocol import set_reset_on_close
+from orbitmesh.api.http_protocol import WRITE_CHECK_COUNT, count_unsent_bytes, set_reset_on_close
 from orbitmesh.api.responses_formatter import encode_response_error
 from orbitmesh.client.http_stations import HttpStations, create_http_session
 from orbitmesh.client.relay import HttpReply, HttpRequest, RelayClient, StreamEvent
@@ -36,6 +36,7 @@ class Gateway:
         self._station = 0
         """The last one that completed a request."""
         self._request_count = 0
+        self._write_watchers: dict[asyncio.Transport, asyncio.Task[None]] = {}
 
     def create_app(self) -> web.Application:
         app = web.Application(client_max_size=limits.MAX_BODY_BYTES)
@@ -48,8 +49,13 @@ class Gateway:
         async with create_http_session(None) as session:
             self._stations = HttpStations(session, self._station_urls)
             yield
+        for watcher in self._write_watchers.values():
+            watcher.cancel()
 
     async def _handle_request(self, request: web.Request) -> web.StreamResponse:
+        if (transport := request.transport) and transport not in self._write_watchers:
+            watcher = self._write_watchers[transport] = asyncio.create_task(_enforce_write_timeout(transport))
+            watcher.add_done_callback(lambda _: self._write_watchers.pop(transport))
         if ".." in request.path.split("/"):  # The HTTP client or a proxy would resolve it to any path.
             message = f"{request.method} {request.raw_path} is not part of this API."
             return _create_error_response(ApiError("unknown_url", message))
@@ -86,6 +92,19 @@ class Gateway:
             client.stop()
             if client.outcome == "completed":
                 self._station = client.station
+
+
+async def _enforce_write_timeout(transport: asyncio.Transport) -> None:
+    """Run until transport has closed, because a response's last bytes are written after its handler ends."""
+    previous_bytes = blocked_check_count = 0
+    while transport.get_write_buffer_size() or not transport.is_closing():
+        unsent_bytes = transport.get_write_buffer_size() and count_unsent_bytes(transport)
+        is_blocked = unsent_bytes and unsent_bytes == previous_bytes
+        previous_bytes, blocked_check_count = unsent_bytes, blocked_check_count + 1 if is_blocked else 0
+        if blocked_check_count == WRITE_CHECK_COUNT:
+            set_reset_on_close(transport, True)
+            transport.abort()
+        await asyncio.sleep(limits.WRITE_TIMEOUT_S / WRITE_CHECK_COUNT)
 
 
 async def _write_stream(client: RelayClient, request: web.Request, response: web.StreamResponse) -> None:

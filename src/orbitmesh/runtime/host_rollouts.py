@@ -12,7 +12,7 @@ from orbitmesh.model.checkpoint import Checkpoint, load_checkpoint
 from orbitmesh.model.hub import resolve_source
 from orbitmesh.protocol.lane_records import DeploymentKeys, add_checksums
 from orbitmesh.protocol.rollouts import ROLLOUT_KEY, ModelEntry, Rollout, RolloutSnapshot, encode_models
-from orbitmesh.protocol.transactions import Transaction
+from orbitmesh.protocol.transactions import Transaction, TransactionResult
 from orbitmesh.runtime.cluster import Cluster
 from orbitmesh.runtime.layout import Layout
 from orbitmesh.runtime.model_exchange import ModelExchange
@@ -25,6 +25,7 @@ from orbitmesh.runtime.rollouts import (
 )
 from orbitmesh.runtime.state_directory import StateDirectory
 from orbitmesh.store.interface import StoreClient, StoreUnavailableError
+from orbitmesh.store.retries import retry_store_call
 
 logger = logging.getLogger(__name__)
 
@@ -93,7 +94,7 @@ class HostRollouts:
         if deployment := self._plans.foreign_deployment:
             transaction = create_rollout_transaction(self._plans, self._plans.rollout)
             prefixes = (DeploymentKeys(deployment).prefix,)
-            await self._store.execute([replace(transaction, delete_prefixes=prefixes)])
+            await self._execute_transaction(replace(transaction, delete_prefixes=prefixes))
 
     async def _load_missing_models(self) -> None:
         async with self._lock:
@@ -151,10 +152,11 @@ class HostRollouts:
             raise UsageError(f"model {source}: {error}; check it and the state directory's space") from error
 
     async def _update_record(self, create_rollout: Callable[[], Rollout]) -> None:
-        is_written = False
+        is_written, written_value = False, None
         while True:
-            self._plans.add_plans((await self._store.execute([self._plans.create_read_transaction()]))[0])
-            if is_written:
+            self._plans.add_plans(await self._execute_transaction(self._plans.create_read_transaction()))
+            # If a write applied and its reply was lost, its retry has failed the condition.
+            if is_written or (written_value and written_value == self._plans.rollout_value):
                 return
             if not self._plans.records:
                 raise UsageError("the cluster is still starting; wait for its 'ready' line")
@@ -162,4 +164,9 @@ class HostRollouts:
                 raise UsageError(f"{ROLLOUT_KEY} is damaged; retry when a leading controller has rebuilt it")
             await self._discard_foreign_rollout()
             transaction = create_rollout_transaction(self._plans, create_rollout())
-            is_written = (await self._store.execute([transaction]))[0].succeeded
+            written_value = transaction.writes[ROLLOUT_KEY]
+            is_written = (await self._execute_transaction(transaction)).succeeded
+
+    async def _execute_transaction(self, transaction: Transaction) -> TransactionResult:
+        """Outlast an election of the store. transaction only reads, or is conditional on the record."""
+        return (await retry_store_call(lambda: self._store.execute([transaction])))[0]

@@ -52,6 +52,10 @@ def compare_variants(
     if as_csv and options.as_json:
         raise UsageError("--csv and --json both set the output format; give one of them")
     names = [choose_scenario(options.scenario_name, options.model), *(other_scenarios or ())]
+    keys = [variation.partition("=")[0].strip() for variation in variations or ()]
+    for key in keys:
+        if keys.count(key) > 1:
+            raise UsageError(f"--vary {key} is repeated; list all its values in one option, as {key}=A,B")
     axes = [names, options.list_placements(), *map(parse_variation, variations or ())]
     if (run_count := seed_count * math.prod(map(len, axes))) > MAX_RUN_COUNT:
         raise UsageError(f"--seeds and the variants give {run_count} runs; use at most {MAX_RUN_COUNT}")

@@ -1,0 +1,9 @@
+# A pending request logged a traceback at shutdown
+
+**Found by** an independent test, as a lead: a launcher that stopped during `GET /status?memory=true` logged a `CancelledError`.
+
+**Cause.** The end of the event loop cancels each request's task, and uvicorn logs any `BaseException` as the application's failure. That applies to every endpoint, also at a station.
+
+**Fix.** A filter on uvicorn's logger omits a `CancelledError` of a task whose cancellation was requested. Any other is still logged, so nothing is lost.
+
+**Test.** `test_request_that_is_pending_at_shutdown_logs_no_traceback` failed without the fix.
