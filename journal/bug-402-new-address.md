@@ -17,3 +17,6 @@ Such a start used to wait without end. The docs never promised it, so it is now 
 
 The operations test suspected that a single host without `--cluster` never becomes ready under a cluster file. All three members then move, and none can reach another.
 The launcher now refuses that before it starts a node (`tests/store/test_moved_members.py`).
+
+That check required the data of all three members. The independent test of the store fixes deleted `store-1`, as for a second host, and both hosts waited without end: the other two members
+started from their data and dialed their old addresses. The check now applies to a directory with the data of two. Such a move is still not built, and needs the backup.

@@ -2,7 +2,7 @@
 
 import asyncio
 import shutil
-from contextlib import closing
+from contextlib import closing, nullcontext
 from types import SimpleNamespace
 from unittest.mock import AsyncMock, MagicMock
 
@@ -50,12 +50,18 @@ def test_version_1_directory_with_local_data_accepts_only_an_external_store_that
 HOSTS = LOCAL_HOST, PEER, THIRD_HOST = tuple(Host(name=name, address="127.0.0.1") for name in "abc")
 
 
-def create_host_store(directory, was_single_host=False, store_id="", has_accept_option=False):
-    """Its witness has generation 5."""
+DEFAULT_EVIDENCE = Evidence(5, 10)
+
+
+def create_host_store(
+    directory, was_single_host=False, store_id="", has_accept_option=False, evidence=DEFAULT_EVIDENCE
+):
+    """With store_id None, the directory keeps its identity."""
     state = StateDirectory(directory)
     state.manifest.was_single_host = was_single_host
-    state.manifest.store_identity = StoreIdentity(store_id, state.manifest.store_identity.restore_ids)
-    Witness(path=state.get_witness_path()).record_evidence(Evidence(5, 10))
+    if store_id is not None:
+        state.manifest.store_identity = StoreIdentity(store_id, state.manifest.store_identity.restore_ids)
+    Witness(path=state.get_witness_path()).record_evidence(evidence)
     ports = SimpleNamespace(etcd_members={}, store_url="", store_key=b"", store_tls=None)
     return HostStore(
         SimpleNamespace(stations=(), controllers=()),
@@ -83,6 +89,15 @@ def test_directory_of_another_store_is_refused(tmp_path, was_single_host, has_re
         create_host_store(tmp_path, was_single_host).record_peer_evidence(
             PEER, Evidence(2, 70), has_reached_store
         )
+
+
+@pytest.mark.parametrize("peer_store_id", ["", "own", "other"])
+def test_former_single_host_is_refused_only_for_another_id(tmp_path, peer_store_id):
+    host_store = create_host_store(tmp_path, was_single_host=True, store_id="own")
+    host_store.record_peer_identity(PEER, StoreIdentity(peer_store_id))
+    with pytest.raises(UsageError, match="another store") if peer_store_id == "other" else nullcontext():
+        host_store.record_peer_evidence(PEER, Evidence(9, 1), has_reached_store=False)
+    assert host_store.witness.table.get_evidence() == DEFAULT_EVIDENCE
 
 
 def test_old_disk_does_not_repeat_a_restore_but_the_operator_can(tmp_path):

@@ -14,10 +14,11 @@ from orbitmesh.scenario.loading import load_scenario
 from orbitmesh.scenario.nodes import NodeDirectory
 
 
-def test_cluster_file_that_moves_every_member_is_refused_until_their_data_is_deleted(tmp_path):
+@pytest.mark.parametrize("indexes", [(0, 1, 2), (0, 2)])
+def test_cluster_file_that_moves_every_member_is_refused_until_their_data_is_deleted(tmp_path, indexes):
     state, nodes = StateDirectory(tmp_path), NodeDirectory(load_scenario("small"))
     first_port = 5000 + STORE_PORT_OFFSET
-    for index in range(3):
+    for index in indexes:
         (path := tmp_path / f"store-{index}/etcd/member/snap/db").parent.mkdir(parents=True)
         path.write_text(
             f'"peerURLs":["https://127.0.0.1:{first_port + 2 * index + 1}"],"name":"store-{index}"'

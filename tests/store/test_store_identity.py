@@ -75,7 +75,8 @@ def test_old_disk_accepts_no_loss_for_a_finished_restore(finished_restore, is_cl
     host_store, store = create_host_store(directory), create_store()
     record_peer(host_store, PEER, identity, Evidence(5, 20))
     assert not host_store.is_loss_accepted() and not host_store.is_missing_host_accepted()
-    assert start_host(host_store, store, is_cluster_running) == identity == asyncio.run(read_identity(store))
+    assert start_host(host_store, store, is_cluster_running) == identity
+    assert asyncio.run(read_identity(store)) == StoreIdentity(identity.store_id, identity.restore_ids)
     store.accept_stale_store.assert_not_awaited()
     assert not list(directory.glob("pending-restore*"))
 

@@ -4,10 +4,12 @@ import asyncio
 import hashlib
 import logging
 import mmap
+import sys
 import time
-from collections.abc import Callable
-from contextlib import ExitStack
+from collections.abc import AsyncIterator, Callable
+from contextlib import ExitStack, asynccontextmanager
 from dataclasses import astuple
+from functools import reduce
 
 import aiohttp
 import msgspec
@@ -90,6 +92,8 @@ class HostStore:
         """For the launcher's process only."""
         self.witness.record_evidence(state.read_evidence())
         self._initial_generation = self._evidence.get_version().generation
+        if not (identity := state.manifest.store_identity).store_id:
+            state.manifest.store_identity = replace(identity, version_before_id=self._evidence.get_version())
         tls_paths = [str(path.absolute()) for path in astuple(ports.store_tls)] if ports.store_tls else []
         state.save_store_access(StoreAccess(ports.store_url, ports.store_key, tls_paths))
         self.pending_decision = OperatorDecision(True) if is_loss_accepted else None
@@ -106,6 +110,10 @@ class HostStore:
         """The store_id of the latest peer whose start the store has accepted."""
         self._expected_store_id = ""
         """The store_id that the store must have before a witness records any of its replies."""
+        self._expected_evidence = Evidence()
+        """The evidence of all hosts at a cold start, including generations that this host has not adopted."""
+        self._is_upgrading = False
+        """Whether this start found a used store whose id no host knows."""
         self._peer_decisions: dict[Host, OperatorDecision | None] = {}
         self._served_generation: int | None = None
         """The generation whose plans and tokens this host's nodes may hold in memory."""
@@ -148,7 +156,11 @@ class HostStore:
             is_ahead = has_reached_store and version.generation >= evidence.generation
             # The peer's reply may predate a generation that this launch has read from the store.
             is_from_disk = self._served_generation is None and version.generation == self._initial_generation
-            if is_from_disk and (is_ahead or self._state.manifest.was_single_host):
+            # A peer that has just restored the store has its generation before its id.
+            may_be_same_store = identity.store_id and peer_store_id in ("", identity.store_id)
+            if is_from_disk and (
+                is_ahead or (self._state.manifest.was_single_host and not may_be_same_store)
+            ):
                 raise UsageError(
                     f"--state-directory has served another store than that of host {host.name!r}; "
                     "give an empty directory to the host whose store you do not want"
@@ -160,6 +172,8 @@ class HostStore:
 
     def select_store(self) -> None:
         """Call once the peers have answered, and before any node starts. Raises UsageError."""
+        has_id = any(each.store_id for each in self._list_identities())
+        self._is_upgrading = not has_id and self._get_version_before_id() != StoreVersion()
         if self.is_loss_accepted():
             return
         if self._accepted_store_id is not None:
@@ -167,11 +181,16 @@ class HostStore:
             return
         identities = {self._layout.local_host: self._state.manifest.store_identity, **self._peer_identities}
         evidences = {self._layout.local_host: self._evidence.get_evidence(), **self._peer_evidences}
+        latest_host = max(evidences, key=lambda host: (bool(identities[host].store_id), evidences[host]))
+        # A directory without an id that is not ahead of this version is an old or empty disk.
+        version_before_id = identities[latest_host].version_before_id
         stores = {
             host.name: (identities[host].store_id, evidence.generation)
             for host, evidence in evidences.items()
             if evidence != Evidence()
+            and (identities[host].store_id or (evidence.generation, evidence.revision) > version_before_id)
         }
+        self._expected_evidence = reduce(Evidence.merge_with, evidences.values())
         self._expected_store_id = choose_store_id(stores, len(self._layout.hosts))
 
     async def apply_operator_decisions(self, store: StoreClient, is_cluster_running: bool) -> None:
@@ -191,6 +210,8 @@ class HostStore:
             self._require_applied_decisions(self._layout.hosts)
         if self._evidence.get_version() == StoreVersion():
             await self._start_first_generation(store)
+        if self._is_upgrading and not is_cluster_running:
+            await self._start_upgrade_generation(store)
         if await is_restore_unfinished(store):
             raise UsageError(
                 "a restore was interrupted, and the store holds only a part of the streams; run `orbitmesh "
@@ -201,18 +222,39 @@ class HostStore:
         await self._save_identity(store)
 
     async def _verify_store_id(self) -> None:
-        """Read with a volatile witness, because a foreign store's generation would supersede the real one."""
-        witness = Witness()
-        witness.record_evidence(self._evidence.get_evidence())
-        store = self._create_client(witness)
-        try:
-            store_id = (await read_identity(store)).store_id
-        finally:
-            await store.close()
-        check_store_id(store_id, self._expected_store_id)
+        check_store_id(await self._read_store_id(), self._expected_store_id)
         identity = replace(self._state.manifest.store_identity, store_id=self._expected_store_id)
         self._state.save_store_identity(identity)
         self._expected_store_id = ""
+
+    async def _read_store_id(self) -> str:
+        """Read with a volatile witness, because a foreign store's generation would supersede the real one."""
+        evidence = self._evidence.get_evidence().merge_with(self._expected_evidence)
+        async with self._open_volatile_client(evidence) as store:
+            return (await read_identity(store)).store_id
+
+    async def _start_upgrade_generation(self, store: StoreClient) -> None:
+        """Start a generation before the id is drawn, since unrelated stores of 022d613 share their numbers.
+
+        Raises StaleStoreError instead if the store is behind any host's witness.
+        """
+        if await self._read_store_id():
+            return
+        generation, revision = self._get_version_before_id()
+        # The store is behind this evidence until one launcher has started a later generation.
+        async with self._open_volatile_client(Evidence(generation, sys.maxsize)) as client:
+            await client.accept_stale_store()
+        await read_identity(store)  # Any read records the store's version.
+        if (version := self._evidence.get_version()).generation <= generation:
+            raise StoreUnavailableError(f"a concurrent write kept the store at generation {generation}")
+        version_before_id = StoreVersion(generation, max(revision, version.revision))
+        self._state.save_store_identity(
+            replace(self._state.manifest.store_identity, version_before_id=version_before_id)
+        )
+        self._is_upgrading = False
+
+    def _get_version_before_id(self) -> StoreVersion:
+        return max(each.version_before_id for each in self._list_identities())
 
     async def _save_identity(self, store: StoreClient) -> None:
         """Save the finished restores first, because a full store refuses the write of its id."""
@@ -220,6 +262,7 @@ class HostStore:
         known = StoreIdentity(
             next((each.store_id for each in identities if each.store_id), ""),
             self._get_finished_restore_ids() | (await read_identity(store)).restore_ids,
+            self._get_version_before_id(),
         )
         self._state.save_store_identity(replace(identities[0], restore_ids=known.restore_ids))
         if self._state.read_restore_id() in known.restore_ids:
@@ -307,6 +350,16 @@ class HostStore:
             for directory in path.parents[:2]:  # The file, and the node's directory, may be new.
                 sync_directory(directory)
         return self._create_client(witness)
+
+    @asynccontextmanager
+    async def _open_volatile_client(self, evidence: Evidence) -> AsyncIterator[StoreClient]:
+        witness = Witness()
+        witness.record_evidence(evidence)
+        client = self._create_client(witness)
+        try:
+            yield client
+        finally:
+            await client.close()
 
     def _create_client(self, witness: Witness) -> StoreClient:
         ports = self._ports

@@ -12,6 +12,7 @@ from functools import reduce
 from pathlib import Path
 
 import msgspec
+from msgspec.structs import replace
 
 from orbitmesh.errors import UsageError
 from orbitmesh.protocol.rollouts import RolloutSnapshot
@@ -152,7 +153,7 @@ class StateDirectory:
         """Record that the restore was applied, cancelled or replaced, so that no old disk brings it back."""
         if restore_id := self.read_restore_id():
             identity = self.manifest.store_identity
-            self.save_store_identity(StoreIdentity(identity.store_id, identity.restore_ids | {restore_id}))
+            self.save_store_identity(replace(identity, restore_ids=identity.restore_ids | {restore_id}))
         for path in (self.get_pending_restore_path(), self.get_restore_id_path()):
             path.unlink(missing_ok=True)
         sync_directory(self._path)
@@ -219,9 +220,9 @@ class StateDirectory:
         return stores or ([MANAGED_ETCD_STORE] if self.manifest.etcd_port else [])
 
     def find_single_host_etcd_port(self) -> int:
-        """Return the first port on loopback if the directory has the data of all etcd members, or else 0."""
+        """Return the first port on loopback if the directory has most etcd members' data, or else 0."""
         paths = self._path.glob(_STORE_DATA_PATTERNS[MANAGED_ETCD_STORE])
-        return self._recover_etcd_port() if len({path.parent for path in paths}) == STORE_COUNT else 0
+        return self._recover_etcd_port() if 2 * len({path.parent for path in paths}) > STORE_COUNT else 0
 
     def _recover_etcd_port(self) -> int:
         """Return the first port according to the member lists in the etcd databases, or 0 without any."""

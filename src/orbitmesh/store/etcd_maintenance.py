@@ -57,7 +57,8 @@ class MemberMaintainer:
             arguments = {"ID": status["header"]["member_id"]}
             await self._peer_gateway.call_method("cluster/member/promote", arguments)
         version = await check_store_version(self._gateway, self._witness.table)
-        self._disk.record_generation(version.generation)
+        if version.generation:  # A start ends generation 0, and a disk that recorded it would count as old.
+            self._disk.record_generation(version.generation)
         if not self._is_peer_url_current:
             await update_peer_url(self._gateway, self._member)
             self._is_peer_url_current = True

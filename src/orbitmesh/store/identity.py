@@ -13,7 +13,7 @@ from orbitmesh.errors import UsageError
 from orbitmesh.protocol.lane_records import add_checksums, verify_values
 from orbitmesh.protocol.transactions import Transaction
 from orbitmesh.store.backup import APPLIED_RESTORE_PREFIX, CLUSTER_PREFIX
-from orbitmesh.store.interface import ACCEPT_OPTION, StoreClient
+from orbitmesh.store.interface import ACCEPT_OPTION, StoreClient, StoreVersion
 
 STORE_ID_KEY = CLUSTER_PREFIX + "store-id"
 
@@ -23,6 +23,8 @@ class StoreIdentity(msgspec.Struct, frozen=True):
     """Random, or empty if unknown. It outlasts restores and accepted losses while one host remembers it."""
     restore_ids: frozenset[str] = frozenset()
     """The restores that were applied or cancelled."""
+    version_before_id: StoreVersion = StoreVersion()
+    """The store's last version without an id, as under release 022d613. Only hosts keep it."""
 
 
 async def read_identity(store: StoreClient) -> StoreIdentity:
@@ -49,7 +51,7 @@ async def complete_identity(store: StoreClient, known: StoreIdentity) -> StoreId
         conditions = {STORE_ID_KEY: result.values.get(STORE_ID_KEY)}
         transactions.append(Transaction(conditions=conditions, writes=writes))
     await store.execute(transactions)
-    return await read_identity(store)
+    return msgspec.structs.replace(await read_identity(store), version_before_id=known.version_before_id)
 
 
 def decode_store_id(values: Mapping[str, bytes]) -> str:
