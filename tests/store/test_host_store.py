@@ -20,6 +20,7 @@ from orbitmesh.runtime.state_directory import StateDirectory
 from orbitmesh.store.backup import write_backup
 from orbitmesh.store.etcd_client import KEY_NAMESPACE
 from orbitmesh.store.identity import StoreIdentity
+from orbitmesh.store.retries import retry_store_call
 from orbitmesh.store.sqlite import SqliteStore
 from orbitmesh.store.witness import Evidence, Witness
 from tests.store.test_state_directory import EMBEDDED_DATA, open_version_1_directory
@@ -36,10 +37,10 @@ def test_version_1_directory_with_local_data_accepts_only_an_external_store_that
         host_store = HostStore(SimpleNamespace(stations=(), controllers=()), layout, ports, state, False)
         client = host_store.create_client()
         with pytest.raises(UsageError, match="has the streams of --store embedded"):
-            await host_store.apply_operator_decisions(client, is_cluster_running=False)
+            await retry_store_call(lambda: host_store.apply_operator_decisions(client, False))
         entry = {"key": (KEY_NAMESPACE + DEPLOYMENT_KEY).encode(), "value": b"0123456789abcdef"}
         await etcd.call_member(etcd.members[0], "kv/put", entry)
-        await host_store.apply_operator_decisions(client, is_cluster_running=False)
+        await retry_store_call(lambda: host_store.apply_operator_decisions(client, False))
         await client.close()
         assert state.read_evidence().generation > 1
 

@@ -28,6 +28,7 @@ from orbitmesh.store.identity import (
     complete_identity,
     read_identity,
 )
+from orbitmesh.store.retries import retry_store_call
 from orbitmesh.store.sqlite import SqliteStore
 from orbitmesh.store.witness import Evidence
 from tests.store.test_cluster_disks import create_stream, get_start_error, wait_for_replay
@@ -185,15 +186,15 @@ def test_foreign_external_store_leaves_the_witnesses_unchanged(tmp_path):
     async def start_on_foreign_store(etcd):
         await etcd.start_all_members()
         foreign_client = create_store_client(etcd.url, b"", etcd.tls, is_external=True)
-        await foreign_client.accept_stale_store()
-        await complete_identity(foreign_client, StoreIdentity("foreign"))
+        await retry_store_call(foreign_client.accept_stale_store)
+        await retry_store_call(lambda: complete_identity(foreign_client, StoreIdentity("foreign")))
         await foreign_client.close()
         host_store = create_host_store(tmp_path / "state", store_id="real")
         host_store._ports.store_url, host_store._ports.store_tls = etcd.url, etcd.tls
         host_store.select_store()
         client = host_store.create_client()
         with pytest.raises(UsageError, match="its id is foreign"):
-            await host_store.apply_operator_decisions(client, is_cluster_running=False)
+            await retry_store_call(lambda: host_store.apply_operator_decisions(client, False))
         await client.close()
 
     with closing(EtcdCluster(tmp_path)) as etcd:

@@ -13,7 +13,8 @@ from orbitmesh.runtime.state_directory import read_host_evidence
 from orbitmesh.store.client import create_store_client
 from orbitmesh.store.etcd_maintenance import MemberMaintainer
 from orbitmesh.store.identity import StoreIdentity
-from orbitmesh.store.interface import StaleStoreError, StoreUnavailableError, StoreVersion
+from orbitmesh.store.interface import StaleStoreError, StoreVersion
+from orbitmesh.store.retries import retry_store_call
 from orbitmesh.store.witness import Evidence, Witness
 from tests.store.test_host_store import PEER, THIRD_HOST, create_host_store
 from tests.store.test_store_identity import record_peer
@@ -39,17 +40,10 @@ def open_host(directory, server, evidence):
 
 async def start_host(host_store, is_cluster_running=False):
     host_store.select_store()
-    async with asyncio.timeout(60), AsyncExitStack() as stack:
+    async with AsyncExitStack() as stack:
         client = host_store.create_client()
         stack.push_async_callback(client.close)
-        while True:  # Like the launcher, repeat after a timeout.
-            try:
-                await host_store.apply_operator_decisions(client, is_cluster_running)
-                break
-            except StaleStoreError:
-                raise
-            except StoreUnavailableError:
-                await asyncio.sleep(0.05)
+        await retry_store_call(lambda: host_store.apply_operator_decisions(client, is_cluster_running))
     return host_store._state.manifest.store_identity, host_store.witness.table.get_evidence()
 
 
