@@ -11,4 +11,6 @@ Not chosen: refusing a store without an id. The witnesses would have adopted the
 
 **Tests.** `tests/store/test_upgraded_store.py`.
 
+**Rerun.** The reproduction script keeps the stream at a cold start and at a rejoin. Three etcd hosts of 022d613 upgraded, and then started with one old, one empty and one current directory.
+
 **Limits.** A wrong directory at the upgrade's own start is not detected, because no host has an id yet. A store that is full at that start keeps generation 0.

@@ -8,7 +8,7 @@
 
 Not chosen: accepting every older directory without an id. One foreign directory with an id would then replace a cluster of 022d613 at its upgrade.
 
-**Test.** `test_own_disk_from_before_the_upgrade_joins_after_an_accepted_loss`.
+**Test.** `test_own_disk_from_before_the_upgrade_joins_after_an_accepted_loss`. The reproduction script exits 0.
 
 **Cost.** One more field in version 3 of `state.json`, which is not released.
 

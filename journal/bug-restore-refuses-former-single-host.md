@@ -6,4 +6,4 @@
 
 **Fix.** A directory with an id exits under that rule only if the peer has another id. A peer without one is compared with all hosts before a node starts, as for any directory.
 
-**Test.** `test_former_single_host_is_refused_only_for_another_id`.
+**Test.** `test_former_single_host_is_refused_only_for_another_id`. The reproduction script is ready in 5 of 5 attempts.
