@@ -5,6 +5,7 @@ import shutil
 import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from pathlib import Path
 from random import Random
 from typing import Any
@@ -41,8 +42,11 @@ class DiskSchedule:
         await asyncio.sleep(WARM_UP_S / 2)
         names = [node["name"] for node in (await self._cluster.call_admin("/status"))["nodes"]]
         stores = [name for name in names if name.startswith("store")]
-        await self._kill_nodes(dict.fromkeys(stores, FIRST_RETURN_S))
-        await self._set_disks(dict.fromkeys([*stores, *names], "current"))
+        end_s = await self._kill_nodes(dict.fromkeys(stores, FIRST_RETURN_S))
+        await self._set_disks(dict.fromkeys(stores, "current"))
+        if time.monotonic() > end_s:
+            raise RuntimeError(f"copying the store disks took longer than FIRST_RETURN_S={FIRST_RETURN_S}")
+        await self._set_disks({name: "current" for name in names if name not in stores})
         await asyncio.sleep(WARM_UP_S / 2)
         plans = list_round_plans(len(stores))
         for index in self._round_indexes:
@@ -156,6 +160,12 @@ class DiskSchedule:
         await asyncio.to_thread(replace_disks)
 
 
+def copy_existing_file(source: str, target: str) -> None:
+    """A running node can rename or delete source after its directory was listed."""
+    with suppress(FileNotFoundError):
+        shutil.copy2(source, target)
+
+
 def replace_disk(directory: Path, copy_directory: Path, state: DiskState) -> None:
     """Put directory into state, where "old" is copy_directory. Its present content becomes the next copy."""
     previous_directory = copy_directory.with_suffix(".previous")
@@ -163,7 +173,7 @@ def replace_disk(directory: Path, copy_directory: Path, state: DiskState) -> Non
         copy_directory.rename(previous_directory)
     directory.mkdir(exist_ok=True)
     if state == "current":
-        shutil.copytree(directory, copy_directory)
+        shutil.copytree(directory, copy_directory, copy_function=copy_existing_file)
     else:
         directory.rename(copy_directory)
     if state == "old":

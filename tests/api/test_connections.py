@@ -144,8 +144,9 @@ def test_http_1_0_stream_is_reset_only_if_its_final_events_are_cut(station, monk
     monkeypatch.setattr(limits, "WRITE_TIMEOUT_S", 0.1)
     with open_socket(station) as client_socket, client_socket.makefile("rb") as reader:
         client_socket.sendall(request)
-        select.select([client_socket], [], [], 30)
-        wait_until(lambda: not is_open_at_server(client_socket))
+        poller = select.poll()
+        poller.register(client_socket, select.POLLHUP)
+        assert poller.poll(30_000)
         with pytest.raises(ConnectionResetError):
             reader.read()
 

@@ -129,7 +129,9 @@ def test_loss_of_both_members_is_an_error_and_a_resume_works(tiny_model, lane_co
     assert stream.error.code == code
     assert stream.end_time - stream.times[-1] < 10
     cluster.run_for(12)
-    stream.resume_until_token(max_refusal_count=prompt_length // 500).check_reply()
+    resume_time, resumed = cluster.now, stream.resume_until_token(max_refusal_count=prompt_length // 750)
+    assert cluster.now - resume_time < 20  # One prefill of 1,500 tokens takes 19 s, so none is repeated.
+    resumed.check_reply()
 
 
 @pytest.mark.parametrize("decode_mode", ["sharded", "alternate"])

@@ -135,7 +135,7 @@ def test_resume_in_a_store_outage_is_refused_before_its_client_leaves(cluster, s
 def test_abandoned_rebuild_stops_at_its_token_or_its_timeout(cluster, stations, prefill_s, added_count):
     first = suspend_stream(cluster, stations, prefill_s)
     stations[1].resume_stream(first.stream_id)
-    cluster.run_for(309)
+    cluster.run_for(24 if added_count else 309)
     assert stations[1].generations[0].is_stopped
     assert len(cluster.read_keys(f"streams/{first.stream_id}/tokens/")) == len(first.tokens) + added_count
 

@@ -17,14 +17,19 @@ def station(cluster):
     return FakeStation(cluster)
 
 
-def test_stalled_generation_gives_an_error_before_ten_seconds(cluster, station):
-    station.token_time_s = 60
+@pytest.mark.parametrize(("token_time_s", "stop_time_s", "saved_count"), [(60, 61, 2), (1000, 309, 1)])
+def test_stalled_generation_gives_an_error_before_ten_seconds(
+    cluster, station, token_time_s, stop_time_s, saved_count
+):
+    """The generation then stops at its next token, or 300 s after the error."""
+    station.token_time_s = token_time_s
     client = station.create_stream(create_request())
     cluster.run_for(20)
     assert client.ending == "generation_stalled"
     assert 7.9 < client.ended_at - client.token_times[-1] < 8.5
-    cluster.run_for(41)
-    assert station.generations[0].is_stopped
+    cluster.run_for(stop_time_s - 20)
+    assert [generation.is_stopped for generation in station.generations] == [True]
+    assert len(cluster.read_keys(f"streams/{client.stream_id}/tokens/")) == saved_count
 
 
 def test_store_outage_gives_errors_before_ten_seconds(cluster, station):

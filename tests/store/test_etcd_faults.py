@@ -212,9 +212,11 @@ def test_start_does_not_wait_for_a_paused_peer_when_the_other_is_down(cluster, r
 
 
 def test_restart_keeps_the_previous_data_and_survives_the_loss_of_another_disk(cluster, client, run):
-    _, restarted, wiped = cluster.members
+    first, restarted, wiped = cluster.members
     write_key(run, client, "saved")
     stop_process(cluster.processes[restarted])
+    for peer in (first, wiped):  # Without their quorum, it would start from its own data.
+        run(cluster.start_member(peer))
     disk = cluster.get_disk(restarted)
     position = disk.read_report().position
     os.close(run(cluster.wait_for_proof(restarted))[1])
@@ -226,7 +228,9 @@ def test_restart_keeps_the_previous_data_and_survives_the_loss_of_another_disk(c
     run(wait_for_condition(lambda: disk.get_previous_inode() is None))
 
 
-def test_copy_of_a_disk_is_not_concurrent_with_the_deletion_of_its_previous_data(cluster, run, monkeypatch):
+def test_copy_of_a_disk_is_not_concurrent_with_the_deletion_of_its_previous_data(
+    cluster, client, run, monkeypatch
+):
     member, deletions = cluster.members[0], []
     delete_previous_data = MemberDisk.delete_previous_data
 
@@ -237,6 +241,7 @@ def test_copy_of_a_disk_is_not_concurrent_with_the_deletion_of_its_previous_data
 
     monkeypatch.setattr(MemberDisk, "delete_previous_data", delete_slowly)
     stop_process(cluster.processes[member])
+    write_key(run, client, "later")  # Its log is now behind, so its data becomes the previous data.
     run(cluster.start_member(member))
     run(wait_for_condition(lambda: deletions))
     copy_disk(cluster, member)
@@ -464,6 +469,17 @@ def test_member_with_a_new_address_votes_again(tmp_path, run, is_running):
         run(client.close())
 
 
+async def wait_for_log_replay(cluster, member):
+    """A restarted member answers on its peer port before it has applied the entries of its log."""
+    async with asyncio.timeout(60):
+        while True:
+            with suppress(StoreUnavailableError):
+                version = await etcd_gateway.request_peer_port(member.peer_url, "/version", cluster.tls)
+                if version["etcdcluster"] != "not_decided":
+                    return
+            await asyncio.sleep(0.05)
+
+
 def test_move_of_two_members_without_their_data_is_refused_and_loses_nothing(tmp_path, run):
     """As in the growth from one host to three."""
     with closing(EtcdCluster(tmp_path)) as cluster:
@@ -477,6 +493,7 @@ def test_move_of_two_members_without_their_data_is_refused_and_loses_nothing(tmp
             change_disk(cluster, member, "wiped")
         cluster.members[1:] = [replace(member, peer_port=find_free_ports(1)) for member in others]
         run(cluster.start_process(first))
+        run(wait_for_log_replay(cluster, first))
         for member in cluster.members[1:]:
             with pytest.raises(UsageError, match="only one member at a time"):
                 run(asyncio.wait_for(cluster.wait_for_proof(member), 60))

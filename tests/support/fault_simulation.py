@@ -1,6 +1,5 @@
 """One seeded run on `small`: a workload under random faults, then healing and a liveness check."""
 
-import math
 import sys
 import traceback
 from collections.abc import Iterator, Sequence
@@ -220,8 +219,9 @@ class FaultRun:
 
     def _find_leaks(self) -> list[str]:
         """Queued bulk data is no leak while wiped satellites keep receiving their missing blocks."""
-        cluster, previous_count = self.cluster, math.inf
+        cluster = self.cluster
         while True:
+            previous_count = cluster.sum_statuses("missing_block_count", cluster.nodes.satellites)
             deadline = cluster.now + DRAIN_TIMEOUT_S
             while (leaks := cluster.find_leaks()) and cluster.now < deadline:
                 cluster.run_for(1)
@@ -229,7 +229,6 @@ class FaultRun:
             is_only_bulk_data = bool(leaks) and all("queued_bulk_bytes" in leak for leak in leaks)
             if not (is_only_bulk_data and 0 < missing_count < previous_count):
                 return leaks
-            previous_count = missing_count
 
     def _check_promises(self, history: History) -> Iterator[str]:
         for promise, violations in check_history(history, self._checkpoint).items():

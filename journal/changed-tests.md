@@ -1,0 +1,39 @@
+# Changed tests
+
+The independent test review read every change to an existing test from 421ee0a to a490cef, and two earlier ones. It wrote none of them.
+
+## Looser, and now tightened
+
+| Test | Finding | Now |
+|---|---|---|
+| `test_loss_of_both_members_is_an_error_and_a_resume_works` (57dbf3e) | On 022d613 the resume was silent for 19.1 s, against the 10 s promise, so refusals are right. But three were allowed, and two occur | At most two refusals, and the token within 20 s (19.2 s) |
+| `test_stalled_generation_gives_an_error_before_ten_seconds` (57dbf3e, 1fd73f1) | The error's limit is unchanged. The generation now outlives the error by design, but the test waited for its token, and so tested no timeout | It stops at its token, or after 300 s without one. Saved tokens are counted |
+| `test_abandoned_rebuild_stops_at_its_token_or_its_timeout` (1fd73f1) | Both cases got 309 s | The case with a token has 24 s again |
+| `FaultRun._find_leaks` (93a7af5) | A refill of weights is no leak, but the first 60 s extension required no progress | Every extension does |
+
+## Looser, for a reason
+
+- The growth from one etcd host to three (cf1b64a) tests a refusal that loses nothing. The expected failure asked for a start, which is still impossible.
+- A backup of 022d613 (a92dc3f) replays under `model-DIGEST`, because it does not hold the model's name. The tokens are still compared.
+- Harness calls to etcd have longer timeouts or retries (cf1b64a). No promise is measured by them, and a refusal is not retried.
+
+## As strict, or stricter
+
+- The relay tests (0c8bd8b) keep every assertion and tolerance. They exclude only the detection of pauses, which is not their subject.
+- The disk and launcher tests (cf1b64a) end their faults after the damage instead of on a timer. The outvote test also asserts that both stale members wait.
+- `test_store_identity.py` and `test_shutdown.py` cover all four cases of `test_returning_disks.py`. The snapshot test requires the newest snapshot.
+- `test_resume_leaves_a_partitioned_fixed_lane` (4e33673) has the same limits without probes, and a new test has the probes. The readiness count is unchanged.
+- The simulated clients pass `elapsed_s` (18477b8), as the HTTP API does. A test on sockets covers that, and the 10 s limits are unchanged.
+- The garbage test (e56add1) counts one backup, and still requires that all rows expire. The slow-link test (8fd8bb6) keeps its 2 Mbit/s case.
+- The tests of `stop` (4bc5784) and of a grammar's replay (3dc830f) asserted the bugs. Their replacements assert exact results.
+- The other expected failures that now pass kept their workloads and limits, or gained cases.
+
+## Races removed
+
+These were found by reading. None was seen to fail.
+
+- `test_copy_of_a_disk_is_not_concurrent...` needed previous data, which a member that restarts during an election may not have. A write now puts it behind.
+- `test_restart_keeps_the_previous_data...` had the same race, and now waits for that election. Its assertions are unchanged.
+- `test_move_of_two_members...` could query the first member before it had replayed its log.
+- `test_http_1_0_stream_is_reset_only...` waits for the reset on its own socket, not in the host's changing socket table.
+- `audit/disks.py` copied the directories of running nodes, whose temporary files can vanish. It now skips those, and fails if a store restarts during its copy.
