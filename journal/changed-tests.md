@@ -1,6 +1,6 @@
 # Changed tests
 
-The independent test review read every change to an existing test from 421ee0a to a490cef, and two earlier ones. It wrote none of them.
+The independent test review read every change to an existing test from 421ee0a to 9a4d74c, and two earlier ones. It wrote none of them.
 
 ## Looser, and now tightened
 
@@ -36,4 +36,6 @@ These were found by reading. None was seen to fail.
 - `test_restart_keeps_the_previous_data...` had the same race, and now waits for that election. Its assertions are unchanged.
 - `test_move_of_two_members...` could query the first member before it had replayed its log.
 - `test_http_1_0_stream_is_reset_only...` waits for the reset on its own socket, not in the host's changing socket table.
+- `test_gateway_closes_the_connection_of_a_stalled_reader` waits for the handler's end, and reserves the port that must refuse connections.
+- `test_foreign_external_store...` retries calls to etcd that time out.
 - `audit/disks.py` copied the directories of running nodes, whose temporary files can vanish. It now skips those, and fails if a store restarts during its copy.

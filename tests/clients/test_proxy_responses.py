@@ -195,9 +195,13 @@ def test_gateway_closes_the_connection_of_a_stalled_reader(stack, monkeypatch, c
         body = b"data: %b\n\n" % body * 320 + b"data: [DONE]\n\n"
     head = f"HTTP/1.1 200 OK\r\nContent-Type: {content_type}\r\nX-Stream-Id: a\r\n\r\n"
     hop = LastHop(responses={1: head.encode() + body})
-    client = connect_gateway(stack, [stack.enter_context(hop.serve_link("http://127.0.0.1:1"))])
+    (refusing_socket := stack.enter_context(socket.socket())).bind(("127.0.0.1", 0))
+    station_url = f"http://127.0.0.1:{refusing_socket.getsockname()[1]}"
+    client = connect_gateway(stack, [stack.enter_context(hop.serve_link(station_url))])
     with socket.create_connection(("127.0.0.1", client.base_url.port), 30) as reader:
         reader.sendall(b"GET /v1/completions/a HTTP/1.1\r\nHost: a\r\n\r\n")
         assert reader.recv(12) == b"HTTP/1.1 200"
         wait_until(lambda: reader.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR), 20)
+    # The reset precedes the end of the handler, which releases the request's count.
+    wait_until(lambda: client.get("/health").json()["error"]["code"] != "too_many_connections", 20)
     assert_error(client.get("/health"), 503, "stations_unreachable")
