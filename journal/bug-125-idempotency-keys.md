@@ -39,6 +39,7 @@ A further write only moves that step. We refuse, because that error is an explic
 shows that the refused and the accepted request leave the same bytes in the store.
 
 Not built: a pending release on the station's disk, which would free the key only once that station returns. The key also stays if the same body is repeated before the release and is refused too.
-That could be fixed by sharing only after the admission, which I did not try.
+That could be fixed by sharing only after the admission, which I did not try: it needs a write between a stream's admission and the start of each repeat's response.
+`test_refused_repeat_does_not_prevent_the_release_of_a_refused_key` shows it, as an expected failure.
 
 **Cost.** A 422 takes up to 4 s while the key's stream has no token.

@@ -34,7 +34,7 @@ The constant of 30 s is gone. Each reconnect so gains a token, however short the
 **Tests.** `test_prefill_on_slow_bands_keeps_its_progress_across_a_long_outage` and `test_connections_shorter_than_the_last_prefill_pass_get_a_token` were expected failures. The second now also runs with the prompt's log probabilities.
 `test_connections_shorter_than_every_resume_finish_a_stream` and `test_prefill_of_a_reconnected_client_stops_at_its_token_or_its_timeout` fail without the fix too. These two holes were shown and rerun in the simulator only.
 
-**Cost.** An abandoned new prompt uses its workers for 2 s longer, and leaves evictable rows on them. One that was abandoned after a reconnect holds its seat, and counts toward `max_streams`, until its token.
+**Cost.** An abandoned new prompt uses its workers for 2 s longer, and leaves evictable rows on them. One that was abandoned after a reconnect holds its seat, and counts toward `max_streams`, until its token or until [its key needs the slot](bug-abandoned-prefill-blocks-key.md).
 That token, and with a first token the prompt, counts in the usage. A `DELETE` ends the work at once.
 
 **Still so.** A stream's first outage of over 2 s stops its prefill, as does one in which the prefill needs over 300 s more. That loses the positions that have not finished every layer,

@@ -13,3 +13,5 @@ Not chosen: a 400, which would break requests that the last release served.
 `test_control_character_in_a_class_of_an_open_object_is_not_omitted`.
 
 **Cost.** Such a schema gets a 400 if it requires a key that it does not list, or has `oneOf`, whose overlapping branches could appear disjoint once they are closed. A class in an open schema takes 26 more bytes of the grammar.
+
+**Rerun.** The reproduction script exits 0 on a real cluster.

@@ -9,3 +9,5 @@
 **Test.** `test_dot_matches_a_newline_in_the_scope_of_the_flag_s` failed without the fix.
 
 **Cost.** Like every class, such a dot excludes NUL.
+
+**Rerun.** The reproduction script exits 0 on a real cluster.

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from orbitmesh.emulation.faults import Fault
 from orbitmesh.model.sampling_options import GREEDY, SamplingOptions
 from orbitmesh.placement.plan import Stage
+from orbitmesh.protocol.accounts import Account
 from orbitmesh.protocol.band_messages import NeighborProbe, Placements
 from orbitmesh.protocol.data_messages import RowsReply, TokenReport
 from orbitmesh.station.lane_prober import LaneProber
@@ -200,3 +201,26 @@ def test_slow_pass_over_a_detour_is_not_restarted(stand_in):
     stream.check_reply()
     assert stream.get_max_gap() > 1
     assert cluster.sum_statuses("restart_total", cluster.nodes.stations) == 0
+
+
+@pytest.mark.parametrize("layout", LAYOUTS)
+@pytest.mark.parametrize("station_index", [0, 1])
+@pytest.mark.parametrize("is_abandoned", [False, True])
+def test_only_an_abandoned_prefill_yields_to_a_request_at_max_streams(
+    tiny_model, layout, station_index, is_abandoned
+):
+    cluster = start_cluster(tiny_model, layout, SLOW_BOARD)
+    for station in cluster.nodes.stations:
+        cluster.get_node(station).accounts.accounts = {"a": Account("a", max_streams=1)}
+    stream = open_stream(cluster, create_token_ids(250), 2, scope="a")
+    cluster.run_for(1)
+    stream.disconnect()
+    stream = stream.resume(0)
+    cluster.run_for(1)
+    if is_abandoned:
+        stream.disconnect()
+    other = open_stream(cluster, create_token_ids(4, seed=1), 1, station_index, scope="a")
+    other.wait_for_end()
+    assert (other.error and other.error.code) == (None if is_abandoned else "rate_limit_exceeded")
+    cluster.run_for(1)
+    (stream.resume(0) if is_abandoned else stream).check_reply()

@@ -147,8 +147,7 @@ def test_request_refused_during_a_store_outage_leaves_its_idempotency_key_free(
     assert repetition.stream_id == retry.stream_id
 
 
-@pytest.mark.parametrize("retry_time_s", [12, 19.5], ids=["long before the release", "just before it"])
-def test_another_body_does_not_prevent_the_release_of_a_refused_key(cluster, station, retry_time_s):
+def lose_reply_to_claim(cluster, station):
     """The claim applies, but the store answers none of station's requests until 20 s."""
     request_store = station.request_store
 
@@ -161,6 +160,27 @@ def test_another_body_does_not_prevent_the_release_of_a_refused_key(cluster, sta
         station.call_at(station.now + 1, callback, None)
 
     station.request_store = lose_replies
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="A repeat shares the stream before its admission"
+)
+def test_refused_repeat_does_not_prevent_the_release_of_a_refused_key(cluster, station):
+    lose_reply_to_claim(cluster, station)
+    refused, other_station = station.create_stream(KEYED_REQUEST), FakeStation(cluster)
+    cluster.run_for(12)
+    other_station.refusal = "overloaded"
+    repeat = other_station.create_stream(KEYED_REQUEST)
+    cluster.run_for(12)
+    other_station.refusal = None
+    late = other_station.create_stream(OTHER_BODY_REQUEST)
+    cluster.run_for(6)
+    assert (refused.ending, repeat.ending, late.ending) == ("store_unavailable", "overloaded", ("length", 3))
+
+
+@pytest.mark.parametrize("retry_time_s", [12, 19.5], ids=["long before the release", "just before it"])
+def test_another_body_does_not_prevent_the_release_of_a_refused_key(cluster, station, retry_time_s):
+    lose_reply_to_claim(cluster, station)
     refused, other_station = station.create_stream(KEYED_REQUEST), FakeStation(cluster)
     cluster.run_for(retry_time_s)
     early = other_station.create_stream(OTHER_BODY_REQUEST)

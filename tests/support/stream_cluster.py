@@ -148,6 +148,9 @@ class FakeStation:
         else:
             self.call_at(self.now + reply_delay_s, callback, results)
 
+    def has_limited_request(self, scope):
+        return False
+
     def start_generation(self, stream_id, request, generated_token_ids, listener):
         expected_ids = self.cluster.reply_token_ids[: len(generated_token_ids)]
         self.cluster.check_condition(list(generated_token_ids) == expected_ids, "generated_token_ids")

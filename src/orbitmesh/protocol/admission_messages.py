@@ -21,4 +21,10 @@ class PreemptionRequest(Message):
     """Nothing is ended if station has fewer placed generations of scope, so a duplicate has no effect."""
 
 
-AdmissionMessage = KeyUsage | PreemptionRequest
+class LimitedScopes(Message):
+    """The scopes that have a request in the sender's queue, and have reached their max_streams."""
+
+    scopes: list[str]
+
+
+AdmissionMessage = KeyUsage | PreemptionRequest | LimitedScopes

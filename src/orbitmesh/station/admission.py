@@ -13,7 +13,7 @@ from dataclasses import dataclass, field
 from typing import Generic, Protocol, TypeVar
 
 from orbitmesh.protocol.accounts import AccountTable
-from orbitmesh.protocol.admission_messages import KeyUsage, PreemptionRequest
+from orbitmesh.protocol.admission_messages import KeyUsage, LimitedScopes, PreemptionRequest
 from orbitmesh.protocol.environment import Environment
 from orbitmesh.protocol.streams import StreamError, StreamRequest
 from orbitmesh.routing.network import Network
@@ -106,6 +106,8 @@ class AdmissionQueue(Generic[Generation]):
         """In the order of admission. Stopped generations remain until the next serve_queue."""
         self._peer_usage: dict[int, _PeerUsage] = {}
         self._deferred_until: dict[str, float] = {}
+        self._limited_until: dict[str, float] = {}
+        """By scope, the expiry time of the latest LimitedScopes that named it."""
         self._claims: deque[tuple[float, _QueueEntry[Generation]]] = deque()
         """The expiry time and the beneficiary of each preemption that has not led to an admission.
 
@@ -115,10 +117,16 @@ class AdmissionQueue(Generic[Generation]):
         self._has_reported_usage = False
         network.subscribe(KeyUsage, self._record_usage)
         network.subscribe(PreemptionRequest, self._handle_preemption)
+        network.subscribe(LimitedScopes, self._record_limited_scopes)
 
     @property
     def waiting_count(self) -> int:
         return len(self._entries)
+
+    def has_limited_request(self, scope: str) -> bool:
+        """Return whether a request of scope waits at any station because of max_streams."""
+        is_waiting = scope in self._limited_until or any(entry.scope == scope for entry in self._entries)
+        return is_waiting and self._is_at_stream_limit(scope)
 
     def submit_generation(self, generation: Generation) -> None:
         """Start generation now or in a later serve_queue, or refuse it within MAX_QUEUE_TIME_S."""
@@ -330,6 +338,9 @@ class AdmissionQueue(Generic[Generation]):
             Counter(message.placed_counts),
         )
 
+    def _record_limited_scopes(self, _station: int, message: LimitedScopes) -> None:
+        self._limited_until |= dict.fromkeys(message.scopes, self._environment.now + 2 * ROUND_INTERVAL_S)
+
     def _report_usage(self) -> None:
         if self._environment.now < self._report_time:
             return
@@ -339,6 +350,8 @@ class AdmissionQueue(Generic[Generation]):
         if counts or self._has_reported_usage:
             self._network.send_to_stations(KeyUsage(dict(counts), dict(self._count_placed_generations())))
         self._has_reported_usage = bool(counts)
+        if scopes := sorted(filter(self._is_at_stream_limit, {entry.scope for entry in self._entries})):
+            self._network.send_to_stations(LimitedScopes(scopes))
 
     def _remove_expired_state(self) -> None:
         now = self._environment.now
@@ -349,5 +362,6 @@ class AdmissionQueue(Generic[Generation]):
             station: usage for station, usage in self._peer_usage.items() if usage.expiry_time > now
         }
         self._deferred_until = {scope: time for scope, time in self._deferred_until.items() if time > now}
+        self._limited_until = {scope: time for scope, time in self._limited_until.items() if time > now}
         while self._claims and self._claims[0][0] <= now:
             self._claims.popleft()

@@ -77,6 +77,9 @@ class Generator:
     def is_drained(self) -> bool:
         return self._environment.node_id in self._directory.drained_nodes
 
+    def has_limited_request(self, scope: str) -> bool:
+        return self._admission.has_limited_request(scope)
+
     def start_generation(
         self,
         stream_id: str,

@@ -199,6 +199,10 @@ class ActiveStream:
             self._reconnect_deadline = now + RECONNECT_TIMEOUT_S
             if is_prefilling and self._has_reconnected:
                 self._retry_deadline = now + RETRY_TIMEOUT_S
+        if now >= self._reconnect_deadline and self._services.generator.has_limited_request(
+            self._request.scope
+        ):
+            self._retry_deadline = -math.inf  # A connected client of the same key needs this stream's slot.
         expects_reconnect = is_prefilling and now < self._reconnect_deadline
         if not (expects_reconnect or now < self._retry_deadline):
             self._close()
