@@ -28,6 +28,13 @@ The independent test review read every change to an existing test from 421ee0a t
 - The tests of `stop` (4bc5784) and of a grammar's replay (3dc830f) asserted the bugs. Their replacements assert exact results.
 - The other expected failures that now pass kept their workloads and limits, or gained cases.
 
+## Replaced by its opposite
+
+`test_persistent_congestion_ends_prefills_and_keeps_decoding` required that four of six admitted prompts end, which is bug 311's symptom and no promise.
+Its replacement, `test_persistent_congestion_refuses_new_prompts_and_ends_no_stream`, is as strict. It has the same load, lateness and 17 s, and requires that no admitted stream ends and a new one is refused.
+In a further 15 s, all six prefills advanced by 440 to 1,136 positions, and the decoding stream's longest gap was 0.12 s.
+The simulated lateness does not depend on the load, so neither test shows that real hosts leave congestion.
+
 ## Races removed
 
 These were found by reading. None was seen to fail.
