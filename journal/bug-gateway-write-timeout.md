@@ -9,3 +9,5 @@
 **Test.** Both cases of `test_gateway_closes_the_connection_of_a_stalled_reader` failed without the fix. They use real sockets, with a shorter timeout and a limit of one request.
 
 **Cost and limits.** One timer per connection, every 3 s. The gateway checks no API key, so one key can still hold all 448 requests while its clients read, or for 60 s after they stop.
+
+**Rerun.** With the default timeout, a real gateway in front of a mock station reset a stalled reader after 63 s, and kept one that read 20 kB/s.
