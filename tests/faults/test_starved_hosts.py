@@ -70,6 +70,17 @@ def test_late_replies_make_no_holder_a_suspect(tiny_model, monkeypatch):
     assert not any(report.suspects for report in reports)
 
 
+def test_late_satellites_slow_the_prompts_of_a_band(tiny_model):
+    first_token_delays = []
+    for lateness_s in (0.0, 0.012):
+        cluster = start_mesh(tiny_model, None, *BANDS)
+        set_lateness(cluster, lateness_s)
+        stream = open_stream(cluster, create_token_ids(200), 2)
+        stream.check_reply()
+        first_token_delays.append(stream.times[0] - stream.open_time)
+    assert first_token_delays[1] > 2 * first_token_delays[0]
+
+
 def test_resume_that_a_late_station_reads_is_refused_within_ten_seconds(tiny_model):
     cluster = start_mesh(tiny_model, None, *BANDS)
     stream = open_stream(cluster, create_token_ids(2), 400)

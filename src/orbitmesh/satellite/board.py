@@ -17,6 +17,12 @@ MAX_PACING_DELAY_S: Final = 0.15
 more, so that prompts use only the CPU that tokens leave on the host (journal/overload.md)."""
 
 
+def get_pacing_delay(duration_s: float, lateness_s: float) -> float:
+    """Return the time that a host with lateness_s adds to a prefill operation of duration_s."""
+    step_count = max(lateness_s - PACING_LATENESS_S, 0.0) / PACING_STEP_S
+    return min(duration_s * min(step_count, MAX_PACING_STEP_COUNT), MAX_PACING_DELAY_S)
+
+
 class PrefillOperation:
     __slots__ = ("arguments", "callback", "duration", "handle", "pending", "priority")
 
@@ -71,9 +77,7 @@ class BoardScheduler:
             work = (duration * self._flops_per_s, 0.0)
             return self._run_operation(work, priority, callback, *arguments)
         operation = PrefillOperation(self._pending, duration, priority, callback, arguments)
-        step_count = max(self._environment.lateness_s - PACING_LATENESS_S, 0.0) / PACING_STEP_S
-        delay_s = min(duration * min(step_count, MAX_PACING_STEP_COUNT), MAX_PACING_DELAY_S)
-        self._start_prefill(operation, priority, delay_s)
+        self._start_prefill(operation, priority, get_pacing_delay(duration, self._environment.lateness_s))
         if not self._is_check_armed:
             self._progress_time = self._environment.now
             self._arm_check()

@@ -26,6 +26,7 @@ from orbitmesh.protocol.environment import Cancellable, Environment
 from orbitmesh.protocol.streams import StreamError
 from orbitmesh.routing.network import Network
 from orbitmesh.satellite.bands.held_runs import HeldRun, HeldRuns
+from orbitmesh.satellite.board import get_pacing_delay
 from orbitmesh.satellite.compute import MissingBlockError
 from orbitmesh.satellite.inventory import Inventory
 from orbitmesh.satellite.kv_cache import LayerRows
@@ -310,6 +311,7 @@ class PrefillWorker:
             duration_s += self._score_chunk(run, result)
         link_interval_s = self._get_link_interval(run, result, has_peers and new_layer is not None)
         duration_s = max(duration_s, link_interval_s)
+        duration_s += get_pacing_delay(duration_s, self._environment.lateness_s)
         # The station sees no progress while the first chunk waits, or while a lost layer repeats its work.
         is_rebuilt = (chunk.task + 1) // TASKS_PER_LAYER in run.plan.lost_layers
         slack_s = run.plan.slack_s if chunk.position > run.plan.start_position and not is_rebuilt else 0.0
