@@ -15,11 +15,6 @@ def check_admitted_streams(cluster, streams):
     assert any(stream.tokens for stream in streams)
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="A station learns of congestion only from streams that it has admitted",
-)
 def test_congested_hosts_end_no_admitted_stream_of_a_burst(tiny_model):
     cluster = start_mesh(tiny_model, None)
     for satellite in cluster.nodes.satellites:

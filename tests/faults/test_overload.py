@@ -102,8 +102,8 @@ def test_cached_prefix_survives_a_congested_route(tiny_model, monkeypatch):
     assert min(chunk.position for chunk in chunks) > 180
 
 
-@pytest.mark.parametrize(("lateness_s", "expected_count"), [(0.0, 6), (0.1, 2)])
-def test_persistent_congestion_ends_prefills_and_keeps_decoding(tiny_model, lateness_s, expected_count):
+@pytest.mark.parametrize(("lateness_s", "error_code"), [(0.0, None), (0.1, "overloaded")])
+def test_persistent_congestion_refuses_new_prompts_and_ends_no_stream(tiny_model, lateness_s, error_code):
     cluster = start_mesh(tiny_model, None, *BANDS)
     decoding = open_stream(cluster, create_token_ids(2), 900)
     decoding.wait_for_tokens(1)
@@ -113,9 +113,11 @@ def test_persistent_congestion_ends_prefills_and_keeps_decoding(tiny_model, late
         cluster._environments[satellite].lateness_s = lateness_s
     cluster.run_for(8)
     assert not any(stream.error for stream in prompts)
-    cluster.run_for(9)
-    assert sum(stream.error is None for stream in prompts) == expected_count
-    assert decoding.error is None
+    cluster.run_for(5)
+    latest = open_stream(cluster, create_token_ids(2, 6), 1)
+    cluster.run_for(4)
+    assert (latest.error and latest.error.code) == error_code
+    assert not any(stream.error for stream in (*prompts, decoding))
 
 
 def test_routes_avoid_a_silent_region_until_it_returns(tiny_model):

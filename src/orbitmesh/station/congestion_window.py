@@ -21,8 +21,7 @@ LIMIT_DURATION_FACTOR = 5
 """The size is unlimited again after this many uncongested updates for each congested one."""
 PERSISTENT_UPDATE_COUNT = 10
 DECREASE_FACTOR = 0.8
-"""After that many congested updates, each shrinks the window by this. Prefills and copies that progress too
-slowly to finish would otherwise keep the hosts congested (journal/overload.md)."""
+"""After that many congested updates, the window is this share of the running generations."""
 
 
 class CongestionWindow:
@@ -59,10 +58,6 @@ class CongestionWindow:
 
     def should_shed(self, running_count: int) -> bool:
         return self.is_congested and running_count > MIN_SIZE
-
-    def is_exceeded(self, running_count: int) -> bool:
-        """Return whether congestion persists, and a generation that does not decode yet must end."""
-        return self._congested_count == PERSISTENT_UPDATE_COUNT and running_count > max(self._size, MIN_SIZE)
 
     def update_size(self, running_count: int) -> None:
         now = self._environment.now

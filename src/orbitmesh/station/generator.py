@@ -185,13 +185,6 @@ class Generator:
         else:
             generation.fail(StreamError("overloaded", HOST_OVERLOAD_MESSAGE))
 
-    def _must_end(self, generation: GenerationBase, running_count: int) -> bool:
-        """Return whether a congested station sheds generation."""
-        is_protected = generation.has_token or generation.max_wait_s > 0
-        return generation.needs_recovery(self._window.host_delay_s + generation.max_wait_s) or (
-            self._window.is_exceeded(running_count) and not is_protected
-        )
-
     def _run_tick(self) -> None:
         self._environment.call_at(self._environment.now + TICK_INTERVAL_S, self._run_tick)
         if self._plane is None and self._directory.lanes:
@@ -217,7 +210,7 @@ class Generator:
                 generation.fail(DRAINED_ERROR)
             elif not self.models.is_served(generation.request.model):
                 generation.fail(NO_MODEL_ERROR)
-            elif should_shed and self._must_end(generation, running_count):
+            elif should_shed and generation.needs_recovery(self._window.host_delay_s + generation.max_wait_s):
                 # A new run would open on every member, and copy or recompute rows, and so add load.
                 generation.fail(StreamError("overloaded", HOST_OVERLOAD_MESSAGE))
             else:
