@@ -9,7 +9,7 @@ from orbitmesh.emulation.faults import Fault
 from orbitmesh.model.sampling_options import GREEDY, SamplingOptions
 from orbitmesh.placement.plan import Stage
 from orbitmesh.protocol.accounts import Account
-from orbitmesh.protocol.band_messages import NeighborProbe, Placements
+from orbitmesh.protocol.band_messages import HoldRows, NeighborProbe, Placements, WorkerChain
 from orbitmesh.protocol.data_messages import RowsReply, TokenReport
 from orbitmesh.station.lane_prober import LaneProber
 from tests.support.mesh_client import create_token_ids, filter_messages, open_stream, record_messages
@@ -58,6 +58,18 @@ def test_prompt_keeps_its_prefill_across_disconnects(tiny_model, layout, outage_
     assert disconnect_count >= 2
     stream.check_reply()
     assert stream.cached_count == 0
+
+
+def test_longer_shared_prefix_does_not_restart_a_resumed_prefill(tiny_model, monkeypatch):
+    cluster, token_ids = start_cluster(tiny_model, "bands", SLOW_BOARD), create_token_ids(250)
+    stream = open_stream(cluster, token_ids, 2)
+    cluster.run_for(4)
+    stream.disconnect()
+    cluster.run_for(3)
+    open_stream(cluster, token_ids[:225], 1).check_reply()
+    chains = record_messages(monkeypatch, WorkerChain)
+    stream.resume(1).check_reply()
+    assert len({chain.request.run_id for chain in chains if isinstance(chain.request, HoldRows)}) == 1
 
 
 def test_prefill_on_slow_bands_keeps_its_progress_across_a_long_outage(stand_in):

@@ -135,7 +135,7 @@ class BandGeneration(GenerationBase):
         if location := RowLocation.from_match(match, services.directory.lanes):
             self._set_source(location.get_source(range(services.context.model.shape.layer_count), 0))
         if source := services.prefixes.find_prefill(self.stream_id):
-            if self._source and self._source.row_count > source.row_count:
+            if not self._count_missing_rows():
                 self._failed_source = self._source
             self._set_source(source)
         self._stalls.record_progress(self._start_time)
