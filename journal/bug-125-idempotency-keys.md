@@ -38,8 +38,20 @@ cannot know whether the write was applied, and must answer within 10 s, so it gi
 A further write only moves that step. We refuse, because that error is an explicit 422, and the same body can still use the key. `test_refused_and_accepted_claims_leave_equal_entries_if_the_station_dies`
 shows that the refused and the accepted request leave the same bytes in the store.
 
-Not built: a pending release on the station's disk, which would free the key only once that station returns. The key also stays if the same body is repeated before the release and is refused too.
-That could be fixed by sharing only after the admission, which I did not try: it needs a write between a stream's admission and the start of each repeat's response.
-`test_refused_repeat_does_not_prevent_the_release_of_a_refused_key` shows it, as an expected failure.
+Not built: a pending release on the station's disk, which would free the key only once that station returns.
 
 **Cost.** A 422 takes up to 4 s while the key's stream has no token.
+
+## A refused repeat kept the key
+
+**Cause.** A repeat of the same body marked the stream as shared before its own admission, and the mark prevented the release for good.
+
+**Fix.** Each repeat has its own mark, and changes it to `refused` if it ends before its client has the stream's id. The refused owner records its refusal too.
+Whichever refusal comes last reads all the others, and releases the key on the condition that no repeat and no token has followed. A share applies at most once, so a late duplicate cannot make that condition true again.
+
+**Rejected.** Sharing only after the admission: that write can time out and still apply, which leaves the same bug.
+
+**Tests.** `test_refused_repeat_does_not_prevent_the_release_of_a_refused_key` was an expected failure. Three further tests cover overlapping repeats, an accepted owner and a late duplicate.
+The bug showed only in the simulator, and was not rerun on real processes. `store_pause_keeps_refused_key` still frees 5 of 5 keys on them.
+
+**Cost.** A repeat adds one small entry while the stream has no token, and one write if it is refused. A repeat of a stream with a token no longer writes a mark.

@@ -16,5 +16,18 @@ old time, and a repeat generated and billed the request again.
 **A repeat that waited for capacity renewed nothing,** a lead of the same test, so choice 0 could expire during that wait. A request now renews from its first wait on.
 `test_first_choice_is_renewed_while_a_repeat_waits_for_capacity` failed before.
 
-**Still open.** Resuming one choice by its id renews only that choice, so the others and the `Idempotency-Key` can expire before it. A saved choice does not name the others, and without a key nothing in the store connects them.
-A fix needs a new stored entry, which I did not try. `test_first_choice_is_renewed_when_another_is_resumed_by_id` is an expected failure.
+## Resuming one choice by its id
+
+That renewed only that choice, so the others and the `Idempotency-Key` could expire before it. The docs of 022d613 promised retention per stream only. The promise for all choices is newer.
+
+**Cause.** Nothing in the store connected the choices.
+
+**Fix.** A later choice saves the id of choice 0, and renews that lease together with its own. The sweep keeps a choice until both leases have expired.
+Choices that 022d613 saved have no such id, and keep their own periods unless the request is repeated.
+
+**Tests.** `test_first_choice_is_renewed_when_another_is_resumed_by_id` was an expected failure. `test_all_choices_expire_with_the_one_that_generated_last` checks the sweep.
+
+**Rerun.** On a real `small` cluster with `retention_s = 70`, the unfinished choice was resumed by id 65 s after a disconnect. 45 s later, before the fix, one choice had a 404 and a repeat was billed 35 tokens.
+With the fix, both had a 200 and the repeat was billed none.
+
+**Cost.** A later choice has one more entry, and two more conditional transactions per 10 s of generation. A sweep with such choices has one more read.

@@ -170,7 +170,7 @@ def test_only_a_repeat_that_generates_renews_the_finished_choices(stations, monk
     monkeypatch.setattr(station.cluster.store, "execute", record_renewals)
     for _ in range(2):  # The second request only replays.
         post_completion(station, n=8).raise_for_status()
-        assert renewed_ids == stream_ids[:1]
+        assert renewed_ids == stream_ids[:1] * 8  # By the request, and by each of 7 generations.
 
 
 def interrupt_second_choice(station):
@@ -200,7 +200,6 @@ def test_first_choice_is_renewed_while_a_repeat_waits_for_capacity(stations, mon
     renew_stream.assert_any_call(first_id)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A saved choice does not name the others")
 def test_first_choice_is_renewed_when_another_is_resumed_by_id(stations):
     first_id, second_id = interrupt_second_choice(stations[0])
     with patch.object(stations[1].streams, "renew_stream") as renew_stream:

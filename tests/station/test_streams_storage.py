@@ -6,6 +6,7 @@ import msgspec
 import pytest
 
 from orbitmesh.protocol.transactions import Transaction
+from orbitmesh.station.streams.entries import StreamEntries
 from tests.support.stream_cluster import REPLY, ByteTokenizer, FakeStation, StreamCluster, create_request
 
 KEYED_REQUEST = create_request(max_tokens=3, idempotency_key="key", body_digest="body")
@@ -162,9 +163,6 @@ def lose_reply_to_claim(cluster, station):
     station.request_store = lose_replies
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="A repeat shares the stream before its admission"
-)
 def test_refused_repeat_does_not_prevent_the_release_of_a_refused_key(cluster, station):
     lose_reply_to_claim(cluster, station)
     refused, other_station = station.create_stream(KEYED_REQUEST), FakeStation(cluster)
@@ -176,6 +174,82 @@ def test_refused_repeat_does_not_prevent_the_release_of_a_refused_key(cluster, s
     late = other_station.create_stream(OTHER_BODY_REQUEST)
     cluster.run_for(6)
     assert (refused.ending, repeat.ending, late.ending) == ("store_unavailable", "overloaded", ("length", 3))
+
+
+@pytest.mark.parametrize("is_one_admitted", [False, True])
+@pytest.mark.parametrize("repeat_time_s", [12, 19, 20.2, 20.4, 20.6])
+def test_key_is_released_only_if_all_overlapping_repeats_are_refused(
+    cluster, station, repeat_time_s, is_one_admitted
+):
+    """The owner's release begins between 20 and 21 s, and an admission takes 2 s."""
+    lose_reply_to_claim(cluster, station)
+    station.create_stream(KEYED_REQUEST)
+    cluster.run_for(repeat_time_s)
+    others = [FakeStation(cluster, node_id) for node_id in (2, 3, 4)]
+    cluster.message_delay_s = None
+    for other in others:
+        other.refusal = "overloaded"
+    if is_one_admitted:
+        others[1].refusal, others[1].admission_delay_s, others[1].prefill_s = None, 2, 30
+    repeats = [other.create_stream(KEYED_REQUEST) for other in others]
+    cluster.run_for(12)
+    late = station.create_stream(OTHER_BODY_REQUEST)
+    cluster.run_for(40)
+    endings = [each.ending for each in (*repeats, late)]
+    if is_one_admitted:
+        assert endings == ["overloaded", ("length", 3), "overloaded", "idempotency_conflict"]
+    else:
+        assert endings == ["overloaded", "overloaded", "overloaded", ("length", 3)]
+    cluster.run_for(200)
+    assert cluster.read_stream_keys() == []
+
+
+def test_refused_repeat_does_not_release_the_key_of_an_accepted_request(cluster, station):
+    station.prefill_s = 1000
+    accepted = station.create_stream(KEYED_REQUEST)
+    cluster.run_for(1)
+    station.is_running, other_station = False, FakeStation(cluster, 2)
+    other_station.refusal = "overloaded"
+    refused = other_station.create_stream(KEYED_REQUEST)
+    cluster.run_for(12)
+    other_station.refusal = None
+    repeat = other_station.create_stream(KEYED_REQUEST)
+    cluster.run_for(12)
+    assert (refused.ending, repeat.ending) == ("overloaded", ("length", 3))
+    assert repeat.stream_id == accepted.stream_id
+
+
+def test_late_duplicate_of_a_refused_share_does_not_release_a_stream_in_use(cluster, station):
+    station.prefill_s = 1000
+    client = station.create_stream(KEYED_REQUEST)
+    cluster.run_for(1)
+    entries, ((key, value),) = StreamEntries(client.stream_id), cluster.read_values("idempotency/").items()
+    refused_share = entries.build_share(key, value, "body", "refused")
+    refusals = [entries.build_refusal(key, "body", repeat_id) for repeat_id in ("refused", None)]
+    cluster.store.execute([refused_share, *refusals])
+    release = entries.build_release_if_refused(key, "body", cluster.read_values(entries.prefix + "shared/"))
+    transactions = [entries.build_share(key, value, "body", "admitted"), refused_share, release]
+    assert [result.succeeded for result in cluster.store.execute(transactions)] == [True, False, False]
+
+
+@pytest.mark.parametrize("resumed_index", [0, 1, 2])
+def test_all_choices_expire_with_the_one_that_generated_last(cluster, station, resumed_index):
+    station.prefill_s = 1000
+    clients = [station.create_stream(KEYED_REQUEST)]
+    cluster.run_for(1)
+    request = create_request(max_tokens=3, first_choice_id=clients[0].stream_id)
+    clients += [station.create_stream(request) for _ in range(2)]
+    cluster.run_for(1)
+    for client in clients:
+        client.disconnect()
+    cluster.run_for(90)
+    station.prefill_s = 60
+    resumed = station.resume_stream(clients[resumed_index].stream_id)
+    cluster.run_for(60 + cluster.retention_s)
+    assert resumed.ending == ("length", 3) and cluster.read_keys("idempotency/")
+    assert all(cluster.read_keys(f"streams/{client.stream_id}/request") for client in clients)
+    cluster.run_for(38)
+    assert cluster.read_stream_keys() == []
 
 
 @pytest.mark.parametrize("retry_time_s", [12, 19.5], ids=["long before the release", "just before it"])

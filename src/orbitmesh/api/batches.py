@@ -151,6 +151,7 @@ class BatchResponse(Response):
             # A header cannot hold a newline, so no client's key equals a derived one.
             idempotency_key=request.idempotency_key and f"{key_prefix}\n{index}",
             sampling=replace(request.sampling, seed=seed),
+            first_choice_id=first_id,
         )
         return partial(self._streams.create_stream, request, model=first.model)
 

@@ -62,6 +62,8 @@ class StreamRequest(msgspec.Struct, frozen=True, kw_only=True):
     choice_index: int = 0
     """The stream's index among its request's choices. The admission of choice 0 admits the request."""
     choice_count: int = 1
+    first_choice_id: str = ""
+    """In a later choice, the stream id of choice 0, whose lease retains all choices."""
     repeats_prompt: bool = False
     """An earlier choice has the same prompt, and counts it in the usage."""
     omits_reply: bool = False

@@ -49,6 +49,7 @@ class ActiveStream:
         stream_id: str,
         record: StreamRecord,
         handle_close: Callable[[str], object],
+        renew_stream: Callable[[str], None],
     ) -> None:
         self.connections: list[StreamConnection] = []
         self._services = services
@@ -57,6 +58,7 @@ class ActiveStream:
         self._request = record.request
         self._account_name = services.accounts.get_limits(record.request.scope).name
         self._handle_close = handle_close
+        self._renew_stream = renew_stream
         self._is_closed = False
         self._saved_tokens: list[SavedToken] = []
         self._last_entry: tuple[str, bytes] | None = None
@@ -241,10 +243,12 @@ class ActiveStream:
             self._retry_deadline = -math.inf
 
     def _renew_lease(self) -> int | None:
-        """Return the end of a new lease if the next transaction should record one."""
+        """Return the end of a new lease if the next transaction should record one. Renews choice 0 too."""
         if self._environment.now - self._activity_saved_at < ACTIVITY_INTERVAL_S:
             return None
         self._activity_saved_at = self._environment.now
+        if self._request.first_choice_id:
+            self._renew_stream(self._request.first_choice_id)
         return self._services.get_lease_end()
 
     def _submit_next_transaction(self) -> None:

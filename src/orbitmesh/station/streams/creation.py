@@ -4,7 +4,7 @@ import math
 from functools import partial
 
 from orbitmesh.protocol.streams import GenerationListener, StreamError, StreamRequest, Token
-from orbitmesh.protocol.transactions import STORE_TIMEOUT_S, Transaction, TransactionResult
+from orbitmesh.protocol.transactions import STORE_TIMEOUT_S, TransactionResult
 from orbitmesh.station.streams.connection import StreamConnection
 from orbitmesh.station.streams.entries import StreamEntries
 from orbitmesh.station.streams.errors import fail_on_exception, report_exception
@@ -155,9 +155,31 @@ class StreamCreation:
     def _handle_claim_timeout(self, key: str, error: StreamError) -> None:
         """Undo the claim once the store is back, whether it has applied, will apply or is lost."""
         submit = partial(self._services.committer.submit_transaction, deadline=math.inf)
-        release = self._entries.build_release(key, self._record.request.body_digest, self._active_until)
-        submit(self._entries.build_rollback(self._active_until, key), lambda _: submit(release))
+        release = self._entries.build_release(key, self._record.request.body_digest, None)
+
+        def handle_release(result: TransactionResult) -> None:
+            if result.succeeded:
+                self._roll_back()
+            elif result.values.get(key) == release.conditions[key]:  # A repeat has shared the stream.
+                self._record_refusal(self._entries, key, None)
+
+        submit(
+            self._entries.build_rollback(self._active_until, key), lambda _: submit(release, handle_release)
+        )
         self.fail(error)
+
+    def _record_refusal(self, entries: StreamEntries, key: str, repeat_id: str | None) -> None:
+        """Release key if its owner and all repeats were refused. The last refusal reads all the others."""
+        submit = partial(self._services.committer.submit_transaction, deadline=math.inf)
+        body_digest = self._record.request.body_digest
+        refusal = entries.build_refusal(key, body_digest, repeat_id)
+
+        def handle_result(result: TransactionResult) -> None:
+            release = entries.build_release_if_refused(key, body_digest, result.values | refusal.writes)
+            if result.succeeded and release is not None:
+                submit(release)
+
+        submit(refusal, handle_result)
 
     def _begin_stream(self) -> None:
         assert self._generation is not None
@@ -179,28 +201,29 @@ class StreamCreation:
         self._services.replaying_connections[self._connection] = None
         self._handle_disconnect(self._connection)
         entries = StreamEntries(decode_text(key, value, STREAM_ID_PATTERN))
-        share = entries.build_share(key, value, self._record.request.body_digest)
-        self._share_stream(entries, share, self._services.environment.now + RELEASE_TIMEOUT_S)
+        self._connection.handle_refusal = partial(self._record_refusal, entries, key, self._entries.stream_id)
+        self._share_stream(entries, key, value, self._services.environment.now + RELEASE_TIMEOUT_S)
 
-    def _share_stream(self, entries: StreamEntries, share: Transaction, deadline: float) -> None:
+    def _share_stream(self, entries: StreamEntries, key: str, value: bytes, deadline: float) -> None:
+        share = entries.build_share(key, value, self._record.request.body_digest, self._entries.stream_id)
         self._services.committer.submit_transaction(
-            share, partial(self._handle_share, entries, share, deadline), self.fail
+            share, partial(self._handle_share, entries, key, value, deadline), self.fail
         )
 
     @fail_on_exception
     def _handle_share(
-        self, entries: StreamEntries, share: Transaction, deadline: float, result: TransactionResult
+        self, entries: StreamEntries, key: str, value: bytes, deadline: float, result: TransactionResult
     ) -> None:
         services, request, connection = self._services, self._record.request, self._connection
         if connection.is_closed:
             return
         owner, now = entries.decode_record(result.values), services.environment.now
-        if not result.succeeded:  # The other request was refused or has expired.
+        if result.values.get(key) != value:  # The other request was refused or has expired.
             StreamCreation(services, self._registry, request, connection).start()
         elif owner is None:  # The stream has expired, and its damaged retention entry did not name the key.
             retry = StreamCreation(services, self._registry, request, connection)
             services.committer.submit_transaction(
-                entries.build_free_key(share),
+                entries.build_free_key(key, value),
                 lambda _: None if connection.is_closed else retry.start(),
                 self.fail,
             )
@@ -209,6 +232,9 @@ class StreamCreation:
                 services, self._registry, entries.stream_id, request.scope, connection, request.body_digest
             ).read_page()
         elif entries.get_token_key(0) in result.values or now >= deadline:
+            connection.handle_refusal = None  # The share of another body prevents no release.
             self.fail(IDEMPOTENCY_CONFLICT)
         else:  # A stream without a token may be that of a refused request, whose release is pending.
-            services.environment.call_at(now + RETRY_DELAY_S, self._share_stream, entries, share, deadline)
+            services.environment.call_at(
+                now + RETRY_DELAY_S, self._share_stream, entries, key, value, deadline
+            )

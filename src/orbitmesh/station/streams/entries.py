@@ -24,6 +24,7 @@ PAGE_TOKEN_COUNT = 512
 """The most tokens that one transaction reads. A trace makes a token about 20 times larger."""
 _OPEN = b"open"
 _CANCELLED = b"cancelled"
+_REFUSED = b"refused"
 
 
 @dataclass(frozen=True)
@@ -46,6 +47,7 @@ class StreamEntries:
         self.stream_id = stream_id
         self.prefix = f"streams/{stream_id}/"
         self.activity_key = self.prefix + "active"
+        self.first_choice_key = self.prefix + "first-choice"
         self.request_key = self.prefix + "request"
         self.pending_usage_key = PENDING_PREFIX + stream_id
         self.counted_usage_key = self.prefix + "counted"
@@ -62,6 +64,7 @@ class StreamEntries:
         """Save the request, unless idempotency_key is taken. Reads that key, and does not claim it."""
         retention_key = get_retention_key(self.stream_id, active_until)
         idempotency_keys = (idempotency_key,) if idempotency_key else ()
+        first_choice_id, key = record.request.first_choice_id, self.first_choice_key
         return Transaction(
             conditions=dict.fromkeys((self._status_key, *idempotency_keys)),
             writes={
@@ -69,6 +72,7 @@ class StreamEntries:
                 self._status_key: _OPEN,
                 retention_key: encode_text(retention_key, ""),
                 **self._encode_activity(active_until),
+                **({key: encode_text(key, first_choice_id)} if first_choice_id else {}),
             },
             read_prefixes=idempotency_keys,
         )
@@ -92,28 +96,63 @@ class StreamEntries:
             delete_prefixes=(self.prefix, get_retention_key(self.stream_id, active_until)),
         )
 
-    def build_release(self, idempotency_key: str, body_digest: str, active_until: int) -> Transaction:
-        """Remove a refused request that holds idempotency_key, unless another client has received it."""
+    def build_release(
+        self, idempotency_key: str, body_digest: str, last_repeat_id: bytes | None
+    ) -> Transaction:
+        """Remove a refused request that holds idempotency_key, unless a repeat followed last_repeat_id.
+
+        Reads that key. The sweep deletes the retention entry.
+        """
         return Transaction(
             conditions={
                 idempotency_key: encode_text(idempotency_key, self.stream_id),
-                self._shared_prefix + body_digest: None,
+                self.get_token_key(0): None,
+                self._get_shared_key(body_digest, "last"): last_repeat_id,
             },
-            delete_prefixes=(*self.build_rollback(active_until).delete_prefixes, idempotency_key),
+            delete_prefixes=(self.prefix, idempotency_key),
+            read_prefixes=(idempotency_key,),
         )
 
-    def build_share(self, idempotency_key: str, saved_value: bytes, body_digest: str) -> Transaction:
-        """Prevent the stream's release if its request has body_digest. Fails if the release came first."""
+    def build_share(
+        self, idempotency_key: str, saved_value: bytes, body_digest: str, repeat_id: str
+    ) -> Transaction:
+        """Prevent the stream's release if its request has body_digest and no token. Reads idempotency_key.
+
+        It applies at most once, so a late duplicate cannot restore an earlier value of "last".
+        """
+        repeat_key = self._get_shared_key(body_digest, f"repeats/{repeat_id}")
         return Transaction(
-            conditions={idempotency_key: saved_value},
-            writes={self._shared_prefix + body_digest: b"true"},
-            read_prefixes=(self.request_key, self._status_key, self.get_token_key(0)),
+            conditions={idempotency_key: saved_value, self.get_token_key(0): None, repeat_key: None},
+            writes={repeat_key: b"true", self._get_shared_key(body_digest, "last"): repeat_id.encode()},
+            read_prefixes=(idempotency_key, self.request_key, self._status_key, self.get_token_key(0)),
         )
 
-    def build_free_key(self, share: Transaction) -> Transaction:
-        """Undo share, which found no stream, and delete the idempotency entry that still names it."""
+    def build_refusal(self, idempotency_key: str, body_digest: str, repeat_id: str | None) -> Transaction:
+        """Record the refusal of a repeat, or with repeat_id None of the key's owner. Reads the others'."""
+        name = "owner" if repeat_id is None else f"repeats/{repeat_id}"
         return Transaction(
-            conditions=share.conditions, delete_prefixes=(*share.conditions, self._shared_prefix)
+            conditions={
+                idempotency_key: encode_text(idempotency_key, self.stream_id),
+                self.get_token_key(0): None,
+            },
+            writes={self._get_shared_key(body_digest, name): _REFUSED},
+            read_prefixes=(self._get_shared_key(body_digest, ""),),
+        )
+
+    def build_release_if_refused(
+        self, idempotency_key: str, body_digest: str, shared_values: Mapping[str, bytes]
+    ) -> Transaction | None:
+        """Return None unless shared_values has the refusals of the owner and of every repeat."""
+        values = dict(shared_values)
+        last_repeat_id = values.pop(self._get_shared_key(body_digest, "last"), None)
+        if self._get_shared_key(body_digest, "owner") not in values or set(values.values()) != {_REFUSED}:
+            return None
+        return self.build_release(idempotency_key, body_digest, last_repeat_id)
+
+    def build_free_key(self, idempotency_key: str, saved_value: bytes) -> Transaction:
+        """Undo a share that found no stream, and delete the idempotency entry that still names it."""
+        return Transaction(
+            conditions={idempotency_key: saved_value}, delete_prefixes=(idempotency_key, self._shared_prefix)
         )
 
     def build_read_request(self) -> Transaction:
@@ -206,6 +245,9 @@ class StreamEntries:
             if (key := self.counted_usage_key) in values:
                 return decode_struct(key, values[key], TokenUsage).completion_tokens
         return 0
+
+    def _get_shared_key(self, body_digest: str, name: str) -> str:
+        return f"{self._shared_prefix}{body_digest}/{name}"
 
     def _encode_activity(self, active_until: int | None) -> dict[str, bytes]:
         if active_until is None:

@@ -169,7 +169,9 @@ class StreamManager:
     def get_active_stream(self, stream_id: str, record: StreamRecord) -> ActiveStream:
         """Return the stream that this station's connections share. The caller must add a connection."""
         if stream_id not in self._streams:
-            self._streams[stream_id] = ActiveStream(self._services, stream_id, record, self._streams.pop)
+            self._streams[stream_id] = ActiveStream(
+                self._services, stream_id, record, self._streams.pop, self.renew_stream
+            )
         return self._streams[stream_id]
 
     def migrate_stream(

@@ -4,7 +4,11 @@ streams/ID/request      StreamRecord
 streams/ID/status       "open", or "cancelled" after a DELETE
 streams/ID/tokens/N     SavedToken number N, written once, and only while token N - 1 is present
 streams/ID/active       the wall time until which the stream may be in use, for retention
-streams/ID/shared/BODY  present once a request with the body digest BODY has repeated the Idempotency-Key
+streams/ID/first-choice in a later choice, the stream id of choice 0, whose lease retains this stream too
+streams/ID/shared/BODY/ the requests with the body digest BODY that used the Idempotency-Key before token 0:
+    repeats/ID          "true", or "refused" if that repeat ended before it received the stream's id
+    last                the ID of the latest repeat
+    owner               "refused" if the request that claimed the key was refused
 idempotency/DIGEST      the stream id of a scope's Idempotency-Key
 retention/TIME/ID       the streams in order of activity; the value is the idempotency entry's key
 

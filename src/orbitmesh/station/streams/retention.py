@@ -26,7 +26,7 @@ ACTIVITY_INTERVAL_S = 10.0
 LEASE_S = 2 * ACTIVITY_INTERVAL_S
 SWEEP_INTERVAL_S = 10.0
 SWEEP_BATCH_SIZE = 16
-_CONTENT_NAMES = ("active", "request", "shared", "status", "tokens")
+_CONTENT_NAMES = ("active", "first-choice", "request", "shared", "status", "tokens")
 """The prefixes of a stream's entries, except its counted usage."""
 
 _Sweep = Generator[list[Transaction], list[TransactionResult] | None, None]
@@ -46,6 +46,10 @@ class _DueEntry(NamedTuple):
     stream: StreamEntries
     idempotency_key: str
     """Empty if the stream has none."""
+
+    def list_read_keys(self) -> list[str]:
+        keys = [self.stream.activity_key, self.stream.first_choice_key, self.stream.pending_usage_key]
+        return [*keys, self.idempotency_key] if self.idempotency_key else keys
 
 
 class RetentionSweeper:
@@ -86,14 +90,16 @@ class RetentionSweeper:
             )
             if not (results := (yield [page])) or not (due := self._list_due_entries(results[0].values)):
                 return
-            keys = (
-                key
-                for entry in due
-                for key in (entry.stream.activity_key, entry.stream.pending_usage_key, entry.idempotency_key)
-            )
-            if not (results := (yield [Transaction(read_prefixes=tuple(filter(None, keys)))])):
+            keys = tuple(key for entry in due for key in entry.list_read_keys())
+            if not (results := (yield [Transaction(read_prefixes=keys)])):
                 return
-            changes = [self._build_sweep(entry, results[0].values) for entry in due]
+            values = results[0].values
+            first_choices = [_find_first_choice(entry.stream, values) for entry in due]
+            if keys := tuple(sorted({each.activity_key for each in first_choices if each})):
+                if not (results := (yield [Transaction(read_prefixes=keys)])):
+                    return
+                values = values | results[0].values
+            changes = [self._build_sweep(*pair, values) for pair in zip(due, first_choices, strict=True)]
             # A full store refuses a whole request that has a write, so the deletions have their own.
             if deletions := [each for each in changes if not each.writes]:
                 yield deletions
@@ -112,12 +118,19 @@ class RetentionSweeper:
                 due.append(_DueEntry(key, value, StreamEntries(stream_id), idempotency_key))
         return due
 
-    def _build_sweep(self, entry: _DueEntry, values: dict[str, bytes]) -> Transaction:
-        """Delete the stream of a retention entry, or move the entry to the end of the stream's lease."""
+    def _build_sweep(
+        self, entry: _DueEntry, first_choice: StreamEntries | None, values: dict[str, bytes]
+    ) -> Transaction:
+        """Delete the stream of a retention entry, or move the entry to the end of the latest lease."""
         key, value, entries, idempotency_key = entry
         lease = values.get(entries.activity_key)
         conditions = {key: value, entries.activity_key: lease}
-        if lease is not None and not self._is_expired(active_until := self._decode_lease(entries, lease)):
+        lease_ends = [
+            self._decode_lease(each, values[each.activity_key])
+            for each in (entries, first_choice)
+            if each and each.activity_key in values
+        ]
+        if lease is not None and not self._is_expired(active_until := max(lease_ends)):
             later_key = get_retention_key(entries.stream_id, active_until)
             writes = {
                 later_key: encode_text(later_key, idempotency_key),
@@ -144,6 +157,12 @@ class RetentionSweeper:
         if text is None:
             return math.ceil(max(self._clocks.list_wall_times()))
         return int(text) if has_checksum(value) else get_lease_end(int(text), 1.0)
+
+
+def _find_first_choice(entries: StreamEntries, values: dict[str, bytes]) -> StreamEntries | None:
+    key = entries.first_choice_key
+    stream_id = _decode_or_log(key, values[key], STREAM_ID_PATTERN) if key in values else None
+    return StreamEntries(stream_id) if stream_id else None
 
 
 def _decode_or_log(key: str, value: bytes, pattern: str) -> str | None:
