@@ -104,9 +104,11 @@ async def get_waiting_reason(cluster, member):
 
 
 async def wait_for_peer_port(cluster, member):
+    """Return once it lists all members, which another member requires before it starts."""
     while True:
         with suppress(StoreUnavailableError):
-            return await etcd_gateway.request_peer_port(member.peer_url, "/version", cluster.tls)
+            if len(await etcd_gateway.request_peer_port(member.peer_url, "/members", cluster.tls) or ()) == 3:
+                return
         await asyncio.sleep(0.05)
 
 

@@ -95,7 +95,8 @@ def test_accepted_loss_returns_to_the_old_disk_with_its_restore(finished_restore
     identity, directory = finished_restore
     host_store, store = create_host_store(directory, has_accept_option=True), create_store()
     asyncio.run(store.execute([Transaction(writes={"streams/replaced": b"1"})]))
-    record_peer(host_store, PEER, identity, Evidence(5, 20))
+    for host in (PEER, THIRD_HOST):
+        record_peer(host_store, host, identity, Evidence(5, 20))
     assert start_host(host_store, store) == identity
     assert asyncio.run(store.execute([Transaction(conditions={"streams/replaced": None})]))[0].succeeded
 

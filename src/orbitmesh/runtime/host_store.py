@@ -241,17 +241,22 @@ class HostStore:
         if await self._read_store_id():
             return
         generation, revision = self._get_version_before_id()
+        version = await self._end_generation(store, generation)
+        version_before_id = StoreVersion(generation, max(revision, version.revision))
+        self._state.save_store_identity(
+            replace(self._state.manifest.store_identity, version_before_id=version_before_id)
+        )
+        self._is_upgrading = False
+
+    async def _end_generation(self, store: StoreClient, generation: int) -> StoreVersion:
+        """Start a later generation unless the store has one. Return the store's version."""
         # The store is behind this evidence until one launcher has started a later generation.
         async with self._open_volatile_client(Evidence(generation, sys.maxsize)) as client:
             await client.accept_stale_store()
         await read_identity(store)  # Any read records the store's version.
         if (version := self._evidence.get_version()).generation <= generation:
             raise StoreUnavailableError(f"a concurrent write kept the store at generation {generation}")
-        version_before_id = StoreVersion(generation, max(revision, version.revision))
-        self._state.save_store_identity(
-            replace(self._state.manifest.store_identity, version_before_id=version_before_id)
-        )
-        self._is_upgrading = False
+        return version
 
     def _get_version_before_id(self) -> StoreVersion:
         return max(each.version_before_id for each in self._list_identities())
@@ -332,6 +337,11 @@ class HostStore:
                     f"host {host.name!r} would restore another file than {backup_path}; delete one"
                 )
         await store.accept_stale_store()
+        has_missing_host = len(self._peer_evidences) < len(self._layout.hosts) - 1
+        if decision.has_accept_option and has_missing_host and self._accepted_store_id is None:
+            # That host's witness may be ahead of the store, and would make it stale at its return.
+            await read_identity(store)  # The store's generation may be later than this host's.
+            await self._end_generation(store, self._evidence.get_version().generation)
         if backup_path.exists():
             logger.warning("replacing the store's streams with %s", backup_path)
             quota_bytes = get_quota_bytes() if self._members else None

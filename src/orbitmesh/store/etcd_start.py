@@ -213,6 +213,10 @@ class MemberStarter:
                 f"its address was {old_url}; waiting for both other members to serve and record the new one"
             )
         if (await request_peer_port(source.peer_url, "/version", self.tls))["etcdcluster"] == "not_decided":
+            # A restarted source answers so too, until it has replayed its log and lists every member.
+            source_urls = {url for each in entries for url in each["peerURLs"]}
+            if source_urls != {each.peer_url for each in self.members}:
+                raise UnprovenStartError(f"waiting for {source.name} to list the address of every member")
             return None  # No member can join before the first election. The source still wins that.
         if entry is None or entry.get("isLearner"):
             raise UnprovenStartError("it is not a voter; waiting for the quorum of the other members")

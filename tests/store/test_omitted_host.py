@@ -1,0 +1,40 @@
+"""A start with --accept-stale-store that omits a host, whose witness may be the only current one."""
+
+import asyncio
+from contextlib import closing
+
+import pytest
+
+from orbitmesh.store.witness import Evidence
+from tests.store.test_host_store import PEER, THIRD_HOST, create_host_store
+from tests.store.test_store_identity import record_peer
+from tests.store.test_upgraded_store import open_host, start_host
+from tests.support.store_processes import EmbeddedStoreProcess
+
+
+@pytest.fixture
+def restart(tmp_path):
+    """Return the HostStore of a second start, which has the option, and the result of the first start."""
+    with closing(EmbeddedStoreProcess(tmp_path)) as server:
+        identity, evidence = asyncio.run(start_host(open_host(tmp_path / "first", server, Evidence())))
+        host_store = create_host_store(
+            tmp_path / "second", store_id=identity.store_id, has_accept_option=True, evidence=evidence
+        )
+        host_store._ports.store_url = server.url
+        yield host_store, identity, evidence
+
+
+def test_newer_witness_of_the_omitted_host_does_not_make_the_store_stale(restart):
+    host_store, identity, evidence = restart
+    record_peer(host_store, PEER, identity, evidence)
+    _, accepted_evidence = asyncio.run(start_host(host_store))
+    record_peer(host_store, THIRD_HOST, identity, evidence._replace(revision=evidence.revision + 100))
+    assert host_store.witness.table.get_evidence() == accepted_evidence
+
+
+@pytest.mark.parametrize("is_peer_prepared", [False, True])
+def test_generation_continues_if_all_hosts_answer_or_one_is_prepared(restart, is_peer_prepared):
+    host_store, identity, evidence = restart
+    for host in [PEER] if is_peer_prepared else [PEER, THIRD_HOST]:
+        record_peer(host_store, host, identity, evidence, has_reached_store=is_peer_prepared)
+    assert asyncio.run(start_host(host_store))[1].generation == evidence.generation
