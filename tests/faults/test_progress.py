@@ -12,6 +12,7 @@ from orbitmesh.protocol.accounts import Account
 from orbitmesh.protocol.band_messages import HoldRows, NeighborProbe, Placements, WorkerChain
 from orbitmesh.protocol.data_messages import RowsReply, TokenReport
 from orbitmesh.station.lane_prober import LaneProber
+from tests.support.fault_simulation import DRAIN_TIMEOUT_S
 from tests.support.mesh_client import create_token_ids, filter_messages, open_stream, record_messages
 from tests.support.mesh_cluster import create_lane, start_mesh
 
@@ -70,6 +71,20 @@ def test_longer_shared_prefix_does_not_restart_a_resumed_prefill(tiny_model, mon
     chains = record_messages(monkeypatch, WorkerChain)
     stream.resume(1).check_reply()
     assert len({chain.request.run_id for chain in chains if isinstance(chain.request, HoldRows)}) == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It continues for RETRY_TIMEOUT_S")
+def test_abandoned_prefill_ends_within_the_leak_check_of_the_seeds(stand_in):
+    """Band seeds 677 and 883 fail for this reason. The first token takes over 60 s."""
+    cluster = start_cluster(stand_in, "bands", "board.gflops=0.7")
+    stream = open_stream(cluster, create_token_ids(120), 1)
+    cluster.run_for(1)
+    stream.disconnect()
+    stream = stream.resume(0)
+    cluster.run_for(1)
+    stream.disconnect()
+    cluster.run_for(DRAIN_TIMEOUT_S)
+    assert cluster.sum_statuses("running_count", cluster.nodes.stations) == 0
 
 
 def test_prefill_on_slow_bands_keeps_its_progress_across_a_long_outage(stand_in):
