@@ -14,3 +14,5 @@ several late seconds, and would then have had the old effect. Hosts that are con
 and I did not rerun the full-size case.
 
 **Cost.** After a short congestion, a station admits its whole queue at once, as it does before any.
+
+**At full size.** At f77f24d, all satellites were paused for 1 s, 5 s into the ramp of `chat` at start time 2,000. That run of 240 s had no refusal and no error.

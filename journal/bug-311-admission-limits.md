@@ -22,14 +22,14 @@ error, and the latter had its first token after 19 s. The three longest prompts 
 
 **Cost.** On such links some prompts take longer. The first tokens of the two shortest came after 12 and 14 s instead of 9 and 12 s.
 
-## Still open
+## Hosts short of CPU (fixed)
 
-Both are strict expected failures, and their errors are explicit and retryable.
+With every satellite 0.1 s late, a burst of 12 prompts of 1,200 tokens was admitted, and later ended with `overloaded`. The first guess was that admission needs an estimate of the host's time per position.
+It does not: both layouts now stretch prefill on a late host, so a prompt that makes progress [need not be shed](bug-301-collapse.md). `test_congested_hosts_end_no_admitted_stream_of_a_burst` was the expected failure.
+Granite on 2 cores was not rerun.
 
-| Case | Symptom | Cause | Test |
-| --- | --- | --- | --- |
-| Hosts short of CPU | With every satellite 0.1 s late, a burst of 12 prompts of 1,200 tokens is admitted, and admitted streams later end with `overloaded`. With 89 or 530 tokens all finish | The congestion window starts unlimited, and its only signal is the reports of admitted streams | `test_congested_hosts_end_no_admitted_stream_of_a_burst` |
-| Decoding on bands with very slow links | At 1 Mbit/s, runs restart often while they decode, and one of six streams gets `generation_stalled` | Probably the mirrors: a token's rows need 0.5 s of a link, and its forecast is 0.36 s. This was not traced | `test_bands_on_slow_links_stall_no_admitted_stream` at 0.5 Mbit/s |
+## Decoding on bands with very slow links (open)
 
-A window that starts small would refuse bursts on every healthy cluster, so the first case needs an estimate of the host's time per position.
-The second needs link time in the scheduler's seats and in the forecast. The planner does not choose bands on such links.
+At 1 Mbit/s, runs restart often while they decode, and one of six streams gets a retryable `generation_stalled`. The cause is probably the mirrors: a token's rows need 0.5 s of a link, and its forecast is 0.36 s.
+This was not traced. A fix needs link time in the scheduler's seats and in the forecast. The planner does not choose bands on such links.
+`test_bands_on_slow_links_stall_no_admitted_stream` at 0.5 Mbit/s is a strict expected failure.

@@ -16,4 +16,17 @@
 Token latency and output are unchanged. Stations use 30% more CPU, and the slowest first tokens are about 4 s later. I did not separate the causes.
 The candidates are the scheduler's steps and its account of memory, the stations' claims on streams, and the synced witness files.
 
-b4ecd50 has most of the fixes. Later commits changed rebuilds without a client and moves between detours. Each bug's own file has the costs that these runs cannot show.
+The same comparison with `--duration 200` for f77f24d, which adds the fixes of the collapse, of lost prefill workers and of the store's identity:
+
+| | 022d613 | f77f24d |
+| --- | --- | --- |
+| ITL p50, ms | 518, 518, 518 | 518, 519, 519 |
+| ITL p99, ms | 557, 557, 556 | 559, 556, 558 |
+| Longest gap, s | 5.2, 14.5, 2.7 | 3.9, 2.3, 2.7 |
+| Tokens/s | 566, 566, 565 | 566, 565, 566 |
+| First token p99, s | 51, 55, 44 | 41, 51, 48 |
+| Errors | 0, 1, 0 | 0, 0, 1 |
+| Stations' CPU per token, ms | 3.2, 3.1, 2.8 | 4.4, 4.0, 4.0 |
+| All CPU per token, ms | 25.0, 24.7, 22.9 | 26.6, 24.4, 25.0 |
+
+So the later first tokens above were within the variation between runs, and the stations' CPU is the one measurable cost. Each bug's own file has the costs that these runs cannot show.
