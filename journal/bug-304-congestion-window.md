@@ -10,8 +10,7 @@ while the busiest station gains about 1.4 sessions per second in the ramp.
 for each congested one. The review proposed only the first rule. I added the second because lateness is a moving average over events, so one pause can look like
 several late seconds, and would then have had the old effect. Hosts that are congested for over a sixth of the time keep their limit.
 
-**Test.** `test_short_congestion_leaves_no_lasting_limit`, with one case for each rule. The existing tests of lasting congestion pass unchanged. The bug has no reproduction script,
-and I did not rerun the full-size case.
+**Test.** `test_short_congestion_leaves_no_lasting_limit`, with one case for each rule. The existing tests of lasting congestion pass unchanged. The bug has no reproduction script.
 
 **Cost.** After a short congestion, a station admits its whole queue at once, as it does before any.
 

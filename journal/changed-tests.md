@@ -52,7 +52,7 @@ These were found by reading. None was seen to fail.
 - `test_old_disk_accepts_no_loss_for_a_finished_restore` (4973558) is as strict. The host's identity is still compared whole. The store's is compared in both fields that the store keeps, and the new `version_before_id` must be unset there.
 - `test_restart_keeps_the_previous_data...` (9a4d74c) is as strict. It only waits for the two peers to serve, which its first assertion always required. Its faults and assertions are unchanged.
 
-The second reviewer changed these. The lead read the first, which is as strict, and nobody has checked the other two:
+The second reviewer changed these. A third reader found the first as strict, and nobody has checked the other two:
 
 - `test_only_a_repeat_that_generates_renews...` expects exactly 8 renewals instead of 1, because each of 7 generations now renews choice 0. A replay must still add none.
 - `test_accepted_loss_returns_to_the_old_disk_with_its_restore` has the third host answer too, because its mock store cannot start the generation that an omitted host now needs.
