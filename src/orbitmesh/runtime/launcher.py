@@ -170,6 +170,7 @@ class Launcher:
             self._programs.store.watch_generation(),
             self._programs.disk_errors.watch_errors(lambda: self._cluster.ready_time is not None),
         ]
+        usage_errors: list[Exception] = []
         try:
             async with asyncio.TaskGroup() as group:
                 tasks = [group.create_task(coroutine) for coroutine in coroutines]
@@ -179,7 +180,10 @@ class Launcher:
                 for task in tasks:
                     task.cancel()
         except* UsageError as errors:
-            raise errors.exceptions[0] from None
+            # Before Python 3.11.4, an exception that is raised here is wrapped in a new group.
+            usage_errors += errors.exceptions
+        if usage_errors:
+            raise usage_errors[0] from None
 
     async def _wait_for_shutdown(self, signals: asyncio.Queue[int], drains: Drains) -> None:
         """SIGTERM first drains a host whose cluster continues, until any further signal."""
