@@ -333,3 +333,31 @@ def test_closed_objects_do_not_make_the_branches_of_one_of_disjoint():
 def test_dot_matches_a_newline_in_the_scope_of_the_flag_s(tiny_model, pattern, expected):
     grammar = create_json_grammar({"type": "string", "pattern": pattern})
     assert [text for text in ("\na", "a\n") if is_accepted(tiny_model, grammar, json.dumps(text))] == expected
+
+
+@pytest.mark.parametrize(
+    ("pattern", "valid_characters"),
+    [
+        (r"[+-\s]", "+- "),
+        (r"[^+-\S]", " "),
+        (r"[+-\d]", "+-1"),
+        (r"[^+-\W]", "1d"),
+        (r"[\s-1]", "-1 "),
+        (r"[+\-\s]", "+- "),
+        (r"[+-1\s]", "+-1 "),
+        (r"[+-[:digit:]]", "+-1"),
+        ("[:digit:]", ":d"),
+        ("[][:digit:]]", "1]"),
+    ],
+)
+def test_narrowing_keeps_the_characters_of_a_class(tiny_model, pattern, valid_characters):
+    grammar = create_json_grammar({"type": "string", "pattern": f"^{pattern}$"})
+    values = [value for value in "+-1:d] " if is_accepted(tiny_model, grammar, json.dumps(value))]
+    assert "".join(values) == valid_characters
+
+
+@pytest.mark.parametrize("pattern", ["[^]{2}[a-c]", "[][a]", "[^]*", "a|[]"])
+def test_class_that_is_empty_only_in_ecma_262_is_refused(pattern):
+    problems = []
+    assert narrow_schema({"pattern": pattern}, problems) == {}
+    assert "[] or [^]" in problems[0]

@@ -129,3 +129,21 @@ def test_results_follow_the_order_of_their_calls(directory):
         ]
     text = render_prompt(directory, messages, [])
     assert re.findall(r"(?:<tool_response>\n|>tool )(\w\d)", text) == ["a0", "b0", "c0", "b1", "a1"]
+
+
+@pytest.mark.parametrize("kind", TEMPLATES)
+@pytest.mark.parametrize(
+    ("calls_by_message", "result_ids", "expected"),
+    [(["a", "b"], "ab", "01"), (["a", "b"], "ba", "10"), (["aba"], "aba", "012"), (["ab"], "xb", "01")],
+    ids=["two messages", "two messages reversed", "repeated id", "wrong id"],
+)
+def test_results_are_reordered_only_by_unambiguous_ids(directory, calls_by_message, result_ids, expected):
+    messages = [{"role": "user", "content": "red"}]
+    for call_ids in calls_by_message:
+        calls = [{"id": call_id, "function": {"name": "f", "arguments": {}}} for call_id in call_ids]
+        messages.append({"role": "assistant", "content": "", "tool_calls": calls})
+    messages += [
+        {"role": "tool", "tool_call_id": call_id, "content": f"result-{index}"}
+        for index, call_id in enumerate(result_ids)
+    ]
+    assert "".join(re.findall(r"result-(\d)", render_prompt(directory, messages, []))) == expected

@@ -30,6 +30,8 @@ _CLASS_OR_ESCAPE = re.compile(
 
 Escapes, dots, lookarounds and parentheses match too.
 """
+_NESTED_CLASS = re.compile(r"\\[dDsSwW]|\[:\^?\w+:\]")
+"""The items of a class that llguidance's regex library gets in brackets."""
 _CONTROL_CLASS = r"[\x00-\x07\v\x0e-\x1f\x7f]"
 """The characters that llguidance can write only as a Unicode escape."""
 _PATTERN_ESCAPE = re.compile(r"\\(?:(?:x|u00|U0{6}|[xuU]\{0*(?=\w\w?\}))([0-9a-fA-F]{1,2})|.)")
@@ -144,6 +146,8 @@ def _find_problem(schema: dict[str, Any], key: str, guard: AliasGuard) -> str | 
             classes = (re.sub(r"\\.", "_", item) for item, *_ in _CLASS_OR_ESCAPE.findall(str(pattern)))
             if any(re.search("&&|--|~~", item) for item in classes):
                 return f"{key} has {reprlib.repr(pattern)}, with the set operator &&, -- or ~~; escape it"
+            if any(_has_empty_class(item) for item, *_ in _CLASS_OR_ESCAPE.findall(str(pattern))):
+                return rf"{key} has {reprlib.repr(pattern)}, with [] or [^]; write \] or [\s\S]"
             items = (match[0] for match in _CLASS_OR_ESCAPE.finditer(str(pattern)))
             if any(map(_LOOKAROUND_OR_BACKREFERENCE.fullmatch, items)):
                 return f"{key} has {reprlib.repr(pattern)}, with a lookaround or a backreference; remove it"
@@ -159,6 +163,17 @@ def _find_problem(schema: dict[str, Any], key: str, guard: AliasGuard) -> str | 
                 f"minProperties is {reprlib.repr(value)}, but a key could repeat; list more keys in required"
             )
     return None
+
+
+def _has_empty_class(text: str) -> bool:
+    """Return whether the class text starts with [] or [^] in ECMA-262, where Rust reads a literal bracket.
+
+    A later ] without a [ before it is invalid in ECMA-262 with the flag u, so it proves Rust's meaning.
+    """
+    if not text.startswith(("[]", "[^]")):
+        return False
+    remainder = _CLASS_ITEM.sub(lambda item: item[0] * (item[0] == "["), text.partition("]")[2])
+    return remainder != "]"
 
 
 def _is_narrowed_target(reference: str) -> bool:
@@ -200,10 +215,7 @@ def _narrow_pattern(pattern: str, guard: AliasGuard) -> str:
 
     def narrow_item(match: re.Match[str]) -> str:
         if match[1] and match[1].startswith("["):
-            # llguidance would start a nested class at a bracket, which is a literal in JSON Schema's dialect.
-            replacements = _CLASS_BY_SHORTHAND | {"[": r"\["}
-            items = _CLASS_ITEM.sub(lambda item: replacements.get(item[0], item[0]), match[1][1:])
-            return f"[[{items}--{excluded}]"
+            return f"[{_convert_class(match[1])}--{excluded}]"
         if match[1]:
             return f"[{match[1]}--{excluded}]"
         if match[2] and has_alternatives:
@@ -217,6 +229,20 @@ def _narrow_pattern(pattern: str, guard: AliasGuard) -> str:
         return dot_classes[-1] if match[0] == "." else _CLASS_BY_SHORTHAND.get(match[0], match[0])
 
     return _CLASS_OR_ESCAPE.sub(narrow_item, pattern)
+
+
+def _convert_class(text: str) -> str:
+    """Spell the class text so that it keeps its meaning as a nested class in Rust's dialect."""
+    replacements = _CLASS_BY_SHORTHAND | {"[": r"\["}  # A bracket would start another class.
+
+    def convert_item(item: re.Match[str]) -> str:
+        # A hyphen would make a range that ends at the nested class's bracket, and a colon a POSIX class.
+        is_range = item[0] == "-" and _NESTED_CLASS.match(item.string, item.end())
+        if is_range or (item[0], item.start()) == (":", 0):
+            return "\\" + item[0]
+        return replacements.get(item[0], item[0])
+
+    return "[" + _CLASS_ITEM.sub(convert_item, text[1:])
 
 
 def _narrow_bound(bound: float, direction: int) -> float:

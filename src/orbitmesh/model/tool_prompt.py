@@ -3,8 +3,8 @@
 import hashlib
 import json
 import re
-import sys
 from collections.abc import Callable, Mapping, Sequence
+from itertools import groupby
 from typing import Any
 
 from orbitmesh.model.call_formats import CALL_FORMATS, find_call_format_name
@@ -93,17 +93,26 @@ def _find_result_order(messages: Sequence[Message]) -> list[int]:
 
     Most templates omit the ids of calls and results, so only their positions connect them.
     """
-    keys: list[tuple[int, int]] = []
-    start_index = -1
-    call_indices: dict[str | None, int] = {}
-    for index, message in enumerate(messages):
-        if message["role"] == "tool":
-            keys.append((start_index, call_indices.get(message.get("tool_call_id"), sys.maxsize)))
+    order: list[int] = []
+    call_ids: list[str | None] = []
+    for is_result, group in groupby(range(len(messages)), lambda index: messages[index]["role"] == "tool"):
+        indices = list(group)
+        if is_result:
+            result_ids = [messages[index].get("tool_call_id") for index in indices]
+            indices = [indices[position] for position in _sort_results(result_ids, call_ids)]
         else:
-            start_index = index
-            call_indices = {call.get("id"): i for i, call in enumerate(message.get("tool_calls", ()))}
-            keys.append((start_index, -1))
-    return sorted(range(len(messages)), key=keys.__getitem__)
+            call_ids = [call.get("id") for index in indices for call in messages[index].get("tool_calls", ())]
+        order += indices
+    return order
+
+
+def _sort_results(result_ids: list[str | None], call_ids: list[str | None]) -> Sequence[int]:
+    """Return the indices of result_ids, with those of no call last, or unsorted if the ids are ambiguous."""
+    ranks, indices = {call_id: rank for rank, call_id in enumerate(call_ids)}, range(len(result_ids))
+    may_have_wrong_id = set(result_ids).difference(call_ids) and set(call_ids).difference(result_ids)
+    if may_have_wrong_id or len(ranks) < len(call_ids):
+        return indices
+    return sorted(indices, key=lambda index: ranks.get(result_ids[index], len(ranks)))
 
 
 def _convert_results(messages: Sequence[Message]) -> list[Message]:
