@@ -16,13 +16,23 @@ from tests.support.released_streams import MODEL_DIRECTORY
 DATA_DIRECTORY = Path(__file__).parents[1] / "data/release-022d613"
 
 
+def extract_archive(archive_path, directory):
+    """TarFile.extractall has no filter parameter before Python 3.11.4, and warns without one from 3.12."""
+    with tarfile.open(archive_path) as archive:
+        for member in archive:
+            path = directory / member.name
+            (path if member.isdir() else path.parent).mkdir(mode=0o700, parents=True, exist_ok=True)
+            if not member.isdir():
+                path.write_bytes(archive.extractfile(member).read())
+                path.chmod(member.mode)
+
+
 @pytest.mark.parametrize("store", ["embedded", "etcd"])
 @pytest.mark.parametrize("source", ["embedded", "etcd"])
 def test_released_streams_replay_and_continue(tmp_path, source, store):
     """The same store opens the state directory, and the other one loads the backup."""
     directory = tmp_path / source
-    with tarfile.open(DATA_DIRECTORY / f"{source}.tar.xz") as archive:
-        archive.extractall(directory, filter="data")
+    extract_archive(DATA_DIRECTORY / f"{source}.tar.xz", directory)
     assert read_host_evidence(directory / "state").revision > 0
     if store != source:
         run_command("restore", directory / "streams.backup", tmp_path / store / "state")
