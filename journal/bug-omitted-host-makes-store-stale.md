@@ -9,4 +9,4 @@ At that host's return, the others adopted its revision, and the store refused th
 
 **Test.** `test_newer_witness_of_the_omitted_host_does_not_make_the_store_stale` failed without the fix. With it, three real hosts served a saved stream after the return of one whose witness file had been set 100,000 revisions ahead.
 
-**Cost.** Such a start has a new generation even if nothing was lost, so an omitted host that still runs always exits at its return. It also has the window of [the late generation](bug-etcd-disk-records-generation-late.md).
+**Cost.** Such a start has a new generation even if nothing was lost, so an omitted host that still runs always exits at its return.

@@ -1,13 +1,13 @@
 """The decisions of MemberStarter, with fixed reports and replies instead of etcd processes."""
 
 import asyncio
-from unittest.mock import AsyncMock
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 
 from orbitmesh.store import etcd_start
 from orbitmesh.store.etcd_log import LogPosition
-from orbitmesh.store.etcd_members import EtcdMember, MemberReport
+from orbitmesh.store.etcd_members import UNKNOWN_GENERATION, EtcdMember, MemberReport
 from orbitmesh.store.etcd_start import MemberStarter, UnprovenStartError, choose_source
 from orbitmesh.store.witness import Evidence, EvidenceTable
 
@@ -27,7 +27,7 @@ def find_source(monkeypatch, listed_members):
     reports[MEMBERS[0]] = MemberReport(True, LogPosition(2, 50), LogPosition())
     request_report = AsyncMock(side_effect=reports.get)
     starter = MemberStarter(
-        MEMBERS[1], MEMBERS, None, None, EvidenceTable(1), request_report, lambda: False, lambda: False
+        MEMBERS[1], MEMBERS, Mock(), None, EvidenceTable(1), request_report, lambda: False, lambda: False
     )
     return asyncio.run(starter._find_source())
 
@@ -42,15 +42,36 @@ def test_empty_member_starts_as_new_before_the_first_election(monkeypatch):
     assert find_source(monkeypatch, MEMBERS) is None
 
 
-@pytest.mark.xfail(strict=True, raises=UnprovenStartError, reason="A disk records a generation 0.5 s late")
-@pytest.mark.parametrize("recorded_count", [0, 1])
-def test_members_start_after_a_stop_just_after_a_new_generation(recorded_count):
-    """Every log has all writes of generation 6, which only recorded_count disks have recorded."""
-    reports = {
+def create_reports(generations, witnessed_generation=0):
+    """None stands for an empty disk. Only the host of store-0 reports witnessed_generation."""
+    return {
         member.name: MemberReport(
-            False, LogPosition(3, 50), LogPosition(), 6 if index < recorded_count else 5
+            False,
+            LogPosition() if generation is None else LogPosition(3, 50),
+            LogPosition(),
+            UNKNOWN_GENERATION if generation is None else generation,
+            witnessed_generation=witnessed_generation if member == MEMBERS[0] else 0,
         )
-        for index, member in enumerate(MEMBERS)
+        for member, generation in zip(MEMBERS, generations, strict=True)
     }
-    evidence = Evidence(generation=6, revision=40, log_index=50, log_term=3)
-    assert choose_source("store-0", reports, evidence) == "store-0"
+
+
+@pytest.mark.parametrize(
+    ("generations", "evidence"),
+    [
+        pytest.param([9, UNKNOWN_GENERATION, UNKNOWN_GENERATION], Evidence(0, 40, 50), id="upgrade"),
+        pytest.param([9, 5, None], Evidence(5, 40, 50, 3), id="third-disk-empty"),
+        pytest.param([9, 9, 5], Evidence(5, 40, 50, 3), id="two-foreign-disks"),
+    ],
+)
+def test_later_generation_replaces_data_only_if_it_is_witnessed_or_accepted(generations, evidence):
+    for member in MEMBERS:
+        with pytest.raises(UnprovenStartError, match="no host has witnessed"):
+            choose_source(member.name, create_reports(generations), evidence)
+    assert choose_source("store-0", create_reports(generations, 9), evidence) == "store-0"
+    assert choose_source("store-0", create_reports(generations), Evidence()) == "store-0"
+
+
+@pytest.mark.parametrize("generations", [[9, 9, 9], [9, None, None]])
+def test_members_start_with_old_witnesses_if_no_data_is_replaced(generations):
+    assert choose_source("store-0", create_reports(generations), Evidence(5, 40, 50, 3)) == "store-0"

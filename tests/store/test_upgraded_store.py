@@ -137,6 +137,7 @@ def test_etcd_disk_does_not_record_the_generation_that_a_start_ends(monkeypatch,
     check_version = AsyncMock(return_value=StoreVersion(generation, 9))
     monkeypatch.setattr("orbitmesh.store.etcd_maintenance.check_store_version", check_version)
     maintainer = MagicMock(_gateway=MagicMock(call_method=AsyncMock(return_value={})))
+    maintainer._witness.table.get_version.return_value = StoreVersion(generation, 9)
     maintainer._disk.get_previous_inode.return_value = None
     asyncio.run(MemberMaintainer._check_member(maintainer))
     assert maintainer._disk.record_generation.called == bool(generation)

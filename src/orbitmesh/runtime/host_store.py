@@ -460,7 +460,8 @@ class HostStore:
         return msgspec.msgpack.decode(reply, type=MemberReport)
 
     async def _read_report(self, member: EtcdMember) -> MemberReport:
-        return await asyncio.to_thread(self._get_disk(member.name).read_report)
+        report = await asyncio.to_thread(self._get_disk(member.name).read_report)
+        return replace(report, witnessed_generation=self._evidence.get_version().generation)
 
     def _get_disk(self, name: str) -> MemberDisk:
         return MemberDisk(self._state.get_node_directory(name))

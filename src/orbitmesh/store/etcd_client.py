@@ -9,7 +9,7 @@ from typing import Any
 
 from orbitmesh.protocol.transactions import Transaction, TransactionResult
 from orbitmesh.store.etcd_gateway import EtcdGateway
-from orbitmesh.store.etcd_log import LogPosition
+from orbitmesh.store.etcd_log import GENERATION_KEY, LogPosition
 from orbitmesh.store.interface import (
     StaleStoreError,
     StoreFullError,
@@ -30,13 +30,12 @@ COMPACTION_INTERVAL_S = 300.0
 SNAPSHOT_PAGE_SIZE = 1000
 SNAPSHOT_TIMEOUT_S = 30.0
 _OPERATION_OVERHEAD_BYTES = 64
-_GENERATION_KEY = b"orbitmesh/generation"
 _REVISION_KEY = b"orbitmesh/revision"
 """Every request that writes also puts this key, so that its modification revision is the store's revision.
 
 The put is outside the nested transactions, because older etcd releases apply their quota only there.
 """
-_VERSION_READS = [{"request_range": {"key": key}} for key in (_GENERATION_KEY, _REVISION_KEY)]
+_VERSION_READS = [{"request_range": {"key": key}} for key in (GENERATION_KEY, _REVISION_KEY)]
 
 
 class EtcdStoreClient:
@@ -94,7 +93,7 @@ class EtcdStoreClient:
         if is_current and version.generation == evidence.generation and not self._is_external:
             is_current = evidence.is_in_log(await self._read_log_position(version.revision))
         if version == StoreVersion() or not is_current:
-            put = {"key": _GENERATION_KEY, "value": b"%d" % min_version.choose_next_generation()}
+            put = {"key": GENERATION_KEY, "value": b"%d" % min_version.choose_next_generation()}
             # The comparison fails if another launcher was first.
             request = {"compare": _encode_version_comparisons(version), "success": [{"request_put": put}]}
             await self._gateway.call_method("kv/txn", request)
@@ -173,7 +172,7 @@ async def check_store_version(gateway: EtcdGateway, evidence: EvidenceTable) -> 
 def _encode_version_comparisons(min_version: StoreVersion) -> list[dict[str, Any]]:
     generation = b"%d" % min_version.generation if min_version.generation else None
     return [
-        _encode_comparison(_GENERATION_KEY, generation),
+        _encode_comparison(GENERATION_KEY, generation),
         {
             "key": _REVISION_KEY,
             "target": "MOD",

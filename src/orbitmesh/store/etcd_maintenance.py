@@ -57,12 +57,15 @@ class MemberMaintainer:
             arguments = {"ID": status["header"]["member_id"]}
             await self._peer_gateway.call_method("cluster/member/promote", arguments)
         version = await check_store_version(self._gateway, self._witness.table)
-        if version.generation:  # A start ends generation 0, and a disk that recorded it would count as old.
+        # A generation that the host has not adopted may be that of another store.
+        is_witnessed = version.generation == self._witness.table.get_version().generation
+        # A start ends generation 0, and a disk that recorded it would count as old.
+        if is_witnessed and version.generation:
             self._disk.record_generation(version.generation)
         if not self._is_peer_url_current:
             await update_peer_url(self._gateway, self._member)
             self._is_peer_url_current = True
-        if previous_inode is not None and previous_inode == self._disk.get_previous_inode():
+        if is_witnessed and previous_inode is not None and previous_inode == self._disk.get_previous_inode():
             await asyncio.to_thread(self._disk.delete_previous_data)
         is_full = any("NOSPACE" in error for error in status.get("errors", ()))
         if is_full and (start_time := time.monotonic()) >= self._next_reclaim_time:

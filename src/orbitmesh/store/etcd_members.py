@@ -14,7 +14,12 @@ from typing import NamedTuple
 import msgspec
 
 from orbitmesh.errors import UsageError
-from orbitmesh.store.etcd_log import LogPosition, read_log_position
+from orbitmesh.store.etcd_log import (
+    LogPosition,
+    read_log_position,
+    read_proposed_generations,
+    read_proposed_peer_urls,
+)
 from orbitmesh.store.tls import TlsFiles
 from orbitmesh.store.witness import Evidence
 
@@ -65,6 +70,10 @@ class MemberReport(msgspec.Struct, frozen=True):
     previous_position: LogPosition
     generation: int = UNKNOWN_GENERATION
     previous_generation: int = UNKNOWN_GENERATION
+    proposed_peer_urls: frozenset[str] = frozenset()
+    """The addresses in a running member's log, which it lists only once it has replayed them."""
+    witnessed_generation: int = 0
+    """The generation of the evidence on the member's host."""
 
     def rank_active_data(self, evidence: Evidence) -> DataRank:
         return _rank_data(self.generation, self.position, evidence)
@@ -105,15 +114,28 @@ class MemberDisk:
             with suppress(FileNotFoundError):
                 positions = list(map(read_log_position, directories))
                 generations = list(map(_read_generation, directories, positions))
+                is_running = self._is_locked()
+                peer_urls = read_proposed_peer_urls(self.data_directory) if is_running else frozenset()
                 if inodes == list(map(_get_inode, directories)):
-                    return MemberReport(self._is_locked(), positions[0], positions[1], *generations)
+                    return MemberReport(
+                        is_running, positions[0], positions[1], generations[0], generations[1], peer_urls
+                    )
 
     def record_generation(self, generation: int) -> None:
-        path = self.data_directory / f"{GENERATION_FILE_PREFIX}{generation}"
-        if not path.exists():
-            # The member may be restarting, or its disk full. The caller repeats this.
-            with suppress(OSError), path.open("wb") as file:
-                os.fsync(file.fileno())
+        _write_generation(self.data_directory, generation)
+
+    def recover_generation(self, generation: int) -> None:
+        """Record generation in each copy whose member stopped after the entry that starts it.
+
+        generation must be known to have started, because the log does not show whether that entry applied.
+        A copy without any record keeps its rank by position: its peers may have the entry only in a snapshot.
+        """
+        for directory in (self.data_directory, self._previous_directory):
+            with suppress(FileNotFoundError):  # A maintainer may be deleting the previous data.
+                recorded = _read_generation(directory, read_log_position(directory))
+                is_earlier = UNKNOWN_GENERATION < recorded < generation
+                if is_earlier and generation in read_proposed_generations(directory):
+                    _write_generation(directory, generation)
 
     def activate_best_data(self, evidence: Evidence) -> None:
         report = self.read_report()
@@ -155,6 +177,14 @@ class MemberDisk:
         finally:
             os.close(descriptor)
         return False
+
+
+def _write_generation(data_directory: Path, generation: int) -> None:
+    path = data_directory / f"{GENERATION_FILE_PREFIX}{generation}"
+    if not path.exists():
+        # The member may be restarting, or its disk full. The caller repeats this.
+        with suppress(OSError), path.open("wb") as file:
+            os.fsync(file.fileno())
 
 
 def _read_generation(data_directory: Path, position: LogPosition) -> int:

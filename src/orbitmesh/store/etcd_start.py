@@ -26,6 +26,7 @@ from orbitmesh.store.etcd_client import check_store_version
 from orbitmesh.store.etcd_gateway import EtcdGateway, request_peer_port
 from orbitmesh.store.etcd_members import (
     UNKNOWN_GENERATION,
+    DataRank,
     EtcdMember,
     MemberDisk,
     MemberReport,
@@ -65,6 +66,7 @@ def choose_source(name: str, reports: Mapping[str, MemberReport], evidence: Evid
             f"{' and '.join(older)} have the data of an earlier store than the third member; delete the "
             f"store-N directories of the store that you do not want, and start with {ACCEPT_OPTION}"
         )
+    _check_generation_is_witnessed(ranks, reports, evidence)
     if ranks[name] == best:
         return name
     holder = next(other for other, rank in ranks.items() if rank == best)
@@ -77,6 +79,30 @@ def choose_source(name: str, reports: Mapping[str, MemberReport], evidence: Evid
         error_type = LockPriorityError if names.index(name) < names.index(behind[0]) else UnprovenStartError
         raise error_type(f"its log is behind that of {holder}; waiting for {behind[0]} to catch up first")
     return running[0]
+
+
+def _check_generation_is_witnessed(
+    ranks: Mapping[str, DataRank], reports: Mapping[str, MemberReport], evidence: Evidence
+) -> None:
+    """Raise UnprovenStartError if a disk of another store would replace data.
+
+    A disk records only a generation that its host has witnessed, unless it comes from another directory.
+    """
+    holder = max(ranks, key=ranks.__getitem__)
+    generation = ranks[holder].generation
+    if evidence == Evidence() or generation <= _get_witnessed_generation(reports, evidence):
+        return
+    for name, rank in ranks.items():
+        if rank.position.entry_index and rank.generation < generation:
+            raise UnprovenStartError(
+                f"{holder} has generation {generation}, which no host has witnessed, and would replace the "
+                f"data of {name}; delete the store-N directories of the store that you do not want, or stop "
+                f"every host and start with {ACCEPT_OPTION} to adopt that generation"
+            )
+
+
+def _get_witnessed_generation(reports: Mapping[str, MemberReport], evidence: Evidence) -> int:
+    return max(evidence.generation, *(report.witnessed_generation for report in reports.values()))
 
 
 @dataclass(frozen=True)
@@ -201,6 +227,7 @@ class MemberStarter:
                     f"there is no quorum, and the host of {member.name}, which may have the only current "
                     f"disk, does not answer; start or replace it, or restart this host with {ACCEPT_OPTION}"
                 )
+        self._recover_generation(reports)
         source_name = choose_source(self.member.name, reports, self._get_required_evidence())
         if source_name == self.member.name:
             return None
@@ -222,6 +249,14 @@ class MemberStarter:
             raise UnprovenStartError("it is not a voter; waiting for the quorum of the other members")
         return entries
 
+    def _recover_generation(self, reports: Mapping[str, MemberReport]) -> None:
+        """Update the member's disk for the next reports, since a maintainer records a generation late."""
+        generation = max(
+            _get_witnessed_generation(reports, self.evidence.get_evidence()),
+            *(max(report.generation, report.previous_generation) for report in reports.values()),
+        )
+        self.disk.recover_generation(generation)
+
     def _check_third_member(
         self, source: EtcdMember, entries: Sequence[dict[str, Any]], reports: Mapping[str, MemberReport]
     ) -> None:
@@ -230,6 +265,8 @@ class MemberStarter:
         report, evidence = reports.get(third.name), self._get_required_evidence()
         if report is None or report.is_running or not _find_old_url(entries, third):
             return
+        if reports[source.name].proposed_peer_urls & {self.member.peer_url, third.peer_url}:
+            return  # An earlier start has moved that member, and the source has yet to replay the change.
         if report.rank_best_data(evidence) < reports[source.name].rank_best_data(evidence):
             raise UsageError(
                 f"--cluster gives {self.member.name} and {third.name} new addresses without their data, and "
