@@ -37,5 +37,7 @@ The constant of 30 s is gone. Each reconnect so gains a token, however short the
 **Cost.** An abandoned new prompt uses its workers for 2 s longer, and leaves evictable rows on them. One that was abandoned after a reconnect holds its seat, and counts toward `max_streams`, until its token or until [its key needs the slot](bug-abandoned-prefill-blocks-key.md).
 That token, and with a first token the prompt, counts in the usage. A `DELETE` ends the work at once.
 
-**Still so.** A stream's first outage of over 2 s stops its prefill, as does one in which the prefill needs over 300 s more. That loses the positions that have not finished every layer,
-and all of them if the prompt's log probabilities are requested. A station that crashes announces nothing, so on bands its prefills are repeated.
+**Later.** The 300 s let an abandoned prefill run for too long, and two limits of this fix could keep a request from ever finishing. [Both are fixed](bug-abandoned-prefill-outlasts-leak-check.md).
+
+**Still so.** A stream's first outage of over 2 s stops its prefill. That loses the positions that have not finished every layer, and all of them if the prompt's log probabilities are requested.
+It happens once per stream. A station that crashes announces nothing, so on bands its prefills are repeated, once per crash. Both cost only time, and no promise bounds the first token.

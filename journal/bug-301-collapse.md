@@ -58,7 +58,7 @@ Streams lost their seats, and 7,700 positions were recomputed although no row wa
 | Seated streams bypassed the recovery limit: a partition started 19,600 positions at once, and they ran on after it had healed | They get workers under that limit, and a resume first tries the rows that have returned | `test_seated_streams_that_lose_their_rows_get_workers_in_turn`, `test_resume_of_a_partial_rebuild_uses_the_rows_that_have_returned` |
 | After a fault, 100 waiting prompts started together, saturated the host, were all shed after 10 s, and started again | A late satellite stretches its prefill, as on fixed lanes, and a prompt that makes progress is never shed | `test_late_satellites_slow_the_prompts_of_a_band`, `test_congested_hosts_end_no_admitted_stream_of_a_burst` |
 
-I did not run the tests of the workers' limit and of the stretched prefill without their fixes. The others failed without them.
+Each of these tests fails without its fix. Those of the workers' limit and of the stretched prefill were run that way only later: all 24 streams got workers instead of 16, and the late prompt took the same 3.7 s.
 The resume's second source caused [a regression](bug-shared-prefix-restarts-prefill.md).
 
 **The original case** at f77f24d, on 32 cores at `time_scale` 1 and extended to 640 s, passed. It had 1.1 cores of steal and a p99 lateness of 94 ms. Promises 1 to 4 held for 283,529 tokens.

@@ -10,4 +10,4 @@ Not chosen: leaving these generations out of the count, with which a key could e
 
 **Test.** The four abandoned cases of `test_only_an_abandoned_prefill_yields_to_a_request_at_max_streams` failed without the fix. The reproduction script now gets status 200 after 2.5 s, with no refusal.
 
-**Cost and limits.** A key at its limit can lose the unfinished positions of a prefill whose client would have returned. An abandoned generation still holds its seat against requests that lack capacity, subject to fair sharing.
+**Cost and limits.** A key at its limit can lose the unfinished positions of a prefill whose client would have returned. [A later fix](bug-abandoned-prefill-outlasts-leak-check.md) doubles the 2 s after each such stop, and lets requests that lack capacity stop it too.

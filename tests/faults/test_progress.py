@@ -10,7 +10,7 @@ from orbitmesh.model.sampling_options import GREEDY, SamplingOptions
 from orbitmesh.placement.plan import Stage
 from orbitmesh.protocol.accounts import Account
 from orbitmesh.protocol.band_messages import HoldRows, NeighborProbe, Placements, WorkerChain
-from orbitmesh.protocol.data_messages import RowsReply, TokenReport
+from orbitmesh.protocol.data_messages import CloseRun, PrefillProgress, RowsReply, TokenReport
 from orbitmesh.station.lane_prober import LaneProber
 from tests.support.fault_simulation import DRAIN_TIMEOUT_S
 from tests.support.mesh_client import create_token_ids, filter_messages, open_stream, record_messages
@@ -73,9 +73,8 @@ def test_longer_shared_prefix_does_not_restart_a_resumed_prefill(tiny_model, mon
     assert len({chain.request.run_id for chain in chains if isinstance(chain.request, HoldRows)}) == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It continues for RETRY_TIMEOUT_S")
 def test_abandoned_prefill_ends_within_the_leak_check_of_the_seeds(stand_in):
-    """Band seeds 677 and 883 fail for this reason. The first token takes over 60 s."""
+    """The first token takes over 60 s."""
     cluster = start_cluster(stand_in, "bands", "board.gflops=0.7")
     stream = open_stream(cluster, create_token_ids(120), 1)
     cluster.run_for(1)
@@ -85,6 +84,67 @@ def test_abandoned_prefill_ends_within_the_leak_check_of_the_seeds(stand_in):
     stream.disconnect()
     cluster.run_for(DRAIN_TIMEOUT_S)
     assert cluster.sum_statuses("running_count", cluster.nodes.stations) == 0
+
+
+def test_runs_whose_close_is_lost_end_before_their_lease(tiny_model, monkeypatch):
+    """As for a satellite that is cut off at that moment. Both workers and holders have a run."""
+    cluster = start_cluster(tiny_model, "bands", SLOW_BOARD)
+    stream = open_stream(cluster, create_token_ids(250), 2)
+    cluster.run_for(6)
+    stream.disconnect()
+    end_time = cluster.now + 3
+
+    def drop_closes(_network, _destination, message):
+        request = message.request if isinstance(message, WorkerChain) else message
+        is_progress = isinstance(message, PrefillProgress)
+        return not (is_progress or (isinstance(request, CloseRun) and cluster.now < end_time))
+
+    filter_messages(monkeypatch, drop_closes)
+    cluster.run_for(3)
+    assert cluster.sum_statuses("run_count", cluster.nodes.satellites) > 0
+    cluster.wait_until(lambda: not cluster.find_leaks(), 25)
+
+
+@pytest.mark.parametrize(("layout", "capacity"), [("lanes", 1), ("bands", 4)])
+@pytest.mark.parametrize(("is_abandoned", "station_index"), [(False, 0), (True, 0), (True, 1)])
+def test_only_an_abandoned_prefill_yields_to_a_request_that_lacks_capacity(
+    tiny_model, layout, capacity, is_abandoned, station_index
+):
+    shell = ("constellation.plane_count=2", "constellation.raan_spread_deg=10")
+    cluster = start_cluster(tiny_model, layout, SLOW_BOARD, *shell)
+    streams = [open_stream(cluster, create_token_ids(250, seed), 2) for seed in range(capacity)]
+    cluster.run_for(1)
+    streams[0].disconnect()
+    stream = streams[0].resume(0)
+    cluster.run_for(1)
+    if is_abandoned:
+        stream.disconnect()
+    cluster.run_for(1)
+    other = open_stream(cluster, create_token_ids(250, capacity), 1, station_index)
+    cluster.wait_until(lambda: other.stream_id or other.error, 4)
+    assert (other.error and other.error.code) == (None if is_abandoned else "overloaded")
+
+
+@pytest.mark.parametrize("layout", LAYOUTS)
+def test_prompt_logprobs_finish_although_each_outage_yields_to_the_same_key(tiny_model, layout):
+    """The key's other client leaves again once it is admitted."""
+    cluster = start_cluster(tiny_model, layout, "board.gflops=0.7")
+    for station in cluster.nodes.stations:
+        cluster.get_node(station).accounts.accounts = {"a": Account("a", max_streams=1)}
+    sampling = SamplingOptions(top_logprob_count=1, returns_prompt_logprobs=True)
+    stream = open_stream(cluster, create_token_ids(30), 1, scope="a", sampling=sampling)
+    for index in count(1):
+        cluster.run_for(4)
+        if stream.tokens:
+            break
+        assert index < 6 and stream.error is None
+        stream.disconnect()
+        other = open_stream(cluster, create_token_ids(30, index), 1, scope="a")
+        cluster.run_for(3.5)
+        other.disconnect()
+        stream = stream.resume(index % 3)
+    assert index > 2
+    stream.check_reply()
 
 
 def test_prefill_on_slow_bands_keeps_its_progress_across_a_long_outage(stand_in):

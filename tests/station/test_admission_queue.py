@@ -7,6 +7,7 @@ from types import SimpleNamespace
 import pytest
 
 from orbitmesh.protocol.accounts import Account, AccountTable
+from orbitmesh.protocol.admission_messages import CapacityShortage
 from orbitmesh.protocol.streams import StreamRequest
 from orbitmesh.station.admission import MAX_QUEUE_LENGTH, MAX_QUEUE_TIME_S, AdmissionQueue
 
@@ -169,11 +170,12 @@ def test_station_that_cannot_serve_preempts_nothing():
     assert (mesh.count_scopes("running"), mesh.count_scopes("refused")) == ({"a": 5}, {"b": 1})
 
 
-def test_stations_without_keys_send_no_messages():
+@pytest.mark.parametrize(("request_count", "expected_types"), [(5, set()), (9, {CapacityShortage})])
+def test_stations_without_keys_report_only_a_shortage(request_count, expected_types):
     mesh = SlotMesh(5)
-    mesh.submit_requests("", 9)
+    mesh.submit_requests("", request_count)
     mesh.run_for(2)
-    assert not mesh.messages
+    assert {type(message) for _, message in mesh.messages} == expected_types
 
 
 @pytest.mark.parametrize("first_scope", "ab")

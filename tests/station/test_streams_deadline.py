@@ -204,7 +204,7 @@ def test_disconnect_in_a_prefill_saves_no_token(cluster, stations, prefill_s):
 
 
 @pytest.mark.parametrize("station_index", [0, 1])
-@pytest.mark.parametrize(("prefill_s", "expected_count"), [(100, 1), (1000, 0)])
+@pytest.mark.parametrize(("prefill_s", "expected_count"), [(40, 1), (1000, 0)])
 def test_prefill_of_a_reconnected_client_stops_at_its_token_or_its_timeout(
     cluster, stations, station_index, prefill_s, expected_count
 ):
@@ -215,9 +215,44 @@ def test_prefill_of_a_reconnected_client_stops_at_its_token_or_its_timeout(
     client = stations[station_index].resume_stream(client.stream_id)
     cluster.run_for(1)
     client.disconnect()
-    cluster.run_for(min(prefill_s, 301))
+    cluster.run_for(min(prefill_s, 41))
     assert [generation.is_stopped for generation in list_generations(stations)] == [True]
     assert len(cluster.read_keys(f"streams/{client.stream_id}/tokens/")) == expected_count
+
+
+@pytest.mark.parametrize(
+    ("contention", "prefill_s", "outage_s", "max_connection_count"),
+    [(None, 500, 600, 7), ("is_key_limited", 20, 5, 9), ("is_short_of_capacity", 20, 5, 9)],
+)
+def test_returning_client_finishes_a_prefill_that_each_stop_discards(
+    cluster, stations, contention, prefill_s, outage_s, max_connection_count
+):
+    """As with a prompt's log probabilities. No station sees the client twice in a row."""
+    for station in stations:
+        station.prefill_s = prefill_s
+        if contention:
+            setattr(station, contention, True)
+    client = stations[0].create_stream(create_request())
+    for index in range(1, max_connection_count + 1):
+        cluster.run_for(1)
+        if client.tokens:
+            break
+        client.disconnect()
+        cluster.run_for(outage_s)
+        client = stations[index % 3].resume_stream(client.stream_id)
+    assert client.tokens
+
+
+@pytest.mark.parametrize("is_refused", [False, True])
+def test_capacity_shortage_stops_a_rebuild_unless_its_client_was_refused(cluster, stations, is_refused):
+    first = suspend_stream(cluster, stations, prefill_s=200)
+    stations[1].is_short_of_capacity = True
+    client = stations[1].resume_stream(first.stream_id)
+    cluster.run_for(9 if is_refused else 7)
+    if not is_refused:
+        client.disconnect()
+    cluster.run_for(150 if is_refused else 2.3)
+    assert stations[1].generations[0].is_stopped != is_refused
 
 
 def test_connections_shorter_than_every_resume_finish_a_stream(cluster, stations):

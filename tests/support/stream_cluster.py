@@ -88,6 +88,8 @@ class FakeStation:
         self.random = Random(cluster.random.random())
         self.is_running = True
         self.is_drained = False
+        self.is_key_limited = False
+        self.is_short_of_capacity = False
         self.refusal = None
         self.store_refusal = None
         self.admission_delay_s = 0.0
@@ -149,7 +151,10 @@ class FakeStation:
             self.call_at(self.now + reply_delay_s, callback, results)
 
     def has_limited_request(self, scope):
-        return False
+        return self.is_key_limited
+
+    def has_capacity_shortage(self):
+        return self.is_short_of_capacity
 
     def start_generation(self, stream_id, request, generated_token_ids, listener):
         expected_ids = self.cluster.reply_token_ids[: len(generated_token_ids)]

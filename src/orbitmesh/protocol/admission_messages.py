@@ -27,4 +27,8 @@ class LimitedScopes(Message):
     scopes: list[str]
 
 
-AdmissionMessage = KeyUsage | PreemptionRequest | LimitedScopes
+class CapacityShortage(Message):
+    """A request at the sender waits for capacity."""
+
+
+AdmissionMessage = KeyUsage | PreemptionRequest | LimitedScopes | CapacityShortage

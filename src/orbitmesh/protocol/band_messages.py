@@ -205,6 +205,12 @@ class HolderAbsent(LazyMessage):
     satellite: int
 
 
+class RunIdle(LazyMessage):
+    """Tells the station that a run's lease was not renewed in time. It repeats a CloseRun that was lost."""
+
+    run_id: int
+
+
 class PrefillChunk(LazyMessage):
     """The positions from position to end_position, on their way through the workers."""
 
@@ -337,6 +343,7 @@ BandMessage = (
     | RoutedShare
     | PassDeclined
     | HolderAbsent
+    | RunIdle
     | PrefillChunk
     | WorkerChain
     | LinkReport

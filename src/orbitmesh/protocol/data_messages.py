@@ -375,6 +375,15 @@ class StreamRelease(Message):
     """The error that ended the sender's generation, if any."""
 
 
+class IdleTimeouts(Message):
+    """How long a stream's later generations may continue without a client."""
+
+    stream_id: str
+    contended_s: float
+    """Applies while a request waits for the generation's capacity."""
+    max_s: float
+
+
 class CachedPrefixes(Message):
     """Tells other stations which prompts can use a stream's KV rows."""
 
@@ -424,6 +433,7 @@ DataMessage = (
     | PrefillLocation
     | StreamClaims
     | StreamRelease
+    | IdleTimeouts
     | CachedPrefixes
     | ExpireRows
     | ClockReading

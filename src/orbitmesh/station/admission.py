@@ -13,7 +13,7 @@ from dataclasses import dataclass, field
 from typing import Generic, Protocol, TypeVar
 
 from orbitmesh.protocol.accounts import AccountTable
-from orbitmesh.protocol.admission_messages import KeyUsage, LimitedScopes, PreemptionRequest
+from orbitmesh.protocol.admission_messages import CapacityShortage, KeyUsage, LimitedScopes, PreemptionRequest
 from orbitmesh.protocol.environment import Environment
 from orbitmesh.protocol.streams import StreamError, StreamRequest
 from orbitmesh.routing.network import Network
@@ -22,6 +22,8 @@ MAX_QUEUE_LENGTH = 64
 MAX_QUEUE_TIME_S = 3.0
 ROUND_INTERVAL_S = 0.5
 """The time between usage reports, and between rounds of preemption. It exceeds a round trip."""
+SHORTAGE_DELAY_S = 2 * ROUND_INTERVAL_S
+"""A request that has waited this long lacks capacity, and does not merely await the scheduler's reply."""
 USAGE_TIMEOUT_S = 5.0
 PREEMPTION_RATIO = 1.2
 """A key is preempted only for one that would still run fewer by this factor, so equal keys are stable."""
@@ -108,6 +110,8 @@ class AdmissionQueue(Generic[Generation]):
         self._deferred_until: dict[str, float] = {}
         self._limited_until: dict[str, float] = {}
         """By scope, the expiry time of the latest LimitedScopes that named it."""
+        self._shortage_until = -math.inf
+        """The expiry time of the latest CapacityShortage."""
         self._claims: deque[tuple[float, _QueueEntry[Generation]]] = deque()
         """The expiry time and the beneficiary of each preemption that has not led to an admission.
 
@@ -118,6 +122,7 @@ class AdmissionQueue(Generic[Generation]):
         network.subscribe(KeyUsage, self._record_usage)
         network.subscribe(PreemptionRequest, self._handle_preemption)
         network.subscribe(LimitedScopes, self._record_limited_scopes)
+        network.subscribe(CapacityShortage, self._record_shortage)
 
     @property
     def waiting_count(self) -> int:
@@ -127,6 +132,10 @@ class AdmissionQueue(Generic[Generation]):
         """Return whether a request of scope waits at any station because of max_streams."""
         is_waiting = scope in self._limited_until or any(entry.scope == scope for entry in self._entries)
         return is_waiting and self._is_at_stream_limit(scope)
+
+    def has_capacity_shortage(self) -> bool:
+        """Return whether a request waits for capacity at any station."""
+        return self._environment.now < self._shortage_until
 
     def submit_generation(self, generation: Generation) -> None:
         """Start generation now or in a later serve_queue, or refuse it within MAX_QUEUE_TIME_S."""
@@ -341,6 +350,20 @@ class AdmissionQueue(Generic[Generation]):
     def _record_limited_scopes(self, _station: int, message: LimitedScopes) -> None:
         self._limited_until |= dict.fromkeys(message.scopes, self._environment.now + 2 * ROUND_INTERVAL_S)
 
+    def _record_shortage(self, _station: int, _message: CapacityShortage) -> None:
+        self._shortage_until = self._environment.now + 2 * ROUND_INTERVAL_S
+
+    def _report_shortage(self) -> None:
+        """A queued request that its key's own limits hold back would gain nothing from free capacity."""
+        cutoff_time = self._environment.now - SHORTAGE_DELAY_S
+        if any(entry.arrival_time <= cutoff_time for entry in self._unplaced_entries) or any(
+            entry.arrival_time <= cutoff_time
+            and not (self._is_at_stream_limit(entry.scope) or self._find_quota_error(entry.generation))
+            for entry in self._entries
+        ):
+            self._record_shortage(self._environment.node_id, CapacityShortage())
+            self._network.send_to_stations(CapacityShortage())
+
     def _report_usage(self) -> None:
         if self._environment.now < self._report_time:
             return
@@ -352,6 +375,7 @@ class AdmissionQueue(Generic[Generation]):
         self._has_reported_usage = bool(counts)
         if scopes := sorted(filter(self._is_at_stream_limit, {entry.scope for entry in self._entries})):
             self._network.send_to_stations(LimitedScopes(scopes))
+        self._report_shortage()
 
     def _remove_expired_state(self) -> None:
         now = self._environment.now

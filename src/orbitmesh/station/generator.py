@@ -80,6 +80,9 @@ class Generator:
     def has_limited_request(self, scope: str) -> bool:
         return self._admission.has_limited_request(scope)
 
+    def has_capacity_shortage(self) -> bool:
+        return self._admission.has_capacity_shortage()
+
     def start_generation(
         self,
         stream_id: str,

@@ -15,6 +15,7 @@ from orbitmesh.protocol.band_messages import (
     PassDeclined,
     PrefillPlan,
     RowsHeld,
+    RunIdle,
     WorkerChain,
 )
 from orbitmesh.protocol.context import NodeContext
@@ -28,6 +29,8 @@ from orbitmesh.satellite.row_transfer import RowCopy, RowTransfers
 from orbitmesh.satellite.run_lease import COPY_REPORT_INTERVAL_S, RUN_LEASE_S, RunLeases
 
 MAX_SEEN_CHAIN_COUNT: Final = 256
+IDLE_REPORT_DELAY_S: Final = 12.0
+"""Exceeds the interval at which a station renews the leases of its open runs."""
 
 
 class HeldRun:
@@ -267,8 +270,11 @@ class HeldRuns:
 
     def _close_idle_runs(self) -> None:
         for run in list(self.runs.values()):
-            if self._environment.now - run.activity_time > RUN_LEASE_S:
+            idle_s = self._environment.now - run.activity_time
+            if idle_s > RUN_LEASE_S:
                 self._close_run(run, is_handover=False)
+            elif idle_s > IDLE_REPORT_DELAY_S:
+                self._network.send(run.station, RunIdle(run.run_id))
 
 
 def _list_worker_sources(request: HoldRows, plan: PrefillPlan, layers: list[int]) -> list[RowSource]:

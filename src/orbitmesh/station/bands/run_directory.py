@@ -3,7 +3,7 @@
 from collections.abc import Callable
 from typing import Protocol, get_args
 
-from orbitmesh.protocol.band_messages import HolderAbsent, HoldRows, PrefillPlan, RowsHeld
+from orbitmesh.protocol.band_messages import HolderAbsent, HoldRows, PrefillPlan, RowsHeld, RunIdle
 from orbitmesh.protocol.data_messages import (
     CloseRun,
     PrefillProgress,
@@ -42,6 +42,7 @@ class RunDirectory:
         self._handlers: dict[int, ReplyHandler] = {}
         for message_type in get_args(RunReply):
             network.subscribe(message_type, self._handle_reply)
+        network.subscribe(RunIdle, self._handle_idle_run)
 
     def open_run(self, handle_reply: ReplyHandler) -> int:
         """Return the new run's id."""
@@ -58,6 +59,11 @@ class RunDirectory:
         elif isinstance(reply, PrefillProgress):
             # The job's CloseRun was lost. Its progress renews its lease, so it would finish the prompt.
             self.network.send(satellite, CloseRun(reply.run_id, is_handover=True))
+
+    def _handle_idle_run(self, satellite: int, report: RunIdle) -> None:
+        """The rows stay cached, as at the end of a lease, because a recovery may need them."""
+        if report.run_id not in self._handlers:
+            self.network.send(satellite, CloseRun(report.run_id, is_handover=False))
 
 
 def create_hold_request(

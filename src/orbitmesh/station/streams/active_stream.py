@@ -18,16 +18,14 @@ from orbitmesh.station.streams.connection import GAP_TIMEOUT_S, StreamConnection
 from orbitmesh.station.streams.entries import StreamEntries, get_page_size
 from orbitmesh.station.streams.errors import STREAM_NOT_FOUND, fail_on_exception
 from orbitmesh.station.streams.group_commit import STORE_UNAVAILABLE
+from orbitmesh.station.streams.idle_timeouts import RECONNECT_TIMEOUT_S
 from orbitmesh.station.streams.records import SavedToken, StreamRecord
 from orbitmesh.station.streams.retention import ACTIVITY_INTERVAL_S
 from orbitmesh.station.streams.services import GenerationHandle, StreamServices
 from orbitmesh.station.streams.usage_records import PendingUsage, count_stream_usage
 
 RETRY_TIMEOUT_S = 300.0
-"""For a client that is likely to return, work continues until the next token is saved, for at most this long.
-Such a client got the gap timeout, or has reconnected and then left before the generation's first token."""
-RECONNECT_TIMEOUT_S = 2.0
-"""Any other prefill continues this long without a client. A request that needs its capacity waits longer."""
+"""After a gap timeout, work continues for the retry until the next token is saved, for at most this long."""
 STATUS_POLL_INTERVAL_S = 2.0
 """A stream that is saving no tokens checks this often for other stations' tokens and for a DELETE."""
 MAX_TOKENS_PER_SAVE = 32
@@ -77,8 +75,10 @@ class ActiveStream:
         self._has_generated_token = False
         self._is_following = False
         self._has_reconnected = False
+        self._expects_reconnect = False
+        """The last client had reconnected, and left before this generation's first token."""
         self._retry_deadline = -math.inf
-        self._reconnect_deadline = math.inf
+        self._idle_since = math.inf
 
     @property
     def is_in_use(self) -> bool:
@@ -181,7 +181,7 @@ class ActiveStream:
         self.connections.append(connection)
         connection.handle_close, connection.deadline = self._remove_connection, connection.live_deadline
         self._services.replaying_connections.pop(connection, None)
-        self._reconnect_deadline = math.inf
+        self._idle_since = math.inf
 
     @fail_on_exception
     def _remove_connection(self, connection: StreamConnection) -> None:
@@ -194,19 +194,32 @@ class ActiveStream:
         if self.connections or (
             is_generating and self._services.claims.has_follower(self._entries.stream_id)
         ):
-            self._reconnect_deadline = math.inf
+            self._idle_since = math.inf
             return
         is_prefilling = is_generating and self._is_admitted and not self._has_generated_token
-        if self._reconnect_deadline == math.inf:  # The last client has just left.
-            self._reconnect_deadline = now + RECONNECT_TIMEOUT_S
-            if is_prefilling and self._has_reconnected:
-                self._retry_deadline = now + RETRY_TIMEOUT_S
-        if now >= self._reconnect_deadline and self._services.generator.has_limited_request(
-            self._request.scope
+        if self._idle_since == math.inf:  # The last client has just left.
+            self._idle_since = now
+            self._expects_reconnect = is_prefilling and self._has_reconnected
+        idle_s, expects_retry = now - self._idle_since, now < self._retry_deadline
+        if expects_retry or self._expects_reconnect:
+            self._close_if_timed_out(idle_s, expects_retry)
+        elif not (is_prefilling and idle_s < RECONNECT_TIMEOUT_S):
+            self._close()
+
+    def _close_if_timed_out(self, idle_s: float, expects_retry: bool) -> None:
+        """A refused client's rebuild outlasts a shortage, in which resumes would stop each other's work."""
+        if self._is_closed:
+            return
+        generator, table = self._services.generator, self._services.idle_timeouts
+        timeouts = table.get_timeouts(self._entries.stream_id)
+        if idle_s >= timeouts.contended_s and (
+            generator.has_limited_request(self._request.scope)
+            or (generator.has_capacity_shortage() and not expects_retry)
         ):
-            self._retry_deadline = -math.inf  # A connected client of the same key needs this stream's slot.
-        expects_reconnect = is_prefilling and now < self._reconnect_deadline
-        if not (expects_reconnect or now < self._retry_deadline):
+            table.announce_timeouts(replace(timeouts, contended_s=2 * timeouts.contended_s))
+            self._close()
+        elif idle_s >= timeouts.max_s and not expects_retry:
+            table.announce_timeouts(replace(timeouts, max_s=2 * timeouts.max_s))
             self._close()
 
     def _close(self, error: StreamError | None = None) -> None:
@@ -240,7 +253,7 @@ class ActiveStream:
     def _add_saved_tokens(self, tokens: list[SavedToken]) -> None:
         self._saved_tokens += tokens
         if self.has_claim:
-            self._retry_deadline = -math.inf
+            self._retry_deadline, self._expects_reconnect = -math.inf, False
 
     def _renew_lease(self) -> int | None:
         """Return the end of a new lease if the next transaction should record one. Renews choice 0 too."""

@@ -22,6 +22,7 @@ from orbitmesh.station.streams.creation import StreamCreation
 from orbitmesh.station.streams.entries import StreamEntries
 from orbitmesh.station.streams.errors import STREAM_NOT_FOUND, report_exception
 from orbitmesh.station.streams.format_migration import FormatMigration
+from orbitmesh.station.streams.idle_timeouts import IdleTimeoutTable
 from orbitmesh.station.streams.records import (
     MALFORMED_STREAM_ID,
     STREAM_ID_PATTERN,
@@ -58,7 +59,9 @@ class StreamManager:
     ) -> None:
         self._environment = environment
         claims = ClaimTable(environment, network, self._list_claims, self._handle_claim_change)
-        self._services = StreamServices(environment, context, tokenizer, generator, accounts, clocks, claims)
+        self._services = StreamServices(
+            environment, context, tokenizer, generator, accounts, clocks, claims, IdleTimeoutTable(network)
+        )
         self._committer = self._services.committer
         self._streams: dict[str, ActiveStream] = {}
         self._migration_callbacks: dict[str, list[CompletionCallback]] = {}

@@ -16,6 +16,7 @@ from orbitmesh.station.streams.claims import ClaimTable
 from orbitmesh.station.streams.connection import StreamConnection
 from orbitmesh.station.streams.format_1_text import Format1Decoder
 from orbitmesh.station.streams.group_commit import GroupCommitter
+from orbitmesh.station.streams.idle_timeouts import IdleTimeoutTable
 from orbitmesh.station.streams.read_queue import ReadQueue
 from orbitmesh.station.streams.records import StreamRecord
 from orbitmesh.station.streams.reply_text import ReplyDecoder
@@ -52,6 +53,9 @@ class TokenGenerator(Protocol):
     def has_limited_request(self, scope: str) -> bool:
         """Return whether a request of scope waits at any station because of max_streams."""
 
+    def has_capacity_shortage(self) -> bool:
+        """Return whether a request waits for capacity at any station."""
+
     def start_generation(
         self,
         stream_id: str,
@@ -77,6 +81,7 @@ class StreamServices:
         accounts: AccountTable,
         clocks: WallClocks,
         claims: ClaimTable,
+        idle_timeouts: IdleTimeoutTable,
     ) -> None:
         self.environment = environment
         self.identity = context.model_identity
@@ -85,6 +90,7 @@ class StreamServices:
         self.committer = GroupCommitter(environment)
         self.reads = ReadQueue(environment, self.committer)
         self.claims = claims
+        self.idle_timeouts = idle_timeouts
         self.replaying_connections: dict[StreamConnection, None] = {}
         """The connections of existing streams that no ActiveStream has taken over yet."""
         self.counters: Counter[str] = Counter()
