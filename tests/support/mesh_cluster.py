@@ -1,5 +1,6 @@
 """A simulated `small` cluster of complete nodes."""
 
+import logging
 from collections.abc import Iterable, Sequence
 from dataclasses import replace
 from itertools import pairwise
@@ -15,6 +16,7 @@ from orbitmesh.placement.repair import LaneRepair
 from orbitmesh.runtime.deployment import create_deployment
 from orbitmesh.runtime.impairments import Impairments
 from orbitmesh.scenario.loading import load_scenario
+from orbitmesh.station.bands import scheduler_host
 from tests.support.stepped_simulation import SteppedSimulation
 
 RELIABLE_LINKS = ("links.failure_probability=0", "links.frame_loss_probability=0")
@@ -50,6 +52,16 @@ IDLE_KEYS = (
     "queued_bulk_bytes",
 )
 """The status fields that are zero in an idle cluster."""
+
+
+def raise_logged_exception(record: logging.LogRecord) -> bool:
+    """A station survives its scheduler's exception, which must still fail a test or a seed."""
+    if record.exc_info and record.exc_info[1]:
+        raise record.exc_info[1]
+    return True
+
+
+logging.getLogger(scheduler_host.__name__).addFilter(raise_logged_exception)
 
 
 class MeshCluster(SteppedSimulation):

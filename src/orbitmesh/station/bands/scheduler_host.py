@@ -1,5 +1,6 @@
 """Runs the scheduler on one station: the last one that can. Losing it, or having two, costs only time."""
 
+import logging
 import math
 from collections.abc import Iterator
 from functools import partial
@@ -33,6 +34,8 @@ LATENESS_FACTOR = 4.0
 than that delay would keep a late station from ever catching up."""
 REVIEW_INTERVAL_S = 4.0
 """Each band is rearranged this often."""
+
+_logger = logging.getLogger(__name__)
 
 
 def get_batch_delay(environment: Environment) -> float:
@@ -154,9 +157,14 @@ class SchedulerHost:
 
     def _advance_pass(self, scheduler: BandScheduler) -> None:
         """Run one search. The station's timers, errors and heartbeats do not wait for the next one."""
-        for _ in self._pass if self._pass and scheduler is self._scheduler else ():
-            self._environment.call_after_events(partial(self._advance_pass, scheduler))
-            return
+        try:
+            for _ in self._pass if self._pass and scheduler is self._scheduler else ():
+                self._environment.call_after_events(partial(self._advance_pass, scheduler))
+                return
+        except Exception:
+            # Its state is soft and may now be inconsistent. The station's connections do not depend on it.
+            _logger.exception("a pass of the scheduler failed, and the next heartbeat starts a new scheduler")
+            self._scheduler = None
         self._pass = None
 
     def _create_pass(self, scheduler: BandScheduler, now: float) -> Iterator[None]:
