@@ -11,7 +11,7 @@ It avoids an incomplete lane until the missing hosts reply or the lane has a new
 to every satellite of a large fleet, just when the hosts are busiest.
 
 **Cost.** Each station asks the missing hosts of an incomplete lane every 5 s. Stations do not share their results, so each one's first request after the fault
-can still try two dead lanes. Nothing was measured at full size.
+can still try two dead lanes, within its timeout, also [after a partition](bug-partitioned-fixed-lane.md). Nothing was measured at full size.
 
 **Test.** `test_dead_lanes_are_found_in_parallel_and_avoided_until_they_return` in `tests/station/test_incomplete_lanes.py`, which failed before the fix.
 

@@ -12,6 +12,7 @@ Admitting resumes to the drained lane was rejected: `drain` would already have r
 
 **Limit.** The drain of a host's SIGTERM is exempt. The host stops after a refusal too, so that would only cost its other streams their move. The streams of a model
 whose last lane is on that host cannot continue, as after the host's failure.
+In the simulator, on both layouts, such a stream decoded throughout the drain. During a stop of 100 s its resumes got `no_lane_available`, and afterwards it continued on its model. Without resumes the model was retired, as documented.
 
 **Test.** `test_drain_is_refused_if_it_closes_the_last_lane_of_a_model` in `tests/control/test_lane_closing.py`.
 

@@ -40,7 +40,7 @@ The independent test of the API found the escaped key too, on a real cluster, an
 14 cases of `test_dot_and_whitespace_have_the_meaning_of_ecma_262`, `test_reference_cannot_reach_a_schema_that_is_not_narrowed` and `test_function_that_is_not_strict_ignores_only_an_unenforceable_keyword` failed before.
 
 **Cost and limits.** Each rewritten item adds about 20 bytes toward the limit of 32 KiB. Overlapping `patternProperties` still get a 400 without `strict`: only the compilation finds them, and a fallback
-would have to drop enforceable keywords too.
+would have to drop enforceable keywords too. 022d613 refuses the same schemas, except those that overlap only in ECMA-262, such as `^\s$` and `^\ufeff$`.
 
 **Rerun.** `clients-non-strict-pattern-refused` exits 0. `clients-escaped-key-bypasses-schema` now fails in its set-up, because its biases repeat one key until `max_tokens`. With those biases a real cluster wrote no `\u`
 in a key, no carriage return for `^.$`, and no quote for `([^"]|\x00)`.

@@ -37,5 +37,16 @@ All three answered 200 again after the links returned.
 
 **Cost.** A probe, and a health round after a failed one, ask each host twice. An idle station's usual round has as many messages as before.
 
-**Limit.** With two of the 8 lanes whole, the first request after the cut still got `generation_stalled`. A prefill times out after 5 s and the probe takes 1.8 s,
-which leaves time for one more lane, and that may be cut too.
+## The first prompt after a partition still stalled
+
+**Symptom.** With two of the 8 lanes whole, each station's first request after the cut got `generation_stalled`, on real processes.
+
+**Cause.** A prefill timed out after 5 s and the probe took 1.8 s. That left time for one more lane, which could be cut too. A run on a whole lane also waited 3 s for rows of the divided one, although no position had finished there.
+
+**Fix.** A prefill's lane is probed after 2 s without progress, which leaves time for a second round of probes. A failover copies nothing if no position has finished.
+
+**A failed attempt.** Probing the alternatives at the timeout of 5 s passed a test with 4 layers. On real processes two of three requests still failed.
+
+**Test.** Both cases of `test_first_prompt_after_a_partition_finds_a_connected_lane` fail without the fix. **Rerun:** the three requests got their token after 6.8 to 8.9 s.
+
+**Cost and limit.** One probe for each pause of 2 s in a prefill. If the 8 cheapest other lanes are divided too, the first request can still get the retryable error.

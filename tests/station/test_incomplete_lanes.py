@@ -1,7 +1,9 @@
 """A station finds the fixed lanes that lack a host of some block, and avoids them until it is back."""
 
 import msgspec
+import pytest
 
+from orbitmesh.emulation.faults import Fault
 from orbitmesh.protocol.data_messages import OpenRun
 from tests.support.mesh_client import create_token_ids, filter_messages, open_stream, record_messages
 from tests.support.mesh_cluster import create_lane, start_mesh
@@ -49,3 +51,12 @@ def test_dead_lanes_are_found_in_parallel_and_avoided_until_they_return(tiny_mod
     cluster.run_for(6)
     open_stream(cluster, create_token_ids(1, seed=2), 3).check_reply()
     assert requests[-1].lane != 7
+
+
+@pytest.mark.parametrize(("station_index", "prompt_length"), [(0, 4), (2, 30)])
+def test_first_prompt_after_a_partition_finds_a_connected_lane(stand_in, station_index, prompt_length):
+    """Every member replies to the station, and only the two lanes beyond plane 3 are not divided."""
+    cluster = start_mesh(stand_in, None, "ground.antenna_count=12")
+    links = [(f"sat-01-{slot:02}", f"sat-02-{slot:02}") for slot in range(8)]
+    cluster.inject_fault(Fault(action="cut", links=links))
+    open_stream(cluster, create_token_ids(prompt_length), 1, station_index).check_reply()

@@ -77,7 +77,7 @@ class Generation(GenerationBase):
         self._degraded_count = 0
         self._has_started = False
         self._timed_out_lane: int | None = None
-        """The lane of the last restart, unless the generation has made progress since."""
+        """The lane of the last probe, unless the generation has made progress since."""
         self.needs_admission = False
         """The capacity with which it was admitted is gone before its first token."""
         self.requeue_time = math.inf
@@ -146,6 +146,9 @@ class Generation(GenerationBase):
         now, run = self._environment.now, self._run
         if self._fail_if_prefill_stalled(now):
             return
+        is_prefill_silent = not self._is_decoding and self._stalls.is_probe_due(now)
+        if run and is_prefill_silent and run.plan.lane != self._timed_out_lane:
+            self._probe_lane(run.plan.lane)
         if self._lost_row_count and self._stalls.has_copy_timed_out(now):
             message = f"Every copy of {self._lost_row_count} KV rows is unreachable. Resume the stream."
             self.fail(StreamError("context_lost", message))
@@ -168,8 +171,7 @@ class Generation(GenerationBase):
             self._record_event("restart", f"timeout on lane {run.plan.lane}")
             self._log_run(run, "restarts after a timeout")
             self._stalls.record_restart()
-            self._timed_out_lane = run.plan.lane
-            self._services.chooser.prober.probe_lane(run.plan.lane)
+            self._probe_lane(run.plan.lane)
             self._close_runs()
             self._open_run(run.plan.lane)
         elif not self._is_decoding and now - self._repair_time > LEASE_RENEWAL_S:
@@ -266,8 +268,14 @@ class Generation(GenerationBase):
         if run is self._run:
             self._record_event("failover", f"lane {run.plan.lane} lost a stage")
             self._close_runs()
+            if self._has_started and not (self.has_token or self.progress.row_count):
+                self._location = None  # No position has finished, and a copy would wait for the lost stage.
         else:
             self._close_run(run)
+
+    def _probe_lane(self, lane: int) -> None:
+        self._timed_out_lane = lane
+        self._services.chooser.prober.probe_lane(lane)
 
     def _has_lost_capacity(self) -> bool:
         """A generation that has started needs only KV memory, and no free slot."""

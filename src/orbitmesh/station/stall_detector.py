@@ -10,6 +10,8 @@ STALL_BACKOFF_DECAY = 0.9
 REORDER_TIMEOUT_S = 0.3
 PREFILL_STALL_S = 5.0
 PROGRESS_TIMEOUT_S = 8.5
+PROBE_DELAY_S = 2.0
+"""After this time without progress, two rounds of probes and a start on another lane fit that timeout."""
 REBUILD_TIMEOUT_S = 7.0
 """Lost rows are recomputed only if the next token is then expected within this time of the last one."""
 COPY_TIMEOUT_S = 7.8
@@ -64,6 +66,9 @@ class StallDetector:
 
     def is_run_stalled(self, now: float) -> bool:
         return now > self._deadline
+
+    def is_probe_due(self, now: float) -> bool:
+        return now - self._progress_time > PROBE_DELAY_S
 
     def has_progress_timed_out(self, now: float) -> bool:
         return now - self._progress_time > PROGRESS_TIMEOUT_S
