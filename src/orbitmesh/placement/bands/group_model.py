@@ -9,6 +9,7 @@ from numpy.typing import NDArray
 from orbitmesh.model.kernels import EXPERT_SLICE_COUNT, HEAD_SHARD_COUNT
 from orbitmesh.orbit.geometry import FloatArray
 from orbitmesh.placement.bands.step_timing import (
+    COPY_COUNT,
     FOR_HUB,
     PIECE_COUNT,
     PORTION_COUNT,
@@ -76,6 +77,7 @@ class GroupModel:
         """link_delays samples the delays within the rings, and ring_delay_s spans all the rings.
 
         Without has_schedules the model only predicts the times of pairs, and is ready 20 times sooner.
+        It then omits the link time, for which the choice of a shape has its own condition.
         """
         self.ring_delay_s = ring_delay_s
         self._typical_delay_s = float(np.median(link_delays))
@@ -86,6 +88,8 @@ class GroupModel:
         self._context_count = min(-(-service.context_limit // self.context_step) + 1, MAX_CONTEXT_COUNT)
         self.layer_times = np.full((len(GROUP_SIZES), DELAY_COUNT, self._context_count), np.nan)
         """[size - 2, delay index, context length / context_step]"""
+        self.pair_link_s = 0.0
+        """The longest time for which one layer of a pair occupies their link."""
         self._schedules: dict[tuple[int, int, int, bool], list[MemberSchedule]] = {}
         for size in GROUP_SIZES if has_schedules else GROUP_SIZES[:1]:
             self._optimize_size(size, has_schedules)
@@ -101,6 +105,10 @@ class GroupModel:
         context_index = min(round(position / self.context_step), self._context_count - 1)
         is_reversed = missing_quarters[FIRST_CLASS_MEMBERS[size]] == 0
         return self._schedules[size, delay_index, context_index, is_reversed][member]
+
+    def get_token_link_time(self) -> float:
+        """Return the time for which a token on pairs occupies their links, one after the other."""
+        return self._costs.shape.layer_count * self.pair_link_s
 
     def get_hop_time(self) -> float:
         """Return the longest time in which a state reaches an adjacent member."""
@@ -150,7 +158,12 @@ class GroupModel:
                 start,
             )
             solutions[delay_index, context_index] = choices
-            self.layer_times[size - 2, delay_index, context_index] = time_s
+            link_s = (
+                self._costs.get_transmission_time(_count_link_bytes(layer_steps)) if has_schedules else 0.0
+            )
+            if size == 2:
+                self.pair_link_s = max(self.pair_link_s, link_s)
+            self.layer_times[size - 2, delay_index, context_index] = max(time_s, link_s)
             steps[:, :FIRST_HEAD] = layer_steps
             for is_reversed in (False, True) if has_schedules else ():
                 attention, experts = (
@@ -181,6 +194,14 @@ class GroupModel:
         steps[:, :FIRST_HEAD]["state_bytes"] = costs.state_bytes
         head["input_s"], head["fractions"] = costs.get_duration(costs.get_head_work()), _get_fractions(1, 1.0)
         return steps
+
+
+def _count_link_bytes(layer_steps: Steps) -> float:
+    """Return the most bytes that a member sends over one link in a layer. layer_steps is [member, kind]."""
+    shares = layer_steps["shares"][..., [SHARED, FOR_HUB]]
+    state_bytes = (shares > 0).sum(axis=-1) * layer_steps["state_bytes"]
+    row_bytes = shares.sum(axis=-1) * layer_steps["row_bytes"]
+    return COPY_COUNT * float((state_bytes + row_bytes).sum(axis=-1).max())
 
 
 def _get_shares(portions: NDArray[np.int8]) -> FloatArray:

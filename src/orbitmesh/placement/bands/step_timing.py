@@ -26,6 +26,8 @@ PORTION_COUNT: Final = 3
 PIECE_COUNT: Final = 7
 FRAME_COUNT: Final = 1 + PIECE_COUNT
 """A burst has a frame with KV rows and the router's preview, then the pieces of the partial sum."""
+COPY_COUNT: Final = 2
+"""Each frame of a burst is sent twice, which costs microseconds. A retransmission would cost a timeout."""
 MAX_UNIT_COUNT: Final = 62
 """A set of units is a bit mask in an int64."""
 

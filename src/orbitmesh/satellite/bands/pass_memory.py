@@ -12,7 +12,7 @@ from orbitmesh.model.blocks import BlockCatalog
 from orbitmesh.model.kernels import specialize_operation
 from orbitmesh.model.steps import get_preview_block_id
 from orbitmesh.placement.bands.group_model import MemberSchedule
-from orbitmesh.placement.bands.step_timing import FRAME_COUNT, PIECE_COUNT
+from orbitmesh.placement.bands.step_timing import COPY_COUNT, FRAME_COUNT, PIECE_COUNT
 from orbitmesh.pointers import get_address
 from orbitmesh.protocol import step_loan
 from orbitmesh.protocol.context import NodeContext
@@ -22,8 +22,6 @@ from orbitmesh.satellite.kv_cache import StreamRows
 WORD_BYTES: Final = 8
 HEADER_BYTES: Final = step.HEADER_WORD_COUNT * WORD_BYTES
 TIMES_BYTES: Final = FRAME_COUNT * WORD_BYTES
-COPY_COUNT: Final = 2
-"""Each frame of a burst is sent twice, which costs microseconds. A retransmission would cost a timeout."""
 SHARE_TIMEOUT_HOP_COUNT: Final = 10
 """A share is requested this many link delays after the end of the own work, which allows for a detour."""
 _OUTBOX_SIZE: Final = step_loan.OUTBOX_SIZE

@@ -3,11 +3,11 @@
 from collections import deque
 from typing import Final
 
+from orbitmesh.placement.bands.step_timing import COPY_COUNT
 from orbitmesh.protocol.band_messages import RoutedShare
 from orbitmesh.protocol.environment import Environment
 from orbitmesh.routing.network import Network
 from orbitmesh.satellite.bands.pass_memory import (
-    COPY_COUNT,
     HEADER_BYTES,
     TIMES_BYTES,
     Arrival,

@@ -25,6 +25,8 @@ POSITIONS_PER_PIPELINE = 150
 CHUNKS_PER_POSITION = 6
 """A pipeline has about this many chunks for each position of a chunk. Larger chunks need fewer frames, and
 fill the pipeline later."""
+MAX_CHUNK_INTERVAL_S = 1.0
+"""On a slow link, a larger chunk could not show progress before the prefill's timeout."""
 FRAME_COST = 0.25
 """A frame that travels for one second longer costs as much as a prompt that ends this much later."""
 SWITCH_HOP_COUNT = 100
@@ -46,7 +48,9 @@ MIN_IDLE_SHARE = 1e-4
 def choose_chunk_size(context: NodeContext, position_count: float) -> int:
     """position_count is that of one pipeline."""
     size = context.scenario.service.prefill_chunk_size or math.sqrt(position_count / CHUNKS_PER_POSITION)
-    return min(max(round(size), 1), context.costs.frame_row_count // 2)
+    costs = context.costs
+    position_s = costs.get_prefill_interval(2 * costs.state_bytes + costs.kv_row_bytes)
+    return min(max(round(min(size, MAX_CHUNK_INTERVAL_S // position_s)), 1), costs.frame_row_count // 2)
 
 
 class WorkerChooser:
