@@ -4,6 +4,7 @@ import asyncio
 from unittest.mock import AsyncMock, Mock
 
 import pytest
+from msgspec.structs import replace
 
 from orbitmesh.store import etcd_start
 from orbitmesh.store.etcd_log import LogPosition
@@ -75,3 +76,25 @@ def test_later_generation_replaces_data_only_if_it_is_witnessed_or_accepted(gene
 @pytest.mark.parametrize("generations", [[9, 9, 9], [9, None, None]])
 def test_members_start_with_old_witnesses_if_no_data_is_replaced(generations):
     assert choose_source("store-0", create_reports(generations), Evidence(5, 40, 50, 3)) == "store-0"
+
+
+def test_member_does_not_start_before_it_has_compared_a_second_disk():
+    request_report = AsyncMock(side_effect={MEMBERS[0]: create_reports([5, 5, 5])["store-0"]}.get)
+    starter = MemberStarter(
+        MEMBERS[0], MEMBERS, Mock(), None, EvidenceTable(1), request_report, lambda: True, lambda: True
+    )
+    with pytest.raises(UnprovenStartError, match="both other members"):
+        asyncio.run(starter._find_source())
+
+
+@pytest.mark.parametrize("generation", [UNKNOWN_GENERATION, 5, 9])
+def test_member_waits_while_another_generation_runs_that_has_omitted_it(generation):
+    reports = create_reports([9, None, generation])
+    reports["store-2"] = replace(reports["store-2"], is_running=True)
+    assert choose_source("store-0", reports, Evidence()) == "store-0"
+    reports["store-2"] = replace(reports["store-2"], omitted_names=frozenset(["store-0"]))
+    if generation == 9:
+        assert choose_source("store-0", reports, Evidence()) == "store-0"
+    else:
+        with pytest.raises(UnprovenStartError, match="restart the host of store-2"):
+            choose_source("store-0", reports, Evidence())

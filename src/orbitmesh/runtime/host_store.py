@@ -10,6 +10,7 @@ from collections.abc import AsyncIterator, Callable
 from contextlib import ExitStack, asynccontextmanager
 from dataclasses import astuple
 from functools import reduce
+from itertools import compress
 
 import aiohttp
 import msgspec
@@ -25,7 +26,7 @@ from orbitmesh.runtime.layout import Layout
 from orbitmesh.runtime.ports import HostPorts
 from orbitmesh.runtime.signed_requests import create_signed_route, send_signed_request
 from orbitmesh.runtime.state_directory import StateDirectory, StoreAccess
-from orbitmesh.scenario.nodes import NodeDirectory
+from orbitmesh.scenario.nodes import STORE_COUNT, NodeDirectory
 from orbitmesh.store.backup import (
     CLUSTER_PREFIX,
     accept_unfinished_restore,
@@ -36,7 +37,7 @@ from orbitmesh.store.backup import (
 from orbitmesh.store.client import StoreClient, create_store_client
 from orbitmesh.store.etcd_maintenance import MemberMaintainer
 from orbitmesh.store.etcd_members import EtcdMember, MemberDisk, MemberReport, get_quota_bytes
-from orbitmesh.store.etcd_start import MemberStarter
+from orbitmesh.store.etcd_start import MemberStarter, remove_omitted_member
 from orbitmesh.store.identity import (
     STORE_ID_KEY,
     StoreIdentity,
@@ -118,6 +119,8 @@ class HostStore:
         self._served_generation: int | None = None
         """The generation whose plans and tokens this host's nodes may hold in memory."""
         self._accept_flags = mmap.mmap(-1, 2)
+        self._omitted_member_flags = mmap.mmap(-1, STORE_COUNT)
+        """By member index, whether a local member has started without a comparison with that disk."""
         self._update_accept_flags(is_cluster_running=False)
 
     def is_loss_accepted(self) -> bool:
@@ -206,6 +209,7 @@ class HostStore:
                 await self._apply_decision(store, decision)
             self.pending_decision = None
             self._update_accept_flags(is_cluster_running)
+        await self._remove_omitted_members()
         if not is_cluster_running:
             self._require_applied_decisions(self._layout.hosts)
         if self._evidence.get_version() == StoreVersion():
@@ -220,6 +224,18 @@ class HostStore:
         if self._served_generation is None:
             self._served_generation = self._evidence.get_version().generation
         await self._save_identity(store)
+
+    def _record_omitted_member(self, member: EtcdMember) -> None:
+        self._omitted_member_flags[self._members.index(member)] = True
+
+    async def _remove_omitted_members(self) -> None:
+        for member in self._list_omitted_members():
+            assert self._ports.store_tls is not None
+            await remove_omitted_member(member, self._members, self._ports.store_tls, self._evidence)
+            self._omitted_member_flags[self._members.index(member)] = False
+
+    def _list_omitted_members(self) -> list[EtcdMember]:
+        return list(compress(self._members, self._omitted_member_flags[:]))
 
     async def _verify_store_id(self) -> None:
         check_store_id(await self._read_store_id(), self._expected_store_id)
@@ -413,6 +429,7 @@ class HostStore:
             self._request_report,
             self.is_loss_accepted,
             self.is_missing_host_accepted,
+            self._record_omitted_member,
         )
         return asyncio.run(starter.wait_for_proof(log_reason))[0]
 
@@ -461,7 +478,11 @@ class HostStore:
 
     async def _read_report(self, member: EtcdMember) -> MemberReport:
         report = await asyncio.to_thread(self._get_disk(member.name).read_report)
-        return replace(report, witnessed_generation=self._evidence.get_version().generation)
+        return replace(
+            report,
+            witnessed_generation=self._evidence.get_version().generation,
+            omitted_names=frozenset(each.name for each in self._list_omitted_members()),
+        )
 
     def _get_disk(self, name: str) -> MemberDisk:
         return MemberDisk(self._state.get_node_directory(name))

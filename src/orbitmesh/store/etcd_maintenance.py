@@ -53,7 +53,7 @@ class MemberMaintainer:
         previous_inode = self._disk.get_previous_inode()
         status = await self._gateway.call_method("maintenance/status", {})
         self.reply_time = time.monotonic()
-        if status.get("isLearner"):  # Left by release 0.1.0.
+        if status.get("isLearner"):  # It has returned after its removal.
             arguments = {"ID": status["header"]["member_id"]}
             await self._peer_gateway.call_method("cluster/member/promote", arguments)
         version = await check_store_version(self._gateway, self._witness.table)

@@ -74,6 +74,8 @@ class MemberReport(msgspec.Struct, frozen=True):
     """The addresses in a running member's log, which it lists only once it has replayed them."""
     witnessed_generation: int = 0
     """The generation of the evidence on the member's host."""
+    omitted_names: frozenset[str] = frozenset()
+    """The members whose disks that host has omitted from a comparison, until it has reached the store."""
 
     def rank_active_data(self, evidence: Evidence) -> DataRank:
         return _rank_data(self.generation, self.position, evidence)

@@ -11,13 +11,15 @@ current one. It starts only with a proof that what it may have forgotten cannot 
 A member holds its lock from its last check until its process exits. If two members that are behind acquire
 their locks at the same time, the one with the lower index keeps its lock, and the other one releases its own.
 
-Members keep their ids, so there are always three voters. journal/store.md has the alternatives.
+Members keep their ids, so there are three voters. The exception is a member that an operator has omitted from
+the comparison: it may still run with another history, so it loses its id, and returns as a learner.
+journal/store.md has the alternatives.
 """
 
 import asyncio
 import os
 from collections.abc import Awaitable, Callable, Mapping, Sequence
-from contextlib import AsyncExitStack, aclosing
+from contextlib import AsyncExitStack, aclosing, suppress
 from dataclasses import dataclass
 from typing import Any
 
@@ -68,6 +70,13 @@ def choose_source(name: str, reports: Mapping[str, MemberReport], evidence: Evid
         )
     _check_generation_is_witnessed(ranks, reports, evidence)
     if ranks[name] == best:
+        for other, report in reports.items():
+            # Raft ignores generations, so it could elect that member's log over this one.
+            if report.is_running and name in report.omitted_names and report.generation != best.generation:
+                raise UnprovenStartError(
+                    f"{other} has started without it, from the data of another generation; restart the host "
+                    f"of {other}"
+                )
         return name
     holder = next(other for other, rank in ranks.items() if rank == best)
     running = [other for other, report in reports.items() if report.is_running and other != name]
@@ -117,6 +126,8 @@ class MemberStarter:
     is_loss_accepted: Callable[[], bool]
     """Whether the members may start without the witnessed writes."""
     is_missing_host_accepted: Callable[[], bool]
+    record_omitted_member: Callable[[EtcdMember], None] = lambda _: None
+    """Receives each member whose disk was not compared, for remove_omitted_member."""
 
     async def wait_for_proof(self, report_reason: Callable[[str], None]) -> tuple[list[str], int]:
         """Return the command that starts the member, and the lock descriptor that its process must hold."""
@@ -206,7 +217,10 @@ class MemberStarter:
             leader = gateways[leader_index]
             entries = await update_peer_url(leader, self.member)
             if find_entry(entries, self.member) is None:
-                # Release 0.1.0 removed a member at each restart, and may have been stopped just then.
+                # A start has omitted it, or release 0.1.0 was stopped after the removal of each restart.
+                for entry in entries:  # etcd allows one learner, and it may have had another address.
+                    if entry.get("isLearner") and not entry.get("name"):
+                        await leader.call_method("cluster/member/remove", {"ID": entry["ID"]})
                 arguments = {"peerURLs": [self.member.peer_url], "isLearner": True}
                 entries = (await leader.call_method("cluster/member/add", arguments))["members"]
             arguments = {"targetID": member_ids[1 - leader_index]}
@@ -227,6 +241,11 @@ class MemberStarter:
                     f"there is no quorum, and the host of {member.name}, which may have the only current "
                     f"disk, does not answer; start or replace it, or restart this host with {ACCEPT_OPTION}"
                 )
+        omitted_members = [member for member in self.members if member.name not in reports]
+        if len(omitted_members) > 1:
+            raise UnprovenStartError("there is no quorum, and the hosts of both other members do not answer")
+        for member in omitted_members:
+            self.record_omitted_member(member)
         self._recover_generation(reports)
         source_name = choose_source(self.member.name, reports, self._get_required_evidence())
         if source_name == self.member.name:
@@ -296,6 +315,28 @@ async def update_peer_url(gateway: EtcdGateway, member: EtcdMember) -> list[dict
         arguments = {"ID": entry["ID"], "peerURLs": [member.peer_url]}
         entries = (await gateway.call_method("cluster/member/update", arguments))["members"]
     return entries
+
+
+async def remove_omitted_member(
+    member: EtcdMember, members: Sequence[EtcdMember], tls: TlsFiles, evidence: EvidenceTable
+) -> None:
+    """Revoke the id of a member unless it serves the witnessed history. Raises StoreUnavailableError.
+
+    Its process may have outlived the other members' disks. With a later term, it would overwrite their logs.
+    etcd drops every message of a removed id, and makes that process exit.
+    """
+    async with aclosing(EtcdGateway([member.client_address], tls)) as gateway:
+        with suppress(StoreUnavailableError):
+            await check_store_version(gateway, evidence)
+            return
+    addresses = [each.client_address for each in members if each != member]
+    async with aclosing(EtcdGateway(addresses, tls)) as gateway:
+        await check_store_version(gateway, evidence)
+        entries = (await gateway.call_method("cluster/member/list", {}))["members"]
+        voters = [entry for entry in entries if not entry.get("isLearner")]
+        # With two voters, both have confirmed the read above.
+        if len(voters) == len(members) and (entry := find_entry(voters, member)):
+            await gateway.call_method("cluster/member/remove", {"ID": entry["ID"]})
 
 
 def _get_cluster_options(peer_urls: Mapping[str, str], state: str) -> list[str]:
