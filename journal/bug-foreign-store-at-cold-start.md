@@ -18,5 +18,5 @@ They replace the expected failure, which required a refusal from two generations
 
 **Cost.** After a restore into new directories, a cold start in which half of the hosts or more have their earlier directories is refused until those are emptied.
 
-**Limits.** Two stores of 022d613 have no ids until their first start. An external etcd's id is checked at a launcher's start only. By the code, a later cluster that takes over
-its address under running hosts makes them exit, and the real one then needs `--accept-stale-store`, which loses nothing. That was not run.
+**Limits.** Two stores of 022d613 have no ids until their first start, which is [still open](bug-indistinguishable-stores.md).
+An external etcd's id was checked at a launcher's start only, which was [fixed later](bug-foreign-etcd-under-running-hosts.md).

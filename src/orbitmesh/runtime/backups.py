@@ -12,7 +12,12 @@ from typing import BinaryIO
 
 from orbitmesh.errors import UsageError
 from orbitmesh.runtime.disks import sync_directory
-from orbitmesh.runtime.state_directory import StateDirectory, read_host_evidence, read_store_access
+from orbitmesh.runtime.state_directory import (
+    StateDirectory,
+    read_host_evidence,
+    read_host_store_id,
+    read_store_access,
+)
 from orbitmesh.store.backup import count_entries, write_backup
 from orbitmesh.store.client import StoreUnavailableError, create_store_client
 from orbitmesh.store.tls import TlsFiles
@@ -27,7 +32,9 @@ def create_backup(state_path: Path, backup_path: Path) -> int:
     tls = TlsFiles(*map(Path, access.tls_paths)) if access.tls_paths else None
 
     async def copy_entries(file: BinaryIO) -> int:
-        store = create_store_client(access.url, access.key, tls, witness)
+        store = create_store_client(
+            access.url, access.key, tls, witness, get_store_id=lambda: read_host_store_id(state_path)
+        )
         try:
             return await write_backup(store, file)
         except StoreUnavailableError as error:

@@ -375,7 +375,10 @@ class HostStore:
             witness = Witness(self._evidence, self._client_nodes.index(node), path)
             for directory in path.parents[:2]:  # The file, and the node's directory, may be new.
                 sync_directory(directory)
-        return self._create_client(witness)
+        return self._create_client(witness, self._read_required_store_id)
+
+    def _read_required_store_id(self) -> str:
+        return "" if self.is_loss_accepted() else self._state.read_store_id()
 
     @asynccontextmanager
     async def _open_volatile_client(self, evidence: Evidence) -> AsyncIterator[StoreClient]:
@@ -387,10 +390,15 @@ class HostStore:
         finally:
             await client.close()
 
-    def _create_client(self, witness: Witness) -> StoreClient:
+    def _create_client(self, witness: Witness, get_store_id: Callable[[], str] = str) -> StoreClient:
         ports = self._ports
         return create_store_client(
-            ports.store_url, ports.store_key, ports.store_tls, witness, is_external=not self._members
+            ports.store_url,
+            ports.store_key,
+            ports.store_tls,
+            witness,
+            is_external=not self._members,
+            get_store_id=get_store_id,
         )
 
     def open_embedded_store(self, node: int) -> SqliteStore:

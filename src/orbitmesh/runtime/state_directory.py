@@ -78,6 +78,13 @@ def read_store_access(path: Path) -> StoreAccess:
         ) from error
 
 
+def read_host_store_id(path: Path) -> str:
+    """Return the store's id that the state directory at path has saved, or "" if it is unknown."""
+    with suppress(OSError, msgspec.DecodeError, UnicodeDecodeError):
+        return msgspec.json.decode((path / MANIFEST_NAME).read_bytes(), type=Manifest).store_identity.store_id
+    return ""
+
+
 def read_host_evidence(path: Path) -> Evidence:
     """Merge the witness files of the launcher and of every node in the state directory at path."""
     witness_paths = [path / WITNESS_NAME, *path.glob(f"*/{WITNESS_NAME}")]
@@ -185,7 +192,7 @@ class StateDirectory:
 
     def read_store_id(self) -> str:
         """For a forked process, whose manifest is that of the fork."""
-        return self._read_manifest().store_identity.store_id
+        return read_host_store_id(self._path)
 
     def save_store_identity(self, identity: StoreIdentity) -> None:
         """Raises UsageError if the disk is full."""

@@ -1,6 +1,7 @@
 """Chooses a back end from a store URL."""
 
 import re
+from collections.abc import Callable
 
 from orbitmesh.errors import UsageError
 from orbitmesh.store.embedded_client import EmbeddedStoreClient
@@ -20,10 +21,13 @@ def create_store_client(
     tls: TlsFiles | None = None,
     witness: Witness | None = None,
     is_external: bool = False,
+    get_store_id: Callable[[], str] = str,
 ) -> StoreClient:
     """Return a client, which connects at its first request. embedded:// uses key; etcds:// uses tls.
 
     is_external marks an etcd cluster whose members no launcher starts, so that its log needs no witness.
+    get_store_id returns the id that etcd must have in a later generation, or "" for any. The embedded store's
+    process checks its own.
     """
     scheme, _, address_list = url.partition("://")
     addresses = address_list.split(",")
@@ -34,7 +38,7 @@ def create_store_client(
             raise UsageError(f"--store is {url!r}; add --store-ca, --store-certificate and --store-key")
         if scheme in ("etcd", "etcds"):
             return EtcdStoreClient(
-                addresses, tls if scheme == "etcds" else None, witness or Witness(), is_external
+                addresses, tls if scheme == "etcds" else None, witness or Witness(), is_external, get_store_id
             )
         if scheme == "embedded" and len(endpoints) == 1:
             return EmbeddedStoreClient(*endpoints[0], key, witness or Witness())

@@ -2,17 +2,20 @@
 
 import asyncio
 from base64 import b64decode
-from collections.abc import AsyncIterator, Iterator, Sequence
+from collections.abc import AsyncIterator, Callable, Iterator, Sequence
 from contextlib import aclosing, suppress
 from functools import partial
 from typing import Any
 
+from orbitmesh.errors import UsageError
 from orbitmesh.protocol.transactions import Transaction, TransactionResult
 from orbitmesh.store.etcd_gateway import EtcdGateway
 from orbitmesh.store.etcd_log import GENERATION_KEY, LogPosition
+from orbitmesh.store.identity import STORE_ID_KEY, check_store_id, decode_store_id
 from orbitmesh.store.interface import (
     StaleStoreError,
     StoreFullError,
+    StoreRefusedError,
     StoreUnavailableError,
     StoreVersion,
     get_key_range,
@@ -36,14 +39,21 @@ _REVISION_KEY = b"orbitmesh/revision"
 The put is outside the nested transactions, because older etcd releases apply their quota only there.
 """
 _VERSION_READS = [{"request_range": {"key": key}} for key in (GENERATION_KEY, _REVISION_KEY)]
+_HISTORY_READS = [*_VERSION_READS, {"request_range": {"key": (KEY_NAMESPACE + STORE_ID_KEY).encode()}}]
 
 
 class EtcdStoreClient:
     def __init__(
-        self, addresses: Sequence[str], tls: TlsFiles | None, witness: Witness, is_external: bool
+        self,
+        addresses: Sequence[str],
+        tls: TlsFiles | None,
+        witness: Witness,
+        is_external: bool,
+        get_store_id: Callable[[], str],
     ) -> None:
         self._witness = witness
         self._is_external = is_external
+        self._get_store_id = get_store_id
         self._addresses = addresses
         self._tls = tls
         self._gateway = EtcdGateway(addresses, tls)
@@ -110,16 +120,27 @@ class EtcdStoreClient:
         while True:
             min_version = self._witness.table.get_version()
             comparisons = _encode_version_comparisons(min_version)
-            request = {"compare": comparisons, "success": operations, "failure": _VERSION_READS}
+            request = {"compare": comparisons, "success": operations, "failure": _HISTORY_READS}
             reply = await self._gateway.call_method("kv/txn", request)
             if reply.get("succeeded"):
                 break
             # Unless the store is stale, it has a later generation, in which the request is repeated.
-            await self._witness_version(_decode_version(reply, min_version))
+            version = _decode_version(reply, min_version)
+            self._check_store_id(_get_entry(reply, len(_VERSION_READS)))
+            await self._witness_version(version)
         # A read is witnessed too, because the writer of what it returns may never have got its reply.
         entry = {"mod_revision": reply["header"]["revision"]} if has_writes else _get_entry(reply, -1)
         await self._witness_version(StoreVersion(min_version.generation, int(entry.get("mod_revision", 0))))
         return reply
+
+    def _check_store_id(self, entry: dict[str, str]) -> None:
+        """Raise StoreRefusedError if the later generation is that of another cluster at the same address."""
+        try:
+            check_store_id(
+                decode_store_id(dict([_decode_entry(entry)] if entry else [])), self._get_store_id()
+            )
+        except UsageError as error:
+            raise StoreRefusedError(str(error)) from error
 
     async def _witness_version(self, version: StoreVersion) -> None:
         if version > self._witness.table.get_version():
