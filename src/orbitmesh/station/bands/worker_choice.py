@@ -98,15 +98,19 @@ class WorkerChooser:
         self._edges = np.append(0.0, widths.cumsum())
         self._backlogs = np.zeros(view.satellite_count)
         """By satellite, the board time of the jobs in the timetable."""
+        self._copied_counts: dict[tuple[int, int], FloatArray] = {}
+        """By stream key and pipeline count, [pipeline, stop]: the rows that preceded the present worker."""
         self.reset_timetable((), ())
 
     def reset_timetable(self, satellites: Sequence[int], start_times: Sequence[float]) -> None:
         """Each of satellites gives one seat's share of its time to a stream, from that many seconds on."""
         self._previous_backlogs, self._backlogs = self._backlogs, np.zeros_like(self._backlogs)
+        self._previous_copied_counts, self._copied_counts = self._copied_counts, {}
         seat_counts = np.zeros((self._view.satellite_count, SLOT_COUNT + 1))
         slots = np.searchsorted(self._edges[1:], start_times)
         np.add.at(seat_counts, (np.array(satellites, np.int64), slots), 1)
         shares = 1 - seat_counts.cumsum(axis=1)[:, :-1] / self._view.members.shape[1]
+        self._is_in_full_lane = shares[:, 0] <= 0
         self._timetable = np.maximum(shares.clip(0) ** SHARE_EXPONENT, MIN_IDLE_SHARE)
         self.idle_board_count = float(shares[self._view.get_usable() & (self._rings >= 0), 0].clip(0).sum())
 
@@ -132,13 +136,15 @@ class WorkerChooser:
         stops["work_s"] = counts * position_times
         stops["chunk_s"] = np.minimum(counts, chunk_size) * position_times
         frame_weight = FRAME_COST * count / pipeline_count / chunk_size
-        switch_s = SWITCH_HOP_COUNT * self._hop_s if may_switch else np.inf
-        weights = (self._hop_s, 1 + frame_weight, frame_weight, switch_s, SWITCH_FACTOR)
+        weights = (self._hop_s, 1 + frame_weight, frame_weight, SWITCH_FACTOR)
         extra_costs = np.where(self._view.get_usable(), 0.0, NO_ROUTE_COST)
         extra_costs[self._view.members[self._list_closed_bands(requirements.model)]] = NO_ROUTE_COST**2
         chosen = np.full((pipeline_count, len(stops)), NO_WORKER)
+        row_counts = requirements.context_length - 1 - count + finished_counts
+        job_key, copied_counts = (requirements.key, pipeline_count), np.zeros(chosen.shape) + row_counts
         if workers:
             chosen[:] = np.array(workers)[:, 2 * self._layers + ~self._is_first]
+            copied_counts = self._previous_copied_counts.get(job_key, copied_counts)
         else:
             # A layer's rows travel to the lane, and a cached prefix's from there too.
             row_count = 2 * requirements.context_length - count
@@ -146,6 +152,11 @@ class WorkerChooser:
             origin_delays = np.minimum(self._view.get_route_delays(origin), NO_ROUTE_COST)
             extra_costs += FRAME_COST * frame_count * origin_delays
             extra_costs += DISPLACEMENT_COST * np.minimum(self._previous_backlogs, stops["work_s"][0])
+        # A replacement copies all rows of its layer. A worker that can continue therefore stays until those
+        # rows have doubled, so that a slow job causes few copies (journal/bug-302-worker-churn.md).
+        is_replaceable = row_counts >= 2 * copied_counts
+        is_replaceable |= self._is_in_full_lane[chosen] | (extra_costs[chosen] >= NO_ROUTE_COST)
+        previous = chosen.copy()
         remaining_s = place_stops(
             self._timetable,
             self._edges,
@@ -159,7 +170,10 @@ class WorkerChooser:
             stops,
             origin,
             chosen,
+            np.where(is_replaceable & may_switch, SWITCH_HOP_COUNT * self._hop_s, np.inf),
         )
+        is_replaced = (previous != NO_WORKER) & (previous != chosen)
+        self._copied_counts[job_key] = np.where(is_replaced, np.maximum(row_counts, 1), copied_counts)
         np.add.at(self._backlogs, chosen, np.broadcast_to(stops["work_s"], chosen.shape))
         firsts = chosen[:, self._first_stops]
         successors = chosen[:, self._second_stops]

@@ -29,8 +29,7 @@ WEIGHTS_DTYPE: Final = np.dtype(
         ("hop_s", np.float64),  # The delay that is assumed before a worker that stays.
         ("hop_weight", np.float64),  # The cost of one second of delay from the previous worker.
         ("peer_weight", np.float64),  # The same from the first pipeline's worker, which needs the rows.
-        ("switch_s", np.float64),  # A worker is replaced only if another one's cost is lower by this,
-        ("switch_factor", np.float64),  # and then by this factor.
+        ("switch_factor", np.float64),  # Beyond its switch cost, a replacement is this many times faster.
     ]
 )
 NO_WORKER: Final = -1
@@ -91,11 +90,13 @@ def place_stops(
     stops: Records,
     origin: int,
     workers: IntArray,
+    switch_costs: FloatArray,
 ) -> float:
     """Give each stop in workers [pipeline, stop] the board that would finish it first, and reserve that time.
 
     The four arrays from rings on are by satellite. An entry of workers is NO_WORKER or the present
-    worker, whose replacement holds the same quarters. Return the time at which the job ends.
+    worker, whose replacement holds the same quarters, and must save more than that entry of switch_costs.
+    Return the time at which the job ends.
     """
     weight = weights[0]
     first_times, last_times = np.zeros(len(workers)), np.zeros(len(workers))
@@ -110,7 +111,7 @@ def place_stops(
             if worker != NO_WORKER:
                 leave_times = _time_stop(timetable[worker], edges, stop, first_s + hop_s, last_s + hop_s)
                 best_cost = (
-                    sum(leave_times) / 2 + extra_costs[worker] - weight.switch_s
+                    sum(leave_times) / 2 + extra_costs[worker] - switch_costs[pipeline, index]
                 ) / weight.switch_factor
             costs = np.full(len(rings), np.inf)
             # No board beats one that is idle.
@@ -147,4 +148,5 @@ def compile_worker_search(graph: LinkGraph) -> None:
     """Compile now, so that a station that becomes the scheduler does not wait for the compiler."""
     floats, integers = np.zeros(1), np.zeros(1, np.int64)
     tables = (np.ones((1, 1)), floats, graph, floats, integers, integers, floats, integers)
-    place_stops(*tables, np.zeros(1, WEIGHTS_DTYPE), np.zeros(0, STOP_DTYPE), 0, np.zeros((1, 0), np.int64))
+    job = (np.zeros(0, STOP_DTYPE), 0, np.zeros((1, 0), np.int64), np.zeros((1, 0)))
+    place_stops(*tables, np.zeros(1, WEIGHTS_DTYPE), *job)
