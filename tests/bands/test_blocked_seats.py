@@ -1,10 +1,13 @@
-"""A stream that has its rows does not wait for a seat that a failed link blocks."""
+"""A stream that has its rows does not wait for a seat that a failed link blocks, if its copy is short."""
 
 import itertools
 from random import Random
 
-from orbitmesh.protocol.band_messages import LinkReport, StationRequirements, StreamRequirements
+from orbitmesh.emulation.faults import Fault
+from orbitmesh.protocol.band_messages import LinkReport, RowsHeld, StationRequirements, StreamRequirements
+from orbitmesh.station.bands.fleet_view import FleetView
 from orbitmesh.station.bands.scheduler import BandScheduler
+from tests.support.mesh_client import create_token_ids, open_stream, record_messages
 from tests.support.mesh_cluster import BANDS, start_mesh
 
 
@@ -34,3 +37,45 @@ def test_stream_with_rows_leaves_a_lane_without_a_link(tiny_model):
 
 def test_further_streams_wait_until_the_moved_ones_decode(tiny_model):
     assert count_moved_streams(tiny_model, 7) == 4
+
+
+def cut_links(cluster, links, duration_s):
+    names = [tuple(map(cluster.nodes.get_name, link)) for link in links]
+    cluster.inject_fault(Fault(action="cut", links=names, duration_s=duration_s))
+
+
+def test_stream_keeps_a_blocked_seat_near_the_end_of_a_long_copy(tiny_model, monkeypatch):
+    """The copy of its cached prompt to another seat would repeat over 8.5 s of work."""
+    cluster = start_mesh(tiny_model, None, *BANDS, "links.rate_mbit_s=10")
+    token_ids = create_token_ids(500)
+    open_stream(cluster, token_ids, 1, return_trace=False).check_reply()
+    cluster.run_for(20)
+    replies, messages = (
+        record_messages(monkeypatch, RowsHeld),
+        record_messages(monkeypatch, StationRequirements),
+    )
+    stream = open_stream(cluster, token_ids, 1, return_trace=False)
+    cluster.wait_until(lambda: any(reply.is_copying and reply.total_row_count > 900 for reply in replies), 60)
+    placement = [item.placement for message in messages for item in message.streams][-1]
+    ring = cluster.get_current_plan()[placement.lane.band].stages[0].members
+    cut_links(cluster, itertools.pairwise(ring), 10)
+    stream.check_reply()
+
+
+def test_repeated_report_does_not_replace_a_change_of_the_same_instant(tiny_model, monkeypatch):
+    """A report is repeated every 5 s, which divides a snapshot."""
+    cluster = start_mesh(tiny_model, None, *BANDS)
+    messages = record_messages(monkeypatch, LinkReport)
+    cut_links(cluster, [(18, 26)], 10)
+    cluster.run_for(11)
+    repeat, change = (
+        next(item for item in reversed(messages) if (item.satellite, item.failed_neighbors) == (18, failed))
+        for failed in [(26,), ()]
+    )
+    assert change.time - repeat.time < 1e-9
+    view = FleetView(
+        cluster.context.contact_plan, dict(enumerate(cluster.get_current_plan())), frozenset(), 0.0
+    )
+    for report in (change, repeat):
+        view.record_report(report, cluster.now)
+    assert view.get_link_delays()[cluster.context.contact_plan.get_link_index(18, 26)] < 1

@@ -1,9 +1,18 @@
 """Link failures cut off a prefill worker for one snapshot, as they often do near a pole."""
 
-from orbitmesh.protocol.band_messages import HoldRows, NeighborProbe, WorkerChain
-from orbitmesh.protocol.data_messages import PrefillProgress
+import pytest
+
+from orbitmesh.protocol.band_messages import HoldRows, LinkReport, NeighborProbe, PrefillChunk, WorkerChain
+from orbitmesh.protocol.data_messages import PrefillProgress, RowsReply
+from orbitmesh.station.bands import prefill_job
 from orbitmesh.station.bands.worker_choice import WorkerChooser
-from tests.support.mesh_client import create_token_ids, open_stream, record_messages
+from tests.support.mesh_client import (
+    create_token_ids,
+    delay_messages,
+    filter_messages,
+    open_stream,
+    record_messages,
+)
 from tests.support.mesh_cluster import BANDS, start_mesh
 
 SNAPSHOT_S = 10
@@ -14,6 +23,17 @@ def isolate_worker(cluster, worker):
     cluster.inject("isolate", [worker], SNAPSHOT_S)
     neighbor = worker ^ 1
     cluster.call_node(neighbor, cluster.get_node(neighbor).network.send, worker, NeighborProbe(0))
+
+
+def report_worker_as_cut_off(cluster, worker):
+    """At a snapshot, the scheduler briefly has some reports of the old failures and some of the new ones."""
+    neighbors = tuple(cluster.context.contact_plan.get_neighbors(worker))
+    report = LinkReport(worker, cluster.now, neighbors, ())
+    cluster.call_node(worker, cluster.get_node(worker).network.send, cluster.nodes.stations[-1], report)
+
+
+def count_jobs(chains):
+    return len({chain.request.run_id for chain in chains})
 
 
 def list_plans(chains):
@@ -81,3 +101,56 @@ def test_lost_layer_precedes_other_prompts_on_its_new_worker(tiny_model, monkeyp
     isolate_worker(cluster, pipelines[0][4])
     for item in (stream, *others):
         item.check_reply()
+
+
+def test_last_report_of_a_dropped_worker_does_not_end_its_layers_rebuild(tiny_model, monkeypatch):
+    """The worker is alive, and its last report arrives after its replacement has started."""
+    cluster = start_mesh(tiny_model, None, *BANDS)
+    chunks, chains = record_messages(monkeypatch, PrefillChunk), record_messages(monkeypatch, WorkerChain)
+    stream = open_stream(cluster, create_token_ids(101), 1)
+    cluster.wait_until(lambda: any(chunk.end_position == 100 and chunk.task == 3 * 2 for chunk in chunks), 30)
+    delay_messages(monkeypatch, cluster, PrefillProgress, 0.6)
+    report_worker_as_cut_off(cluster, list_plans(chains)[-1].workers[0][2 * 2])
+    stream.check_reply()
+    assert any(2 in plan.lost_layers for plan in list_plans(chains))
+    assert count_jobs(chains) == 1
+
+
+@pytest.mark.parametrize("copy_s", [0, 0.5])
+def test_lost_earlier_worker_costs_only_the_rows_that_were_not_copied(tiny_model, monkeypatch, copy_s):
+    cluster = start_mesh(tiny_model, None, *BANDS)
+    reports, chains = record_messages(monkeypatch, PrefillProgress), record_messages(monkeypatch, WorkerChain)
+    stream = open_stream(cluster, create_token_ids(141), 1)
+    cluster.wait_until(lambda: any(report.row_count > 60 for report in reports), 30)
+    plan = list_plans(chains)[-1]
+    (workers,) = plan.workers
+    successor = find_unused_satellite(cluster, workers[4], workers)
+    new_workers = ((*workers[:4], successor, successor, *workers[6:]),)
+    monkeypatch.setattr(WorkerChooser, "place_job", lambda *_: (new_workers, 1.0))
+    cluster.wait_until(lambda: list_plans(chains)[-1].workers == new_workers, 2)
+    cluster.run_for(copy_s)
+    isolate_worker(cluster, workers[4])
+    stream.check_reply()
+    assert list_plans(chains)[-1].losses and count_jobs(chains) == 1
+    position_count = plan.chunk_size * cluster.get_node(successor).get_status()["prefill_pass_total"]
+    assert (position_count < 140) == (copy_s > 0)
+
+
+def test_recomputation_of_a_cached_prefix_is_progress(stand_in, monkeypatch):
+    """The last layer cannot copy the prefix. The second job's first chunk needs 11 s to reach that layer."""
+    cluster, token_ids = start_mesh(stand_in, None, *BANDS), create_token_ids(20)
+    open_stream(cluster, token_ids[:17], 1).check_reply()
+    monkeypatch.setattr(prefill_job, "choose_chunk_size", lambda *_: 12)
+    chains = record_messages(monkeypatch, WorkerChain)
+    filter_messages(
+        monkeypatch,
+        lambda _network, destination, message: (
+            not (
+                isinstance(message, RowsReply)
+                and count_jobs(chains) == 1
+                and destination == list_plans(chains)[-1].workers[0][-2]
+            )
+        ),
+    )
+    open_stream(cluster, token_ids, 1).check_reply()
+    assert list_plans(chains)[0].start_position > list_plans(chains)[-1].start_position == 0

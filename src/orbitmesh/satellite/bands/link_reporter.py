@@ -57,7 +57,8 @@ class LinkReporter:
         state = (failed, tuple(filter(network.is_neighbor_silent, self._neighbors)))
         if state == self._reported and not is_repeat:
             return
-        self._reported, self._report_time = state, now
+        # A repeat can be due in the instant of a change, and its route can be the slower one.
+        self._reported, self._report_time = state, max(now, math.nextafter(self._report_time, math.inf))
         timeout_times = {
             key: time for key, time in self._timeout_times.items() if now < time + STATION_BACKOFF_S
         }
@@ -65,7 +66,7 @@ class LinkReporter:
             self._context.nodes.stations,
             key=lambda key: (timeout_times.get(key, -math.inf), network.get_route_delay(key)),
         )
-        network.send(station, LinkReport(node_id, now, *state), is_repeated=True)
+        network.send(station, LinkReport(node_id, self._report_time, *state), is_repeated=True)
         self._cancel_timer()
         self._timer = self._environment.call_at(now + self._timeout_s, self._handle_timeout, station)
 

@@ -221,14 +221,19 @@ class PrefillWorker:
     def _add_chunk(self, run: PrefillRun, chunk: Chunk) -> None:
         key = (chunk.position, chunk.task)
         # A worker that has replaced another does not know which of the resent chunks are duplicates.
-        is_needed = chunk.end_position > run.plan.finished_position or any(
-            layer >= chunk.task // TASKS_PER_LAYER for layer in run.plan.lost_layers
-        )
+        is_needed = chunk.end_position > run.plan.finished_position or self._rebuilds_rows(run, chunk)
         if is_needed and key not in run.seen_tasks:
             run.seen_tasks.add(key)
             run.chunks.append(chunk)
             run.held.activity_time = self._environment.now
             self._advance_chunk(run, chunk)
+
+    def _rebuilds_rows(self, run: PrefillRun, chunk: Chunk) -> bool:
+        """Return whether a lost layer needs chunk. Its worker may have copied those rows before the loss."""
+        layer = (chunk.task + 1) // TASKS_PER_LAYER
+        if layer in run.held.request.layers and run.held.get_row_count([layer]) >= chunk.end_position:
+            layer += 1
+        return any(lost_layer >= layer for lost_layer in run.plan.lost_layers)
 
     def _advance_chunk(self, run: PrefillRun, chunk: Chunk) -> None:
         """Start the chunk's next tasks, wait for their rows, or send the chunk to their worker."""

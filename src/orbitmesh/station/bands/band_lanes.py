@@ -19,6 +19,8 @@ MAX_LOOKAHEAD_S = 200.0
 """A request's max_tokens may be far above its reply's length."""
 BLOCKED_SEAT_COST = 100.0
 """For a stream that has its rows, the cost of a seat with a failed link or on the boards of another lane."""
+VACANCY_TIMEOUT_S = 3.0
+"""After this time, a stream shares its lane's boards with the lane that has not vacated them."""
 
 Span = tuple[int, int]
 """A group's first and end column."""

@@ -31,6 +31,7 @@ from orbitmesh.protocol.streams import GenerationListener, StreamError, StreamRe
 from orbitmesh.routing.network import Network
 from orbitmesh.satellite.run_lease import RUN_LEASE_S
 from orbitmesh.station.admission import MAX_QUEUE_TIME_S
+from orbitmesh.station.bands.band_lanes import VACANCY_TIMEOUT_S
 from orbitmesh.station.bands.holder_set import HolderSet
 from orbitmesh.station.bands.lane_holders import LaneHolders
 from orbitmesh.station.bands.prefill_job import PrefillJob
@@ -45,8 +46,6 @@ from orbitmesh.station.streams.connection import GAP_TIMEOUT_S
 from orbitmesh.station.streams.errors import fail_on_exception
 from orbitmesh.station.timeline import PhaseName, TimelineRecorder
 
-VACANCY_TIMEOUT_S = 3.0
-"""After this time, a stream shares its lane's boards with the lane that has not vacated them."""
 DETOUR_TIMEOUT_S = GAP_TIMEOUT_S / 2
 """The forecast does not hold for a pass over a detour, so it restarts only in time to be repeated once."""
 CONGESTION_WAIT_S = RUN_LEASE_S / 2
@@ -121,6 +120,8 @@ class BandGeneration(GenerationBase):
         """False while the hosts are congested. A timeout is then no evidence of a loss."""
         self._cached_count: int | None = len(self.token_ids) - 1
         """The leading rows that no job of this generation has computed, or None once it has decoded."""
+        self._first_job_position: int | None = None
+        """The start_position of the first job since the last token. Positions before it are new work too."""
         self._holders: LaneHolders
         """Exists after Phase.WAITING."""
 
@@ -292,7 +293,7 @@ class BandGeneration(GenerationBase):
                 self._source.row_count = reply.row_count
                 self._restart_prefill()
         elif isinstance(reply, PrefillProgress | PromptLogprobs):
-            self._handle_progress(job, reply)
+            self._handle_progress(job, satellite, reply)
         self._advance_phase()
 
     def _report_rejection(self, satellite: int, reply: RunRejected) -> None:
@@ -313,12 +314,14 @@ class BandGeneration(GenerationBase):
         if (stop := job.find_stop(satellite)) is not None:
             self._record_progress(("worker", stop), row_count)
 
-    def _handle_progress(self, job: PrefillJob, report: PrefillProgress | PromptLogprobs) -> None:
+    def _handle_progress(
+        self, job: PrefillJob, satellite: int, report: PrefillProgress | PromptLogprobs
+    ) -> None:
         row_count = job.row_count
         if isinstance(report, PromptLogprobs):
             self.prompt_logprobs.record_report(report)
         else:
-            job.record_progress(report.step // 2, report.position)
+            job.record_progress(satellite, report.step // 2, report.position)
         if job.row_count > row_count:
             self._source = job.get_source()
             self._record_activity()
@@ -327,12 +330,13 @@ class BandGeneration(GenerationBase):
         if isinstance(report, PrefillProgress) and not job.find_workers(self._services.lost_satellites):
             if job.progress.record_count((report.step, job.loss_count), report.position):
                 self._record_activity()
-            self._record_progress(("step", report.step), report.position)
+            is_prefix = report.position <= (self._first_job_position or 0)
+            self._record_progress(("step", report.step, is_prefix), report.position)
 
     def _handle_token(self, report: TokenReport) -> None:
         now = self._environment.now
         if self._receive_token(report.token, now, self._services.context.model.eos_token_ids):
-            self._pass_start_time = now
+            self._pass_start_time, self._first_job_position = now, None
             self._stalls.expect_token(now, self._get_token_time())
             if report.absent_members:
                 self.routes.renew_route(self._get_token_time())
@@ -445,8 +449,11 @@ class BandGeneration(GenerationBase):
     def _create_job(self, workers: Workers, deadline: float) -> PrefillJob:
         services = self._services
         self._stalls.expect_progress(self._environment.now)
+        start_position = self._source.row_count if self._source else 0
         if self._cached_count is not None:
-            self._cached_count = min(self._cached_count, self._source.row_count if self._source else 0)
+            self._cached_count = min(self._cached_count, start_position)
+        if self._first_job_position is None:
+            self._first_job_position = start_position
         return PrefillJob(
             services.runs,
             services.context,

@@ -61,21 +61,22 @@ class PrefillJob:
 
     def has_lost_layer(self, lost_satellites: set[int]) -> bool:
         """Return whether a layer is being computed again, or will be once its workers are replaced."""
-        return bool(self._plan.lost_layers or _find_lost_layers(self._plan.workers, lost_satellites))
+        return bool(self._plan.lost_layers or _find_lost_layers(self._plan, lost_satellites))
 
     def list_finished_counts(self) -> tuple[int, ...]:
         """Return finished_counts for the scheduler. A lost layer before the last one starts again."""
         *counts, last_count = self.finished_counts
         return (*(0 if layer in self._plan.lost_layers else n for layer, n in enumerate(counts)), last_count)
 
-    def record_progress(self, layer: int, position: int) -> None:
+    def record_progress(self, satellite: int, layer: int, position: int) -> None:
         """Record that layer, and so every earlier one, has finished the positions below position."""
         self._report_time = self._directory.environment.now
         count = min(position, len(self._request.token_ids)) - self.start_position
         self.finished_counts = tuple(
             max(known, count) if index <= layer else known for index, known in enumerate(self.finished_counts)
         )
-        if position >= len(self._request.token_ids):
+        # A lost worker may still report, but nobody copies its rows.
+        if position >= len(self._request.token_ids) and satellite in self._plan.list_holders(layer):
             self._plan = replace(self._plan, lost_layers=tuple(set(self._plan.lost_layers) - {layer}))
 
     def list_workers(self) -> list[int]:
@@ -115,9 +116,11 @@ class PrefillJob:
                         earlier[index // 2] = tuple(dict.fromkeys((old, *earlier[index // 2])))
         self._plan = replace(plan, version=plan.version + 1, workers=workers, earlier_workers=tuple(earlier))
         if lost:
-            self._record_losses(lost, plan.workers)
-        # An earlier chain may have ended at a lost worker.
-        self._send_plan([key for key in (*receivers, *(self._receivers if lost else ())) if key not in lost])
+            self._record_losses(lost, plan)
+            # These need the plan before the resent chunks. An earlier chain may have ended at a lost worker.
+            rebuilders = [pipeline[2 * layer] for layer in self._plan.lost_layers for pipeline in workers]
+            receivers = [*rebuilders, *receivers, *self._receivers]
+        self._send_plan([key for key in receivers if key not in lost])
 
     def repeat_plan_if_silent(self, now: float) -> None:
         if now > self._report_time + SILENCE_TIMEOUT_S:
@@ -136,7 +139,7 @@ class PrefillJob:
         workers = sorted(self._receivers, key=lambda worker: worker in lost_satellites)
         self._send_chain(CloseRun(self.run_id, is_handover), workers)
 
-    def _record_losses(self, lost: set[int], previous_workers: Workers) -> None:
+    def _record_losses(self, lost: set[int], previous_plan: PrefillPlan) -> None:
         plan = self._plan
         self._receivers = {worker: None for worker in self._receivers if worker not in lost}
         self._plan = replace(
@@ -147,7 +150,7 @@ class PrefillJob:
             ),
             losses=tuple((dict(plan.losses) | dict.fromkeys(sorted(lost), plan.version)).items()),
             finished_position=self.row_count,
-            lost_layers=tuple(_find_lost_layers(previous_workers, lost).union(plan.lost_layers)),
+            lost_layers=tuple(_find_lost_layers(previous_plan, lost).union(plan.lost_layers)),
         )
 
     def _send_plan(self, workers: Iterable[int]) -> None:
@@ -163,6 +166,9 @@ class PrefillJob:
         self._directory.network.send(first, chain)
 
 
-def _find_lost_layers(workers: Workers, lost_satellites: set[int]) -> set[int]:
-    by_layer = zip(*(pipeline[::2] for pipeline in workers), strict=True)
-    return {layer for layer, satellites in enumerate(by_layer) if lost_satellites.issuperset(satellites)}
+def _find_lost_layers(plan: PrefillPlan, lost_satellites: set[int]) -> set[int]:
+    """A replaced worker may have had the only copy of some rows, as its successor confirms no copy."""
+    by_layer = zip(*(pipeline[::2] for pipeline in plan.workers), strict=True)
+    return {layer for layer, workers in enumerate(by_layer) if lost_satellites.issuperset(workers)} | {
+        layer for layer, workers in enumerate(plan.earlier_workers) if not lost_satellites.isdisjoint(workers)
+    }

@@ -19,7 +19,13 @@ from orbitmesh.protocol.band_messages import (
     StreamRequirements,
 )
 from orbitmesh.protocol.context import NodeContext
-from orbitmesh.station.bands.band_lanes import BLOCKED_SEAT_COST, BandLanes, ScheduledLane, ScheduledStream
+from orbitmesh.station.bands.band_lanes import (
+    BLOCKED_SEAT_COST,
+    VACANCY_TIMEOUT_S,
+    BandLanes,
+    ScheduledLane,
+    ScheduledStream,
+)
 from orbitmesh.station.bands.fleet_view import PLANNING_HORIZON_S, FleetView
 from orbitmesh.station.bands.lane_search import ANY_HOME, PRICING_DTYPE
 from orbitmesh.station.bands.prefill_sharing import PrefillQueue, find_backlogged_scopes
@@ -40,6 +46,8 @@ MOVING_SHARE = 0.02
 MIN_MOVE_LIMIT = 4
 """At most that share of the streams, or this many, move by choice at once. A move copies all rows to every
 holder, so unlimited moves overload the links and hosts, which causes more (journal/overload.md)."""
+COPY_LINK_SHARE = 1 / 3
+"""The share of a link's rate that a pair leaves for a copy of rows."""
 RECOVERING_SHARE = 0.04
 MIN_RECOVERY_LIMIT = 16
 """A stream with output gets a seat, or workers, only while fewer than that share of the streams, or this
@@ -93,7 +101,9 @@ class BandScheduler:
         self._next_band = 0
         self._workers = WorkerChooser(context, self.view, self._plan, self._list_closed_bands, self._budget)
         self._position_s = get_chunk_time(context.costs, 1)
-        self._price_time = now
+        ring_bytes = count_member_layers(self._plan) * context.costs.kv_row_bytes
+        self._position_copy_s = context.costs.get_transmission_time(ring_bytes) / COPY_LINK_SHARE
+        self._price_time = self._schedule_time = now
         self.free_seat_count = 0
         self._is_full = False
         self._resuming_scopes: set[str] = set()
@@ -155,6 +165,7 @@ class BandScheduler:
 
     def schedule(self, now: float) -> Iterator[None]:
         """Bring every stream's placement up to date."""
+        self._schedule_time = now
         streams = [stream for streams in self._streams.values() for stream in streams.values()]
         yield from self._seat_waiting_streams(streams)
         lost_lanes = [
@@ -288,10 +299,25 @@ class BandScheduler:
         self._blocked_streams.clear()
 
     def _try_move(self, stream: ScheduledStream, max_cost: float) -> bool:
+        if not self._has_time_to_move(stream):
+            return False
         self._move_quota -= 1
         has_moved = self._move_quota >= 0 and self._seat_stream(stream, max_cost)
         stream.is_reseated |= has_moved and not stream.requirements.prefill_count
         return has_moved
+
+    def _has_time_to_move(self, stream: ScheduledStream) -> bool:
+        """A stream that does not decode loses its seat's rows, and makes no progress by copying them again.
+
+        That copy must not outlast its prefill by more than a wait for vacancy would. Otherwise it starts on
+        its seat, and then moves as it decodes.
+        """
+        requirements = stream.requirements
+        if requirements.ready_holders is not None:
+            return True
+        prefill_s = stream.prefill_end_time - self._schedule_time if requirements.prefill_count else 0.0
+        copy_s = self._position_copy_s * (requirements.context_length - requirements.prefill_count)
+        return not stream.is_reseated and copy_s <= prefill_s + VACANCY_TIMEOUT_S
 
     def _seat_stream(self, stream: ScheduledStream, max_cost: float, delay_cost: float = 0.0) -> bool:
         """Give the stream its cheapest seat, as its lane or its next one, if that costs under max_cost."""
