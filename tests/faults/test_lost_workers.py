@@ -154,3 +154,21 @@ def test_recomputation_of_a_cached_prefix_is_progress(stand_in, monkeypatch):
     )
     open_stream(cluster, token_ids, 1).check_reply()
     assert list_plans(chains)[0].start_position > list_plans(chains)[-1].start_position == 0
+
+
+@pytest.mark.parametrize(("token_count", "position"), [(41, 0), (41, 21), (41, 39), (201, 100)])
+def test_lost_chunk_is_sent_again(tiny_model, monkeypatch, token_count, position):
+    """The longer prompt has two pipelines."""
+    cluster, chains, attempts = start_mesh(tiny_model, None, *BANDS), [], []
+
+    def should_send(_network, _destination, message):
+        if isinstance(message, WorkerChain):
+            chains.append(message)
+        if isinstance(message, PrefillChunk) and (message.position, message.task) == (position, 3 * 2):
+            attempts.append(message)
+            return len(attempts) > 1
+        return True
+
+    filter_messages(monkeypatch, should_send)
+    open_stream(cluster, create_token_ids(token_count), 1).check_reply()
+    assert len(attempts) == 2 and count_jobs(chains) == 1

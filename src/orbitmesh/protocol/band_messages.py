@@ -71,9 +71,11 @@ class PrefillPlan(msgspec.Struct, frozen=True, array_like=True, gc=False):
     losses: tuple[tuple[int, int], ...] = ()
     """Each lost worker, and the version before which the chunks that were sent to it must be sent again."""
     lost_layers: tuple[int, ...] = ()
-    """The layers that have lost all their workers, and have not reported their last chunk since."""
+    """The layers that lost all workers or a replaced one, and have not reported their last chunk since."""
     finished_position: int = 0
     """Every layer had finished the earlier positions at the last loss, so only lost_layers need them."""
+    awaited_position: int = -1
+    """In a plan that is repeated for lack of reports, the first unfinished chunk, which is sent again."""
 
     def list_layers(self, worker: int) -> tuple[int, ...]:
         """Return the layers whose rows worker holds."""

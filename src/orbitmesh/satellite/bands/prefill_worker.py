@@ -76,7 +76,8 @@ class PrefillRun:
     report_times: dict[int, float] = field(default_factory=dict)
     """By layer, so that an earlier layer's reports do not suppress those of the last."""
     fetch_timer: Cancellable | None = None
-    finished_layers: set[int] = field(default_factory=set)
+    finished_positions: dict[int, int] = field(default_factory=dict)
+    """By layer, the end of the furthest chunk that this worker has finished."""
     sent_chunks: dict[tuple[int, int], tuple[int, PrefillChunk]] = field(default_factory=dict)
     """By (position, task), each chunk's receiver and message. They rebuild the layer of a lost receiver."""
 
@@ -137,8 +138,8 @@ class PrefillWorker:
         for task in sorted({chunk.task for chunk in run.chunks}):
             self._start_next_chunk(run, task)
         self._resend_lost_chunks(run)
-        for layer in run.finished_layers.intersection((*plan.lost_layers, self._layer_count - 1)):
-            self._send_progress(run, layer, len(held.request.token_ids))  # The station lacks that report.
+        for layer in run.finished_positions.keys() & {*plan.lost_layers, self._layer_count - 1}:
+            self._send_progress(run, layer, run.finished_positions[layer])  # The station may lack it.
         if plan.first_worker == self._node_id and not was_first:
             count = len(held.request.token_ids)
             for index, position in enumerate(range(plan.start_position, count, plan.chunk_size)):
@@ -151,7 +152,9 @@ class PrefillWorker:
         loss_versions = dict(run.plan.losses)
         for key in sorted(run.sent_chunks):
             receiver, message = run.sent_chunks[key]
-            if message.version < loss_versions.get(receiver, 0):
+            # A relay that link failures cut off loses its packets, and no worker is lost with it.
+            is_awaited = message.position == run.plan.awaited_position
+            if message.version < (run.plan.version if is_awaited else loss_versions.get(receiver, 0)):
                 del run.sent_chunks[key]
                 self._handle_message(self._node_id, message)
 
@@ -376,8 +379,7 @@ class PrefillWorker:
     def _report_chunk(self, run: PrefillRun, chunk: Chunk, layer: int) -> None:
         """Some layers, and slow ones, report their first chunk, their last, and one in each interval."""
         now, position = self._environment.now, chunk.end_position
-        if position == len(run.held.request.token_ids):
-            run.finished_layers.add(layer)
+        run.finished_positions[layer] = max(position, run.finished_positions.get(layer, 0))
         spacing = -(-self._layer_count // REPORTING_LAYER_COUNT)
         is_reporting = not (self._layer_count - 1 - layer) % spacing or layer in run.plan.lost_layers
         is_slow = now > chunk.start_time + REPORT_INTERVAL_S

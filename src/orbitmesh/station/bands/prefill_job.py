@@ -13,7 +13,7 @@ from orbitmesh.station.bands.worker_choice import choose_chunk_size
 from orbitmesh.station.prefill_progress import PrefillProgressFilter
 
 SILENCE_TIMEOUT_S = 2.0
-"""Without a report for this long, a plan or the last report may have been lost."""
+"""Without a report for this long, a plan, a chunk or the last report may have been lost."""
 
 
 class PrefillJob:
@@ -125,7 +125,7 @@ class PrefillJob:
     def repeat_plan_if_silent(self, now: float) -> None:
         if now > self._report_time + SILENCE_TIMEOUT_S:
             self._report_time, self._plan = now, replace(self._plan, version=self._plan.version + 1)
-            self._send_plan(list(self._receivers))
+            self._send_plan(list(self._receivers), awaited_position=self.row_count)
 
     def renew_leases(self, now: float) -> None:
         """A worker whose layer is finished has no traffic, and would close the run and forget its work."""
@@ -153,10 +153,11 @@ class PrefillJob:
             lost_layers=tuple(_find_lost_layers(previous_plan, lost).union(plan.lost_layers)),
         )
 
-    def _send_plan(self, workers: Iterable[int]) -> None:
+    def _send_plan(self, workers: Iterable[int], awaited_position: int = -1) -> None:
         receivers = dict.fromkeys(workers)
         self._receivers |= receivers
-        request = replace(self._request, request_number=self._plan.version + 1, prefill=self._plan)
+        plan = replace(self._plan, awaited_position=awaited_position)
+        request = replace(self._request, request_number=plan.version + 1, prefill=plan)
         self._send_chain(request, receivers)
 
     def _send_chain(self, request: HoldRows | CloseRun, workers: Iterable[int]) -> None:
