@@ -109,10 +109,14 @@ def test_satellite_without_memory_is_avoided_and_not_suspected(tiny_model, monke
 def test_finished_layers_are_not_computed_again_while_a_later_one_is_slow(tiny_model, monkeypatch):
     cluster, first_layer_positions = start_mesh(tiny_model, None, *BANDS), []
     end_time = cluster.now + RUN_LEASE_S + 3 * SWEEP_INTERVAL_S
+    make_rows = PrefillWorker._make_rows
+
+    def record_rows(worker, run, chunk, layer):
+        if layer == 0:
+            first_layer_positions.append(chunk.position)
+        return make_rows(worker, run, chunk, layer)
 
     def delay_last_layer(network, destination, message):
-        if isinstance(message, PrefillChunk) and message.task == 3:
-            first_layer_positions.append(message.position)
         if not (isinstance(message, PrefillChunk) and message.task == 9):
             return True
         time = end_time + 0.6 if message.end_position == 99 else end_time - 0.46 * (96 - message.position)
@@ -120,6 +124,7 @@ def test_finished_layers_are_not_computed_again_while_a_later_one_is_slow(tiny_m
         cluster.call_at(max(time, cluster.now), cluster.call_node, *arguments)
         return False
 
+    monkeypatch.setattr(PrefillWorker, "_make_rows", record_rows)
     send = filter_messages(monkeypatch, delay_last_layer)
     open_stream(cluster, create_token_ids(100), 1).check_reply()
     assert cluster.now > end_time and len(first_layer_positions) == len(set(first_layer_positions)) > 0

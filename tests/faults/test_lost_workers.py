@@ -172,3 +172,28 @@ def test_lost_chunk_is_sent_again(tiny_model, monkeypatch, token_count, position
     filter_messages(monkeypatch, should_send)
     open_stream(cluster, create_token_ids(token_count), 1).check_reply()
     assert len(attempts) == 2 and count_jobs(chains) == 1
+
+
+def test_lost_layer_computes_only_the_rows_of_finished_positions(tiny_model, monkeypatch):
+    """The whole layer would take over 9 s for them."""
+    cluster = start_mesh(tiny_model, None, *BANDS, "board.gflops=2.4")
+    reports, chains = record_messages(monkeypatch, PrefillProgress), record_messages(monkeypatch, WorkerChain)
+    stream = open_stream(cluster, create_token_ids(151), 1)
+    cluster.wait_until(lambda: any(report.row_count > 125 for report in reports), 30)
+    isolate_worker(cluster, list_plans(chains)[-1].workers[0][2 * 2])
+    stream.check_reply()
+    assert count_jobs(chains) == 1
+
+
+def test_layer_after_a_rebuilt_one_can_be_lost_too(tiny_model, monkeypatch):
+    """Its input is the part of the first rebuild that was deferred."""
+    cluster = start_mesh(tiny_model, None, *BANDS)
+    reports, chains = record_messages(monkeypatch, PrefillProgress), record_messages(monkeypatch, WorkerChain)
+    stream = open_stream(cluster, create_token_ids(151), 1)
+    cluster.wait_until(lambda: any(report.row_count > 30 for report in reports), 30)
+    for layer in (2, 3):
+        isolate_worker(cluster, list_plans(chains)[-1].workers[0][2 * layer])
+        cluster.run_for(2)
+        assert layer in list_plans(chains)[-1].lost_layers
+    stream.check_reply()
+    assert count_jobs(chains) == 1

@@ -71,6 +71,8 @@ class PrefillRun:
     plan: PrefillPlan
     end_task: int
     chunks: list[Chunk] = field(default_factory=list)
+    deferred_chunks: list[Chunk] = field(default_factory=list)
+    """Resent chunks that the present plan does not need. The loss of a later layer would."""
     seen_tasks: set[tuple[int, int]] = field(default_factory=set)
     """The (position, task) of each chunk that has arrived."""
     report_times: dict[int, float] = field(default_factory=dict)
@@ -132,6 +134,8 @@ class PrefillWorker:
         end_task = TASKS_PER_LAYER * self._layer_count if held.request.sampling else self._end_task
         run = self._runs.setdefault(held.run_id, PrefillRun(held, plan, end_task))
         run.plan = plan
+        run.chunks += run.deferred_chunks
+        run.deferred_chunks.clear()
         for chunk in list(run.chunks):
             if run.get_worker(chunk.pipeline, chunk.task) != self._node_id:
                 self._advance_chunk(run, chunk)
@@ -165,6 +169,7 @@ class PrefillWorker:
                 if activity:
                     activity.cancel()
             run.chunks.clear()
+            run.deferred_chunks.clear()
             run.sent_chunks.clear()
             run.fetch_timer = None
 
@@ -223,18 +228,26 @@ class PrefillWorker:
 
     def _add_chunk(self, run: PrefillRun, chunk: Chunk) -> None:
         key = (chunk.position, chunk.task)
-        # A worker that has replaced another does not know which of the resent chunks are duplicates.
-        is_needed = chunk.end_position > run.plan.finished_position or self._rebuilds_rows(run, chunk)
-        if is_needed and key not in run.seen_tasks:
+        if key not in run.seen_tasks:
             run.seen_tasks.add(key)
             run.chunks.append(chunk)
             run.held.activity_time = self._environment.now
             self._advance_chunk(run, chunk)
 
-    def _rebuilds_rows(self, run: PrefillRun, chunk: Chunk) -> bool:
-        """Return whether a lost layer needs chunk. Its worker may have copied those rows before the loss."""
-        layer = (chunk.task + 1) // TASKS_PER_LAYER
-        if layer in run.held.request.layers and run.held.get_row_count([layer]) >= chunk.end_position:
+    def _defer_if_unneeded(self, run: PrefillRun, chunk: Chunk) -> bool:
+        if self._is_needed(run, chunk):
+            return False
+        run.chunks.remove(chunk)
+        run.deferred_chunks.append(chunk)
+        return True
+
+    def _is_needed(self, run: PrefillRun, chunk: Chunk) -> bool:
+        """A finished chunk only makes the rows that a lost layer lacks. The last one also reports its end."""
+        if chunk.end_position > run.plan.finished_position:
+            return True
+        layer, request = (chunk.task + 1) // TASKS_PER_LAYER, run.held.request
+        has_rows = layer in request.layers and run.held.get_row_count([layer]) >= chunk.end_position
+        if has_rows and chunk.end_position < len(request.token_ids):
             layer += 1
         return any(lost_layer >= layer for lost_layer in run.plan.lost_layers)
 
@@ -243,6 +256,8 @@ class PrefillWorker:
         if chunk.operation:
             chunk.operation.cancel()
         chunk.operation = None
+        if chunk.task < run.end_task and self._defer_if_unneeded(run, chunk):
+            return
         if chunk.task < run.end_task and run.get_worker(chunk.pipeline, chunk.task) == self._node_id:
             try:
                 # With one operation per task on the board, a prompt's backlog delays no other prompt.
@@ -313,7 +328,7 @@ class PrefillWorker:
                 duration_s += self._run_layer(run, result, layer)
             else:
                 duration_s, new_layer = duration_s + self._make_rows(run, result, layer), layer
-                if has_peers:
+                if has_peers or chunk.end_position <= run.plan.finished_position:
                     break
         if result.task == TASKS_PER_LAYER * self._layer_count:
             duration_s += self._score_chunk(run, result)
@@ -373,7 +388,8 @@ class PrefillWorker:
         self._start_next_chunk(run, finished_tasks.start)
 
     def _start_next_chunk(self, run: PrefillRun, task: int) -> None:
-        if waiting := [chunk for chunk in run.chunks if chunk.task == task and chunk.operation is None]:
+        waiting = [chunk for chunk in run.chunks if chunk.task == task and chunk.operation is None]
+        if waiting := [chunk for chunk in waiting if not self._defer_if_unneeded(run, chunk)]:
             self._advance_chunk(run, min(waiting, key=lambda chunk: chunk.position))
 
     def _report_chunk(self, run: PrefillRun, chunk: Chunk, layer: int) -> None:

@@ -395,7 +395,7 @@ class BandGeneration(GenerationBase):
             return
         if self._failed_source:
             self._check_failed_source(placement, self._failed_source)
-        if self.phase is Phase.COPYING and self._job and self._is_job_needed(self._job):
+        if self.phase is Phase.COPYING and self._job and self._is_job_needed(self._job, placement):
             self._enter_phase(Phase.PREFILLING)
         if self.phase is Phase.PREFILLING:
             self._advance_prefill(placement)
@@ -415,7 +415,7 @@ class BandGeneration(GenerationBase):
             self._failed_source = source
 
     def _check_failed_source(self, placement: Placement, source: RowSource) -> None:
-        if set(self._holders.list_ready(source.row_count)).issuperset(chain(*placement.lane.groups)):
+        if self._have_members_rows(placement, source.row_count):
             self._source = None
             self._restart_prefill()
         elif self._holders.count_obtainable_rows(placement, source, ()) < source.row_count:
@@ -428,7 +428,7 @@ class BandGeneration(GenerationBase):
         )
         if job is None:
             return
-        if not self._is_job_needed(job):
+        if not self._is_job_needed(job, placement):
             self._enter_phase(Phase.COPYING)
         elif workers:
             failed_workers = job.find_workers(self._services.lost_satellites).difference(*workers)
@@ -438,13 +438,16 @@ class BandGeneration(GenerationBase):
             if job.row_count > job.start_position:
                 self._source = job.get_source()
 
-    def _is_job_needed(self, job: PrefillJob) -> bool:
-        """Until the lane has all rows, job can recompute a lost layer alone. A new one would repeat all."""
+    def _is_job_needed(self, job: PrefillJob, placement: Placement) -> bool:
+        """Until the members have all rows, job can recompute a lost layer alone. A new one repeats all."""
         row_count = len(self.token_ids) - 1
         return job.row_count < row_count or (
             job.has_lost_layer(self._services.lost_satellites)
-            and self._holders.get_source(row_count).row_count < row_count
+            and not self._have_members_rows(placement, row_count)
         )
+
+    def _have_members_rows(self, placement: Placement, row_count: int) -> bool:
+        return set(self._holders.list_ready(row_count)).issuperset(chain(*placement.lane.groups))
 
     def _create_job(self, workers: Workers, deadline: float) -> PrefillJob:
         services = self._services
