@@ -2,7 +2,14 @@
 
 import pytest
 
-from orbitmesh.protocol.band_messages import HoldRows, LinkReport, NeighborProbe, PrefillChunk, WorkerChain
+from orbitmesh.protocol.band_messages import (
+    HoldRows,
+    LinkReport,
+    NeighborProbe,
+    PrefillChunk,
+    RowsHeld,
+    WorkerChain,
+)
 from orbitmesh.protocol.data_messages import PrefillProgress, RowsReply
 from orbitmesh.station.bands import prefill_job
 from orbitmesh.station.bands.worker_choice import WorkerChooser
@@ -176,10 +183,10 @@ def test_lost_chunk_is_sent_again(tiny_model, monkeypatch, token_count, position
 
 def test_lost_layer_computes_only_the_rows_of_finished_positions(tiny_model, monkeypatch):
     """The whole layer would take over 9 s for them."""
-    cluster = start_mesh(tiny_model, None, *BANDS, "board.gflops=2.4")
+    cluster = start_mesh(tiny_model, None, *BANDS, "board.gflops=1.8")
     reports, chains = record_messages(monkeypatch, PrefillProgress), record_messages(monkeypatch, WorkerChain)
-    stream = open_stream(cluster, create_token_ids(151), 1)
-    cluster.wait_until(lambda: any(report.row_count > 125 for report in reports), 30)
+    stream = open_stream(cluster, create_token_ids(121), 1)
+    cluster.wait_until(lambda: any(report.row_count > 90 for report in reports), 30)
     isolate_worker(cluster, list_plans(chains)[-1].workers[0][2 * 2])
     stream.check_reply()
     assert count_jobs(chains) == 1
@@ -195,5 +202,28 @@ def test_layer_after_a_rebuilt_one_can_be_lost_too(tiny_model, monkeypatch):
         isolate_worker(cluster, list_plans(chains)[-1].workers[0][2 * layer])
         cluster.run_for(2)
         assert layer in list_plans(chains)[-1].lost_layers
+    stream.check_reply()
+    assert count_jobs(chains) == 1
+
+
+def test_lost_worker_that_was_the_lanes_only_complete_holder_costs_only_its_layer(tiny_model, monkeypatch):
+    cluster, place_job, members = start_mesh(tiny_model, None, *BANDS), WorkerChooser.place_job, []
+
+    def place_on_member(chooser, requirements, origin, workers, may_switch):
+        """Layer 0 starts on a member of the lane."""
+        (pipeline,), remaining_s = place_job(chooser, requirements, origin, workers, may_switch)
+        members.append(origin)
+        return (pipeline if workers else (origin, origin, *pipeline[2:]),), remaining_s
+
+    monkeypatch.setattr(WorkerChooser, "place_job", place_on_member)
+    replies, chains = record_messages(monkeypatch, RowsHeld), record_messages(monkeypatch, WorkerChain)
+    filter_messages(
+        monkeypatch,
+        lambda network, _, message: not (isinstance(message, RowsReply) and network._node_id == members[0]),
+    )
+    stream = open_stream(cluster, create_token_ids(41), 1)
+    cluster.wait_until(lambda: any(reply.row_count == 40 for reply in replies), 30)
+    cluster.run_for(0.3)
+    isolate_worker(cluster, members[0])
     stream.check_reply()
     assert count_jobs(chains) == 1
