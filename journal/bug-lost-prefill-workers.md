@@ -27,4 +27,4 @@ After it, two runs of 60 s had no restart, and no gap of 3 s. The samples are sm
 **Cost.** The scheduler reviews a job's workers for about a second longer. A rebuild delays the other prompts on its board by up to 2.5 s per operation. Neither was measured.
 
 **Still so.** If one layer's rebuild takes over 8.5 s while nothing else advances, the stream gets the retryable error. On `lumara` that needs the loss of that layer's workers in all pipelines of a long prompt, or a new worker without free time.
-The core tester suspects one more cause, which I did not examine: a new seat during a long copy repeats rows, and those are no progress.
+[Further causes](bug-303-lost-work.md) were found later, and made a rebuild about 2.4 times shorter (calculated).
