@@ -17,7 +17,7 @@ etcd drops the messages of a removed id and stops its process. The member rejoin
 | Refuse its certificate on the peer ports | Not built: etcd reads its CA only at the start, and a revocation list covers only incoming connections and needs the serial number |
 
 **Tests.** `test_omitted_member_exits_at_its_return_and_rejoins` failed without the fix, with old and with wiped disks.
-The reproduction script `operator-returning-member` failed before the fix, and exits 0 by default and with `--old --follower`.
+The reproduction script `operator-returning-member` failed before the fix, and passes by default, with `--old --follower` and with `--follower --long --lag`.
 
 **Cost.** The start waits up to 1.5 s more for the omitted member's reply. The store has two voters until that member rejoins, which takes both of them, and neither can move meanwhile.
 

@@ -5,6 +5,9 @@ from contextlib import closing
 
 import pytest
 
+from orbitmesh.controller.bootstrap import create_snapshot_read, create_snapshot_transactions
+from orbitmesh.protocol.lane_records import DeploymentKeys
+from orbitmesh.protocol.rollouts import ROLLOUT_KEY, Rollout, RolloutSnapshot
 from orbitmesh.store.witness import Evidence
 from tests.store.test_host_store import PEER, THIRD_HOST, create_host_store
 from tests.store.test_store_identity import record_peer
@@ -38,3 +41,27 @@ def test_generation_continues_if_all_hosts_answer_or_one_is_prepared(restart, is
     for host in [PEER] if is_peer_prepared else [PEER, THIRD_HOST]:
         record_peer(host_store, host, identity, evidence, has_reached_store=is_peer_prepared)
     assert asyncio.run(start_host(host_store))[1].generation == evidence.generation
+
+
+@pytest.mark.parametrize("has_lost_writes", [False, True])
+def test_rollout_snapshot_replaces_the_record_only_after_a_loss(restart, has_lost_writes):
+    host_store, identity, _ = restart
+    keys = DeploymentKeys("deployment")
+
+    async def apply_snapshot(snapshot):
+        """Return whether it has replaced the record."""
+        client = host_store.create_client()
+        (result,) = await client.execute([create_snapshot_read(keys)])
+        generation = host_store.witness.table.get_version().generation
+        transactions = create_snapshot_transactions((), keys, snapshot, generation, result.values)
+        await client.execute(transactions)
+        await client.close()
+        return any(ROLLOUT_KEY in each.writes for each in transactions)
+
+    asyncio.run(apply_snapshot(None))
+    evidence = host_store.witness.table.get_evidence()
+    evidence = evidence._replace(revision=evidence.revision + 100 * has_lost_writes)
+    record_peer(host_store, PEER, identity, evidence)
+    assert asyncio.run(start_host(host_store))[1].generation > evidence.generation
+    snapshot = RolloutSnapshot(Rollout(keys.deployment, "next"), {}, (evidence.generation, evidence.revision))
+    assert asyncio.run(apply_snapshot(snapshot)) == has_lost_writes

@@ -18,6 +18,8 @@ from orbitmesh.protocol.lane_records import (
 from orbitmesh.protocol.rollouts import ROLLOUT_KEY, RolloutSnapshot, decode_rollout
 from orbitmesh.protocol.transactions import Transaction
 
+RETAINED_VERSION_KEY = CONTROL_PREFIX + "retained-version"
+"""A version of an earlier generation, up to which the store has every write, and so needs no snapshot."""
 SNAPSHOT_GENERATION_KEY = CONTROL_PREFIX + "snapshot-generation"
 """The last generation of the store that has received the hosts' RolloutSnapshot, in decimal."""
 
@@ -51,7 +53,26 @@ def create_bootstrap_transactions(
 
 
 def create_snapshot_read(keys: DeploymentKeys) -> Transaction:
-    return Transaction(read_prefixes=(SNAPSHOT_GENERATION_KEY, LAST_EPOCH_KEY, ROLLOUT_KEY, keys.prefix))
+    return Transaction(
+        read_prefixes=(
+            SNAPSHOT_GENERATION_KEY,
+            RETAINED_VERSION_KEY,
+            LAST_EPOCH_KEY,
+            ROLLOUT_KEY,
+            keys.prefix,
+        )
+    )
+
+
+def create_retained_version_transaction(version: tuple[int, int]) -> Transaction:
+    """Record the store's (generation, revision) before it starts a generation without a loss.
+
+    The transaction fails if the store still awaits the snapshot of an earlier loss.
+    """
+    return Transaction(
+        conditions={**add_checksums({SNAPSHOT_GENERATION_KEY: b"%d" % version[0]})},
+        writes=add_checksums({RETAINED_VERSION_KEY: b"%d %d" % version}),
+    )
 
 
 def create_snapshot_transactions(
@@ -72,7 +93,12 @@ def create_snapshot_transactions(
         return []
     conditions = {SNAPSHOT_GENERATION_KEY: values.get(SNAPSHOT_GENERATION_KEY)}
     writes = add_checksums({SNAPSHOT_GENERATION_KEY: marker})
-    if snapshot is None or {SNAPSHOT_GENERATION_KEY, LAST_EPOCH_KEY}.intersection(damaged_keys):
+    retained_version = tuple(map(int, payloads.get(RETAINED_VERSION_KEY, b"").split()))
+    if (
+        snapshot is None
+        or snapshot.store_version <= retained_version
+        or {SNAPSHOT_GENERATION_KEY, LAST_EPOCH_KEY}.intersection(damaged_keys)
+    ):
         return [Transaction(conditions=conditions, writes=writes)]
     lane_models = {lane: record.plan.model for lane, record in keys.decode_records(payloads).items()}
     if (decode_rollout(payloads.get(ROLLOUT_KEY)), lane_models) == (snapshot.rollout, snapshot.lane_models):

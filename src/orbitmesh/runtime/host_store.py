@@ -17,6 +17,7 @@ import msgspec
 from aiohttp import web
 from msgspec.structs import replace
 
+from orbitmesh.controller.bootstrap import create_retained_version_transaction
 from orbitmesh.errors import UsageError
 from orbitmesh.protocol.transactions import Transaction
 from orbitmesh.runtime.backup_models import infer_model_entries
@@ -357,7 +358,9 @@ class HostStore:
         if decision.has_accept_option and has_missing_host and self._accepted_store_id is None:
             # That host's witness may be ahead of the store, and would make it stale at its return.
             await read_identity(store)  # The store's generation may be later than this host's.
-            await self._end_generation(store, self._evidence.get_version().generation)
+            version = self._evidence.get_version()
+            await store.execute([create_retained_version_transaction(version)])
+            await self._end_generation(store, version.generation)
         if backup_path.exists():
             logger.warning("replacing the store's streams with %s", backup_path)
             quota_bytes = get_quota_bytes() if self._members else None
