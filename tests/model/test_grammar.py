@@ -361,3 +361,17 @@ def test_class_that_is_empty_only_in_ecma_262_is_refused(pattern):
     problems = []
     assert narrow_schema({"pattern": pattern}, problems) == {}
     assert "[] or [^]" in problems[0]
+
+
+@pytest.mark.parametrize(
+    ("keywords", "expected"),
+    [
+        ({"prefixItems": [{"const": 1}], "additionalItems": False}, ["[1]", "[1, 2]", "[1, 3]"]),
+        ({"prefixItems": [{"const": 1}], "items": {"const": 3}, "additionalItems": {}}, ["[1]", "[1, 3]"]),
+        ({"items": [{"const": 1}], "additionalItems": {"const": 2}}, ["[1]", "[1, 2]"]),
+    ],
+)
+def test_additional_items_does_not_disable_prefix_items(tiny_model, keywords, expected):
+    grammar = create_json_grammar({"type": "array"} | keywords)
+    texts = ("[1]", "[2]", "[3]", "[1, 2]", "[1, 3]")
+    assert [text for text in texts if is_accepted(tiny_model, grammar, text)] == expected

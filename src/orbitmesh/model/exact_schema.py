@@ -88,6 +88,8 @@ def narrow_schema(schema: Any, problems: list[str], guard: AliasGuard = "none") 
         result["additionalProperties"] = False
     if "patternProperties" in schema and "patternProperties" not in result:
         result.pop("additionalProperties", None)  # It would apply to the keys of the omitted patterns.
+    if "prefixItems" in schema and not isinstance(schema.get("items"), list):
+        result.pop("additionalItems", None)  # It has no effect here, but makes llguidance ignore prefixItems.
     extra_schema, schemas = _EXTRA_SCHEMA_BY_FORMAT.get(str(schema.get("format"))), result.get("allOf", [])
     if extra_schema and isinstance(schemas, list):
         result["allOf"] = [*schemas, extra_schema]
