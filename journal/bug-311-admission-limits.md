@@ -28,8 +28,28 @@ With every satellite 0.1 s late, a burst of 12 prompts of 1,200 tokens was admit
 It does not: both layouts now stretch prefill on a late host, so a prompt that makes progress [need not be shed](bug-301-collapse.md). `test_congested_hosts_end_no_admitted_stream_of_a_burst` was the expected failure.
 Granite on 2 cores was not rerun.
 
-## Decoding on bands with very slow links (open)
+## Decoding on bands with very slow links (fixed)
 
-At 1 Mbit/s, runs restart often while they decode, and one of six streams gets a retryable `generation_stalled`. The cause is probably the mirrors: a token's rows need 0.5 s of a link, and its forecast is 0.36 s.
-This was not traced. A fix needs link time in the scheduler's seats and in the forecast. The planner does not choose bands on such links.
+**Symptom.** At 1 Mbit/s, runs restarted often while they decoded, and admitted streams got a retryable `generation_stalled`. The first guess, the mirrors, was wrong. There were four causes.
+
+| Cause | Fix |
+| --- | --- |
+| A token took 1.6 s, and its forecast was 0.36 s. The forecast had a share's delay, but not the time for which both copies of all shares occupy the link | A layer takes at least that time. The choice of a shape is unchanged, so that an upgrade keeps every plan |
+| Decoding then left no idle time for a copy of rows, whose requests time out after 1 s | A band seats only as many streams as send one layer each in 0.67 s, and none if a token needs 8 s |
+| One chunk of a long prompt took so long that it showed no progress in time | A chunk is paced at 1 s at most |
+| A copy's progress was the sum of a ring's rows. When the lane slid and a mirror was replaced, the sum fell, and the members' new rows did not count. That can happen at any rate | The sum of the n fullest holders counts too, for each n |
+
+**Measured** in the simulator, with 24 short prompts on 4 bands of 4 layers. At 1 Mbit/s, 1 stream per band had no error, and 2 had three. At 2 Mbit/s, 4 had none, and no limit had two.
+A limit by a whole token's link time would have refused 20 of the 24 streams that 32 layers serve at 10 Mbit/s.
+
+**Cost.** The limit is cautious: at 3 Mbit/s it is 5 per band, and 6 had no error. On `lumara` and `lumara-4x` it is about 1,700, and a layer's link time is 0.6 ms of at least 9 ms (calculated).
+
+**Tests.** `test_band_on_slow_links_restarts_no_pass`, `test_bands_refuse_the_streams_that_their_links_cannot_carry`, `test_bands_admit_nothing_if_a_token_needs_more_link_time_than_the_gap_timeout`
+and `test_copy_to_the_members_is_progress_after_a_mirror_is_replaced` fail without the fixes.
+
+## A copy that is slower than its lane slides (open)
+
+At 1 Mbit/s or less, the rows of 400 tokens need 100 s or more to reach a holder, and near a pole the lane slides about every 90 s. Each new member repeats the copy, which is no progress, so even a lone stream can get
+`generation_stalled`. In the simulator it finished after 2 resumes at 1 Mbit/s, and after 5 at 0.5 Mbit/s. Refusing such prompts would also refuse those that finish today.
+Starting on the holders that have the rows needs a scheduler that knows them before the first pass, which would change every band's seating.
 `test_bands_on_slow_links_stall_no_admitted_stream` at 0.5 Mbit/s is a strict expected failure.

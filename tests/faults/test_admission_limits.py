@@ -24,7 +24,7 @@ def test_congested_hosts_end_no_admitted_stream_of_a_burst(tiny_model):
 
 
 DECODING_FILLS_LINKS = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="A band's seats count no link time of decoding"
+    strict=True, raises=AssertionError, reason="The lane slides before a long prompt's rows reach its members"
 )
 
 
@@ -36,3 +36,34 @@ def test_bands_on_slow_links_stall_no_admitted_stream(tiny_model, rate_mbit_s):
         streams.append(open_stream(cluster, create_token_ids(prompt_length, index), 40, index % 3))
         cluster.run_for(2)
     check_admitted_streams(cluster, streams)
+
+
+def test_band_on_slow_links_restarts_no_pass(tiny_model):
+    cluster = start_mesh(tiny_model, None, *BANDS, "links.rate_mbit_s=0.5")
+    open_stream(cluster, create_token_ids(3), 6).check_reply()
+    assert cluster.sum_statuses("restart_total", cluster.nodes.stations) == 0
+
+
+@pytest.mark.parametrize("rate_mbit_s", [1, 0.5])
+def test_bands_refuse_the_streams_that_their_links_cannot_carry(tiny_model, rate_mbit_s):
+    cluster = start_mesh(tiny_model, None, *BANDS, f"links.rate_mbit_s={rate_mbit_s}")
+    streams = []
+    for index in range(8):
+        streams.append(open_stream(cluster, create_token_ids(10, index), 12, index % 3))
+        cluster.run_for(1)
+    check_admitted_streams(cluster, streams)
+    assert {stream.error.code for stream in streams if stream.error} == {"overloaded"}
+    open_stream(cluster, create_token_ids(3), 2).check_reply()
+
+
+def test_bands_admit_nothing_if_a_token_needs_more_link_time_than_the_gap_timeout(tiny_model):
+    cluster = start_mesh(tiny_model, None, *BANDS, "links.rate_mbit_s=0.18")
+    stream = open_stream(cluster, create_token_ids(1), 2)
+    stream.wait_for_end()
+    assert (stream.stream_id, stream.error.code) == (None, "overloaded")
+
+
+def test_copy_to_the_members_is_progress_after_a_mirror_is_replaced(tiny_model):
+    """The lane slides by one column while its members need over 8.5 s more for the rows."""
+    cluster = start_mesh(tiny_model, None, *BANDS, "links.rate_mbit_s=1", "emulation.start_time_s=30")
+    check_admitted_streams(cluster, [open_stream(cluster, create_token_ids(300), 2)])

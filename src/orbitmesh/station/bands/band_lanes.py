@@ -8,10 +8,12 @@ import numpy as np
 from orbitmesh.orbit.geometry import FloatArray
 from orbitmesh.placement.bands.group_model import GroupModel
 from orbitmesh.protocol.band_messages import Lane, Placement, StreamRequirements, Workers
+from orbitmesh.satellite.row_transfer import IDLE_TIMEOUT_S
 from orbitmesh.station.bands import lane_search
 from orbitmesh.station.bands.fleet_view import FleetView
 from orbitmesh.station.bands.lane_search import ANY_HOME, LANE_DTYPE, Records
 from orbitmesh.station.bands.row_budget import RowBudget
+from orbitmesh.station.streams.connection import GAP_TIMEOUT_S
 
 LOOKAHEAD_TOKEN_COUNT = 50
 """A lane is arranged for the context that it will have after this many tokens."""
@@ -21,6 +23,8 @@ BLOCKED_SEAT_COST = 100.0
 """For a stream that has its rows, the cost of a seat with a failed link or on the boards of another lane."""
 VACANCY_TIMEOUT_S = 3.0
 """After this time, a stream shares its lane's boards with the lane that has not vacated them."""
+LINK_TIME_BUDGET_S = 2 / 3 * IDLE_TIMEOUT_S
+"""A copy of rows yields to tokens, and may wait for one layer of each stream in its band."""
 
 Span = tuple[int, int]
 """A group's first and end column."""
@@ -86,6 +90,7 @@ class BandLanes:
         self._pricings = pricings
         self._members = view.members[band]
         self._mirror_count = int(pricings["mirror_count"][0])
+        self._stream_limit = get_stream_limit(model)
 
     def find_seat(
         self, stream: ScheduledStream, column_costs: FloatArray, may_detour: bool
@@ -94,6 +99,8 @@ class BandLanes:
 
         With may_detour, a home needs no scheduled link.
         """
+        if len({other for lane in self.lanes for other in lane.streams} - {stream}) >= self._stream_limit:
+            return np.inf, 0, ANY_HOME
         context, remaining_s = stream.describe_load(self._pricings["reference_s"][0])
         streams = np.array([(context, 1, remaining_s, ANY_HOME)], LANE_DTYPE)
         ring_count = len(self._members)
@@ -267,6 +274,13 @@ class BandLanes:
         )
         delay_s = max(delays[ring, first : end - 1].max() for ring, (first, end) in enumerate(lane.spans))
         return Lane(lane.lane_id, self._band, groups, fallbacks, self._model.get_delay_index(delay_s))
+
+
+def get_stream_limit(model: GroupModel) -> int:
+    """Return the number of streams that a band's links can carry, or 0 if no token would be in time."""
+    if model.get_token_link_time() >= GAP_TIMEOUT_S:
+        return 0
+    return max(int(LINK_TIME_BUDGET_S / model.pair_link_s), 1)
 
 
 def compile_searches(model: GroupModel) -> None:

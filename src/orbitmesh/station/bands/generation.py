@@ -306,7 +306,8 @@ class BandGeneration(GenerationBase):
         if self._holders.progress.record_count(satellite, row_count):
             self._record_activity()
         for ring, satellites in enumerate(self._placement.holders if self._placement else ()):
-            self._record_progress(("ring", ring), self._holders.count_copied_rows(satellites))
+            for rank, count in enumerate(self._holders.accumulate_copied_rows(satellites)):
+                self._record_progress(("ring", ring, rank), count)
 
     def _record_worker_copy(self, job: PrefillJob, satellite: int, row_count: int) -> None:
         if job.progress.record_count(satellite, row_count):

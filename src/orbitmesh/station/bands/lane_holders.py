@@ -1,6 +1,7 @@
 """Brings a stream's KV rows to the satellites around its lane, over each long route once."""
 
 from collections.abc import Collection, Iterable, Sequence
+from itertools import accumulate
 
 from orbitmesh.placement.plan import LanePlan
 from orbitmesh.protocol.band_messages import Group, Placement
@@ -57,9 +58,13 @@ class LaneHolders:
             holders |= dict.fromkeys(layers, tuple(complete))
         return RowSource(self._stream_id, row_count, holders)
 
-    def count_copied_rows(self, satellites: Iterable[int]) -> int:
-        """Return the sum of the rows that satellites have reported, over all their layers."""
-        return sum(self.run.holders[key].total_row_count for key in satellites if key in self.run.holders)
+    def accumulate_copied_rows(self, satellites: Iterable[int]) -> list[int]:
+        """Return, for each n, the sum of the n largest counts of rows that satellites have reported.
+
+        The replacement of one holder lowers the total, but not the sum of those that are ahead of it.
+        """
+        counts = (self.run.holders[key].total_row_count for key in satellites if key in self.run.holders)
+        return list(accumulate(sorted(counts, reverse=True)))
 
     def is_settled(self, placement: Placement) -> bool:
         """Return whether mirrors keep exactly the placement's holders complete."""
