@@ -308,6 +308,8 @@ class StreamRequirements(msgspec.Struct, array_like=True, gc=False):
     """That of the scope's account."""
     full_satellites: tuple[int, ...] = ()
     """Those that have refused the stream's rows for lack of KV memory since it last decoded."""
+    stream_digest: int | None = None
+    """Unlike key, the same in all generations of a stream, which share their rows on a satellite."""
 
     @property
     def reserved_count(self) -> int:

@@ -1,6 +1,7 @@
 """A station's generations on the bands, and its conversation with the scheduler."""
 
 import math
+import zlib
 from collections.abc import Callable, Sequence
 
 from orbitmesh.protocol.accounts import AccountTable
@@ -125,6 +126,7 @@ class BandPlane:
         streams = [generation.get_requirements() for generation in self._generations.values()]
         for stream in streams:
             stream.weight = self._accounts.get_limits(stream.scope).weight
+            stream.stream_digest = zlib.crc32(self._generations[stream.key].stream_id.encode())
         self._network.send(self._host.leader, StationRequirements(streams, tuple(sorted(self._suspects))))
         self._suspects.clear()
         self._is_report_due = False

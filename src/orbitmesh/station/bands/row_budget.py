@@ -33,6 +33,7 @@ class _Reservation:
     """By satellite, every layer that it has held. Any later run of the stream pins them all again."""
     pinned_rows: dict[int, int] = field(default_factory=dict)
     row_count: int = 0
+    stream_digest: int | None = None
 
 
 class RowBudget:
@@ -99,6 +100,15 @@ class RowBudget:
         if not reservation.pinned_rows:
             del self._reservations[key]
 
+    def release_earlier_generations(self, requirements: StreamRequirements) -> None:
+        """Free at once the rows that the stream is releasing, which a seat on their holders would reuse."""
+        if requirements.stream_digest is None:
+            return
+        for key, satellite in self._release_times:
+            if self._reservations[key].stream_digest == requirements.stream_digest:
+                self._release_times[key, satellite] = self._time
+        self.advance_time(self._time)
+
     def advance_time(self, now: float) -> None:
         """Free the rows that their satellites have released by now."""
         self._time = now
@@ -117,6 +127,7 @@ class RowBudget:
     def _pin_rows(self, requirements: StreamRequirements, satellites: Iterable[int]) -> None:
         reservation = self._reservations[requirements.key]
         reservation.row_count = requirements.reserved_count
+        reservation.stream_digest = requirements.stream_digest
         for satellite in satellites:
             count = min(len(reservation.layers[satellite]), self._layer_count) * reservation.row_count
             self._free_rows[satellite] -= count - reservation.pinned_rows.get(satellite, 0)

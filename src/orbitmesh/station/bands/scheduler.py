@@ -268,6 +268,7 @@ class BandScheduler:
             if not _may_start(stream.requirements, rebuild_counts, len(seated)):
                 resuming_scopes.add(stream.requirements.scope)
                 continue
+            self._budget.release_earlier_generations(stream.requirements)
             if self._seat_stream(stream, np.inf):
                 rebuild_counts[stream.requirements.scope] += stream.requirements.is_resume
             else:
