@@ -2,10 +2,39 @@
 
 import logging
 
+import pytest
+
+from orbitmesh.protocol.band_messages import StationRequirements
+from orbitmesh.protocol.data_messages import PrefillLocation
 from orbitmesh.station.bands import scheduler_host
 from orbitmesh.station.bands.worker_choice import WorkerChooser
-from tests.support.mesh_client import create_token_ids, open_stream
+from tests.support.mesh_client import create_token_ids, open_stream, record_messages
 from tests.support.mesh_cluster import BANDS, start_mesh
+
+
+@pytest.mark.parametrize("station_index", [0, 1])
+def test_resume_uses_a_stopped_rebuild_that_included_unsaved_tokens(tiny_model, monkeypatch, station_index):
+    cluster = start_mesh(tiny_model, None, *BANDS)
+    stream = open_stream(cluster, create_token_ids(40), 30)
+    stream.wait_for_tokens(3)
+    cluster.inject("pause", cluster.nodes.stores[:1], 7)
+    cluster.run_for(1.5)
+    (status,) = cluster.get_node(stream.station).get_status()["streams"]
+    reports = record_messages(monkeypatch, StationRequirements)
+    cluster.inject("kill", [satellite for satellite in status["holders"] if satellite % 2], 0.1)
+
+    def has_finished_rebuild():
+        streams = (item for report in reports for item in report.streams)
+        return any(item.finished_counts and not item.prefill_count for item in streams)
+
+    cluster.wait_until(has_finished_rebuild, 6)
+    locations = record_messages(monkeypatch, PrefillLocation)
+    stream.disconnect()
+    cluster.run_for(10)
+    assert locations[0].source.row_count > 40 + len(stream.tokens)
+    reports.clear()
+    stream.resume(station_index).check_reply()
+    assert {item.prefill_count for report in reports for item in report.streams} == {0}
 
 
 def test_exception_in_a_pass_replaces_the_scheduler_and_ends_no_connection(tiny_model, monkeypatch, caplog):

@@ -362,7 +362,9 @@ class BandGeneration(GenerationBase):
             self._stalls.expect_progress(self._environment.now)
 
     def _set_source(self, source: RowSource) -> None:
-        source.row_count = self.prompt_logprobs.limit_row_count(source.row_count)
+        # An earlier generation may have announced the rows of tokens that it never saved.
+        row_count = min(source.row_count, len(self.token_ids) - 1)
+        source.row_count = self.prompt_logprobs.limit_row_count(row_count)
         if source.row_count < len(self.token_ids) - 1:
             source = source.exclude_holders(self._services.lost_satellites)
         self._source = source if source.row_count > 0 and all(source.holders.values()) else None
