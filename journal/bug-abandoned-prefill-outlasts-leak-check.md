@@ -18,7 +18,7 @@ The review of bug 204's limits found two such cases in the old code, both shown 
 
 **Fix.**
 
-- After a disconnect the prefill of a reconnected client continues for 40 s, or for 2 s if any request has waited 1 s for capacity (`CapacityShortage`).
+- After a disconnect the prefill of a reconnected client continues for 40 s, or for 2 s if any request has waited 1 s for capacity (`CapacityShortage`). A rebuild [gets 12 s](bug-max-streams-rebuild-livelock.md) for those 2.
 - A timeout that stops a generation doubles for that stream, without a bound, and every station learns that (`IdleTimeouts`). Only a client that returns gets the longer one.
 - A satellite reports a run that has been idle for 12 s (`RunIdle`), and the station repeats the `CloseRun`. The rows stay cached, as at the end of a lease.
 

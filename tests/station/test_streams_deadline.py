@@ -251,8 +251,29 @@ def test_capacity_shortage_stops_a_rebuild_unless_its_client_was_refused(cluster
     cluster.run_for(9 if is_refused else 7)
     if not is_refused:
         client.disconnect()
+    cluster.run_for(10)
+    assert not stations[1].generations[0].is_stopped
     cluster.run_for(150 if is_refused else 2.3)
     assert stations[1].generations[0].is_stopped != is_refused
+
+
+@pytest.mark.parametrize("station_count", [1, 3])
+@pytest.mark.parametrize(("retry_delay_s", "expected_count"), [(2.3, 1), (9.5, 1), (20, 2)])
+def test_rebuild_at_max_streams_outlasts_the_delay_of_a_retry(
+    cluster, stations, station_count, retry_delay_s, expected_count
+):
+    first = suspend_stream(cluster, stations, prefill_s=40)
+    for station in stations:
+        station.is_key_limited = True
+    for station, _ in zip(cycle(stations[:station_count]), range(5)):
+        client = station.resume_stream(first.stream_id, len(first.tokens) - 1)
+        wait_for_end(cluster, client, 9.9)
+        if client.tokens:
+            break
+        cluster.run_for(retry_delay_s)
+    assert client.tokens
+    generations = list_generations(stations)
+    assert sum(item.token_count == len(first.tokens) for item in generations) == expected_count - 1
 
 
 def test_connections_shorter_than_every_resume_finish_a_stream(cluster, stations):

@@ -18,7 +18,7 @@ from orbitmesh.station.streams.connection import GAP_TIMEOUT_S, StreamConnection
 from orbitmesh.station.streams.entries import StreamEntries, get_page_size
 from orbitmesh.station.streams.errors import STREAM_NOT_FOUND, fail_on_exception
 from orbitmesh.station.streams.group_commit import STORE_UNAVAILABLE
-from orbitmesh.station.streams.idle_timeouts import RECONNECT_TIMEOUT_S
+from orbitmesh.station.streams.idle_timeouts import MIN_REBUILD_TIMEOUT_S, RECONNECT_TIMEOUT_S
 from orbitmesh.station.streams.records import SavedToken, StreamRecord
 from orbitmesh.station.streams.retention import ACTIVITY_INTERVAL_S
 from orbitmesh.station.streams.services import GenerationHandle, StreamServices
@@ -212,11 +212,13 @@ class ActiveStream:
             return
         generator, table = self._services.generator, self._services.idle_timeouts
         timeouts = table.get_timeouts(self._entries.stream_id)
-        if idle_s >= timeouts.contended_s and (
+        contended_s = max(timeouts.contended_s, MIN_REBUILD_TIMEOUT_S if self._saved_tokens else 0.0)
+        if idle_s >= contended_s and (
             generator.has_limited_request(self._request.scope)
             or (generator.has_capacity_shortage() and not expects_retry)
         ):
-            table.announce_timeouts(replace(timeouts, contended_s=2 * timeouts.contended_s))
+            if self._generation is not None:  # A follower's end discards no work.
+                table.announce_timeouts(replace(timeouts, contended_s=2 * contended_s))
             self._close()
         elif idle_s >= timeouts.max_s and not expects_retry:
             table.announce_timeouts(replace(timeouts, max_s=2 * timeouts.max_s))

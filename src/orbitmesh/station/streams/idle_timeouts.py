@@ -12,6 +12,9 @@ from orbitmesh.routing.network import Network
 
 RECONNECT_TIMEOUT_S = 2.0
 """Every prefill continues this long without a client. A request that needs its capacity waits longer."""
+MIN_REBUILD_TIMEOUT_S = 12.0
+"""Replaces that for a stream with a token. It exceeds a client's Retry-After or backoff (2 s), its timeout at
+a silent station (5 s) and a second backoff, so that waiting resumes do not stop each other's rebuilds."""
 IDLE_TIMEOUT_S = 40.0
 """Exceeds a bundled client's delay between connections, and the time that slow boards take to fill a
 pipeline (38 s at 0.7 GFLOPS)."""
