@@ -18,6 +18,9 @@ The others came from reading the code, and from a script that gave one prompt on
 
 Each test fails without its fix. Only the first cause was seen under the main job's load, so the others' shares of its errors are unknown.
 
+**Reruns.** The script had a restart in 8 of 300 seeds before the fixes, and in 10 of 60 seeds that dropped one message. After them it had none in 400 seeds with one fault, which include the first 150 of those,
+nor in 100 seeds that dropped a message. With two faults within 1.5 s, 2 of 400 seeds had one.
+
 **Failed attempts.** The second fix first made the successor compute every resent chunk, because the chunks overtook the plan. The workers of lost layers now get that plan first.
 With two pipelines it also computed rows that had arrived from its peer meanwhile, so a chunk's need is checked whenever it could start.
 
