@@ -36,7 +36,7 @@ A timeout of 25 s would fit the leak check even with a whole lease, but is short
 | The doubling | `test_returning_client_finishes_a_prefill_that_each_stop_discards`, `test_prompt_logprobs_finish_although_each_outage_yields_to_the_same_key` |
 | The lost close | `test_runs_whose_close_is_lost_end_before_their_lease` |
 
-**Reruns.** Band seeds 677 and 883 pass.
+**Reruns.** Band seeds 677 and 883 pass. On real processes, `gateway_never_finishes_prefill_on_bands` got status 200 after 28 s and 3 connections, and the longest wait in `resume_after_lost_holders` was 8.1 s.
 
 **Cost.** A client whose outages exceed 40 s, or 2 s in a full cluster, can need more connections than before, one per doubling, and a gateway's `--retry-timeout` can end first.
 A key's new request can be refused once or more if its abandoned stream was stopped that way before. A run that is cut off until its lease ends still lasts 35 s after its last message.
