@@ -13,5 +13,5 @@ The rows' bound is 33 GB of host memory (calculated: 1,056 satellites with 2,000
 
 **Not shown.** No run of 2,400 s has been made with these fixes, nor one of skew, a surge, a rollout or no link failures at full size on bands.
 And one of three runs of 240 s still had one `generation_stalled`, as did one of three on 022d613. Their histories were not kept. [Workers that link failures cut off](bug-lost-prefill-workers.md) can cause that, and are now handled. They were not the only cause: at f77f24d, the run of 200 s at start time 2,000 again had one, and those at 0 and 1,000 had none.
-[Seven further causes](bug-303-lost-work.md) were found and fixed after that.
+[Eight further causes](bug-303-lost-work.md) were found and fixed after that.
 402 band seeds, with 4227 and 6380, and 250 lane seeds passed the stricter checkers at 38856f9.

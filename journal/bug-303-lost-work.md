@@ -15,8 +15,10 @@ The others came from reading the code, and from a script that gave one prompt on
 | A rebuild computed the whole layer for finished positions: 28 ms each, where the rows need 11.5 (calculated) | It makes only the rows, and defers the rest until a later layer is lost | `test_lost_layer_computes_only_the_rows_of_finished_positions` |
 | After a failed copy of a cached prefix, its positions were below each layer's maximum, although the generation had never computed them | They have their own maximum | `test_recomputation_of_a_cached_prefix_is_progress` |
 | A blocked seat moved a stream that did not decode yet, which discarded its copy. At a third of a link's rate, 1,500 rows take 9 s (calculated) | Such a stream moves by choice only if the new copy ends within 3 s of its prefill | `test_stream_keeps_a_blocked_seat_near_the_end_of_a_long_copy`, in `tests/bands/test_blocked_seats.py` |
+| A lane's home shifted during a long copy, and a complete holder left its ring's sum. The members' first copies then stayed below the maximum | Each holder of the first placement also has its own maximum | `test_members_first_copy_is_progress_after_a_complete_mirror_leaves`, in the same file |
 
 Each test fails without its fix. Only the first cause was seen under the main job's load, so the others' shares of its errors are unknown.
+The last one left two streams of 1,200 rows without progress for over 7 s, in a simulation of `lumara` with 12% of the links down. That simulation was not rerun.
 
 **Reruns.** The script had a restart in 8 of 300 seeds before the fixes, and in 10 of 60 seeds that dropped one message. After them it had none in 400 seeds with one fault, which include the first 150 of those,
 nor in 100 seeds that dropped a message. With two faults within 1.5 s, 2 of 400 seeds had one.
@@ -31,3 +33,4 @@ With two pipelines it also computed rows that had arrived from its peer meanwhil
 
 **Still so.** A job restarts if a layer's workers in different pipelines are lost one after the other, before the first replacement has copied the rows.
 It also restarts if the scheduler does not see an island of satellites, because it has both a ring's link and a ground link.
+A copy is no progress if its holder joined the placement later and only replaces a complete one, so a lane that shifts twice during a long copy can still stall.

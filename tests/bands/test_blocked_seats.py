@@ -5,9 +5,12 @@ from random import Random
 
 from orbitmesh.emulation.faults import Fault
 from orbitmesh.protocol.band_messages import LinkReport, RowsHeld, StationRequirements, StreamRequirements
+from orbitmesh.protocol.data_messages import RowsReply
+from orbitmesh.satellite.row_transfer import RowTransfers
+from orbitmesh.station.bands.band_lanes import BandLanes
 from orbitmesh.station.bands.fleet_view import FleetView
 from orbitmesh.station.bands.scheduler import BandScheduler
-from tests.support.mesh_client import create_token_ids, open_stream, record_messages
+from tests.support.mesh_client import create_token_ids, filter_messages, open_stream, record_messages
 from tests.support.mesh_cluster import BANDS, start_mesh
 
 
@@ -79,3 +82,31 @@ def test_repeated_report_does_not_replace_a_change_of_the_same_instant(tiny_mode
     for report in (change, repeat):
         view.record_report(report, cluster.now)
     assert view.get_link_delays()[cluster.context.contact_plan.get_link_index(18, 26)] < 1
+
+
+def test_members_first_copy_is_progress_after_a_complete_mirror_leaves(tiny_model, monkeypatch):
+    """One member copies for over 14 s. The sum of its ring's rows stays below its earlier maximum."""
+    cluster, list_window = start_mesh(tiny_model, None, *BANDS), BandLanes.list_window
+    messages = record_messages(monkeypatch, StationRequirements)
+    monkeypatch.setattr(RowTransfers, "get_window_size", lambda *_: 1)
+    stream = open_stream(cluster, create_token_ids(321), 1)
+    cluster.wait_until(lambda: messages and any(item.placement for item in messages[-1].streams), 5)
+    groups = next(item.placement.lane.groups for item in messages[-1].streams)
+
+    def delay_rows(network, destination, message):
+        is_delayed = isinstance(message, RowsReply) and destination == groups[1][1]
+        if is_delayed:
+            cluster.call_at(
+                cluster.now + 0.9, cluster.call_node, network._node_id, send, network, destination, message
+            )
+        return not is_delayed
+
+    def list_members(band, lane):
+        return list_window(band, lane)[: sum(end - first for first, end in lane.spans)]
+
+    send = filter_messages(monkeypatch, delay_rows)
+    monkeypatch.setattr(BandScheduler, "_try_move", lambda *_: False)
+    cluster.wait_until(lambda: any(not item.prefill_count for item in messages[-1].streams), 30)
+    cluster.run_for(1)
+    monkeypatch.setattr(BandLanes, "list_window", list_members)
+    stream.check_reply()

@@ -122,6 +122,8 @@ class BandGeneration(GenerationBase):
         """The leading rows that no job of this generation has computed, or None once it has decoded."""
         self._first_job_position: int | None = None
         """The start_position of the first job since the last token. Positions before it are new work too."""
+        self._first_holders: set[int] = set()
+        """The placement's holders at the first copy since the last token. None of them replaces another."""
         self._holders: LaneHolders
         """Exists after Phase.WAITING."""
 
@@ -305,7 +307,12 @@ class BandGeneration(GenerationBase):
     def _record_lane_copy(self, satellite: int, row_count: int) -> None:
         if self._holders.progress.record_count(satellite, row_count):
             self._record_activity()
-        for ring, satellites in enumerate(self._placement.holders if self._placement else ()):
+        rings = self._placement.holders if self._placement else ()
+        self._first_holders = self._first_holders or set(chain(*rings))
+        if satellite in self._first_holders:
+            # A ring's sum hides this copy after a holder with more rows has left the placement.
+            self._record_progress(("holder", satellite), row_count)
+        for ring, satellites in enumerate(rings):
             for rank, count in enumerate(self._holders.accumulate_copied_rows(satellites)):
                 self._record_progress(("ring", ring, rank), count)
 
@@ -338,6 +345,7 @@ class BandGeneration(GenerationBase):
         now = self._environment.now
         if self._receive_token(report.token, now, self._services.context.model.eos_token_ids):
             self._pass_start_time, self._first_job_position = now, None
+            self._first_holders.clear()
             self._stalls.expect_token(now, self._get_token_time())
             if report.absent_members:
                 self.routes.renew_route(self._get_token_time())
