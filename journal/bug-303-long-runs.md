@@ -15,3 +15,6 @@ The rows' bound is 33 GB of host memory (calculated: 1,056 satellites with 2,000
 And one of three runs of 240 s still had one `generation_stalled`, as did one of three on 022d613. Their histories were not kept. [Workers that link failures cut off](bug-lost-prefill-workers.md) can cause that, and are now handled. They were not the only cause: at f77f24d, the run of 200 s at start time 2,000 again had one, and those at 0 and 1,000 had none.
 [Eight further causes](bug-303-lost-work.md) were found and fixed after that.
 402 band seeds, with 4227 and 6380, and 250 lane seeds passed the stricter checkers at 38856f9.
+
+**Later.** [Eight more causes](bug-303-lost-work.md) are fixed. An attempt at the run of 2,400 s on 3bc7a26 is void, because other work took its cores: I had given that work the idle scheduling policy, which has no effect between the kernel's autogroups.
+It did show [a cause of bug 302](bug-302-worker-churn.md), and memory of 36 GB at 1,140 s, of which 27 were KV rows. [The surge](bug-312-surge.md) has its own entry. A rollout under `chat` passed for 360 s, which is less than its first band needs.
