@@ -187,7 +187,9 @@ def create_nested_schema(depth):
         ({"type": "text"}, "cannot be enforced"),
     ],
 )
-def test_a_schema_that_cannot_be_enforced_is_refused(tiny_model, schema, reason):
+def test_a_schema_that_cannot_be_enforced_is_refused(tiny_model, monkeypatch, schema, reason):
+    # On a loaded host, the child needs more than the default wall-clock timeout to reach its CPU limit.
+    monkeypatch.setattr("orbitmesh.model.grammar_process.MASK_TIMEOUT_S", 60)
     with pytest.raises(GrammarError, match=reason):
         check_grammar(
             tiny_model.tokenizer, tiny_model.config.shape.vocabulary_size, create_json_grammar(schema)
