@@ -52,8 +52,42 @@ These were found by reading. None was seen to fail.
 - `test_old_disk_accepts_no_loss_for_a_finished_restore` (4973558) is as strict. The host's identity is still compared whole. The store's is compared in both fields that the store keeps, and the new `version_before_id` must be unset there.
 - `test_restart_keeps_the_previous_data...` (9a4d74c) is as strict. It only waits for the two peers to serve, which its first assertion always required. Its faults and assertions are unchanged.
 
-The second reviewer changed these. A third reader found the first as strict, and nobody has checked the other two:
+The second reviewer changed these. A third reader found the first as strict, and the next section has the other two:
 
 - `test_only_a_repeat_that_generates_renews...` expects exactly 8 renewals instead of 1, because each of 7 generations now renews choice 0. A replay must still add none.
 - `test_accepted_loss_returns_to_the_old_disk_with_its_restore` has the third host answer too, because its mock store cannot start the generation that an omitted host now needs.
 - `wait_for_peer_port` in `test_etcd_faults.py` waits for the complete member list, so that the two starters in lockstep get the same reply.
+
+## Review of 3bc7a26 to f3af8f4
+
+The independent review read every change to an existing test or helper in that range, and the last two above. It wrote none of them.
+No fault test's workload or seed was changed, and `audit/` is unchanged. The tightened versions are the review's own, and nobody else has read them.
+
+### Looser, and now tightened
+
+| Test | Finding | Now |
+|---|---|---|
+| `test_finished_layers_are_not_computed_again...` | Counting computed chunks is right, and fails without the renewal of leases (31 chunks instead of 25). But any number of chunks could be sent again | It also compares the sent chunks. Only the awaited one is repeated, once |
+| `test_stations_without_keys_report_only_a_shortage` | It replaced "no messages" by their types, at any rate and for any duration | One report per round, from the waiting station, and none after the refusals. A report at every tick fails (23 instead of at most 5) |
+| Every test on real processes | A scheduler's exception used to stop its station, and is now only logged. The filter in `mesh_cluster.py` raises it again, but only in the test's own process | `RunningCluster` fails at the end of its `with` block if its log has that error. `audit/` does not read the log |
+| `test_accepted_loss_returns_to_the_old_disk_with_its_restore` (15d57ce) | Its assertions are unchanged, but with the third host answering, it no longer covered a restore with an omitted host | `..._while_a_host_is_omitted` has that case on a real store, and passes |
+
+### Changed with the behavior
+
+`test_prefill_of_a_reconnected_client_stops...` required that a prefill of 100 s without a client runs to its token, which the seeds' leak check forbids.
+It now has 40 s, and its limit for the stop fell from 301 s to 41 s. No promise names either figure. `test_returning_client_finishes_a_prefill_that_each_stop_discards` shows that a returning client still gets the token of a longer prefill.
+
+### As strict, or stricter
+
+- `wait_for_peer_port` (15d57ce) waits for a precondition, within the same 60 s. The lockstep and its assertions are unchanged, and `test_empty_member_waits_while_the_source_replays_its_log` covers the time before.
+- `test_members_start_after_a_stop_just_after_a_new_generation` has real members instead of fixed reports, also reads the data, and has two more cases. Both original cases fail without `recover_generation`.
+- `test_abandoned_prefill_ends_within_the_leak_check_of_the_seeds` only lost its `xfail` mark.
+- `test_bands_on_slow_links_stall_no_admitted_stream[0.5]` has only a new reason. It still fails with `generation_stalled`.
+- `test_etcd_disk_does_not_record_the_generation...` gives its mock a witness of the same generation. So the case of generation 0 still depends on the rule that it tests, and `test_member_logs.py` covers a generation without a witness.
+- `extract_archive` writes the same bytes and file modes. The archives have no links, and the product reads no modification time.
+- `find_source` passes a mock as the disk, and `FakeStation` has two flags whose defaults give the earlier behavior.
+
+### A race that was seen
+
+`test_a_schema_that_cannot_be_enforced_is_refused` failed once at a load average above 200. It tests a limit of 0.25 s of CPU time, and the wall-clock timeout of 3 s came first.
+With 20 busy processes on its core, both such cases failed. They pass with a timeout of 60 s, which `test_grammar_process.py` already had. The CPU limit and the expected errors are unchanged.

@@ -8,6 +8,7 @@ from orbitmesh.protocol.band_messages import StationRequirements
 from orbitmesh.protocol.data_messages import PrefillLocation
 from orbitmesh.station.bands import scheduler_host
 from orbitmesh.station.bands.worker_choice import WorkerChooser
+from tests.support.cluster import SCHEDULER_ERROR_TEXT
 from tests.support.mesh_client import create_token_ids, open_stream, record_messages
 from tests.support.mesh_cluster import BANDS, start_mesh
 
@@ -50,6 +51,7 @@ def test_exception_in_a_pass_replaces_the_scheduler_and_ends_no_connection(tiny_
         refused = open_stream(cluster, create_token_ids(20, seed=1), 2)
         refused.wait_for_end(5)
     assert refused.error.code == "overloaded" and "math domain error" in caplog.text
+    assert SCHEDULER_ERROR_TEXT in caplog.text
     assert running.end_time is None
     open_stream(cluster, create_token_ids(20, seed=1), 2).check_reply()
     running.check_reply()

@@ -109,7 +109,7 @@ def test_satellite_without_memory_is_avoided_and_not_suspected(tiny_model, monke
 def test_finished_layers_are_not_computed_again_while_a_later_one_is_slow(tiny_model, monkeypatch):
     cluster, first_layer_positions = start_mesh(tiny_model, None, *BANDS), []
     end_time = cluster.now + RUN_LEASE_S + 3 * SWEEP_INTERVAL_S
-    make_rows = PrefillWorker._make_rows
+    make_rows, sent_positions = PrefillWorker._make_rows, []
 
     def record_rows(worker, run, chunk, layer):
         if layer == 0:
@@ -117,6 +117,8 @@ def test_finished_layers_are_not_computed_again_while_a_later_one_is_slow(tiny_m
         return make_rows(worker, run, chunk, layer)
 
     def delay_last_layer(network, destination, message):
+        if isinstance(message, PrefillChunk) and message.task == 3:
+            sent_positions.append(message.position)
         if not (isinstance(message, PrefillChunk) and message.task == 9):
             return True
         time = end_time + 0.6 if message.end_position == 99 else end_time - 0.46 * (96 - message.position)
@@ -128,6 +130,8 @@ def test_finished_layers_are_not_computed_again_while_a_later_one_is_slow(tiny_m
     send = filter_messages(monkeypatch, delay_last_layer)
     open_stream(cluster, create_token_ids(100), 1).check_reply()
     assert cluster.now > end_time and len(first_layer_positions) == len(set(first_layer_positions)) > 0
+    # The station repeats its plan once, and that resends only the chunk that it awaits.
+    assert sent_positions == [*first_layer_positions, 96]
 
 
 def test_no_event_of_the_schedulers_station_places_more_than_one_prompt(tiny_model, monkeypatch):

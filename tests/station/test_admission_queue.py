@@ -9,7 +9,13 @@ import pytest
 from orbitmesh.protocol.accounts import Account, AccountTable
 from orbitmesh.protocol.admission_messages import CapacityShortage
 from orbitmesh.protocol.streams import StreamRequest
-from orbitmesh.station.admission import MAX_QUEUE_LENGTH, MAX_QUEUE_TIME_S, AdmissionQueue
+from orbitmesh.station.admission import (
+    MAX_QUEUE_LENGTH,
+    MAX_QUEUE_TIME_S,
+    ROUND_INTERVAL_S,
+    SHORTAGE_DELAY_S,
+    AdmissionQueue,
+)
 
 TICK_INTERVAL_S = 0.1
 
@@ -176,6 +182,12 @@ def test_stations_without_keys_report_only_a_shortage(request_count, expected_ty
     mesh.submit_requests("", request_count)
     mesh.run_for(2)
     assert {type(message) for _, message in mesh.messages} == expected_types
+    mesh.run_for(MAX_QUEUE_TIME_S + 0.2 - 2)
+    message_count = len(mesh.messages)
+    assert message_count <= (MAX_QUEUE_TIME_S - SHORTAGE_DELAY_S) / ROUND_INTERVAL_S + 1
+    assert all(station == 0 for station, _ in mesh.messages)
+    mesh.run_for(2)
+    assert len(mesh.messages) == message_count
 
 
 @pytest.mark.parametrize("first_scope", "ab")

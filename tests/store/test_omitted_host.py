@@ -1,18 +1,23 @@
 """A start with --accept-stale-store that omits a host, whose witness may be the only current one."""
 
 import asyncio
+import shutil
 from contextlib import closing
+from unittest.mock import AsyncMock, MagicMock
 
 import pytest
 
 from orbitmesh.controller.bootstrap import create_snapshot_read, create_snapshot_transactions
 from orbitmesh.protocol.lane_records import DeploymentKeys
 from orbitmesh.protocol.rollouts import ROLLOUT_KEY, Rollout, RolloutSnapshot
+from orbitmesh.protocol.transactions import Transaction
+from orbitmesh.runtime.backups import stage_restore
+from orbitmesh.store.backup import write_backup
 from orbitmesh.store.witness import Evidence
 from tests.store.test_host_store import PEER, THIRD_HOST, create_host_store
 from tests.store.test_store_identity import record_peer
-from tests.store.test_upgraded_store import open_host, start_host
-from tests.support.store_processes import EmbeddedStoreProcess
+from tests.store.test_upgraded_store import open_host, start_host, write_revisions
+from tests.support.store_processes import EmbeddedStoreProcess, execute_with_retries
 
 
 @pytest.fixture
@@ -65,3 +70,31 @@ def test_rollout_snapshot_replaces_the_record_only_after_a_loss(restart, has_los
     assert asyncio.run(start_host(host_store))[1].generation > evidence.generation
     snapshot = RolloutSnapshot(Rollout(keys.deployment, "next"), {}, (evidence.generation, evidence.revision))
     assert asyncio.run(apply_snapshot(snapshot)) == has_lost_writes
+
+
+def test_accepted_loss_returns_to_the_old_disk_with_its_restore_while_a_host_is_omitted(tmp_path):
+    """The peer has seen that restore finish. The store is an old disk too, from before the restore."""
+
+    async def execute_transaction(host_store, transaction):
+        client = host_store.create_client()
+        result = await execute_with_retries(client, transaction)
+        await client.close()
+        return result
+
+    with (tmp_path / "backup").open("wb") as file:
+        asyncio.run(write_backup(AsyncMock(read_snapshot=MagicMock()), file))
+    stage_restore(tmp_path / "staged", tmp_path / "backup")
+    with closing(EmbeddedStoreProcess(tmp_path / "current-store")) as server:
+        directory = shutil.copytree(tmp_path / "staged", tmp_path / "current")
+        identity, evidence = asyncio.run(start_host(open_host(directory, server, Evidence())))
+    with closing(EmbeddedStoreProcess(tmp_path / "old-store")) as server:
+        asyncio.run(write_revisions(server, 1))
+        directory = shutil.copytree(tmp_path / "staged", tmp_path / "old")
+        host_store = create_host_store(directory, has_accept_option=True, evidence=Evidence())
+        host_store._ports.store_url = server.url
+        record_peer(host_store, PEER, identity, evidence)
+        accepted_identity, accepted_evidence = asyncio.run(start_host(host_store))
+        assert accepted_identity == identity and accepted_evidence.generation > evidence.generation
+        assert not asyncio.run(
+            execute_transaction(host_store, Transaction(read_prefixes=("streams/",)))
+        ).values

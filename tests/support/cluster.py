@@ -19,6 +19,7 @@ from orbitmesh.runtime.ports import find_free_ports
 READY_TIMEOUT_S = 240.0
 REQUEST_TIMEOUT_S = 60.0
 STATION_PORT_COUNT = 16
+SCHEDULER_ERROR_TEXT = "a pass of the scheduler failed"
 Result = TypeVar("Result")
 
 
@@ -59,7 +60,10 @@ class RunningCluster:
         return self
 
     def __exit__(self, *_: object) -> None:
+        """A station survives its scheduler's exception, which must still fail the test."""
         self.stop()
+        log = self.log_path.read_text(errors="replace") if self.log_path.exists() else ""
+        assert SCHEDULER_ERROR_TEXT not in log, log
 
     def wait_until_ready(self) -> None:
         assert self.process.stdout is not None
