@@ -24,7 +24,7 @@ def show_status(admin_url: AdminUrlOption = DEFAULT_ADMIN_URL, as_json: JsonOpti
         print(json.dumps(status))
         return
     for label, text in describe_service(status) + create_summary(status):
-        print(f"{label:<12}{text}")
+        print(f"{label:<11} {text}")
 
 
 def describe_service(status: dict[str, Any]) -> list[tuple[str, str]]:
