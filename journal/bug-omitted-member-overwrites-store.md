@@ -1,7 +1,7 @@
 # The etcd member of an omitted host returned, and broke the store that had replaced it
 
 **Found by** the independent test of the operator's tools. One of three hosts was frozen. The other two lost their members' disks, started with `--accept-stale-store` and confirmed streams.
-When the third host continued, both members panicked with "tocommit is out of range", and requests got `store_unavailable` until a restart. **Fixed, except for a member that has rejoined before.**
+When the third host continued, both members panicked with "tocommit is out of range", and requests got `store_unavailable` until a restart.
 
 **Cause.** The proof for a start covers stopped members only. The frozen one still ran, with a later term, a longer log, and the same cluster and member ids, because etcd derives those from the addresses.
 Raft let it lead. Its launcher does exit, but later than etcd's first heartbeat.
@@ -21,7 +21,5 @@ The reproduction script `operator-returning-member` failed before the fix, and p
 
 **Cost.** The start waits up to 1.5 s more for the omitted member's reply. The store has two voters until that member rejoins, which takes both of them, and neither can move meanwhile.
 
-**Still open.** A member that has rejoined has an id that depends on the time, as do members that 0.1.0 restarted. A new store, or disks from before the rejoin, do not list it.
-etcd cannot remove an id that it does not list, yet accepts its messages. If that host is frozen during a later accepted loss, its return has the same effect as before.
-`test_omitted_member_that_has_rejoined_before_exits_at_its_return` is an expected failure. The removal together with a revocation list might close that.
-In a running cluster, stations may also use the store between the member's start with the option and the removal.
+**Later.** etcd cannot remove an id that it does not list, and the removal [blocked a later start](bug-second-omission-blocks-start.md).
+[A TLS fence](bug-rejoined-member-overwrites-store.md) has replaced it, except in a running cluster. The test above is now `test_omitted_member_changes_nothing_at_its_return_and_rejoins`.

@@ -1,7 +1,7 @@
 """The decisions of MemberStarter, with fixed reports and replies instead of etcd processes."""
 
 import asyncio
-from unittest.mock import AsyncMock, Mock
+from unittest.mock import AsyncMock, Mock, patch
 
 import pytest
 from msgspec.structs import replace
@@ -30,7 +30,7 @@ def find_source(monkeypatch, listed_members):
     starter = MemberStarter(
         MEMBERS[1], MEMBERS, Mock(), None, EvidenceTable(1), request_report, lambda: False, lambda: False
     )
-    return asyncio.run(starter._find_source())
+    return asyncio.run(starter._find_source(asyncio.run(starter._request_reports())))
 
 
 @pytest.mark.parametrize("listed_count", [0, 1, 2])
@@ -84,7 +84,7 @@ def test_member_does_not_start_before_it_has_compared_a_second_disk():
         MEMBERS[0], MEMBERS, Mock(), None, EvidenceTable(1), request_report, lambda: True, lambda: True
     )
     with pytest.raises(UnprovenStartError, match="both other members"):
-        asyncio.run(starter._find_source())
+        asyncio.run(starter._request_reports())
 
 
 @pytest.mark.parametrize("generation", [UNKNOWN_GENERATION, 5, 9])
@@ -98,3 +98,21 @@ def test_member_waits_while_another_generation_runs_that_has_omitted_it(generati
     else:
         with pytest.raises(UnprovenStartError, match="restart the host of store-2"):
             choose_source("store-0", reports, Evidence())
+
+
+@pytest.mark.parametrize(
+    ("generation", "is_running", "is_excluded"),
+    [(5, True, True), (5, False, False), (9, True, False), (None, True, False)],
+)
+def test_member_excludes_a_peer_that_runs_with_an_earlier_generation(generation, is_running, is_excluded):
+    reports = create_reports([9, 9, generation])
+    reports["store-2"] = replace(reports["store-2"], is_running=is_running)
+    request_report = AsyncMock(side_effect=lambda member: reports[member.name])
+    create_options = Mock(return_value=["--fence"])
+    starter = MemberStarter(
+        *(MEMBERS[0], MEMBERS, Mock(), None, EvidenceTable(1), request_report, lambda: False, lambda: False),
+        create_fence_options=create_options,
+    )
+    with patch.object(MemberStarter, "_are_peers_serving", AsyncMock(return_value=False)):
+        assert "--fence" in asyncio.run(starter._prepare_start())
+    create_options.assert_called_once_with([MEMBERS[2]] if is_excluded else [])

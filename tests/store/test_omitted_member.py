@@ -5,7 +5,9 @@ import os
 import signal
 from contextlib import closing, suppress
 from dataclasses import replace
+from functools import partial
 from types import SimpleNamespace
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 
@@ -13,13 +15,17 @@ from orbitmesh.protocol.transactions import Transaction
 from orbitmesh.runtime.host_store import HostStore
 from orbitmesh.runtime.ports import find_free_ports
 from orbitmesh.runtime.state_directory import LOCK_NAME, StateDirectory
+from orbitmesh.store.etcd_fences import MemberFences
+from orbitmesh.store.etcd_gateway import request_peer_port
+from orbitmesh.store.etcd_members import EtcdMember
 from orbitmesh.store.etcd_start import MemberStarter, remove_omitted_member
 from orbitmesh.store.interface import StoreUnavailableError
+from orbitmesh.store.tls import write_host_certificate, write_host_credentials
 from orbitmesh.store.witness import Witness
-from tests.store.test_etcd_faults import change_disk, copy_disk, start_members, wait_for_condition
+from tests.store.test_etcd_faults import change_disk, copy_disk, start_members
 from tests.store.test_host_store import LOCAL_HOST, PEER
 from tests.store.test_member_logs import execute_transaction
-from tests.support.store_processes import EtcdCluster, pause_process
+from tests.support.store_processes import CLUSTER_KEY, EtcdCluster, pause_process, stop_process
 
 READ_STREAMS = Transaction(read_prefixes=("streams/",))
 
@@ -62,9 +68,9 @@ async def move_leadership(cluster, target):
     raise StoreUnavailableError("no member is the leader")
 
 
-def start_without_third_member(cluster, run, monkeypatch, disk):
+def start_without_third_member(cluster, run, monkeypatch, disk, restarted_count=2):
     """Pause store-2 as the leader of a later term, and let a launcher accept the loss of the other disks."""
-    *others, omitted = cluster.members
+    others, omitted = cluster.members[:restarted_count], cluster.members[2]
     for member in others:
         copy_disk(cluster, member)
     for member in cluster.members * 2:
@@ -79,13 +85,17 @@ def start_without_third_member(cluster, run, monkeypatch, disk):
 
     state, node_hosts = StateDirectory(cluster.directory), {0: LOCAL_HOST, 1: LOCAL_HOST, 2: PEER}
     layout = SimpleNamespace(
-        hosts=(LOCAL_HOST, PEER), local_host=LOCAL_HOST, store="etcd", node_hosts=node_hosts
+        hosts=(LOCAL_HOST, PEER),
+        local_host=LOCAL_HOST,
+        store="etcd",
+        node_hosts=node_hosts,
+        cluster_key=CLUSTER_KEY,
     )
     ports = SimpleNamespace(
         etcd_members=dict(enumerate(cluster.members)),
         store_url=cluster.url,
         store_key=b"",
-        store_tls=cluster.tls,
+        store_tls=write_host_credentials(CLUSTER_KEY, LOCAL_HOST.address, cluster.directory / "local-tls"),
     )
     host_store = HostStore(SimpleNamespace(stations=(), controllers=()), layout, ports, state, True)
     host_store.witness.record_evidence(cluster.witness.table.get_evidence())
@@ -105,7 +115,7 @@ def start_without_third_member(cluster, run, monkeypatch, disk):
         await start_members(cluster, others)
         assert (await host_store._read_report(others[0])).omitted_names == {omitted.name}
         client = host_store.create_client()
-        await call_until_success(lambda: host_store.apply_operator_decisions(client, False))
+        await call_until_success(lambda: host_store.apply_operator_decisions(client, restarted_count < 2))
         await client.close()
 
     with monkeypatch.context() as patch:
@@ -114,17 +124,35 @@ def start_without_third_member(cluster, run, monkeypatch, disk):
         run(start_host())
     cluster.unreachable_hosts = set()
     run(execute_transaction(cluster, Transaction(writes={"streams/saved": b"1"})))
+    return host_store
 
 
-def continue_third_member(cluster, run):
-    """Return the members whose processes have exited, as soon as there is one."""
+async def wait_for_loss_of_leadership(cluster, member):
+    """A leader sends heartbeats for an election timeout before it steps down. A removed one exits."""
+    async with asyncio.timeout(60):
+        while cluster.processes[member].poll() is None:
+            try:
+                if not (await cluster.call_member(member, "maintenance/status", {})).get("leader"):
+                    return
+            except StoreUnavailableError as error:
+                if "no leader" in str(error):
+                    return
+            await asyncio.sleep(0.05)
 
-    def list_exited_members():
-        return [member for member, process in cluster.processes.items() if process.poll() is not None]
 
-    cluster.processes[cluster.members[2]].send_signal(signal.SIGCONT)
-    run(wait_for_condition(list_exited_members))
-    return list_exited_members()
+def check_return_of_third_member(cluster, run, host_store):
+    """Continue store-2, and then do what its launcher does with the state of host_store's host."""
+    *others, omitted = cluster.members
+    cluster.processes[omitted].send_signal(signal.SIGCONT)
+    run(wait_for_loss_of_leadership(cluster, omitted))
+    assert [cluster.processes[member].poll() for member in others] == [None, None]
+    write_certificate = partial(write_host_certificate, CLUSTER_KEY, omitted.host, cluster.tls)
+    MemberFences(cluster.members, [omitted], write_certificate).admit_member(
+        omitted, host_store.fences.get_required_names(), partial(stop_process, cluster.processes[omitted])
+    )
+    run(rejoin_third_member(cluster))
+    assert [entry.get("isLearner") for entry in run(list_members(cluster))] == [None] * 3
+    assert run(execute_transaction(cluster, READ_STREAMS)) == {"streams/saved": b"1"}
 
 
 async def rejoin_third_member(cluster):
@@ -140,12 +168,9 @@ def remove_third_member(cluster, run):
 
 
 @pytest.mark.parametrize("disk", ["old", "wiped"])
-def test_omitted_member_exits_at_its_return_and_rejoins(cluster, run, monkeypatch, disk):
-    start_without_third_member(cluster, run, monkeypatch, disk)
-    assert continue_third_member(cluster, run) == [cluster.members[2]]
-    run(rejoin_third_member(cluster))
-    assert [entry.get("isLearner") for entry in run(list_members(cluster))] == [None] * 3
-    assert run(execute_transaction(cluster, READ_STREAMS)) == {"streams/saved": b"1"}
+def test_omitted_member_changes_nothing_at_its_return_and_rejoins(cluster, run, monkeypatch, disk):
+    host_store = start_without_third_member(cluster, run, monkeypatch, disk)
+    check_return_of_third_member(cluster, run, host_store)
 
 
 def test_member_that_serves_keeps_its_id(cluster, run, monkeypatch):
@@ -165,11 +190,82 @@ def test_removed_member_rejoins_at_another_address_after_an_unfinished_attempt(c
     assert peer_urls == {member.peer_url for member in cluster.members}
 
 
-@pytest.mark.xfail(
-    strict=True, reason="A new store does not know the id that the member got when it rejoined"
-)
-def test_omitted_member_that_has_rejoined_before_exits_at_its_return(cluster, run, monkeypatch):
+def test_omitted_member_that_has_rejoined_before_changes_nothing_at_its_return(cluster, run, monkeypatch):
     remove_third_member(cluster, run)
     run(rejoin_third_member(cluster))
-    start_without_third_member(cluster, run, monkeypatch, "wiped")
-    assert continue_third_member(cluster, run) == [cluster.members[2]]
+    host_store = start_without_third_member(cluster, run, monkeypatch, "wiped")
+    check_return_of_third_member(cluster, run, host_store)
+
+
+def test_omitted_member_replaces_another_lost_one(cluster, run, monkeypatch):
+    start_without_third_member(cluster, run, monkeypatch, "old")
+    for process in cluster.processes.values():
+        stop_process(process)
+    cluster.get_disk(cluster.members[1]).record_generation(cluster.witness.table.get_version().generation)
+    cluster.unreachable_hosts, cluster.is_loss_accepted = {cluster.members[0]}, True
+    run(start_members(cluster, cluster.members[1:]))
+    assert run(execute_transaction(cluster, READ_STREAMS)) == {"streams/saved": b"1"}
+
+
+def start_in_running_cluster(cluster, run, monkeypatch):
+    """Only store-0 restarts. store-1 has the certificate in cluster.tls."""
+    write_host_certificate(CLUSTER_KEY, LOCAL_HOST.address, cluster.tls, ["*.store-2"])
+    start_without_third_member(cluster, run, monkeypatch, "wiped", restarted_count=1)
+
+
+def test_member_that_a_running_cluster_omits_is_removed(cluster, run, monkeypatch):
+    start_in_running_cluster(cluster, run, monkeypatch)
+    assert {entry["name"] for entry in run(list_members(cluster))} == {"store-0", "store-1"}
+
+
+@pytest.mark.xfail(strict=True, reason="The removal leaves two voters, so the loss of either ends the quorum")
+def test_running_cluster_that_omits_a_member_keeps_three_voters(cluster, run, monkeypatch):
+    start_in_running_cluster(cluster, run, monkeypatch)
+    assert len(run(list_members(cluster))) == 3
+
+
+@pytest.mark.xfail(
+    strict=True, reason="A member that keeps running accepts the omitted one until its removal"
+)
+def test_no_member_accepts_the_omitted_one_once_a_write_is_confirmed(cluster, run, monkeypatch):
+    monkeypatch.setattr(HostStore, "_remove_omitted_members", AsyncMock())
+    omitted_tls = write_host_credentials(CLUSTER_KEY, PEER.address, cluster.directory / "omitted-tls")
+    start_in_running_cluster(cluster, run, monkeypatch)
+    monkeypatch.setattr("orbitmesh.store.etcd_gateway.CALL_TIMEOUT_S", 60)
+    with pytest.raises(StoreUnavailableError):
+        run(request_peer_port(cluster.members[1].peer_url, "/version", omitted_tls))
+
+
+def test_member_is_killed_once_for_each_process_that_has_omitted_it():
+    members = [EtcdMember(f"store-{index}", "127.0.0.1", 1 + index, 4 + index) for index in range(3)]
+    events = []
+    fences = [MemberFences(members, [member], events.append) for member in members]
+
+    def list_admission_events(index):
+        events.clear()
+        fences[index].admit_member(
+            members[index], fences[0].get_required_names(), lambda: events.append("kill")
+        )
+        return events
+
+    names = {"*.store-0", "*.store-1"}
+    for _ in range(2):
+        (option,) = fences[0].create_options(members[0], [members[2]])
+        names.add(option.partition("=")[2])
+        assert list_admission_events(1) == []
+        assert list_admission_events(2) == ["kill", names]
+        assert list_admission_events(2) == []
+    assert fences[0].create_options(members[0], []) == []
+    assert fences[0].get_required_names() == set()
+
+
+def test_name_that_excludes_two_members_restarts_both():
+    members = [EtcdMember(f"store-{index}", "127.0.0.1", 1 + index, 4 + index) for index in range(3)]
+    fences = [MemberFences(members, [member], Mock()) for member in members]
+    (option,) = fences[0].create_options(members[0], members[1:])
+    assert option.endswith(".store-1.store-2")
+    kill_member = Mock()
+    for index in (1, 2):
+        fences[index].admit_member(members[index], fences[0].get_required_names(), kill_member)
+    assert kill_member.call_count == 2
+    assert MemberFences(members, members, Mock()).create_options(members[0], members[1:]) == []

@@ -175,6 +175,7 @@ class Cluster:
             self._programs.store.pending_decision,
             None if self.clock.is_started else self._programs.state.manifest.rollout_snapshot,
             self.clock.get_time(),
+            self._programs.store.fences.get_required_names(),
         )
 
     def _refuse_host(self, host: Host, reason: str) -> None:
@@ -205,6 +206,7 @@ class Cluster:
         self._programs.store.record_peer_identity(host, state.store_identity)
         self._programs.store.record_peer_decision(host, state.store_decision, self.clock.is_started)
         self._programs.store.record_peer_evidence(host, state.store_evidence, state.is_prepared)
+        self._programs.store.admit_members(state.required_certificate_names, self.local_host.kill_process)
         self.peer_states[host.name] = state
         if state.report:
             self._peer_reports[host.name] = state.report

@@ -6,10 +6,10 @@ import logging
 import mmap
 import sys
 import time
-from collections.abc import AsyncIterator, Callable
-from contextlib import ExitStack, asynccontextmanager
+from collections.abc import AsyncIterator, Callable, Collection
+from contextlib import ExitStack, asynccontextmanager, suppress
 from dataclasses import astuple
-from functools import reduce
+from functools import partial, reduce
 from itertools import compress
 
 import aiohttp
@@ -36,6 +36,7 @@ from orbitmesh.store.backup import (
     read_backup,
 )
 from orbitmesh.store.client import StoreClient, create_store_client
+from orbitmesh.store.etcd_fences import MemberFences
 from orbitmesh.store.etcd_maintenance import MemberMaintainer
 from orbitmesh.store.etcd_members import EtcdMember, MemberDisk, MemberReport, get_quota_bytes
 from orbitmesh.store.etcd_start import MemberStarter, remove_omitted_member
@@ -48,8 +49,15 @@ from orbitmesh.store.identity import (
     decode_store_id,
     read_identity,
 )
-from orbitmesh.store.interface import ACCEPT_OPTION, StaleStoreError, StoreUnavailableError, StoreVersion
+from orbitmesh.store.interface import (
+    ACCEPT_OPTION,
+    StaleStoreError,
+    StoreFullError,
+    StoreUnavailableError,
+    StoreVersion,
+)
 from orbitmesh.store.sqlite import SqliteStore
+from orbitmesh.store.tls import write_host_certificate
 from orbitmesh.store.witness import Evidence, EvidenceTable, Witness
 
 logger = logging.getLogger(__name__)
@@ -88,6 +96,12 @@ class HostStore:
         self._members = list(ports.etcd_members.values())
         self._member_hosts = {member: layout.node_hosts[node] for node, member in ports.etcd_members.items()}
         self.maintainers: dict[str, MemberMaintainer] = {}
+        self._local_members = {
+            node: member
+            for node, member in ports.etcd_members.items()
+            if self._member_hosts[member] == layout.local_host
+        }
+        self.fences = MemberFences(self._members, self._local_members.values(), self._write_certificate)
         self._client_nodes = [*nodes.stations, *nodes.controllers]
         self._evidence = EvidenceTable(len(self._client_nodes) + 1)
         self.witness = Witness(self._evidence, len(self._client_nodes), state.get_witness_path())
@@ -174,6 +188,18 @@ class HostStore:
             self._state.save_store_identity(replace(identity, store_id=peer_store_id))
         self.witness.record_evidence(evidence)
 
+    def admit_members(self, required_names: Collection[str], kill_node: Callable[[int], None]) -> None:
+        """Restart each local member that a process on another host excludes, and let it connect there."""
+        for node, member in self._local_members.items():
+            try:
+                self.fences.admit_member(member, required_names, partial(kill_node, node))
+            except OSError as error:  # The next poll repeats it.
+                logger.error("cannot write the certificate with which %s rejoins: %s", member.name, error)
+
+    def _write_certificate(self, dns_names: Collection[str]) -> None:
+        if (cluster_key := self._layout.cluster_key) and (tls := self._ports.store_tls):
+            write_host_certificate(cluster_key, self._layout.local_host.address, tls, dns_names)
+
     def select_store(self) -> None:
         """Call once the peers have answered, and before any node starts. Raises UsageError."""
         has_id = any(each.store_id for each in self._list_identities())
@@ -210,7 +236,7 @@ class HostStore:
                 await self._apply_decision(store, decision)
             self.pending_decision = None
             self._update_accept_flags(is_cluster_running)
-        await self._remove_omitted_members()
+        await self._remove_omitted_members(is_cluster_running)
         if not is_cluster_running:
             self._require_applied_decisions(self._layout.hosts)
         if self._evidence.get_version() == StoreVersion():
@@ -229,10 +255,12 @@ class HostStore:
     def _record_omitted_member(self, member: EtcdMember) -> None:
         self._omitted_member_flags[self._members.index(member)] = True
 
-    async def _remove_omitted_members(self) -> None:
+    async def _remove_omitted_members(self, is_cluster_running: bool) -> None:
+        """A removal leaves two voters, so it is only for a member that has kept running without a fence."""
         for member in self._list_omitted_members():
             assert self._ports.store_tls is not None
-            await remove_omitted_member(member, self._members, self._ports.store_tls, self._evidence)
+            if is_cluster_running:
+                await remove_omitted_member(member, self._members, self._ports.store_tls, self._evidence)
             self._omitted_member_flags[self._members.index(member)] = False
 
     def _list_omitted_members(self) -> list[EtcdMember]:
@@ -359,8 +387,9 @@ class HostStore:
             # That host's witness may be ahead of the store, and would make it stale at its return.
             await read_identity(store)  # The store's generation may be later than this host's.
             version = self._evidence.get_version()
-            await store.execute([create_retained_version_transaction(version)])
-            await self._end_generation(store, version.generation)
+            with suppress(StoreFullError):  # Only stations free space, and they await this decision.
+                await store.execute([create_retained_version_transaction(version)])
+                await self._end_generation(store, version.generation)
         if backup_path.exists():
             logger.warning("replacing the store's streams with %s", backup_path)
             quota_bytes = get_quota_bytes() if self._members else None
@@ -441,6 +470,7 @@ class HostStore:
             self.is_loss_accepted,
             self.is_missing_host_accepted,
             self._record_omitted_member,
+            partial(self.fences.create_options, member),
         )
         return asyncio.run(starter.wait_for_proof(log_reason))[0]
 

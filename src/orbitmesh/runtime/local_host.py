@@ -3,9 +3,11 @@
 import asyncio
 import logging
 import os
+import signal
 import socket
 import time
 from collections import OrderedDict
+from contextlib import suppress
 
 import msgspec
 
@@ -87,6 +89,13 @@ class LocalHost:
         """Return once every process has exited."""
         self._connection.close()
         os.waitpid(self._supervisor_pid, 0)
+
+    def kill_process(self, node: int) -> None:
+        """Kill the node's current process, if any. The supervisor restarts it."""
+        if pid := self._shared.pids[node]:
+            logger.warning("restarting %s, which another etcd member excludes", self._programs.get_name(node))
+            with suppress(ProcessLookupError):
+                os.kill(pid, signal.SIGKILL)
 
     def add_fault(self, record: FaultRecord) -> None:
         """Apply a fault of this or another host to the local nodes, unless it has ended."""

@@ -50,6 +50,8 @@ class PeerState(msgspec.Struct, frozen=True):
     """Until the start, for the host that bootstraps a new or rolled-back store."""
     time: float
     """Emulated time when the reply was made, or -inf before the start."""
+    required_certificate_names: frozenset[str]
+    """What the host's etcd members require of the members that they exclude."""
 
 
 class PeerExchange:

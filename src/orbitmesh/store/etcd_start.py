@@ -11,8 +11,9 @@ current one. It starts only with a proof that what it may have forgotten cannot 
 A member holds its lock from its last check until its process exits. If two members that are behind acquire
 their locks at the same time, the one with the lower index keeps its lock, and the other one releases its own.
 
-Members keep their ids, so there are three voters. The exception is a member that an operator has omitted from
-the comparison: it may still run with another history, so it loses its id, and returns as a learner.
+A member that an operator has omitted from the comparison may still run with another history, so etcd_fences
+excludes it. Members keep their ids, so there are three voters. The exception is an omission in a running
+cluster, whose other member has no such fence: the omitted one loses its id, and returns as a learner.
 journal/store.md has the alternatives.
 """
 
@@ -128,6 +129,8 @@ class MemberStarter:
     is_missing_host_accepted: Callable[[], bool]
     record_omitted_member: Callable[[EtcdMember], None] = lambda _: None
     """Receives each member whose disk was not compared, for remove_omitted_member."""
+    create_fence_options: Callable[[list[EtcdMember]], list[str]] = lambda _: []
+    """Receives the members whose processes may hold another history, after the final comparison."""
 
     async def wait_for_proof(self, report_reason: Callable[[str], None]) -> tuple[list[str], int]:
         """Return the command that starts the member, and the lock descriptor that its process must hold."""
@@ -136,7 +139,7 @@ class MemberStarter:
             try:
                 # With the lock, the check is repeated, because it must see the other members' locks.
                 if not await self._are_peers_serving():
-                    await self._find_source()
+                    await self._find_source(await self._request_reports())
                 descriptor = self.disk.acquire_lock()
                 try:
                     return [*command, *await self._wait_with_lock(report_reason)], descriptor
@@ -164,13 +167,27 @@ class MemberStarter:
 
     async def _prepare_start(self) -> list[str]:
         if await self._are_peers_serving():
-            entries = await self._prepare_peers()
-        elif (source := await self._find_source()) is None:
+            return [*self._prepare_copy(await self._prepare_peers()), *self.create_fence_options([])]
+        reports = await self._request_reports()
+        if (entries := await self._find_source(reports)) is None:
             self.disk.activate_best_data(self._get_required_evidence())
             peer_urls = {each.name: each.peer_url for each in self.members}
-            return _get_cluster_options(peer_urls, "new")  # etcd ignores them unless its disk is empty.
+            options = _get_cluster_options(peer_urls, "new")  # etcd ignores them unless its disk is empty.
         else:
-            entries = source
+            options = self._prepare_copy(entries)
+        return [*options, *self.create_fence_options(self._list_excluded_members(reports))]
+
+    def _list_excluded_members(self, reports: Mapping[str, MemberReport]) -> list[EtcdMember]:
+        """Return the peers that are omitted, or that run with an earlier generation than the best disk."""
+        best = max(report.rank_best_data(self._get_required_evidence()) for report in reports.values())
+        return [
+            peer
+            for peer in self._peers
+            if (report := reports.get(peer.name)) is None
+            or (report.is_running and UNKNOWN_GENERATION < report.generation < best.generation)
+        ]
+
+    def _prepare_copy(self, entries: Sequence[dict[str, Any]]) -> list[str]:
         self.disk.deactivate_data(self._get_required_evidence())
         # etcd requires the URLs of its own member list, also that of a host that has since been replaced.
         peer_urls = {
@@ -229,8 +246,7 @@ class MemberStarter:
                 await check_store_version(gateway, self.evidence)
             return entries
 
-    async def _find_source(self) -> list[dict[str, Any]] | None:
-        """Return None to start from the member's own disk, or else the member list of the one to copy."""
+    async def _request_reports(self) -> dict[str, MemberReport]:
         reports: dict[str, MemberReport] = {}
         replies = await asyncio.gather(*map(self.request_report, self.members))
         for member, report in zip(self.members, replies, strict=True):
@@ -246,6 +262,10 @@ class MemberStarter:
             raise UnprovenStartError("there is no quorum, and the hosts of both other members do not answer")
         for member in omitted_members:
             self.record_omitted_member(member)
+        return reports
+
+    async def _find_source(self, reports: Mapping[str, MemberReport]) -> list[dict[str, Any]] | None:
+        """Return None to start from the member's own disk, or else the member list of the one to copy."""
         self._recover_generation(reports)
         source_name = choose_source(self.member.name, reports, self._get_required_evidence())
         if source_name == self.member.name:

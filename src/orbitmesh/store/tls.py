@@ -2,6 +2,7 @@
 
 import hmac
 import ssl
+from collections.abc import Collection
 from dataclasses import dataclass
 from datetime import UTC, datetime
 from ipaddress import ip_address
@@ -9,7 +10,12 @@ from pathlib import Path
 
 from cryptography import x509
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
-from cryptography.hazmat.primitives.serialization import Encoding, NoEncryption, PrivateFormat
+from cryptography.hazmat.primitives.serialization import (
+    Encoding,
+    NoEncryption,
+    PrivateFormat,
+    load_pem_private_key,
+)
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
 from orbitmesh.errors import UsageError
@@ -59,7 +65,7 @@ class TlsFiles:
 
 def write_host_credentials(cluster_key: bytes, address: str, directory: Path) -> TlsFiles:
     """Write a new key, its server and client certificate for the IP address, and the CA's certificate."""
-    ca_key = Ed25519PrivateKey.from_private_bytes(hmac.digest(cluster_key, _CA_KEY_LABEL, "sha256"))
+    ca_key = _derive_ca_key(cluster_key)
     ca_certificate = (
         _create_builder(_CA_NAME, ca_key, serial_number=1)
         .add_extension(x509.BasicConstraints(ca=True, path_length=0), critical=True)
@@ -68,23 +74,39 @@ def write_host_credentials(cluster_key: bytes, address: str, directory: Path) ->
         .sign(ca_key, None)
     )
     host_key = Ed25519PrivateKey.generate()
+    directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+    files = TlsFiles(directory / "ca.pem", directory / "certificate.pem", directory / "key.pem")
+    files.ca.write_bytes(ca_certificate.public_bytes(Encoding.PEM))
+    files.key.touch(mode=0o600)
+    files.key.write_bytes(host_key.private_bytes(Encoding.PEM, PrivateFormat.PKCS8, NoEncryption()))
+    write_host_certificate(cluster_key, address, files)
+    return files
+
+
+def write_host_certificate(
+    cluster_key: bytes, address: str, files: TlsFiles, dns_names: Collection[str] = ()
+) -> None:
+    """Replace the certificate of files.key atomically, because a running member reads it."""
+    ca_key, host_key = _derive_ca_key(cluster_key), load_pem_private_key(files.key.read_bytes(), None)
+    assert isinstance(host_key, Ed25519PrivateKey)
+    names = [x509.IPAddress(ip_address(address)), *map(x509.DNSName, sorted(dns_names))]
     usages = [ExtendedKeyUsageOID.SERVER_AUTH, ExtendedKeyUsageOID.CLIENT_AUTH]
     host_certificate = (
         _create_builder(_HOST_NAME, host_key, x509.random_serial_number())
-        .add_extension(x509.SubjectAlternativeName([x509.IPAddress(ip_address(address))]), critical=False)
+        .add_extension(x509.SubjectAlternativeName(names), critical=False)
         .add_extension(x509.ExtendedKeyUsage(usages), critical=False)
         .add_extension(
             x509.AuthorityKeyIdentifier.from_issuer_public_key(ca_key.public_key()), critical=False
         )
         .sign(ca_key, None)
     )
-    directory.mkdir(mode=0o700, parents=True, exist_ok=True)
-    files = TlsFiles(directory / "ca.pem", directory / "certificate.pem", directory / "key.pem")
-    files.ca.write_bytes(ca_certificate.public_bytes(Encoding.PEM))
-    files.certificate.write_bytes(host_certificate.public_bytes(Encoding.PEM))
-    files.key.touch(mode=0o600)
-    files.key.write_bytes(host_key.private_bytes(Encoding.PEM, PrivateFormat.PKCS8, NoEncryption()))
-    return files
+    temporary_path = files.certificate.with_suffix(".tmp")
+    temporary_path.write_bytes(host_certificate.public_bytes(Encoding.PEM))
+    temporary_path.replace(files.certificate)
+
+
+def _derive_ca_key(cluster_key: bytes) -> Ed25519PrivateKey:
+    return Ed25519PrivateKey.from_private_bytes(hmac.digest(cluster_key, _CA_KEY_LABEL, "sha256"))
 
 
 def _create_builder(
