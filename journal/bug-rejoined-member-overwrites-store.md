@@ -20,7 +20,7 @@ Launchers exchange these names. The excluded member's launcher kills it, and onl
 **Tests.** `test_omitted_member_that_has_rejoined_before_changes_nothing_at_its_return` replaces the expected failure, and failed without the option, with two panics.
 `test_member_excludes_a_peer_that_runs_with_an_earlier_generation` has the other rule.
 
-**Rerun.** Three real hosts replayed 3 of 3 streams after both returns, and had three voters again. So did a running cluster whose hosts restarted one at a time.
+**Rerun.** Three real hosts replayed 3 of 3 streams after both returns, and had three voters again, both with and without the removal at the first omission. So did a running cluster whose hosts restarted one at a time.
 
 **Cost.** One more field in the launchers' state, and a restart of the excluded member. Only etcd 3.4.23 was run.
 
