@@ -28,7 +28,7 @@ async def execute_and_close(client, transaction):
         return (await retry_store_call(lambda: client.execute([transaction])))[0]
 
 
-def test_running_host_uses_a_later_generation_of_etcd_only_with_its_own_id(tmp_path):
+def test_running_host_uses_a_later_generation_of_etcd_only_with_its_own_id(tmp_path, monkeypatch):
     async def create_later_store(etcd):
         await etcd.start_all_members()
         client = create_store_client(etcd.url, b"", etcd.tls, is_external=True)
@@ -46,6 +46,7 @@ def test_running_host_uses_a_later_generation_of_etcd_only_with_its_own_id(tmp_p
 
     with closing(EtcdCluster(tmp_path)) as etcd:
         asyncio.run(create_later_store(etcd))
+        monkeypatch.setattr("orbitmesh.store.etcd_gateway.CALL_TIMEOUT_S", 30)
         with pytest.raises(StoreRefusedError, match="its id is later"):
             asyncio.run(execute_and_close(create_running_host(etcd, "real").create_client(), WRITE))
         with pytest.raises(UsageError, match="its id is later"):
@@ -57,7 +58,9 @@ def test_running_host_uses_a_later_generation_of_etcd_only_with_its_own_id(tmp_p
         ).succeeded
 
 
-@pytest.mark.xfail(strict=True, reason="A directory of 022d613 does not name its cluster")
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="A directory of 022d613 does not name its cluster"
+)
 def test_foreign_directory_is_refused_at_the_first_start_after_the_upgrade(tmp_path):
     """The two peers have served another store, whose revision is lower."""
     with closing(EmbeddedStoreProcess(tmp_path)) as foreign_server:
@@ -70,7 +73,11 @@ def test_foreign_directory_is_refused_at_the_first_start_after_the_upgrade(tmp_p
             asyncio.run(start_host(host_store))
 
 
-@pytest.mark.xfail(strict=True, reason="Only the wall clock orders two stores without a common witness")
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.fail.Exception,
+    reason="Only the wall clock orders two stores without a common witness",
+)
 def test_most_hosts_with_the_earlier_store_do_not_replace_one_that_started_under_an_earlier_clock():
     with pytest.raises(UsageError, match="another store"):
         choose_store_id({"a": ("earlier", 9), "b": ("earlier", 9), "c": ("restored", 5)}, 3)

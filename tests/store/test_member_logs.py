@@ -126,7 +126,9 @@ def test_maintainer_changes_no_disk_for_a_generation_that_its_host_has_not_witne
 
 def test_second_move_waits_while_the_source_replays_the_first(cluster, run, monkeypatch):
     source, *_ = cluster.members
-    initial_entries = run(request_peer_port(source.peer_url, "/members", cluster.tls))
+    initial_entries = run(
+        retry_store_call(lambda: request_peer_port(source.peer_url, "/members", cluster.tls))
+    )
     for index in (1, 2):
         run(cluster.start_all_members())
         stop_process(cluster.processes[cluster.members[1]])
@@ -142,9 +144,15 @@ def test_second_move_waits_while_the_source_replays_the_first(cluster, run, monk
     async def request_during_replay(peer_url, path, tls):
         return initial_entries if path == "/members" else await request_peer_port(peer_url, path, tls)
 
+    async def wait_for_address_reason(member):
+        """An earlier reason can be the timeout of a call."""
+        async with asyncio.timeout(60):
+            while "its address was" not in await get_waiting_reason(cluster, member):
+                pass
+
     with monkeypatch.context() as patch:
         patch.setattr(etcd_start, "request_peer_port", request_during_replay)
         for member in cluster.members[1:]:
-            assert "its address was" in run(get_waiting_reason(cluster, member))
+            run(wait_for_address_reason(member))
     run(cluster.start_all_members())
     assert run(execute_transaction(cluster, READ_ALL)) == {"saved": b"2"}

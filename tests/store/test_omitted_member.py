@@ -54,7 +54,8 @@ async def call_until_success(call):
 
 async def list_members(cluster):
     await cluster.start_member(cluster.members[0])
-    return (await cluster.call_member(cluster.members[0], "cluster/member/list", {}))["members"]
+    call = partial(cluster.call_member, cluster.members[0], "cluster/member/list", {})
+    return (await call_until_success(call))["members"]
 
 
 async def move_leadership(cluster, target):
@@ -218,14 +219,20 @@ def test_member_that_a_running_cluster_omits_is_removed(cluster, run, monkeypatc
     assert {entry["name"] for entry in run(list_members(cluster))} == {"store-0", "store-1"}
 
 
-@pytest.mark.xfail(strict=True, reason="The removal leaves two voters, so the loss of either ends the quorum")
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="The removal leaves two voters, so the loss of either ends the quorum",
+)
 def test_running_cluster_that_omits_a_member_keeps_three_voters(cluster, run, monkeypatch):
     start_in_running_cluster(cluster, run, monkeypatch)
     assert len(run(list_members(cluster))) == 3
 
 
 @pytest.mark.xfail(
-    strict=True, reason="A member that keeps running accepts the omitted one until its removal"
+    strict=True,
+    raises=pytest.fail.Exception,
+    reason="A member that keeps running accepts the omitted one until its removal",
 )
 def test_no_member_accepts_the_omitted_one_once_a_write_is_confirmed(cluster, run, monkeypatch):
     monkeypatch.setattr(HostStore, "_remove_omitted_members", AsyncMock())
