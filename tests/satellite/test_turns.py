@@ -2,6 +2,8 @@
 
 from collections import Counter
 
+import pytest
+
 from orbitmesh.emulation.faults import Fault
 from tests.support.mesh_client import create_token_ids, open_stream
 from tests.support.mesh_cluster import create_lane, start_mesh
@@ -43,3 +45,18 @@ def test_stream_changes_members_when_its_handoffs_take_a_detour(tiny_model):
     cluster.inject_fault(Fault(action="cut", links=(link,)))
     stream.check_reply()
     assert all(stream.get_satellites(index).isdisjoint(satellites) for index in range(20, 40))
+
+
+@pytest.mark.parametrize("pair_link", [(0, 8), (1, 9)])
+def test_streams_share_members_to_avoid_a_detour_if_their_boards_are_idle(tiny_model, pair_link):
+    """As on `granite` with the stand-in, propagation is nearly all of the token time."""
+    cluster = start_mesh(tiny_model, (create_lane(decode_mode="alternate"),), "cost_model.source=checkpoint")
+    streams = [open_stream(cluster, create_token_ids(4, seed), 60) for seed in range(4)]
+    for stream in streams:
+        stream.wait_for_tokens(10)
+    assert sum(0 in stream.get_satellites() for stream in streams) == 2
+    links = [tuple(map(cluster.nodes.get_name, link)) for link in ((0, 1), pair_link)]
+    cluster.inject_fault(Fault(action="cut", links=links))
+    for stream in streams:
+        stream.check_reply()
+        assert all(stream.get_satellites(index) == {8, 9} for index in range(30, 60))

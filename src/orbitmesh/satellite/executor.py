@@ -9,6 +9,7 @@ from typing import Final
 import numpy as np
 
 from orbitmesh.placement.plan import LanePlan
+from orbitmesh.placement.step_times import StepTimes
 from orbitmesh.protocol.data_messages import (
     Handoff,
     Mirror,
@@ -50,7 +51,7 @@ class Executor:
         self._checks = MessageChecks(services.context)
         self._runs = runs
         self._turn = 0
-        self._turns = TurnChooser(runs)
+        self._turns = TurnChooser(runs, StepTimes(services.context.costs).pass_s)
         self._is_feeding = False
         self.forwarder = Forwarder(services)
         self._solo = SoloRunner(services, self._finish_visit, self._reject_visit)

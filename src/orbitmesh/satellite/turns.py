@@ -20,8 +20,10 @@ DETOUR_PER_RUN_S: Final = 0.008
 class TurnChooser:
     """Balances the runs between the two turns, and avoids a turn whose handoffs take detours."""
 
-    def __init__(self, runs: dict[int, Run]) -> None:
+    def __init__(self, runs: dict[int, Run], pass_s: float) -> None:
+        """pass_s is the board time of one decode pass through all stages."""
         self._runs = runs
+        self._pass_s = pass_s
         self._transit_samples: list[deque[float]] = [deque(maxlen=SAMPLE_COUNT) for _ in range(2)]
         self._sample_times = [-inf, -inf]
         self._min_transit_s = inf
@@ -31,8 +33,14 @@ class TurnChooser:
         turn = visit.header.turn % 2
         if not visit.header.is_prefill:
             self._record_transit(visit, turn, now)
-        is_other_better = self._get_cost(visit, 1 - turn, now) < self._get_cost(visit, turn, now)
-        return 1 - turn if is_other_better else turn
+        capacity = self._get_capacity(visit)
+        other_cost = self._get_cost(visit, 1 - turn, now, capacity)
+        return 1 - turn if other_cost < self._get_cost(visit, turn, now, capacity) else turn
+
+    def _get_capacity(self, visit: Visit) -> int:
+        """Return the number of runs that a turn serves without queueing. A pass in transit needs no board."""
+        transit_s = self._min_transit_s if self._min_transit_s < inf else 0.0
+        return len(visit.plan.stages) * (1 + int(max(transit_s, 0.0) / self._pass_s))
 
     def _record_transit(self, visit: Visit, turn: int, now: float) -> None:
         """Record the time that the pass spent between the stages."""
@@ -45,11 +53,11 @@ class TurnChooser:
             self._sample_times[turn] = now
         run.transit_clock = transit_clock
 
-    def _get_cost(self, visit: Visit, turn: int, now: float) -> tuple[int, int]:
+    def _get_cost(self, visit: Visit, turn: int, now: float, capacity: int) -> tuple[int, int]:
         """Return a sort key. Detours decide only between turns that have idle boards."""
         run_count = sum(run.turn == turn and run is not visit.run for run in self._runs.values())
         samples, detour_s = self._transit_samples[turn], 0.0
         if len(samples) == SAMPLE_COUNT and now - self._sample_times[turn] <= SAMPLE_TIMEOUT_S:
             self._min_transit_s = min(self._min_transit_s, max(samples))
             detour_s = max(min(samples) - self._min_transit_s, 0.0)
-        return max(run_count, len(visit.plan.stages) - 2), run_count + int(detour_s / DETOUR_PER_RUN_S)
+        return max(run_count, capacity - 2), run_count + int(detour_s / DETOUR_PER_RUN_S)
