@@ -1,0 +1,129 @@
+"""Link failures that still end a stream on bands with generation_stalled (journal/bug-303-lost-work.md).
+
+Each test has a passing case that differs only in the trigger.
+"""
+
+import pytest
+
+from orbitmesh.protocol.band_messages import StationRequirements, WorkerChain
+from orbitmesh.protocol.data_messages import PrefillProgress, RowsReply
+from orbitmesh.satellite.row_transfer import RowTransfers
+from orbitmesh.station.bands import scheduler_host
+from orbitmesh.station.bands.band_lanes import BandLanes
+from orbitmesh.station.bands.scheduler import BandScheduler
+from orbitmesh.station.bands.scheduler_host import REVIEW_INTERVAL_S
+from tests.bands.test_blocked_seats import cut_links
+from tests.faults.test_lost_workers import SNAPSHOT_S, isolate_worker, list_plans
+from tests.support.mesh_client import create_token_ids, filter_messages, open_stream, record_messages
+from tests.support.mesh_cluster import BANDS, PAIR_PRICE, start_mesh
+
+KEEPS_MEMBERS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="The lane keeps lost members")
+
+
+class GenerationStalledError(Exception):
+    """The only expected failure, so that an error in a test's setup is not hidden."""
+
+
+def mark_stalled(value, reason):
+    mark = pytest.mark.xfail(strict=True, raises=GenerationStalledError, reason=reason)
+    return pytest.param(value, marks=mark)
+
+
+def check_stream(stream):
+    stream.wait_for_end()
+    if stream.error and stream.error.code == "generation_stalled":
+        raise GenerationStalledError(stream.error)
+    stream.check_reply()
+
+
+def partition_satellites(cluster, satellites):
+    get_neighbors = cluster.context.contact_plan.get_neighbors
+    links = [(a, b) for a in sorted(satellites) for b in get_neighbors(a) if b not in satellites]
+    cut_links(cluster, links, SNAPSHOT_S)
+
+
+def start_prefill(checkpoint, monkeypatch, token_count):
+    """Return the cluster, the stream and its WorkerChain messages, once 90 positions are finished."""
+    cluster = start_mesh(checkpoint, None, *BANDS, "board.gflops=1.8")
+    reports, chains = record_messages(monkeypatch, PrefillProgress), record_messages(monkeypatch, WorkerChain)
+    stream = open_stream(cluster, create_token_ids(token_count), 1)
+    cluster.wait_until(lambda: any(report.row_count > 90 for report in reports), 30)
+    return cluster, stream, chains
+
+
+@pytest.mark.parametrize("interval_s", [3, mark_stalled(0, "The layer does not count as lost")])
+def test_workers_of_one_layer_are_lost_consecutively(tiny_model, monkeypatch, interval_s):
+    """Within 3 s, the first worker's replacement has copied the rows from the second worker."""
+    cluster, stream, chains = start_prefill(tiny_model, monkeypatch, 161)
+    first, second = (pipeline[2 * 2] for pipeline in list_plans(chains)[-1].workers)
+    isolate_worker(cluster, first)
+    cluster.wait_until(lambda: list_plans(chains)[-1].losses, 3)
+    cluster.run_for(interval_s)
+    isolate_worker(cluster, second)
+    check_stream(stream)
+
+
+@pytest.mark.parametrize("has_ground_link", [False, mark_stalled(True, "The pair does not count as lost")])
+def test_worker_and_its_ring_neighbor_are_partitioned(tiny_model, monkeypatch, has_ground_link):
+    cluster, stream, chains = start_prefill(tiny_model, monkeypatch, 121)
+    contact_plan, (workers,) = cluster.context.contact_plan, list_plans(chains)[-1].workers
+    gateways = {satellite for _, satellite, _ in contact_plan.get_ground_links(cluster.now)}
+    pairs = ({worker, worker + 8} for worker in workers if worker + 8 not in workers)
+    pair = next(pair for pair in pairs if bool(pair & gateways) == has_ground_link)
+    partition_satellites(cluster, pair)
+    check_stream(stream)
+    assert list_plans(chains)[-1].losses
+
+
+@pytest.mark.parametrize("review_interval_s", [0.2, pytest.param(REVIEW_INTERVAL_S, marks=KEEPS_MEMBERS)])
+def test_partitioned_members_are_replaced_as_workers(tiny_model, monkeypatch, review_interval_s):
+    """They are not silent, and the wait for their band's review counts toward the progress timeout."""
+    cluster, _, chains = start_prefill(tiny_model, monkeypatch, 121)
+    monkeypatch.setattr(scheduler_host, "REVIEW_INTERVAL_S", review_interval_s)
+    partition_satellites(cluster, set(list_plans(chains)[-1].workers[0][: 2 * 2]))
+    cluster.run_for(2)
+    assert list_plans(chains)[-1].losses
+
+
+@pytest.mark.parametrize("shift_count", [1, mark_stalled(2, "The new member's copy is no progress")])
+def test_lane_shifts_during_a_long_copy(tiny_model, monkeypatch, shift_count):
+    """A copy to slow_holders takes over 14 s. The second one joins the placement at the first shift."""
+    cluster = start_mesh(tiny_model, None, *BANDS, f"service.spare_price={PAIR_PRICE}")
+    messages = record_messages(monkeypatch, StationRequirements)
+    monkeypatch.setattr(RowTransfers, "get_window_size", lambda *_: 1)
+    monkeypatch.setattr(BandScheduler, "_try_move", lambda *_: False)
+
+    def get_requirements():
+        return next((item for message in reversed(messages) for item in message.streams), None)
+
+    def delay_rows(network, destination, message):
+        is_delayed = isinstance(message, RowsReply) and destination in slow_holders
+        if is_delayed:
+            cluster.call_at(
+                cluster.now + 0.9, cluster.call_node, network._node_id, send, network, destination, message
+            )
+        return not is_delayed
+
+    def is_lane_at_home():
+        return get_requirements().placement.lane.groups[0][0] == rings[0][home]
+
+    def update_homes(band):
+        for lane in band.lanes:
+            lane.home, lane.spans = home, [(home, home + 2)] * len(rings)
+
+    stream = open_stream(cluster, create_token_ids(361), 1)
+    cluster.wait_until(lambda: get_requirements() and get_requirements().placement, 5)
+    lane = get_requirements().placement.lane
+    rings = [stage.members for stage in cluster.get_current_plan()[lane.band].stages]
+    home = rings[0].index(lane.groups[0][0])
+    slow_holders = [rings[1][home + 1], rings[0][home + 3]]
+    send = filter_messages(monkeypatch, delay_rows)
+    monkeypatch.setattr(BandLanes, "update_homes", update_homes)
+    cluster.wait_until(lambda: not get_requirements().prefill_count, 30)
+    cluster.run_for(1)
+    for _ in range(shift_count):
+        assert not stream.tokens
+        home += 1
+        cluster.wait_until(is_lane_at_home, 10)
+    del slow_holders[0]
+    check_stream(stream)
