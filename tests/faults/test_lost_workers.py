@@ -23,6 +23,7 @@ from tests.support.mesh_client import (
 from tests.support.mesh_cluster import BANDS, start_mesh
 
 SNAPSHOT_S = 10
+RECOVERY_TIMEOUT_S = 13
 
 
 def isolate_worker(cluster, worker):
@@ -227,3 +228,39 @@ def test_lost_worker_that_was_the_lanes_only_complete_holder_costs_only_its_laye
     isolate_worker(cluster, members[0])
     stream.check_reply()
     assert count_jobs(chains) == 1
+
+
+def drop_chunks(checkpoint, monkeypatch, token_count, layer):
+    """Drop the chunks to a worker of layer for 1 s. Return (cluster, stream, chains, worker)."""
+    cluster = start_mesh(checkpoint, None, *BANDS, "board.gflops=3.5")
+    reports, chains = record_messages(monkeypatch, PrefillProgress), record_messages(monkeypatch, WorkerChain)
+    stream = open_stream(cluster, create_token_ids(token_count), 1)
+    cluster.wait_until(lambda: any(report.row_count > 30 for report in reports), 30)
+    workers, end_time = list_plans(chains)[-1].workers, cluster.now + 1
+    worker = workers[0][2 * layer]
+    monkeypatch.setattr(WorkerChooser, "place_job", lambda *_: (workers, 1.0))
+    filter_messages(
+        monkeypatch,
+        lambda _network, destination, message: (
+            not (isinstance(message, PrefillChunk) and destination == worker and cluster.now < end_time)
+        ),
+    )
+    cluster.run_until(end_time)
+    return cluster, stream, chains, worker
+
+
+@pytest.mark.parametrize(("token_count", "layer"), [(121, 0), (121, 2), (121, 3), (201, 2)])
+def test_worker_that_restarts_undetected_costs_only_its_layer(tiny_model, monkeypatch, token_count, layer):
+    """The dropped chunks represent its queue. The longer prompt has two pipelines."""
+    cluster, stream, chains, worker = drop_chunks(tiny_model, monkeypatch, token_count, layer)
+    cluster.inject("kill", [worker], 0.2)
+    stream.wait_for_end(RECOVERY_TIMEOUT_S)
+    stream.check_reply()
+    assert count_jobs(chains) == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Each silence of 2 s recovers only one chunk")
+def test_consecutive_lost_chunks_are_sent_again_together(tiny_model, monkeypatch):
+    _, stream, _, _ = drop_chunks(tiny_model, monkeypatch, 201, 2)
+    stream.wait_for_end(RECOVERY_TIMEOUT_S)
+    stream.check_reply()

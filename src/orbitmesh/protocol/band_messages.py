@@ -76,6 +76,8 @@ class PrefillPlan(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """Every layer had finished the earlier positions at the last loss, so only lost_layers need them."""
     awaited_position: int = -1
     """In a plan that is repeated for lack of reports, the first unfinished chunk, which is sent again."""
+    is_repeated: bool = False
+    """Whether every receiver has been sent a plan before. One without the run replies with HolderAbsent."""
 
     def list_layers(self, worker: int) -> tuple[int, ...]:
         """Return the layers whose rows worker holds."""
@@ -201,7 +203,10 @@ class PassDeclined(Message):
 
 
 class HolderAbsent(LazyMessage):
-    """Tells the station that satellite has declined. That satellite may not know the run's station."""
+    """Tells the station that satellite has declined, or is a worker that has lost its run.
+
+    A satellite that declines may not know the run's station.
+    """
 
     run_id: int
     satellite: int

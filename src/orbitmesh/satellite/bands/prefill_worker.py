@@ -19,7 +19,7 @@ from orbitmesh.model.arithmetic import Block, FixedArray
 from orbitmesh.model.kernels import EXPERT_SLICE_COUNT
 from orbitmesh.model.sampling_options import TokenLogprobs
 from orbitmesh.placement.plan import NO_QUARTER
-from orbitmesh.protocol.band_messages import PrefillChunk, PrefillPlan
+from orbitmesh.protocol.band_messages import HolderAbsent, PrefillChunk, PrefillPlan
 from orbitmesh.protocol.context import NodeContext
 from orbitmesh.protocol.data_messages import PrefillProgress, PromptLogprobs, RunFailed, RunRejected
 from orbitmesh.protocol.environment import Cancellable, Environment
@@ -130,6 +130,9 @@ class PrefillWorker:
         plan = held.request.prefill
         if plan is None:
             return
+        if plan.is_repeated and held.run_id not in self._runs:
+            # This satellite may have restarted, and lost its chunks and rows, before anyone found it silent.
+            self._network.send(held.station, HolderAbsent(held.run_id, self._node_id))
         was_first = held.run_id in self._runs and self._runs[held.run_id].plan.first_worker == self._node_id
         end_task = TASKS_PER_LAYER * self._layer_count if held.request.sampling else self._end_task
         run = self._runs.setdefault(held.run_id, PrefillRun(held, plan, end_task))

@@ -288,6 +288,8 @@ class BandGeneration(GenerationBase):
         elif isinstance(reply, RunRejected):
             self._report_rejection(satellite, reply)
             self._restart_prefill([satellite])
+        elif isinstance(reply, HolderAbsent):
+            job.record_absence(satellite)
         elif isinstance(reply, RowsHeld):
             self._record_worker_copy(job, satellite, reply.total_row_count)
             if self._source and not reply.is_copying and job.find_workers([satellite]):

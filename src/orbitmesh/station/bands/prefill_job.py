@@ -117,27 +117,38 @@ class PrefillJob:
         self._plan = replace(plan, version=plan.version + 1, workers=workers, earlier_workers=tuple(earlier))
         if lost:
             self._record_losses(lost, plan)
-            # These need the plan before the resent chunks. An earlier chain may have ended at a lost worker.
-            rebuilders = [pipeline[2 * layer] for layer in self._plan.lost_layers for pipeline in workers]
-            receivers = [*rebuilders, *receivers, *self._receivers]
+            # An earlier chain may have ended at a lost worker.
+            receivers = [*self._list_rebuilders(), *receivers, *self._receivers]
         self._send_plan([key for key in receivers if key not in lost])
+
+    def record_absence(self, worker: int) -> None:
+        """worker is reachable but had no run, so it counts as lost and as its own replacement."""
+        if worker in self._receivers:
+            plan = self._plan
+            self._plan = replace(plan, version=plan.version + 1)
+            self._record_losses({worker}, plan)
+            self._send_plan([*self._list_rebuilders(), worker, *self._receivers])
 
     def repeat_plan_if_silent(self, now: float) -> None:
         if now > self._report_time + SILENCE_TIMEOUT_S:
             self._report_time, self._plan = now, replace(self._plan, version=self._plan.version + 1)
-            self._send_plan(list(self._receivers), awaited_position=self.row_count)
+            self._send_plan(list(self._receivers), is_repeated=True, awaited_position=self.row_count)
 
     def renew_leases(self, now: float) -> None:
         """A worker whose layer is finished has no traffic, and would close the run and forget its work."""
         if now > self._renewal_time + LEASE_RENEWAL_S:
             self._renewal_time = now
-            self._send_plan(list(self._receivers))
+            self._send_plan(list(self._receivers), is_repeated=True)
 
     def close(self, lost_satellites: Collection[int], is_handover: bool) -> None:
         """The chain ends at the first worker that it cannot reach, so lost_satellites come last."""
         self._directory.close_run(self.run_id)
         workers = sorted(self._receivers, key=lambda worker: worker in lost_satellites)
         self._send_chain(CloseRun(self.run_id, is_handover), workers)
+
+    def _list_rebuilders(self) -> list[int]:
+        """Return the workers of the lost layers, which need the plan before the resent chunks."""
+        return [pipeline[2 * layer] for layer in self._plan.lost_layers for pipeline in self._plan.workers]
 
     def _record_losses(self, lost: set[int], previous_plan: PrefillPlan) -> None:
         plan = self._plan
@@ -153,10 +164,12 @@ class PrefillJob:
             lost_layers=tuple(_find_lost_layers(previous_plan, lost).union(plan.lost_layers)),
         )
 
-    def _send_plan(self, workers: Iterable[int], awaited_position: int = -1) -> None:
+    def _send_plan(
+        self, workers: Iterable[int], is_repeated: bool = False, awaited_position: int = -1
+    ) -> None:
         receivers = dict.fromkeys(workers)
         self._receivers |= receivers
-        plan = replace(self._plan, awaited_position=awaited_position)
+        plan = replace(self._plan, awaited_position=awaited_position, is_repeated=is_repeated)
         request = replace(self._request, request_number=plan.version + 1, prefill=plan)
         self._send_chain(request, receivers)
 
