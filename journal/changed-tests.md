@@ -91,3 +91,34 @@ It now has 40 s, and its limit for the stop fell from 301 s to 41 s. No promise 
 
 `test_a_schema_that_cannot_be_enforced_is_refused` failed once at a load average above 200. It tests a limit of 0.25 s of CPU time, and the wall-clock timeout of 3 s came first.
 With 20 busy processes on its core, both such cases failed. They pass with a timeout of 60 s, which `test_grammar_process.py` already had. The CPU limit and the expected errors are unchanged.
+
+## Review of f3af8f4 to 9069542
+
+A second independent review read every change to an existing test or helper in that range, and wrote none of them.
+No fault test's workload or seed was changed. Nobody else has read its own changes.
+
+### Looser, and now tightened
+
+| Test | Finding | Now |
+|---|---|---|
+| `test_omitted_member_changes_nothing_at_its_return_and_rejoins`, and `..._that_has_rejoined_before_...` | The member is now excluded instead of removed, so it rightly no longer exits by itself. But the test bypassed `HostStore` for the kill, and checked the other two processes only at the instant of the step-down | `HostStore.admit_members` must kill it. The data is also read before the kill, and the other two processes must outlive the rejoin |
+| `test_second_move_waits_while_the_source_replays_the_first` | It accepted any other reason for 60 s, in case of a timeout. By the code, no call that can report one precedes that reason, because `/members` is patched | The first reason must name the address again. The retry of the set-up call stays |
+| `test_member_does_not_start_before_it_has_compared_a_second_disk` | It called only `_request_reports`, which decides no start | It calls `_prepare_start` |
+
+No test covers the launchers' exchange of the required certificate names, or `LocalHost.kill_process`. Only [the rerun on real hosts](bug-rejoined-member-overwrites-store.md) did.
+
+### As strict, or stricter
+
+- The first review's changes only add assertions: `test_finished_layers_are_not_computed_again...`, `test_stations_without_keys_report_only_a_shortage`, `RunningCluster.__exit__`, and `test_exception_in_a_pass...`, which ties that helper's text to the real log line.
+- `test_a_schema_that_cannot_be_enforced_is_refused` has the same CPU limit and errors. The longer wall-clock timeout raises another exception, so it could never make a case pass.
+- `test_running_host_uses_a_later_generation...` injects no delay, and still requires both refusals with a call timeout of 30 s.
+- The two expected failures in `test_foreign_stores.py` now name their exception.
+- `list_members` retries a read. `find_source` passes the reports that `_find_source` used to request.
+- `start_without_third_member` has the same faults by default. Its own certificate for the restarted host is what the exclusion needs.
+
+### Races, found by reading
+
+- With `restarted_count=1`, store-1 could lack the last confirmed write when the leader was paused, and the launcher would rightly refuse the stale store. It now serves a read before the pause.
+- `test_full_store_does_not_delay_the_decision...` had one attempt at its store calls. It now retries a timeout, as `start_host` does. A full store is not retried.
+
+Two background runs timed out in `move_leadership`, in the same second. Their shell had exited while `copy_disk` paused store-0, and a paused child then dies of SIGHUP, as a run with `sleep` confirmed. Keep the shell of such a run open.

@@ -4,6 +4,7 @@ import asyncio
 from contextlib import suppress
 
 from orbitmesh.store.interface import StoreFullError
+from orbitmesh.store.retries import retry_store_call
 from tests.store.test_host_store import PEER
 from tests.store.test_omitted_host import restart  # noqa: F401
 from tests.store.test_store_identity import record_peer
@@ -24,7 +25,7 @@ def test_full_store_does_not_delay_the_decision_that_other_hosts_await(restart):
 
         client.execute = refuse_writes
         with suppress(StoreFullError):  # The launcher then starts the stations.
-            await host_store.apply_operator_decisions(client, False)
+            await retry_store_call(lambda: host_store.apply_operator_decisions(client, False))
         await client.close()
 
     asyncio.run(apply_decisions())

@@ -144,15 +144,9 @@ def test_second_move_waits_while_the_source_replays_the_first(cluster, run, monk
     async def request_during_replay(peer_url, path, tls):
         return initial_entries if path == "/members" else await request_peer_port(peer_url, path, tls)
 
-    async def wait_for_address_reason(member):
-        """An earlier reason can be the timeout of a call."""
-        async with asyncio.timeout(60):
-            while "its address was" not in await get_waiting_reason(cluster, member):
-                pass
-
     with monkeypatch.context() as patch:
         patch.setattr(etcd_start, "request_peer_port", request_during_replay)
         for member in cluster.members[1:]:
-            run(wait_for_address_reason(member))
+            assert "its address was" in run(get_waiting_reason(cluster, member))
     run(cluster.start_all_members())
     assert run(execute_transaction(cluster, READ_ALL)) == {"saved": b"2"}

@@ -78,13 +78,14 @@ def test_members_start_with_old_witnesses_if_no_data_is_replaced(generations):
     assert choose_source("store-0", create_reports(generations), Evidence(5, 40, 50, 3)) == "store-0"
 
 
-def test_member_does_not_start_before_it_has_compared_a_second_disk():
+def test_member_does_not_start_before_it_has_compared_a_second_disk(monkeypatch):
+    monkeypatch.setattr(MemberStarter, "_are_peers_serving", AsyncMock(return_value=False))
     request_report = AsyncMock(side_effect={MEMBERS[0]: create_reports([5, 5, 5])["store-0"]}.get)
     starter = MemberStarter(
         MEMBERS[0], MEMBERS, Mock(), None, EvidenceTable(1), request_report, lambda: True, lambda: True
     )
     with pytest.raises(UnprovenStartError, match="both other members"):
-        asyncio.run(starter._request_reports())
+        asyncio.run(starter._prepare_start())
 
 
 @pytest.mark.parametrize("generation", [UNKNOWN_GENERATION, 5, 9])

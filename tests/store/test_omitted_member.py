@@ -69,6 +69,22 @@ async def move_leadership(cluster, target):
     raise StoreUnavailableError("no member is the leader")
 
 
+def create_member_host(cluster, directory, node_hosts, tls):
+    """Return the HostStore of the members that node_hosts assigns to LOCAL_HOST."""
+    layout = SimpleNamespace(
+        hosts=(LOCAL_HOST, PEER),
+        local_host=LOCAL_HOST,
+        store="etcd",
+        node_hosts=node_hosts,
+        cluster_key=CLUSTER_KEY,
+    )
+    ports = SimpleNamespace(
+        etcd_members=dict(enumerate(cluster.members)), store_url=cluster.url, store_key=b"", store_tls=tls
+    )
+    nodes = SimpleNamespace(stations=(), controllers=())
+    return HostStore(nodes, layout, ports, StateDirectory(directory), True)
+
+
 def start_without_third_member(cluster, run, monkeypatch, disk, restarted_count=2):
     """Pause store-2 as the leader of a later term, and let a launcher accept the loss of the other disks."""
     others, omitted = cluster.members[:restarted_count], cluster.members[2]
@@ -78,27 +94,16 @@ def start_without_third_member(cluster, run, monkeypatch, disk, restarted_count=
         run(call_until_success(lambda member=member: move_leadership(cluster, member)))
     for index in range(30):
         run(execute_transaction(cluster, Transaction(writes={f"streams/lost/{index}": b"1"})))
+    for member in cluster.members[restarted_count:2]:
+        run(cluster.start_member(member))  # It keeps its disk, and the last quorum may not have included it.
     pause_process(cluster.processes[omitted])
     for member in others:
         pause_process(cluster.processes[member])
     for member in others:
         change_disk(cluster, member, disk)
 
-    state, node_hosts = StateDirectory(cluster.directory), {0: LOCAL_HOST, 1: LOCAL_HOST, 2: PEER}
-    layout = SimpleNamespace(
-        hosts=(LOCAL_HOST, PEER),
-        local_host=LOCAL_HOST,
-        store="etcd",
-        node_hosts=node_hosts,
-        cluster_key=CLUSTER_KEY,
-    )
-    ports = SimpleNamespace(
-        etcd_members=dict(enumerate(cluster.members)),
-        store_url=cluster.url,
-        store_key=b"",
-        store_tls=write_host_credentials(CLUSTER_KEY, LOCAL_HOST.address, cluster.directory / "local-tls"),
-    )
-    host_store = HostStore(SimpleNamespace(stations=(), controllers=()), layout, ports, state, True)
+    tls = write_host_credentials(CLUSTER_KEY, LOCAL_HOST.address, cluster.directory / "local-tls")
+    host_store = create_member_host(cluster, cluster.directory, {0: LOCAL_HOST, 1: LOCAL_HOST, 2: PEER}, tls)
     host_store.witness.record_evidence(cluster.witness.table.get_evidence())
     cluster.witness, cluster.unreachable_hosts = host_store.witness, {omitted}
     host_store._request_report = cluster.request_report
@@ -144,16 +149,25 @@ async def wait_for_loss_of_leadership(cluster, member):
 def check_return_of_third_member(cluster, run, host_store):
     """Continue store-2, and then do what its launcher does with the state of host_store's host."""
     *others, omitted = cluster.members
-    cluster.processes[omitted].send_signal(signal.SIGCONT)
+    other_processes = [cluster.processes[member] for member in others]
+    omitted_process = cluster.processes[omitted]
+    omitted_process.send_signal(signal.SIGCONT)
     run(wait_for_loss_of_leadership(cluster, omitted))
-    assert [cluster.processes[member].poll() for member in others] == [None, None]
-    write_certificate = partial(write_host_certificate, CLUSTER_KEY, omitted.host, cluster.tls)
-    MemberFences(cluster.members, [omitted], write_certificate).admit_member(
-        omitted, host_store.fences.get_required_names(), partial(stop_process, cluster.processes[omitted])
+    assert [process.poll() for process in other_processes] == [None, None]
+    assert run(execute_transaction(cluster, READ_STREAMS)) == {"streams/saved": b"1"}
+    directory = cluster.directory / "omitted-host"
+    directory.mkdir()
+    (directory / LOCK_NAME).touch()
+    omitted_host = create_member_host(cluster, directory, {0: PEER, 1: PEER, 2: LOCAL_HOST}, cluster.tls)
+    omitted_host.admit_members(
+        host_store.fences.get_required_names(),
+        lambda node: stop_process(cluster.processes[cluster.members[node]]),
     )
+    assert omitted_process.poll() is not None
     run(rejoin_third_member(cluster))
     assert [entry.get("isLearner") for entry in run(list_members(cluster))] == [None] * 3
     assert run(execute_transaction(cluster, READ_STREAMS)) == {"streams/saved": b"1"}
+    assert [process.poll() for process in other_processes] == [None, None]  # list_members hides an exit.
 
 
 async def rejoin_third_member(cluster):
