@@ -92,6 +92,24 @@ def test_directory_of_another_store_is_refused(tmp_path, was_single_host, has_re
         )
 
 
+def restart_beside_omitted_host(directory):
+    """PEER still runs with generation 2 of the store whose generation 5 has omitted it."""
+    host_store = create_host_store(directory, store_id="own")
+    host_store.record_peer_identity(PEER, StoreIdentity("own"))
+    host_store.record_peer_evidence(PEER, Evidence(2, 70), has_reached_store=True)
+    return host_store
+
+
+def test_refusal_beside_an_omitted_host_names_the_remedy_without_loss_first(tmp_path):
+    with pytest.raises(UsageError, match=r"omitted that host, stop it, or every host.*otherwise.*empty"):
+        restart_beside_omitted_host(tmp_path)
+
+
+@pytest.mark.xfail(strict=True, raises=UsageError, reason="journal/bug-rejoined-member-overwrites-store.md")
+def test_host_restarts_while_an_omitted_host_still_runs(tmp_path):
+    assert restart_beside_omitted_host(tmp_path).witness.table.get_evidence() == DEFAULT_EVIDENCE
+
+
 @pytest.mark.parametrize("peer_store_id", ["", "own", "other"])
 def test_former_single_host_is_refused_only_for_another_id(tmp_path, peer_store_id):
     host_store = create_host_store(tmp_path, was_single_host=True, store_id="own")

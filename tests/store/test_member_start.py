@@ -117,3 +117,41 @@ def test_member_excludes_a_peer_that_runs_with_an_earlier_generation(generation,
     with patch.object(MemberStarter, "_are_peers_serving", AsyncMock(return_value=False)):
         assert "--fence" in asyncio.run(starter._prepare_start())
     create_options.assert_called_once_with([MEMBERS[2]] if is_excluded else [])
+
+
+@pytest.mark.parametrize(
+    ("is_learner", "entry_index", "applied_index", "is_start_expected"),
+    [
+        pytest.param(True, 50, 0, True, id="learner-with-the-whole-log"),
+        pytest.param(True, 10, 45, True, id="learner-that-copies"),
+        pytest.param(True, 47, 45, False, id="learner-that-may-have-its-promotion"),
+        pytest.param(True, 10, 30, False, id="outdated-member-list"),
+        pytest.param(False, 10, 45, False, id="stale-voter"),
+    ],
+)
+def test_voter_that_is_behind_does_not_wait_for_a_learner(
+    monkeypatch, is_learner, entry_index, applied_index, is_start_expected
+):
+    """store-0 has 50 entries and commit index 45. store-1 must copy them, and never start from its own."""
+    entries = [{"name": each.name, "peerURLs": [each.peer_url]} for each in MEMBERS]
+    entries[2]["isLearner"] = is_learner
+    replies = {"/members": entries, "/version": {"etcdcluster": "3.4.0"}}
+    monkeypatch.setattr(
+        etcd_start, "request_peer_port", AsyncMock(side_effect=lambda _, path, __: replies[path])
+    )
+    gateway = AsyncMock()
+    gateway.call_method.return_value = {"raftIndex": "45", "raftAppliedIndex": str(applied_index)}
+    monkeypatch.setattr(etcd_start, "EtcdGateway", Mock(return_value=gateway))
+    reports = {
+        "store-0": MemberReport(True, LogPosition(3, 50), LogPosition(), 5),
+        "store-1": MemberReport(False, LogPosition(3, 45), LogPosition(), 5),
+        "store-2": MemberReport(True, LogPosition(3, entry_index), LogPosition()),
+    }
+    starter = MemberStarter(
+        MEMBERS[1], MEMBERS, Mock(), None, EvidenceTable(1), AsyncMock(), lambda: False, lambda: False
+    )
+    if is_start_expected:
+        assert asyncio.run(starter._find_source(reports)) == entries
+    else:
+        with pytest.raises(UnprovenStartError, match="waiting for store-2 to catch up"):
+            asyncio.run(starter._find_source(reports))

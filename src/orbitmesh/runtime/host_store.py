@@ -181,7 +181,9 @@ class HostStore:
             ):
                 raise UsageError(
                     f"--state-directory has served another store than that of host {host.name!r}; "
-                    "give an empty directory to the host whose store you do not want"
+                    f"if {ACCEPT_OPTION} has omitted that host, stop it, or every host, and start again with "
+                    "the same directories; otherwise give an empty directory to the host whose store you do "
+                    "not want"
                 )
             if is_ahead or not has_reached_store:
                 return

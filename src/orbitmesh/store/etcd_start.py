@@ -19,7 +19,7 @@ journal/store.md has the alternatives.
 
 import asyncio
 import os
-from collections.abc import Awaitable, Callable, Mapping, Sequence
+from collections.abc import Awaitable, Callable, Collection, Mapping, Sequence
 from contextlib import AsyncExitStack, aclosing, suppress
 from dataclasses import dataclass
 from typing import Any
@@ -50,10 +50,12 @@ class LockPriorityError(UnprovenStartError):
     """Only the lock of a member with a higher index prevents the start, so this member keeps its own lock."""
 
 
-def choose_source(name: str, reports: Mapping[str, MemberReport], evidence: Evidence) -> str:
+def choose_source(
+    name: str, reports: Mapping[str, MemberReport], evidence: Evidence, learner_names: Collection[str] = ()
+) -> str:
     """Return the member whose log the member name starts with, in a cluster that has no quorum.
 
-    reports is in the order of the members' indexes.
+    reports is in the order of the members' indexes. learner_names cannot be elected with an incomplete log.
     """
     ranks = {other: report.rank_best_data(evidence) for other, report in reports.items()}
     best = max(ranks.values())
@@ -81,6 +83,7 @@ def choose_source(name: str, reports: Mapping[str, MemberReport], evidence: Evid
         return name
     holder = next(other for other, rank in ranks.items() if rank == best)
     running = [other for other, report in reports.items() if report.is_running and other != name]
+    running = [other for other in running if other not in learner_names]
     behind = [other for other in running if reports[other].rank_active_data(evidence) < best]
     if behind == running:
         raise UnprovenStartError(f"its log is behind that of {holder}; waiting for {holder} to serve")
@@ -267,7 +270,8 @@ class MemberStarter:
     async def _find_source(self, reports: Mapping[str, MemberReport]) -> list[dict[str, Any]] | None:
         """Return None to start from the member's own disk, or else the member list of the one to copy."""
         self._recover_generation(reports)
-        source_name = choose_source(self.member.name, reports, self._get_required_evidence())
+        learner_names = await self._list_learner_names(reports)
+        source_name = choose_source(self.member.name, reports, self._get_required_evidence(), learner_names)
         if source_name == self.member.name:
             return None
         source = next(each for each in self.members if each.name == source_name)
@@ -287,6 +291,32 @@ class MemberStarter:
         if entry is None or entry.get("isLearner"):
             raise UnprovenStartError("it is not a voter; waiting for the quorum of the other members")
         return entries
+
+    async def _list_learner_names(self, reports: Mapping[str, MemberReport]) -> list[str]:
+        """Return the running peer that the other one lists as a learner, unless it may be a stale voter.
+
+        A learner records no generation, so it ranks as behind, and it cannot catch up without a quorum.
+        The list may lack a committed promotion. That is harmless if the learner has the voter's whole log,
+        or if the voter has applied its commit index and the learner has no later entry.
+        """
+        peers = [each for each in self._peers if each.name in reports and reports[each.name].is_running]
+        candidates = [each for each in peers if reports[each.name].generation == UNKNOWN_GENERATION]
+        if len(peers) != 2 or len(candidates) != 1:
+            return []
+        (learner,) = candidates
+        (voter,) = (each for each in peers if each != learner)
+        position = reports[learner.name].position
+        with suppress(StoreUnavailableError):
+            if position != reports[voter.name].position:
+                async with aclosing(EtcdGateway([voter.client_address], self.tls)) as gateway:
+                    status = await gateway.call_method("maintenance/status", {})
+                required_index = max(position.entry_index, int(status.get("raftIndex", 0)))
+                if int(status.get("raftAppliedIndex", 0)) < required_index:
+                    return []
+            entry = find_entry(await request_peer_port(voter.peer_url, "/members", self.tls) or [], learner)
+            if entry and entry.get("isLearner"):
+                return [learner.name]
+        return []
 
     def _recover_generation(self, reports: Mapping[str, MemberReport]) -> None:
         """Update the member's disk for the next reports, since a maintainer records a generation late."""

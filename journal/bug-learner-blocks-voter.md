@@ -1,0 +1,25 @@
+# A restarted etcd voter waited without end for a rejoining learner
+
+**Found by** a tester of the operator's tools, on real processes, in 3 of 3 runs.
+
+**How it showed.** An omitted host returned. Before its member's promotion, the follower's etcd was killed once. Requests got `store_unavailable` until the returned host restarted,
+and the follower logged "waiting for store-2 to catch up first". Nothing was lost.
+
+**Cause.** `choose_source` lets no member start empty beside one that is behind, since they could elect each other. It counted the learner, which records no generation and so always ranks as behind.
+The learner had no leader to catch up from, because the quorum needed the waiting voter.
+
+**Fix.** A running peer does not count if the other running peer lists it as a learner. That list can lack a committed promotion, so one of two conditions must hold too:
+the learner has that voter's whole log, or the voter has applied its commit index and the learner has no later entry. The restarted voter still starts empty.
+
+| Option | Outcome |
+| --- | --- |
+| Trust the member list alone | Not built: a promoted member that is behind could win the empty member's vote |
+| Stop a learner that has no leader | Not built, for lack of time. It would also remove the limit below |
+
+**Test.** `test_voter_that_is_behind_does_not_wait_for_a_learner`. Its two learner cases fail without the fix. In the other three, the peer may be a stale voter, and the member still waits.
+
+**Rerun.** The tester's script had three voters and whole replays in 3 of 3 runs: 3 s after each of two kills of etcd, and 9 s after a kill of its host.
+
+**Cost.** Up to two more requests per check, only while both peers run and one has no generation.
+
+**Limit.** By the code, the wait remains if the learner's log is incomplete and either ends among the voter's unapplied entries, or that voter has restarted too and answers no status request. Restart the learner's host then.
