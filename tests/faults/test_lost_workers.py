@@ -264,3 +264,17 @@ def test_consecutive_lost_chunks_are_sent_again_together(tiny_model, monkeypatch
     _, stream, _, _ = drop_chunks(tiny_model, monkeypatch, 201, 2)
     stream.wait_for_end(RECOVERY_TIMEOUT_S)
     stream.check_reply()
+
+
+@pytest.mark.parametrize("layers", [(2,), (5, 9)])
+def test_finished_worker_that_restarts_undetected_costs_only_its_layer(stand_in, monkeypatch, layers):
+    """The later layers keep reporting, and the prefill ends before the first lease renewal."""
+    cluster = start_mesh(stand_in, None, *BANDS, "board.gflops=7.28")
+    reports, chains = record_messages(monkeypatch, PrefillProgress), record_messages(monkeypatch, WorkerChain)
+    stream = open_stream(cluster, create_token_ids(151), 1)
+    cluster.wait_until(lambda: any(item.position == 150 and item.step > 2 * 10 for item in reports), 30)
+    (workers,) = list_plans(chains)[-1].workers
+    cluster.inject("kill", [workers[2 * layer] for layer in layers], 0.2)
+    stream.check_reply()
+    assert count_jobs(chains) == 1
+    assert any(set(layers) == set(plan.lost_layers) for plan in list_plans(chains))
