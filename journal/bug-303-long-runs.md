@@ -18,3 +18,19 @@ And one of three runs of 240 s still had one `generation_stalled`, as did one of
 
 **Later.** [Eight more causes](bug-303-lost-work.md) are fixed. An attempt at the run of 2,400 s on 3bc7a26 is void, because other work took its cores: I had given that work the idle scheduling policy, which has no effect between the kernel's autogroups.
 It did show [a cause of bug 302](bug-302-worker-churn.md), and memory of 36 GB at 1,140 s, of which 27 were KV rows. [The surge](bug-312-surge.md) has its own entry. A rollout under `chat` passed for 360 s, which is less than its first band needs.
+
+**Reruns, and the fixes' cost.** `chat` for 360 s at start times 0, 1,000 and 2,000, alternating with 022d613 on one otherwise idle host. No token was wrong.
+
+| | 022d613 | f3af8f4 |
+| --- | --- | --- |
+| Errors | 0, 0, 0 | 0, 1 (`generation_stalled`), 0 |
+| p99 ITL | 564, 569, 565 ms | 856, 563, 575 ms |
+| Tokens/s | 566, 563, 565 | 547, 565, 562 |
+| First token p99 | 61, 64, 59 s | 70, 60, 65 s |
+| CPU per token | 25.0, 25.9, 24.6 ms | 29.1, 25.5, 27.7 ms |
+| Steal | 0.2, 0.4, 0.0 cores | 3.0, 0.0, 1.3 cores |
+
+The one run of the fixes without steal shows no cost. But it had the error, so this bug is still open. Its history was not kept.
+022d613 counts repeated work as progress, so the same event may only have cost it time.
+
+At b1e3886, seeds 0 to 999 of each layout passed, and so did band seeds 4227 and 6380.
