@@ -60,3 +60,16 @@ def test_first_prompt_after_a_partition_finds_a_connected_lane(stand_in, station
     links = [(f"sat-01-{slot:02}", f"sat-02-{slot:02}") for slot in range(8)]
     cluster.inject_fault(Fault(action="cut", links=links))
     open_stream(cluster, create_token_ids(prompt_length), 1, station_index).check_reply()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The copy times out before the members return")
+def test_prefill_continues_after_a_pause_of_its_first_stage(tiny_model, monkeypatch):
+    """The pause begins at position 352 of 600, and ends within the progress timeout of 8.5 s."""
+    plan = (create_lane(0), create_lane(1))
+    cluster = start_mesh(tiny_model, plan, "board.gflops=7.28")
+    requests = record_messages(monkeypatch, OpenRun)
+    stream = open_stream(cluster, create_token_ids(600), 1)
+    cluster.run_for(11)
+    cluster.inject("pause", plan[requests[-1].lane].stages[0].members, 6.6)
+    stream.wait_for_end()
+    assert stream.error is None, stream.error
