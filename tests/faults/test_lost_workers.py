@@ -266,6 +266,7 @@ def test_consecutive_lost_chunks_are_sent_again_together(tiny_model, monkeypatch
     stream.check_reply()
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="No repeated plan reveals the restart")
 @pytest.mark.parametrize("layers", [(2,), (5, 9)])
 def test_finished_worker_that_restarts_undetected_costs_only_its_layer(stand_in, monkeypatch, layers):
     """The later layers keep reporting, and the prefill ends before the first lease renewal."""

@@ -281,7 +281,7 @@ class BandGeneration(GenerationBase):
     @fail_on_exception
     def _handle_worker_reply(self, satellite: int, reply: RunReply) -> None:
         job = self._job
-        if job is None or not (self.phase is Phase.PREFILLING or isinstance(reply, HolderAbsent)):
+        if job is None or self.phase is not Phase.PREFILLING:
             return
         if isinstance(reply, RunFailed):
             self.fail(reply.error)
@@ -423,9 +423,6 @@ class BandGeneration(GenerationBase):
         """Recompute the rows that the lane cannot get from source."""
         row_count = self._holders.count_obtainable_rows(placement, source, self._services.lost_satellites)
         if row_count < source.row_count:
-            # If a worker has restarted, the open job recomputes only that worker's layer.
-            if self._job and self._job.probe_workers(self._environment.now):
-                return
             self._source = RowSource(source.stream_id, row_count, source.holders)
             self._restart_prefill()
             self._failed_source = source

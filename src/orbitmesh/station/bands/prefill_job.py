@@ -11,7 +11,6 @@ from orbitmesh.station.bands.holder_set import LEASE_RENEWAL_S
 from orbitmesh.station.bands.run_directory import ReplyHandler, RunDirectory, RunOwner, create_hold_request
 from orbitmesh.station.bands.worker_choice import choose_chunk_size
 from orbitmesh.station.prefill_progress import PrefillProgressFilter
-from orbitmesh.station.run_opening import RESEND_INTERVAL_S
 
 SILENCE_TIMEOUT_S = 2.0
 """Without a report for this long, a plan, a chunk or the last report may have been lost."""
@@ -47,7 +46,6 @@ class PrefillJob:
         if not owner.prompt_logprobs.is_complete:
             self._plan = replace(self._plan, next_token_id=owner.request.prompt_token_ids[-1])
         self._request = create_hold_request(owner, self.run_id, tuple(token_ids), source, self._plan)
-        self._probed_version, self._probe_deadline = -1, 0.0
         self._receivers: dict[int, None] = {}
         """Every satellite that has been sent a plan."""
         self._send_plan(worker for column in zip(*workers, strict=True) for worker in column)
@@ -135,13 +133,6 @@ class PrefillJob:
         if now > self._report_time + SILENCE_TIMEOUT_S:
             self._report_time, self._plan = now, replace(self._plan, version=self._plan.version + 1)
             self._send_plan(list(self._receivers), is_repeated=True, awaited_position=self.row_count)
-
-    def probe_workers(self, now: float) -> bool:
-        """Repeat the plan once per version. Return whether a HolderAbsent in reply may still arrive."""
-        if self._probed_version != self._plan.version:
-            self._probed_version, self._probe_deadline = self._plan.version, now + RESEND_INTERVAL_S
-            self._send_plan(list(self._receivers), is_repeated=True)
-        return now < self._probe_deadline
 
     def renew_leases(self, now: float) -> None:
         """A worker whose layer is finished has no traffic, and would close the run and forget its work."""
