@@ -377,3 +377,61 @@ def test_additional_items_does_not_disable_prefix_items(tiny_model, keywords, ex
     grammar = create_json_grammar({"type": "array"} | keywords)
     texts = ("[1]", "[2]", "[3]", "[1, 2]", "[1, 3]")
     assert [text for text in texts if is_accepted(tiny_model, grammar, text)] == expected
+
+
+EARLIER_DRAFTS = [
+    *(f"http://json-schema.org/draft-0{number}/schema#" for number in (4, 6, 7)),
+    "https://json-schema.org/draft/2019-09/schema",
+]
+
+
+@pytest.mark.parametrize("draft", EARLIER_DRAFTS)
+@pytest.mark.parametrize(
+    ("keywords", "invalid_text"),
+    [
+        ({"const": 1}, "2"),
+        ({"prefixItems": [{"enum": [1]}]}, "[2]"),
+        ({"contains": {"enum": [1]}}, "[2]"),
+        ({"propertyNames": {"enum": ["b"]}}, '{"a": 1}'),
+        ({"if": {}, "then": {"enum": [1]}}, "2"),
+        ({"dependentRequired": {"a": ["b"]}}, '{"a": 1}'),
+        ({"dependentSchemas": {"a": False}}, '{"a": 1}'),
+        ({"unevaluatedProperties": False}, '{"a": 1}'),
+        ({"unevaluatedItems": False}, "[2]"),
+        ({"type": "array", "items": {"$recursiveRef": "#"}}, "[2]"),
+        ({"type": "array", "items": {"$dynamicRef": "#"}}, "[2]"),
+    ],
+)
+def test_declared_draft_disables_no_keyword(tiny_model, draft, keywords, invalid_text):
+    # llguidance reads the target of a reference in the draft of its source.
+    reference = {"$defs": {"a": keywords}, "allOf": [{"$schema": draft, "$ref": "#/$defs/a"}]}
+    for schema in ({"$schema": draft} | keywords, reference):
+        try:
+            assert not is_accepted(tiny_model, create_json_grammar(schema), invalid_text)
+        except GrammarError as error:
+            assert "cannot be enforced" in str(error)
+
+
+@pytest.mark.parametrize("draft", EARLIER_DRAFTS)
+def test_earlier_draft_keeps_its_tuples_and_const(tiny_model, draft):
+    item = {"properties": {"if": {"const": {"a": 1}}}}
+    grammar = create_json_grammar({"$schema": draft, "items": [item], "additionalItems": False})
+    texts = ('[{"if": {"a": 1}}]', '[{"if": 2}]', "[{}, 1]")
+    assert [is_accepted(tiny_model, grammar, text) for text in texts] == [True, False, False]
+
+
+@pytest.mark.parametrize(
+    "keywords", [{"items": [{}]}, {"$schema": EARLIER_DRAFTS[2], "items": False}], ids=["list", "draft"]
+)
+def test_disabled_prefix_items_is_refused_or_omitted(tiny_model, keywords):
+    schema = {"type": "array", "prefixItems": [{"const": 1}]} | keywords
+    with pytest.raises(GrammarError, match="prefixItems"):
+        create_json_grammar(schema)
+    grammar = create_call_grammar(tiny_model.tokenizer, CallFormat(("<tool_call>",)), {"f": (schema, False)})
+    assert accepts_pieces(tiny_model, grammar, ["<tool_call>", '[{"name": "f", "arguments": [1]}]'])
+
+
+@pytest.mark.parametrize(("bound", "expected"), [("Minimum", "3"), ("Maximum", "1")])
+def test_boolean_exclusive_bound_applies_across_other_keywords(tiny_model, bound, expected):
+    grammar = create_json_grammar({bound.lower(): 2, "enum": [1, 2, 3], f"exclusive{bound}": True})
+    assert [text for text in "123" if is_accepted(tiny_model, grammar, text)] == [expected]

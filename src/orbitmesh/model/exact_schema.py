@@ -18,6 +18,18 @@ r"""How a listed key is kept from evading its schema: llguidance takes "\u0061" 
 
 SCHEMA_MAP_KEYWORDS = frozenset({"properties", "patternProperties", "$defs", "definitions"})
 _INWARD_DIRECTION_BY_BOUND = {"minimum": 1, "exclusiveMinimum": 1, "maximum": -1, "exclusiveMaximum": -1}
+_BOUND_BY_EXCLUSIVE_FLAG = {"exclusiveMinimum": "minimum", "exclusiveMaximum": "maximum"}
+
+_LATEST_DRAFT = 2020
+_DRAFT_URI = re.compile(r"json-schema\.org/draft[-/](\d{2,4})")
+_FIRST_DRAFT_BY_KEYWORD = {
+    **dict.fromkeys(("contains", "propertyNames"), 6),
+    "if": 7,
+    **dict.fromkeys(("dependentRequired", "dependentSchemas", "$recursiveRef"), 2019),
+    **dict.fromkeys(("unevaluatedItems", "unevaluatedProperties"), 2019),
+    **dict.fromkeys(("prefixItems", "$dynamicRef"), 2020),
+}
+"""llguidance ignores these keywords without an error if $schema names an earlier draft."""
 
 _CLASS_ITEM = re.compile(r"\\.|\[:\^?\w+:\]|[^\]\\]", re.DOTALL)
 # An unclosed class matches too, which keeps the time linear. llguidance then rejects it.
@@ -58,18 +70,21 @@ _EXTRA_SCHEMA_BY_FORMAT: dict[str, dict[str, Any]] = {
 }
 
 
-def narrow_schema(schema: Any, problems: list[str], guard: AliasGuard = "none") -> Any:
+def narrow_schema(
+    schema: Any, problems: list[str], guard: AliasGuard = "none", draft: int = _LATEST_DRAFT
+) -> Any:
     """Return a schema that allows no invalid value, but for the keywords that it omits and adds to problems.
 
     Unknown keywords are visited too, because $ref can point into them.
     """
     if isinstance(schema, list):
-        return [narrow_schema(item, problems, guard) for item in schema]
+        return [narrow_schema(item, problems, guard, draft) for item in schema]
     if not isinstance(schema, dict):
         return schema
     result: dict[str, Any] = {}
+    schema = _convert_exclusive_flags(schema)
     for key, value in schema.items():
-        if problem := _find_problem(schema, key, guard):
+        if problem := _find_problem(schema, key, guard, draft):
             problems.append(problem)
         elif key in _INWARD_DIRECTION_BY_BOUND and isinstance(value, int | float):
             result[key] = _narrow_bound(value, _INWARD_DIRECTION_BY_BOUND[key])
@@ -77,23 +92,46 @@ def narrow_schema(schema: Any, problems: list[str], guard: AliasGuard = "none") 
             result[key] = _narrow_pattern(value, guard)
         elif key == "patternProperties" and isinstance(value, dict):
             result[key] = {
-                _narrow_pattern(name, guard): narrow_schema(item, problems, guard)
+                _narrow_pattern(name, guard): narrow_schema(item, problems, guard, draft)
                 for name, item in value.items()
             }
         elif key in SCHEMA_MAP_KEYWORDS and isinstance(value, dict):
-            result[key] = {name: narrow_schema(item, problems, guard) for name, item in value.items()}
+            result[key] = {name: narrow_schema(item, problems, guard, draft) for name, item in value.items()}
         else:
-            result[key] = value if key in ("const", "enum") else narrow_schema(value, problems, guard)
+            result[key] = value if key in ("const", "enum") else narrow_schema(value, problems, guard, draft)
     if guard == "closed_objects" and _has_listed_and_unlisted_keys(schema):
         result["additionalProperties"] = False
     if "patternProperties" in schema and "patternProperties" not in result:
         result.pop("additionalProperties", None)  # It would apply to the keys of the omitted patterns.
     if "prefixItems" in schema and not isinstance(schema.get("items"), list):
         result.pop("additionalItems", None)  # It has no effect here, but makes llguidance ignore prefixItems.
+        if "prefixItems" not in result:
+            result.pop("items", None)  # It would apply to the items of the omitted prefix.
+    if draft == 4 and "const" in result:
+        result.setdefault("enum", [result["const"]])  # That draft has no const.
     extra_schema, schemas = _EXTRA_SCHEMA_BY_FORMAT.get(str(schema.get("format"))), result.get("allOf", [])
     if extra_schema and isinstance(schemas, list):
         result["allOf"] = [*schemas, extra_schema]
     return result
+
+
+def find_earliest_draft(schema: Any) -> int:
+    """Return the number or year of the earliest draft in any $schema. llguidance carries it across a $ref."""
+    if isinstance(schema, list):
+        return min(map(find_earliest_draft, schema), default=_LATEST_DRAFT)
+    if not isinstance(schema, dict):
+        return _LATEST_DRAFT
+    uri = schema.get("$schema")
+    match = _DRAFT_URI.search(uri) if isinstance(uri, str) else None
+    return min(int(match[1]) if match else _LATEST_DRAFT, find_earliest_draft(list(schema.values())))
+
+
+def _convert_exclusive_flags(schema: dict[str, Any]) -> dict[str, Any]:
+    """llguidance ignores draft 4's boolean flag if a keyword such as enum lies between it and its bound."""
+    pairs = _BOUND_BY_EXCLUSIVE_FLAG.items()
+    return schema | {
+        flag: schema[bound] for flag, bound in pairs if schema.get(flag) is True and bound in schema
+    }
 
 
 def choose_alias_guard(schema: Any) -> AliasGuard:
@@ -135,8 +173,12 @@ def _decode_literals(pattern: str) -> str:
     )
 
 
-def _find_problem(schema: dict[str, Any], key: str, guard: AliasGuard) -> str | None:
+def _find_problem(schema: dict[str, Any], key: str, guard: AliasGuard, draft: int) -> str | None:
     value = schema[key]
+    if draft < _FIRST_DRAFT_BY_KEYWORD.get(key, draft):
+        return f"$schema names a draft that has no keyword {key}; remove one of them"
+    if key == "prefixItems" and isinstance(schema.get("items"), list):
+        return "prefixItems and a list in items both describe the first items; remove one of them"
     if key == "oneOf" and guard == "closed_objects":  # Closing can make overlapping branches appear disjoint.
         return "oneOf and a control character require additionalProperties: false in each object; add that"
     if key in ("const", "enum") and (numbers := _list_inexact_numbers(value)):

@@ -22,7 +22,12 @@ from orbitmesh.model.call_formats import (
     CallFormat,
     Reasoning,
 )
-from orbitmesh.model.exact_schema import SCHEMA_MAP_KEYWORDS, choose_alias_guard, narrow_schema
+from orbitmesh.model.exact_schema import (
+    SCHEMA_MAP_KEYWORDS,
+    choose_alias_guard,
+    find_earliest_draft,
+    narrow_schema,
+)
 from orbitmesh.model.tokenizer import Tokenizer
 
 MAX_GRAMMAR_BYTES = 32 * 1024
@@ -232,7 +237,7 @@ def _render_schema(schema: Schema, is_strict: bool) -> str:
     if (guard := choose_alias_guard(schema)) == "short_escapes":
         options["x-guidance"]["json_allowed_escapes"] = _SHORT_ESCAPES
     problems: list[str] = []
-    narrowed_schema = narrow_schema(schema, problems, guard)
+    narrowed_schema = narrow_schema(schema, problems, guard, find_earliest_draft(schema))
     if problems and is_strict:
         raise GrammarError(f"the schema cannot be enforced: {problems[0]}")
     return "%json " + json.dumps(narrowed_schema | options, separators=(",", ":"))
