@@ -10,3 +10,16 @@
 **Test.** All 16 cases of `test_results_are_reordered_only_by_unambiguous_ids` failed without the fix.
 
 **Rerun.** `clients-tool-results-swapped` exits 0.
+
+## Results in several groups
+
+**Found by** a review of that fix, as a lead. With the calls a and b, the result a, the call c and then the results b and c, the prompt had c before b.
+With an assistant's message between the results b and a, they stayed reversed.
+
+**Cause.** Each assistant's message after a result discarded the calls that were still unanswered, and only consecutive results were sorted.
+
+**Fix.** A call is kept until it has a result. The results of one message's calls also exchange their positions across groups.
+
+**Not chosen.** Sorting all results of a conversation would let one late result shift those of every turn after its call. So a late result of another message stays in its group.
+
+**Test.** 16 cases of `test_results_in_several_groups_follow_the_order_of_their_calls` fail without the fix. **Rerun:** a real cluster's prompts had the right order in three such conversations.

@@ -147,3 +147,30 @@ def test_results_are_reordered_only_by_unambiguous_ids(directory, calls_by_messa
         for index, call_id in enumerate(result_ids)
     ]
     assert "".join(re.findall(r"result-(\d)", render_prompt(directory, messages, []))) == expected
+
+
+@pytest.mark.parametrize("kind", TEMPLATES)
+@pytest.mark.parametrize(
+    ("conversation", "expected"),
+    [
+        ("ABC a - c b", "abc"),
+        ("AB b - a", "ab"),
+        ("AB a C b c", "abc"),
+        ("AB b C c a", "abc"),
+        ("A B b C c - a", "bca"),
+        ("A - B b AC c a", "bac"),
+        ("AB a b C c a", "abca"),
+    ],
+)
+def test_results_in_several_groups_follow_the_order_of_their_calls(directory, conversation, expected):
+    """A lowercase word is a result. Any other is an assistant's message, with a call for each letter."""
+    messages = [{"role": "user", "content": "red"}]
+    for word in conversation.split():
+        if word.islower():
+            messages.append({"role": "tool", "tool_call_id": word.upper(), "content": f"result-{word}"})
+        else:
+            calls = [{"id": item, "function": {"name": "f", "arguments": {}}} for item in word.strip("-")]
+            messages.append(
+                {"role": "assistant", "content": "blue"} | ({"tool_calls": calls} if calls else {})
+            )
+    assert "".join(re.findall(r"result-(\w)", render_prompt(directory, messages, []))) == expected

@@ -3,6 +3,7 @@
 import hashlib
 import json
 import re
+from collections import defaultdict, deque
 from collections.abc import Callable, Mapping, Sequence
 from itertools import groupby
 from typing import Any
@@ -12,6 +13,8 @@ from orbitmesh.model.call_formats import CALL_FORMATS, find_call_format_name
 Message = Mapping[str, Any]
 RenderTemplate = Callable[[Sequence[Message], Sequence[Any]], str]
 """Applies the chat template to messages and tools."""
+_CallPosition = tuple[int, int]
+"""The index of a call's message, and the call's index within it."""
 
 _MISTRAL_ID_LENGTH = 9
 _INSTRUCTIONS = "These functions are available:\n{tools}\nTo call one, write:\n{call}\n\n"
@@ -89,30 +92,57 @@ def _encode_json(value: Any) -> str:
 
 
 def _find_result_order(messages: Sequence[Message]) -> list[int]:
-    """Return the indices of messages, with consecutive results in the order of their calls.
+    """Return the indices of messages, with results in the order of their calls.
 
     Most templates omit the ids of calls and results, so only their positions connect them.
     """
+    call_by_result = _match_results(messages)
     order: list[int] = []
-    call_ids: list[str | None] = []
-    for is_result, group in groupby(range(len(messages)), lambda index: messages[index]["role"] == "tool"):
-        indices = list(group)
-        if is_result:
-            result_ids = [messages[index].get("tool_call_id") for index in indices]
-            indices = [indices[position] for position in _sort_results(result_ids, call_ids)]
+    for _, indices in _group_messages(messages):
+        order += sorted(indices, key=lambda index: call_by_result.get(index, (len(messages), 0)))
+    # The results of one message's calls can lie in several groups, and exchange their positions.
+    results_by_message: defaultdict[int, deque[int]] = defaultdict(deque)
+    for index in sorted(call_by_result, key=call_by_result.__getitem__):
+        results_by_message[call_by_result[index][0]].append(index)
+    return [
+        results_by_message[call_by_result[index][0]].popleft() if index in call_by_result else index
+        for index in order
+    ]
+
+
+def _match_results(messages: Sequence[Message]) -> dict[int, _CallPosition]:
+    """Return the call of each result by the result's index. Groups with ambiguous ids are omitted."""
+    call_by_result: dict[int, _CallPosition] = {}
+    pending_calls: dict[str | None, _CallPosition] = {}
+    has_repeated_id = False
+    for is_result, indices in _group_messages(messages):
+        if not is_result:
+            calls = [
+                (call.get("id"), (index, rank))
+                for index in indices
+                for rank, call in enumerate(messages[index].get("tool_calls", ()))
+            ]
+            has_repeated_id = len(dict(calls)) < len(calls)
+            pending_calls.update(calls)
+            continue
+        result_ids = {index: messages[index].get("tool_call_id") for index in indices}
+        answered_calls = {
+            key: pending_calls.pop(key) for key in set(result_ids.values()) if key in pending_calls
+        }
+        may_have_wrong_id = pending_calls and any(key not in answered_calls for key in result_ids.values())
+        if has_repeated_id or may_have_wrong_id:
+            pending_calls.clear()
         else:
-            call_ids = [call.get("id") for index in indices for call in messages[index].get("tool_calls", ())]
-        order += indices
-    return order
+            call_by_result |= {
+                index: answered_calls[key] for index, key in result_ids.items() if key in answered_calls
+            }
+    return call_by_result
 
 
-def _sort_results(result_ids: list[str | None], call_ids: list[str | None]) -> Sequence[int]:
-    """Return the indices of result_ids, with those of no call last, or unsorted if the ids are ambiguous."""
-    ranks, indices = {call_id: rank for rank, call_id in enumerate(call_ids)}, range(len(result_ids))
-    may_have_wrong_id = set(result_ids).difference(call_ids) and set(call_ids).difference(result_ids)
-    if may_have_wrong_id or len(ranks) < len(call_ids):
-        return indices
-    return sorted(indices, key=lambda index: ranks.get(result_ids[index], len(ranks)))
+def _group_messages(messages: Sequence[Message]) -> list[tuple[bool, list[int]]]:
+    """Return the indices of consecutive results, with True, and those of the messages between, with False."""
+    groups = groupby(range(len(messages)), lambda index: messages[index]["role"] == "tool")
+    return [(is_result, list(indices)) for is_result, indices in groups]
 
 
 def _convert_results(messages: Sequence[Message]) -> list[Message]:
