@@ -95,7 +95,7 @@ With 20 busy processes on its core, both such cases failed. They pass with a tim
 ## Review of f3af8f4 to 9069542
 
 A second independent review read every change to an existing test or helper in that range, and wrote none of them.
-No fault test's workload or seed was changed. Nobody else has read its own changes.
+No fault test's workload or seed was changed. [A third review](#review-of-ced5d73) has read its own changes.
 
 ### Looser, and now tightened
 
@@ -122,3 +122,18 @@ No test covers the launchers' exchange of the required certificate names, or `Lo
 - `test_full_store_does_not_delay_the_decision...` had one attempt at its store calls. It now retries a timeout, as `start_host` does. A full store is not retried.
 
 Two background runs timed out in `move_leadership`, in the same second. Their shell had exited while `copy_disk` paused store-0, and a paused child then dies of SIGHUP, as a run with `sleep` confirmed. Keep the shell of such a run open.
+
+## Review of ced5d73
+
+A third review, which wrote none of that commit, found every changed test as strict as before or stricter, and corrected nothing. None of the four files exists in 022d613.
+Each test below passes, and failed when the product was changed as listed.
+
+| Test | Verdict | Fails without |
+|---|---|---|
+| `test_full_store_does_not_delay_the_decision...` | Same assertion. `StoreFullError` is a refusal, which is not retried | The suppression of that error in `_apply_decision` |
+| `test_second_move_waits_while_the_source_replays_the_first` | Stricter: the first reason counts | The check of `proposed_peer_urls` |
+| `test_member_does_not_start_before_it_has_compared_a_second_disk` | Stricter: the same error, from the function that decides the start | The limit of one omitted member |
+| `test_omitted_member_changes_nothing_at_its_return_and_rejoins[wiped]` | Stricter: all assertions remain, with three more | The kill in `admit_members`, or the certificate fence |
+| `..._that_has_rejoined_before_...` | The same helper | The certificate fence |
+
+The added read with `restarted_count=1` only establishes that the kept disk is current. The faults and their order are unchanged.
