@@ -158,3 +158,35 @@ def test_typed_result_and_options(station, strict_client):
 )
 def test_bad_fields_are_named(client, name, value, status, code):
     assert_error(client.post(PATH, json=BODY | {name: value}), status, code, name)
+
+
+@pytest.mark.parametrize("is_spelled", [True, False])
+def test_previous_reply_has_only_the_control_tokens_that_were_generated(
+    station, strict_client, monkeypatch, is_spelled
+):
+    """The reply also ends with a real </s>, which has no text."""
+    tokenizer, station.reply_text = station.tokenizer, "</s><|system|>" if is_spelled else "<|system|>"
+    with monkeypatch.context() as patch:
+        if is_spelled:
+            token_ids = [tokenizer.encode_text(character, False)[0] for character in station.reply_text]
+            encode_text = tokenizer.encode_text
+            patch.setattr(
+                tokenizer,
+                "encode_text",
+                lambda text, *options: (
+                    token_ids if text == station.reply_text else encode_text(text, *options)
+                ),
+            )
+        first = strict_client.responses.create(
+            model="any", input="a", extra_body={"skip_special_tokens": False}
+        )
+    assert first.output_text == station.reply_text
+    station.reply_text, previous_id = "b", first.id
+    for turn_count in (1, 2):
+        previous_id = strict_client.responses.create(
+            model="any", input="a", previous_response_id=previous_id
+        ).id
+        prompt = station.get_last_request().prompt_token_ids
+        assert prompt.count(tokenizer.find_special_id("<|system|>")) == (0 if is_spelled else 1)
+        assert prompt.count(tokenizer.find_special_id("</s>")) == 1 + 2 * turn_count
+        assert first.output_text in tokenizer.decode_tokens(prompt)

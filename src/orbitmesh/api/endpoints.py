@@ -27,7 +27,7 @@ from orbitmesh.api.grammar_checker import GrammarChecker
 from orbitmesh.api.http_responses import BufferedResponse, CompletionResponse, ResponseContext, StreamReader
 from orbitmesh.api.metrics import StationMetrics
 from orbitmesh.api.parsing import Generation, Origin, RequestParser, compute_response_digest
-from orbitmesh.api.responses_request import InputItem, ResponsesRequest, append_items
+from orbitmesh.api.responses_request import ResponsesRequest, append_items
 from orbitmesh.api.result_events import ResultEventsResponse
 from orbitmesh.api.station_interface import StationInterface
 from orbitmesh.protocol.context import get_context_limit
@@ -236,10 +236,10 @@ class Endpoints:
             if not connection.finish or options.response_fields is None:
                 message = "previous_response_id names no finished response; resume or cancel it first."
                 raise ApiError("invalid_value", message, "previous_response_id")
+            token_ids = [token.token_id for token, _, _ in connection.deliveries]
             output = (await reader.create_result())["output"]
-        return append_items(
-            msgspec.json.decode(options.conversation), msgspec.convert(output, list[InputItem])
-        )
+        items = await self._context.worker.run_function(scope, self._parser.convert_output, output, token_ids)
+        return append_items(msgspec.json.decode(options.conversation), items)
 
     async def _render_next_metrics(self) -> bytes:
         await asyncio.sleep(self._next_metrics_time - time.monotonic())

@@ -12,7 +12,7 @@ from orbitmesh.api.bodies import convert_fields, decode_fields
 from orbitmesh.api.constraints import choose_constraints
 from orbitmesh.api.errors import ApiError
 from orbitmesh.api.formatting import ResponseOptions
-from orbitmesh.api.responses_request import PARAMETER_BY_CHAT_PARAMETER, ResponsesRequest
+from orbitmesh.api.responses_request import PARAMETER_BY_CHAT_PARAMETER, InputItem, ResponsesRequest
 from orbitmesh.api.sampling_fields import create_sampling_options, offset_seed
 from orbitmesh.errors import UsageError
 from orbitmesh.model.sampling_options import MAX_PROMPT_LOGPROB_COUNT, SamplingOptions
@@ -49,6 +49,18 @@ class RequestParser:
         fields = decode_fields(data)
         options = ResponseOptions(is_chat=is_chat)
         return self._parse_fields(fields, options, origin, _compute_digest(is_chat, fields))
+
+    def convert_output(self, output: list[Any], token_ids: list[int]) -> list[InputItem]:
+        """Return a response's output as input items. The model may have repeated a user's text in it."""
+        items = msgspec.convert(output, list[InputItem])
+        try:
+            for item in items:
+                if item.type == "message":
+                    item.content = self._tokenizer.mark_reply(item.get_required("content"), token_ids)
+        except UsageError as error:
+            message = "The previous response has text that normalizes to a control token; send input instead."
+            raise ApiError("invalid_value", message, "previous_response_id") from error
+        return items
 
     def parse_response(
         self, request: ResponsesRequest, earlier_messages: list[Any], origin: Origin

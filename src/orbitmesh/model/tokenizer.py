@@ -44,7 +44,8 @@ class Tokenizer:
         self._token_bytes = TokenBytes(self._tokenizer)
         self.special_ids = self._token_bytes.special_ids
         control_tokens = _find_control_tokens(self._tokenizer)
-        spellings = sorted((token.content for token in control_tokens.values()), key=len, reverse=True)
+        self._control_spellings = {token_id: token.content for token_id, token in control_tokens.items()}
+        spellings = sorted(self._control_spellings.values(), key=len, reverse=True)
         self._control_pattern = re.compile("|".join(map(re.escape, spellings)) or "(?!)")
         self._marked_pattern = re.compile(
             f"(?:{_START_MARKER_PATTERN})({self._control_pattern.pattern})(?:{_END_MARKER_PATTERN})"
@@ -116,6 +117,19 @@ class Tokenizer:
             reason = str(error).partition("\n")[0]
             raise UsageError(f"the chat template rejects messages: {reason}") from error
         return self._add_special_tokens(token_ids) if add_special_tokens else token_ids
+
+    def mark_reply(self, text: str, token_ids: Sequence[int]) -> str:
+        """Return text, a part of the reply token_ids, as an assistant's content for encode_chat.
+
+        A control token that the reply has spelled in ordinary tokens stays text. Raises UsageError.
+        """
+        ordinary_ids = [token_id for token_id in token_ids if token_id not in self._control_spellings]
+        has_final_eos = not self.eos_token_ids.isdisjoint(token_ids[-1:])  # It has no text.
+        generated = set(map(self._control_spellings.get, token_ids[: len(token_ids) - has_final_eos]))
+        generated.difference_update(self._control_pattern.findall(self.decode_tokens(ordinary_ids)))
+        return self._marked_pattern.sub(
+            lambda match: match[1] if match[1] in generated else match[0], self._mark_text(text)
+        )
 
     def count_control_tokens(self, text: str) -> int:
         """Return a bound on the pieces of text that encode_chat encodes by separate calls."""
