@@ -23,3 +23,9 @@ With an assistant's message between the results b and a, they stayed reversed.
 **Not chosen.** Sorting all results of a conversation would let one late result shift those of every turn after its call. So a late result of another message stays in its group.
 
 **Test.** 16 cases of `test_results_in_several_groups_follow_the_order_of_their_calls` fail without the fix. **Rerun:** a real cluster's prompts had the right order in three such conversations.
+
+## An id from an interrupted turn
+
+**Found by** the independent test of the clients. An unanswered `call_0` before a user's message made the next turn's `call_0` ambiguous, so reversed results stayed reversed.
+
+**Fix.** Only ids after the last user's message can repeat each other. **Test:** the case `A ? AB b a` fails without it. **Rerun:** the tester's script passes on a real cluster.

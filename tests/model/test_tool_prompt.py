@@ -160,14 +160,18 @@ def test_results_are_reordered_only_by_unambiguous_ids(directory, calls_by_messa
         ("A B b C c - a", "bca"),
         ("A - B b AC c a", "bac"),
         ("AB a b C c a", "abca"),
+        ("A ? AB b a", "ab"),
+        ("ABC a ? c b", "abc"),
     ],
 )
 def test_results_in_several_groups_follow_the_order_of_their_calls(directory, conversation, expected):
-    """A lowercase word is a result. Any other is an assistant's message, with a call for each letter."""
+    """A lowercase word is a result, ? the user's message, and any other has a call for each letter."""
     messages = [{"role": "user", "content": "red"}]
     for word in conversation.split():
         if word.islower():
             messages.append({"role": "tool", "tool_call_id": word.upper(), "content": f"result-{word}"})
+        elif word == "?":
+            messages.append(messages[0])
         else:
             calls = [{"id": item, "function": {"name": "f", "arguments": {}}} for item in word.strip("-")]
             messages.append(

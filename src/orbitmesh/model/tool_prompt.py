@@ -122,7 +122,10 @@ def _match_results(messages: Sequence[Message]) -> dict[int, _CallPosition]:
                 for index in indices
                 for rank, call in enumerate(messages[index].get("tool_calls", ()))
             ]
-            has_repeated_id = len(dict(calls)) < len(calls)
+            # Some clients number their ids per turn, so a later turn's call replaces an unanswered one.
+            turn_start = max((index for index in indices if messages[index]["role"] == "user"), default=-1)
+            turn_ids = [call_id for call_id, (index, _) in calls if index > turn_start]
+            has_repeated_id = len(set(turn_ids)) < len(turn_ids)
             pending_calls.update(calls)
             continue
         result_ids = {index: messages[index].get("tool_call_id") for index in indices}
