@@ -44,3 +44,14 @@ would have to drop enforceable keywords too. 022d613 refuses the same schemas, e
 
 **Rerun.** `clients-non-strict-pattern-refused` exits 0. `clients-escaped-key-bypasses-schema` now fails in its set-up, because its biases repeat one key until `max_tokens`. With those biases a real cluster wrote no `\u`
 in a key, no carriage return for `^.$`, and no quote for `([^"]|\x00)`.
+
+## Two more aliases
+
+**Found by** the independent test of the clients. With `required: ["a"]` and `minProperties: 2`, a reply could repeat that key as `"\u0061"`.
+In a closed object, `"\u000a"` matched a key pattern and evaded the schema of the property `"\n"`.
+
+**Cause.** The guard against aliases applied only to open objects with `properties` or `patternProperties`.
+
+**Fix.** It also applies to `required` beside `minProperties`, and to named keys beside key patterns. Such schemas produce no `\u` escapes.
+
+**Test.** Both cases of `test_escape_does_not_disguise_a_named_key` fail without the fix. **Rerun:** the tester's script passes on a real cluster.

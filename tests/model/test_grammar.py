@@ -435,3 +435,24 @@ def test_disabled_prefix_items_is_refused_or_omitted(tiny_model, keywords):
 def test_boolean_exclusive_bound_applies_across_other_keywords(tiny_model, bound, expected):
     grammar = create_json_grammar({bound.lower(): 2, "enum": [1, 2, 3], f"exclusive{bound}": True})
     assert [text for text in "123" if is_accepted(tiny_model, grammar, text)] == [expected]
+
+
+@pytest.mark.parametrize(
+    ("schema", "valid_text", "invalid_text"),
+    [
+        ({"required": ["a"], "minProperties": 2}, '{"a": 1, "b": 1}', r'{"a": 1, "\u0061": 1}'),
+        (
+            {
+                "properties": {"\n": {"const": 1}},
+                "patternProperties": {"": {}},
+                "additionalProperties": False,
+            },
+            r'{"\n": 1, "b": 2}',
+            r'{"\u000a": 2}',
+        ),
+    ],
+    ids=["required", "pattern"],
+)
+def test_escape_does_not_disguise_a_named_key(tiny_model, schema, valid_text, invalid_text):
+    grammar = create_json_grammar(schema)
+    assert [is_accepted(tiny_model, grammar, text) for text in (valid_text, invalid_text)] == [True, False]

@@ -150,8 +150,12 @@ def _allows_key_aliases(schema: Any) -> bool:
 
 
 def _has_listed_and_unlisted_keys(schema: dict[str, Any]) -> bool:
-    has_listed_keys = bool(schema.get("properties") or schema.get("patternProperties"))
-    return has_listed_keys and schema.get("additionalProperties") is not False
+    """minProperties relies on the keys of required, and a key pattern can match the alias of a named key."""
+    has_named_keys = bool(schema.get("properties") or (schema.get("required") and "minProperties" in schema))
+    has_patterns = bool(schema.get("patternProperties"))
+    if schema.get("additionalProperties") is False:
+        return has_named_keys and has_patterns
+    return has_named_keys or has_patterns
 
 
 def _has_control_literal(value: Any) -> bool:
