@@ -1,6 +1,7 @@
 """The decisions of MemberStarter, with fixed reports and replies instead of etcd processes."""
 
 import asyncio
+from contextlib import nullcontext
 from unittest.mock import AsyncMock, Mock, patch
 
 import pytest
@@ -86,6 +87,38 @@ def test_member_does_not_start_before_it_has_compared_a_second_disk(monkeypatch)
     )
     with pytest.raises(UnprovenStartError, match="both other members"):
         asyncio.run(starter._prepare_start())
+
+
+@pytest.mark.parametrize(
+    ("is_running", "omitted_names", "is_start_expected"),
+    [(False, [], True), (True, ["store-2"], True), (True, [], False), (True, ["store-0"], False)],
+)
+def test_member_omits_a_peer_only_if_no_running_member_accepts_it(
+    monkeypatch, is_running, omitted_names, is_start_expected
+):
+    monkeypatch.setattr(MemberStarter, "_are_peers_serving", AsyncMock(return_value=False))
+    reports = create_reports([5, 5, 5])
+    peer_report = replace(reports["store-1"], is_running=is_running, omitted_names=frozenset(omitted_names))
+    request_report = AsyncMock(side_effect={MEMBERS[0]: reports["store-0"], MEMBERS[1]: peer_report}.get)
+    record_omitted_member = Mock()
+    starter = MemberStarter(
+        *(MEMBERS[0], MEMBERS, Mock(), None, EvidenceTable(1), request_report, lambda: True, lambda: True),
+        record_omitted_member,
+    )
+    refusal = pytest.raises(UnprovenStartError, match="stop every host")
+    with nullcontext() if is_start_expected else refusal:
+        asyncio.run(starter._prepare_start())
+    assert record_omitted_member.called == is_start_expected
+
+
+@pytest.mark.parametrize("omitting_name", ["store-0", "store-1"])
+def test_member_excludes_a_peer_that_answers_after_its_omission(omitting_name):
+    reports = create_reports([5, 5, 5])
+    reports[omitting_name] = replace(reports[omitting_name], omitted_names=frozenset(["store-2"]))
+    starter = MemberStarter(
+        MEMBERS[0], MEMBERS, Mock(), None, EvidenceTable(1), AsyncMock(), lambda: True, lambda: True
+    )
+    assert starter._list_excluded_members(reports) == [MEMBERS[2]]
 
 
 @pytest.mark.parametrize("generation", [UNKNOWN_GENERATION, 5, 9])

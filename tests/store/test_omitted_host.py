@@ -15,6 +15,7 @@ from orbitmesh.runtime.backups import stage_restore
 from orbitmesh.store.backup import write_backup
 from orbitmesh.store.witness import Evidence
 from tests.store.test_host_store import PEER, THIRD_HOST, create_host_store
+from tests.store.test_member_start import MEMBERS
 from tests.store.test_store_identity import record_peer
 from tests.store.test_upgraded_store import open_host, start_host, write_revisions
 from tests.support.store_processes import EmbeddedStoreProcess, execute_with_retries
@@ -46,6 +47,24 @@ def test_generation_continues_if_all_hosts_answer_or_one_is_prepared(restart, is
     for host in [PEER] if is_peer_prepared else [PEER, THIRD_HOST]:
         record_peer(host_store, host, identity, evidence, has_reached_store=is_peer_prepared)
     assert asyncio.run(start_host(host_store))[1].generation == evidence.generation
+
+
+def test_generation_starts_if_a_member_is_omitted_after_its_host_has_answered(restart):
+    host_store, identity, evidence = restart
+    for host in (PEER, THIRD_HOST):
+        record_peer(host_store, host, identity, evidence)
+    host_store._members = MEMBERS
+    host_store._record_omitted_member(MEMBERS[2])
+    assert asyncio.run(start_host(host_store))[1].generation > evidence.generation
+    assert host_store._list_omitted_members() == []
+
+
+@pytest.mark.parametrize("is_cluster_running", [False, True])
+def test_only_a_start_of_the_whole_cluster_omits_a_host(tmp_path, is_cluster_running):
+    """A running cluster starts no generation, so the omitted disk could win a later comparison."""
+    host_store = create_host_store(tmp_path, has_accept_option=True)
+    host_store.record_peer_decision(PEER, None, is_cluster_running)
+    assert host_store.is_missing_host_accepted() != is_cluster_running
 
 
 @pytest.mark.parametrize("has_lost_writes", [False, True])

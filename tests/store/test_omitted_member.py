@@ -7,7 +7,7 @@ from contextlib import closing, suppress
 from dataclasses import replace
 from functools import partial
 from types import SimpleNamespace
-from unittest.mock import AsyncMock, Mock
+from unittest.mock import Mock
 
 import pytest
 
@@ -18,11 +18,10 @@ from orbitmesh.runtime.state_directory import LOCK_NAME, StateDirectory
 from orbitmesh.store.etcd_fences import MemberFences
 from orbitmesh.store.etcd_gateway import request_peer_port
 from orbitmesh.store.etcd_members import EtcdMember
-from orbitmesh.store.etcd_start import MemberStarter, remove_omitted_member
+from orbitmesh.store.etcd_start import MemberStarter, find_entry
 from orbitmesh.store.interface import StoreUnavailableError
-from orbitmesh.store.tls import write_host_certificate, write_host_credentials
-from orbitmesh.store.witness import Witness
-from tests.store.test_etcd_faults import change_disk, copy_disk, start_members
+from orbitmesh.store.tls import write_host_credentials
+from tests.store.test_etcd_faults import change_disk, copy_disk, get_waiting_reason, start_members
 from tests.store.test_host_store import LOCAL_HOST, PEER
 from tests.store.test_member_logs import execute_transaction
 from tests.support.store_processes import CLUSTER_KEY, EtcdCluster, pause_process, stop_process
@@ -85,17 +84,15 @@ def create_member_host(cluster, directory, node_hosts, tls):
     return HostStore(nodes, layout, ports, StateDirectory(directory), True)
 
 
-def start_without_third_member(cluster, run, monkeypatch, disk, restarted_count=2):
+def start_without_third_member(cluster, run, monkeypatch, disk):
     """Pause store-2 as the leader of a later term, and let a launcher accept the loss of the other disks."""
-    others, omitted = cluster.members[:restarted_count], cluster.members[2]
+    others, omitted = cluster.members[:2], cluster.members[2]
     for member in others:
         copy_disk(cluster, member)
     for member in cluster.members * 2:
         run(call_until_success(lambda member=member: move_leadership(cluster, member)))
     for index in range(30):
         run(execute_transaction(cluster, Transaction(writes={f"streams/lost/{index}": b"1"})))
-    for member in cluster.members[restarted_count:2]:
-        run(cluster.start_member(member))  # It keeps its disk, and the last quorum may not have included it.
     pause_process(cluster.processes[omitted])
     for member in others:
         pause_process(cluster.processes[member])
@@ -105,8 +102,12 @@ def start_without_third_member(cluster, run, monkeypatch, disk, restarted_count=
     tls = write_host_credentials(CLUSTER_KEY, LOCAL_HOST.address, cluster.directory / "local-tls")
     host_store = create_member_host(cluster, cluster.directory, {0: LOCAL_HOST, 1: LOCAL_HOST, 2: PEER}, tls)
     host_store.witness.record_evidence(cluster.witness.table.get_evidence())
-    cluster.witness, cluster.unreachable_hosts = host_store.witness, {omitted}
-    host_store._request_report = cluster.request_report
+    cluster.witness = host_store.witness
+
+    async def request_report(member):
+        return None if member == omitted else await host_store._read_report(member)
+
+    host_store._request_report = request_report
     wait_for_proof, descriptors = MemberStarter.wait_for_proof, {}
 
     async def record_descriptor(starter, report_reason):
@@ -121,20 +122,19 @@ def start_without_third_member(cluster, run, monkeypatch, disk, restarted_count=
         await start_members(cluster, others)
         assert (await host_store._read_report(others[0])).omitted_names == {omitted.name}
         client = host_store.create_client()
-        await call_until_success(lambda: host_store.apply_operator_decisions(client, restarted_count < 2))
+        await call_until_success(lambda: host_store.apply_operator_decisions(client, False))
         await client.close()
 
     with monkeypatch.context() as patch:
         patch.setattr(MemberStarter, "wait_for_proof", record_descriptor)
         patch.setattr(cluster, "wait_for_proof", wait_in_host_store)
         run(start_host())
-    cluster.unreachable_hosts = set()
     run(execute_transaction(cluster, Transaction(writes={"streams/saved": b"1"})))
     return host_store
 
 
 async def wait_for_loss_of_leadership(cluster, member):
-    """A leader sends heartbeats for an election timeout before it steps down. A removed one exits."""
+    """A leader sends heartbeats for an election timeout before it steps down."""
     async with asyncio.timeout(60):
         while cluster.processes[member].poll() is None:
             try:
@@ -177,23 +177,20 @@ async def rejoin_third_member(cluster):
 
 
 def remove_third_member(cluster, run):
+    """Leave the state in which release 0.1.0 may have been stopped."""
     change_disk(cluster, cluster.members[2], "wiped")
-    arguments = (cluster.members[2], cluster.members, cluster.tls, Witness().table)
-    run(call_until_success(lambda: remove_omitted_member(*arguments)))
+
+    async def remove_member():
+        if entry := find_entry(await list_members(cluster), cluster.members[2]):
+            await cluster.call_member(cluster.members[0], "cluster/member/remove", {"ID": entry["ID"]})
+
+    run(call_until_success(remove_member))
 
 
 @pytest.mark.parametrize("disk", ["old", "wiped"])
 def test_omitted_member_changes_nothing_at_its_return_and_rejoins(cluster, run, monkeypatch, disk):
     host_store = start_without_third_member(cluster, run, monkeypatch, disk)
     check_return_of_third_member(cluster, run, host_store)
-
-
-def test_member_that_serves_keeps_its_id(cluster, run, monkeypatch):
-    monkeypatch.setattr("orbitmesh.store.etcd_gateway.CALL_TIMEOUT_S", 30)
-    entries = run(list_members(cluster))
-    arguments = (cluster.members[2], cluster.members, cluster.tls, Witness().table)
-    run(remove_omitted_member(*arguments))
-    assert run(list_members(cluster)) == entries
 
 
 def test_removed_member_rejoins_at_another_address_after_an_unfinished_attempt(cluster, run):
@@ -222,39 +219,25 @@ def test_omitted_member_replaces_another_lost_one(cluster, run, monkeypatch):
     assert run(execute_transaction(cluster, READ_STREAMS)) == {"streams/saved": b"1"}
 
 
-def start_in_running_cluster(cluster, run, monkeypatch):
-    """Only store-0 restarts. store-1 has the certificate in cluster.tls."""
-    write_host_certificate(CLUSTER_KEY, LOCAL_HOST.address, cluster.tls, ["*.store-2"])
-    start_without_third_member(cluster, run, monkeypatch, "wiped", restarted_count=1)
+def test_omission_confirms_no_write_while_a_member_accepts_the_omitted_one(cluster, run, monkeypatch):
+    """Only store-0 restarts at first. Once both do, they exclude store-2, which stays a voter."""
+    restarted, running, omitted = cluster.members
+    run(cluster.start_member(running))
+    pause_process(cluster.processes[omitted])
+    change_disk(cluster, restarted, "wiped")
+    cluster.unreachable_hosts, cluster.is_loss_accepted = {omitted}, True
+    assert "store-1 still accepts that member" in run(get_waiting_reason(cluster, restarted))
 
-
-def test_member_that_a_running_cluster_omits_is_removed(cluster, run, monkeypatch):
-    start_in_running_cluster(cluster, run, monkeypatch)
-    assert {entry["name"] for entry in run(list_members(cluster))} == {"store-0", "store-1"}
-
-
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="The removal leaves two voters, so the loss of either ends the quorum",
-)
-def test_running_cluster_that_omits_a_member_keeps_three_voters(cluster, run, monkeypatch):
-    start_in_running_cluster(cluster, run, monkeypatch)
-    assert len(run(list_members(cluster))) == 3
-
-
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.fail.Exception,
-    reason="A member that keeps running accepts the omitted one until its removal",
-)
-def test_no_member_accepts_the_omitted_one_once_a_write_is_confirmed(cluster, run, monkeypatch):
-    monkeypatch.setattr(HostStore, "_remove_omitted_members", AsyncMock())
+    cluster.unreachable_hosts, cluster.is_loss_accepted = set(), False
+    cluster.processes[omitted].send_signal(signal.SIGCONT)
+    run(cluster.start_all_members())
+    start_without_third_member(cluster, run, monkeypatch, "wiped")
+    assert [entry.get("isLearner") for entry in run(list_members(cluster))] == [None] * 3
     omitted_tls = write_host_credentials(CLUSTER_KEY, PEER.address, cluster.directory / "omitted-tls")
-    start_in_running_cluster(cluster, run, monkeypatch)
     monkeypatch.setattr("orbitmesh.store.etcd_gateway.CALL_TIMEOUT_S", 60)
-    with pytest.raises(StoreUnavailableError):
-        run(request_peer_port(cluster.members[1].peer_url, "/version", omitted_tls))
+    for member in (restarted, running):
+        with pytest.raises(StoreUnavailableError):
+            run(request_peer_port(member.peer_url, "/version", omitted_tls))
 
 
 def test_member_is_killed_once_for_each_process_that_has_omitted_it():

@@ -10,6 +10,8 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import aclosing
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from orbitmesh.protocol.transactions import Transaction, TransactionResult
 from orbitmesh.runtime.ports import find_free_ports
 from orbitmesh.store.etcd_client import check_store_version
@@ -78,6 +80,7 @@ class EtcdCluster:
         self.tls = write_host_credentials(CLUSTER_KEY, "127.0.0.1", directory / "tls")
         self.witness = Witness()
         self.unreachable_hosts: set[EtcdMember] = set()
+        self.omitted_names: dict[EtcdMember, frozenset[str]] = {}
         self.is_loss_accepted = False
         self.waiting_reasons: dict[EtcdMember, str] = {}
         port = find_free_ports(6)  # They stay reserved, so no other test takes those of a stopped member.
@@ -90,7 +93,10 @@ class EtcdCluster:
         return MemberDisk(self.directory / member.name)
 
     async def request_report(self, member: EtcdMember) -> MemberReport | None:
-        return None if member in self.unreachable_hosts else self.get_disk(member).read_report()
+        if member in self.unreachable_hosts:
+            return None
+        report = self.get_disk(member).read_report()
+        return replace(report, omitted_names=self.omitted_names.get(member, frozenset()))
 
     async def call_member(self, member: EtcdMember, method: str, arguments: dict) -> dict:
         async with aclosing(EtcdGateway([member.client_address], self.tls, 30)) as gateway:
@@ -100,6 +106,7 @@ class EtcdCluster:
         starter = MemberStarter(
             *(member, self.members, self.get_disk(member), self.tls, self.witness.table),
             *(self.request_report, lambda: self.is_loss_accepted, lambda: self.is_loss_accepted),
+            lambda omitted: self.omitted_names.update({member: frozenset([omitted.name])}),
         )
         return await starter.wait_for_proof(lambda reason: self.waiting_reasons.update({member: reason}))
 

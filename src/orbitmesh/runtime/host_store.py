@@ -39,7 +39,7 @@ from orbitmesh.store.client import StoreClient, create_store_client
 from orbitmesh.store.etcd_fences import MemberFences
 from orbitmesh.store.etcd_maintenance import MemberMaintainer
 from orbitmesh.store.etcd_members import EtcdMember, MemberDisk, MemberReport, get_quota_bytes
-from orbitmesh.store.etcd_start import MemberStarter, remove_omitted_member
+from orbitmesh.store.etcd_start import MemberStarter
 from orbitmesh.store.identity import (
     STORE_ID_KEY,
     StoreIdentity,
@@ -238,7 +238,7 @@ class HostStore:
                 await self._apply_decision(store, decision)
             self.pending_decision = None
             self._update_accept_flags(is_cluster_running)
-        await self._remove_omitted_members(is_cluster_running)
+        self._omitted_member_flags[:] = bytes(STORE_COUNT)
         if not is_cluster_running:
             self._require_applied_decisions(self._layout.hosts)
         if self._evidence.get_version() == StoreVersion():
@@ -256,14 +256,6 @@ class HostStore:
 
     def _record_omitted_member(self, member: EtcdMember) -> None:
         self._omitted_member_flags[self._members.index(member)] = True
-
-    async def _remove_omitted_members(self, is_cluster_running: bool) -> None:
-        """A removal leaves two voters, so it is only for a member that has kept running without a fence."""
-        for member in self._list_omitted_members():
-            assert self._ports.store_tls is not None
-            if is_cluster_running:
-                await remove_omitted_member(member, self._members, self._ports.store_tls, self._evidence)
-            self._omitted_member_flags[self._members.index(member)] = False
 
     def _list_omitted_members(self) -> list[EtcdMember]:
         return list(compress(self._members, self._omitted_member_flags[:]))
@@ -354,7 +346,7 @@ class HostStore:
         self.pending_decision = filter_decision(self.pending_decision)
         self._peer_decisions = {host: filter_decision(each) for host, each in self._peer_decisions.items()}
         self._accept_flags[0] = any(self._list_decisions()) and not is_cluster_running
-        self._accept_flags[1] = self.pending_decision is not None
+        self._accept_flags[1] = self.pending_decision is not None and not is_cluster_running
 
     def _require_applied_decisions(self, hosts: tuple[Host, ...]) -> None:
         """Hosts apply their decisions in the order of the cluster file, since restores abort each other."""
@@ -385,8 +377,9 @@ class HostStore:
                 )
         await store.accept_stale_store()
         has_missing_host = len(self._peer_evidences) < len(self._layout.hosts) - 1
+        has_missing_host |= bool(self._list_omitted_members())  # Its host may have answered earlier.
         if decision.has_accept_option and has_missing_host and self._accepted_store_id is None:
-            # That host's witness may be ahead of the store, and would make it stale at its return.
+            # That host's witness or log may be ahead of the store, and would outrank it at its return.
             await read_identity(store)  # The store's generation may be later than this host's.
             version = self._evidence.get_version()
             with suppress(StoreFullError):  # Only stations free space, and they await this decision.

@@ -11,9 +11,9 @@ current one. It starts only with a proof that what it may have forgotten cannot 
 A member holds its lock from its last check until its process exits. If two members that are behind acquire
 their locks at the same time, the one with the lower index keeps its lock, and the other one releases its own.
 
-A member that an operator has omitted from the comparison may still run with another history, so etcd_fences
-excludes it. Members keep their ids, so there are three voters. The exception is an omission in a running
-cluster, whose other member has no such fence: the omitted one loses its id, and returns as a learner.
+A member that an operator has omitted from the comparison may hold another history. So an omission needs a
+start of the whole cluster: both other members then exclude its process with etcd_fences, and a new generation
+outranks its disk. Members keep their ids, so there are always three voters.
 journal/store.md has the alternatives.
 """
 
@@ -40,6 +40,7 @@ from orbitmesh.store.tls import TlsFiles
 from orbitmesh.store.witness import Evidence, EvidenceTable
 
 RETRY_DELAY_S = 0.2
+_OMISSION_PROCEDURE = f"stop every host, and then start the others with {ACCEPT_OPTION}"
 
 
 class UnprovenStartError(Exception):
@@ -131,7 +132,7 @@ class MemberStarter:
     """Whether the members may start without the witnessed writes."""
     is_missing_host_accepted: Callable[[], bool]
     record_omitted_member: Callable[[EtcdMember], None] = lambda _: None
-    """Receives each member whose disk was not compared, for remove_omitted_member."""
+    """Receives each member whose disk was not compared, for MemberReport.omitted_names."""
     create_fence_options: Callable[[list[EtcdMember]], list[str]] = lambda _: []
     """Receives the members whose processes may hold another history, after the final comparison."""
 
@@ -181,12 +182,13 @@ class MemberStarter:
         return [*options, *self.create_fence_options(self._list_excluded_members(reports))]
 
     def _list_excluded_members(self, reports: Mapping[str, MemberReport]) -> list[EtcdMember]:
-        """Return the peers that are omitted, or that run with an earlier generation than the best disk."""
+        """Return the peers that any host omits, or that run with an earlier generation than the best disk."""
         best = max(report.rank_best_data(self._get_required_evidence()) for report in reports.values())
         return [
             peer
             for peer in self._peers
             if (report := reports.get(peer.name)) is None
+            or any(peer.name in each.omitted_names for each in reports.values())
             or (report.is_running and UNKNOWN_GENERATION < report.generation < best.generation)
         ]
 
@@ -237,7 +239,7 @@ class MemberStarter:
             leader = gateways[leader_index]
             entries = await update_peer_url(leader, self.member)
             if find_entry(entries, self.member) is None:
-                # A start has omitted it, or release 0.1.0 was stopped after the removal of each restart.
+                # Release 0.1.0 removed a member at each restart, and may have been stopped just then.
                 for entry in entries:  # etcd allows one learner, and it may have had another address.
                     if entry.get("isLearner") and not entry.get("name"):
                         await leader.call_method("cluster/member/remove", {"ID": entry["ID"]})
@@ -258,12 +260,18 @@ class MemberStarter:
             elif not self.is_missing_host_accepted():
                 raise UnprovenStartError(
                     f"there is no quorum, and the host of {member.name}, which may have the only current "
-                    f"disk, does not answer; start or replace it, or restart this host with {ACCEPT_OPTION}"
+                    f"disk, does not answer; start or replace it, or {_OMISSION_PROCEDURE}"
                 )
         omitted_members = [member for member in self.members if member.name not in reports]
         if len(omitted_members) > 1:
             raise UnprovenStartError("there is no quorum, and the hosts of both other members do not answer")
         for member in omitted_members:
+            for name, report in reports.items():
+                if name != self.member.name and report.is_running and member.name not in report.omitted_names:
+                    raise UnprovenStartError(
+                        f"the host of {member.name} does not answer, and {name} still accepts that member, "
+                        f"which could overwrite later writes; start or replace it, or {_OMISSION_PROCEDURE}"
+                    )
             self.record_omitted_member(member)
         return reports
 
@@ -365,28 +373,6 @@ async def update_peer_url(gateway: EtcdGateway, member: EtcdMember) -> list[dict
         arguments = {"ID": entry["ID"], "peerURLs": [member.peer_url]}
         entries = (await gateway.call_method("cluster/member/update", arguments))["members"]
     return entries
-
-
-async def remove_omitted_member(
-    member: EtcdMember, members: Sequence[EtcdMember], tls: TlsFiles, evidence: EvidenceTable
-) -> None:
-    """Revoke the id of a member unless it serves the witnessed history. Raises StoreUnavailableError.
-
-    Its process may have outlived the other members' disks. With a later term, it would overwrite their logs.
-    etcd drops every message of a removed id, and makes that process exit.
-    """
-    async with aclosing(EtcdGateway([member.client_address], tls)) as gateway:
-        with suppress(StoreUnavailableError):
-            await check_store_version(gateway, evidence)
-            return
-    addresses = [each.client_address for each in members if each != member]
-    async with aclosing(EtcdGateway(addresses, tls)) as gateway:
-        await check_store_version(gateway, evidence)
-        entries = (await gateway.call_method("cluster/member/list", {}))["members"]
-        voters = [entry for entry in entries if not entry.get("isLearner")]
-        # With two voters, both have confirmed the read above.
-        if len(voters) == len(members) and (entry := find_entry(voters, member)):
-            await gateway.call_method("cluster/member/remove", {"ID": entry["ID"]})
 
 
 def _get_cluster_options(peer_urls: Mapping[str, str], state: str) -> list[str]:
