@@ -20,6 +20,7 @@ def cluster(monkeypatch):
         monkeypatch.setattr(cluster_module, name, MagicMock())
     programs = MagicMock()
     programs.deployment.checkpoint.tokenizer.get_settings.return_value = {}
+    programs.store.skip_outdated_peer.return_value = False
     programs.shared.clock = HostClock(load_scenario("small"))
     return cluster_module.Cluster(programs, MagicMock(), MagicMock(), MagicMock(digest=b"own"))
 

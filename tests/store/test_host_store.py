@@ -92,22 +92,54 @@ def test_directory_of_another_store_is_refused(tmp_path, was_single_host, has_re
         )
 
 
-def restart_beside_omitted_host(directory):
-    """PEER still runs with generation 2 of the store whose generation 5 has omitted it."""
-    host_store = create_host_store(directory, store_id="own")
-    host_store.record_peer_identity(PEER, StoreIdentity("own"))
-    host_store.record_peer_evidence(PEER, Evidence(2, 70), has_reached_store=True)
-    return host_store
+def handle_peer_states(host_store, hosts, store_id, evidence, is_prepared):
+    """Return the Cluster of host_store after a poll of each of hosts."""
+    cluster = MagicMock(peer_states={}, _configuration_digest="digest")
+    cluster._programs.store, cluster.clock.is_started = host_store, False
+    state = MagicMock(
+        configuration_digest="digest",
+        api_key_digest=cluster.keys.digest,
+        is_prepared=is_prepared,
+        report=None,
+        store_evidence=evidence,
+        store_identity=StoreIdentity(store_id),
+        store_decision=None,
+    )
+    for host in hosts:
+        Cluster._handle_peer_state(cluster, host, state)
+    return cluster
 
 
-def test_refusal_beside_an_omitted_host_names_the_remedy_without_loss_first(tmp_path):
+@pytest.mark.parametrize(("hosts", "peer_store_id"), [([PEER, THIRD_HOST], "own"), ([PEER], "other")])
+def test_refusal_beside_running_hosts_names_the_remedy_without_loss_first(tmp_path, hosts, peer_store_id):
+    host_store = create_host_store(tmp_path, store_id="own")
     with pytest.raises(UsageError, match=r"omitted that host, stop it, or every host.*otherwise.*empty"):
-        restart_beside_omitted_host(tmp_path)
+        handle_peer_states(host_store, hosts, peer_store_id, Evidence(2, 70), is_prepared=True)
 
 
-@pytest.mark.xfail(strict=True, raises=UsageError, reason="journal/bug-rejoined-member-overwrites-store.md")
 def test_host_restarts_while_an_omitted_host_still_runs(tmp_path):
-    assert restart_beside_omitted_host(tmp_path).witness.table.get_evidence() == DEFAULT_EVIDENCE
+    """PEER still runs with generation 2 of the store whose generation 5 has omitted it, and then restarts."""
+    host_store = create_host_store(tmp_path, store_id="own")
+    cluster = handle_peer_states(host_store, [PEER], "own", Evidence(2, 70), is_prepared=True)
+    assert not cluster.peer_states and not cluster.clock.advance_time.called
+    cluster = handle_peer_states(host_store, [PEER], "own", Evidence(2, 70), is_prepared=False)
+    assert cluster.peer_states.keys() == {PEER.name}
+    assert host_store.witness.table.get_evidence() == DEFAULT_EVIDENCE
+
+
+@pytest.mark.parametrize(
+    ("hosts", "peer_store_id", "is_exit_expected"),
+    [([PEER, THIRD_HOST], "own", True), ([PEER], "own", False), ([PEER, THIRD_HOST], "other", False)],
+)
+def test_omitted_host_exits_once_most_hosts_restart_with_a_later_generation(
+    tmp_path, hosts, peer_store_id, is_exit_expected
+):
+    host_store = create_host_store(tmp_path, store_id="own")
+    host_store._served_generation = DEFAULT_EVIDENCE.generation
+    handle_peer_states(host_store, hosts, peer_store_id, Evidence(9, 1), is_prepared=False)
+    with pytest.raises(UsageError if is_exit_expected else TimeoutError):
+        asyncio.run(asyncio.wait_for(host_store.watch_generation(), 0.01))
+    assert host_store.witness.table.get_evidence() == DEFAULT_EVIDENCE
 
 
 @pytest.mark.parametrize("peer_store_id", ["", "own", "other"])

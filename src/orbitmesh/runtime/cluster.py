@@ -201,11 +201,14 @@ class Cluster:
                 host, "has other API keys; set the same ORBITMESH_API_KEY and --api-keys on every host"
             )
             return
+        identity, evidence = state.store_identity, state.store_evidence
+        if self._programs.store.skip_outdated_peer(host, identity, evidence, state.is_prepared):
+            return
         # The peer's reading is already in the past, so following it never overtakes the fastest clock.
         self.clock.advance_time(state.time)
-        self._programs.store.record_peer_identity(host, state.store_identity)
+        self._programs.store.record_peer_identity(host, identity)
         self._programs.store.record_peer_decision(host, state.store_decision, self.clock.is_started)
-        self._programs.store.record_peer_evidence(host, state.store_evidence, state.is_prepared)
+        self._programs.store.record_peer_evidence(host, evidence, state.is_prepared)
         self._programs.store.admit_members(state.required_certificate_names, self.local_host.kill_process)
         self.peer_states[host.name] = state
         if state.report:

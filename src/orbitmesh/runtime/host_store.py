@@ -122,6 +122,8 @@ class HostStore:
             state.finish_restore()
         self._peer_identities: dict[Host, StoreIdentity] = {}
         self._peer_evidences: dict[Host, Evidence] = {}
+        self._outdated_hosts: set[Host] = set()
+        """The hosts that run with an earlier generation of this store than the state directory has."""
         self._accepted_store_id: str | None = None
         """The store_id of the latest peer whose start the store has accepted."""
         self._expected_store_id = ""
@@ -146,6 +148,26 @@ class HostStore:
 
     def has_any_accept_option(self) -> bool:
         return any(each and each.has_accept_option for each in self._list_decisions())
+
+    def skip_outdated_peer(
+        self, host: Host, identity: StoreIdentity, evidence: Evidence, has_reached_store: bool
+    ) -> bool:
+        """Return whether to ignore the state of a host that still runs although a start has omitted it.
+
+        If most hosts run so, this host's directory is the suspect, which record_peer_evidence refuses.
+        """
+        is_same_store = identity.store_id == self._state.manifest.store_identity.store_id != ""
+        if not (has_reached_store and is_same_store and evidence.generation < self._initial_generation):
+            self._outdated_hosts.discard(host)
+        elif host not in self._outdated_hosts:
+            self._outdated_hosts.add(host)
+            logger.warning(
+                "host %s still runs with an earlier generation of the store; restart it", host.name
+            )
+        return host in self._outdated_hosts and not self._is_majority(len(self._outdated_hosts))
+
+    def _is_majority(self, host_count: int) -> bool:
+        return 2 * host_count > len(self._layout.hosts)
 
     def record_peer_identity(self, host: Host, identity: StoreIdentity) -> None:
         """Call before record_peer_decision and record_peer_evidence."""
@@ -486,12 +508,23 @@ class HostStore:
 
     async def watch_generation(self) -> None:
         """Raise UsageError once other hosts, which could not reach this one, have accepted a loss."""
-        while self._served_generation in (None, self._evidence.get_version().generation):
+        while not self._has_served_generation_ended():
             await asyncio.sleep(GENERATION_POLL_INTERVAL_S)
         raise UsageError(
             f"other hosts have started with {ACCEPT_OPTION}, and this host's nodes hold plans that the store "
             "has lost; start this host again"
         )
+
+    def _has_served_generation_ended(self) -> bool:
+        """Hosts that restart wait for this one before they reach the store, so a majority is proof too."""
+        if (generation := self._served_generation) is None:
+            return False
+        store_id = self._state.manifest.store_identity.store_id
+        later_host_count = sum(
+            evidence.generation > generation and self._peer_identities[host].store_id == store_id != ""
+            for host, evidence in self._peer_evidences.items()
+        )
+        return self._evidence.get_version().generation != generation or self._is_majority(later_host_count)
 
     def create_report_route(self, cluster_key: bytes) -> web.RouteDef:
         async def create_reply(body: bytes) -> bytes:
