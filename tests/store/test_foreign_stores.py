@@ -10,7 +10,7 @@ from orbitmesh.protocol.transactions import Transaction
 from orbitmesh.runtime.backups import create_backup
 from orbitmesh.runtime.state_directory import StoreAccess, read_host_evidence
 from orbitmesh.store.client import create_store_client
-from orbitmesh.store.identity import StoreIdentity, choose_store_id, complete_identity
+from orbitmesh.store.identity import StoreIdentity, complete_identity
 from orbitmesh.store.interface import StoreRefusedError, StoreVersion
 from orbitmesh.store.retries import retry_store_call
 from orbitmesh.store.witness import Evidence
@@ -73,11 +73,31 @@ def test_foreign_directory_is_refused_at_the_first_start_after_the_upgrade(tmp_p
             asyncio.run(start_host(host_store))
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.fail.Exception,
-    reason="Only the wall clock orders two stores without a common witness",
+@pytest.mark.parametrize(
+    ("earlier_restore_ids", "restore_ids"),
+    [
+        ([], ["second"]),
+        (["first"], ["second"]),
+        ([], []),
+        pytest.param(
+            ["first"],
+            [],
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=pytest.fail.Exception,
+                reason="The directories equal those of one old disk after a restore",
+            ),
+        ),
+    ],
 )
-def test_most_hosts_with_the_earlier_store_do_not_replace_one_that_started_under_an_earlier_clock():
+def test_most_hosts_with_the_earlier_store_do_not_replace_one_that_started_under_an_earlier_clock(
+    tmp_path, earlier_restore_ids, restore_ids
+):
+    host_store = create_host_store(tmp_path)
+    host_store._state.save_store_identity(StoreIdentity("current", frozenset(restore_ids)))
+    for host in (PEER, THIRD_HOST):
+        record_peer(
+            host_store, host, StoreIdentity("earlier", frozenset(earlier_restore_ids)), Evidence(9, 1)
+        )
     with pytest.raises(UsageError, match="another store"):
-        choose_store_id({"a": ("earlier", 9), "b": ("earlier", 9), "c": ("restored", 5)}, 3)
+        host_store.select_store()

@@ -125,12 +125,14 @@ def test_directory_of_another_cluster_is_refused_at_a_cold_start(tmp_path, peer_
     ],
 )
 def test_store_choice(stores, expected_id):
+    """Only store y has had a restore."""
     stores = dict(zip("abc", stores, strict=False))
+    restore_ids = {name: frozenset(["restore"] * (store[0] == "y")) for name, store in stores.items()}
     if expected_id is None:
         with pytest.raises(UsageError, match="has served another store"):
-            choose_store_id(stores, 3)
+            choose_store_id(stores, restore_ids, 3)
     else:
-        assert choose_store_id(stores, 3) == expected_id
+        assert choose_store_id(stores, restore_ids, 3) == expected_id
 
 
 def test_host_adopts_the_id_together_with_the_generation(tmp_path):

@@ -245,7 +245,8 @@ class HostStore:
             and (identities[host].store_id or (evidence.generation, evidence.revision) > version_before_id)
         }
         self._expected_evidence = reduce(Evidence.merge_with, evidences.values())
-        self._expected_store_id = choose_store_id(stores, len(self._layout.hosts))
+        restore_ids = {host.name: identity.restore_ids for host, identity in identities.items()}
+        self._expected_store_id = choose_store_id(stores, restore_ids, len(self._layout.hosts))
 
     async def apply_operator_decisions(self, store: StoreClient, is_cluster_running: bool) -> None:
         """Return once the store has every host's decision, and is complete. Raises StoreUnavailableError."""

@@ -68,11 +68,14 @@ def check_store_id(store_id: str, expected_id: str) -> None:
         )
 
 
-def choose_store_id(stores: Mapping[str, tuple[str, int]], host_count: int) -> str:
+def choose_store_id(
+    stores: Mapping[str, tuple[str, int]], restore_ids: Mapping[str, frozenset[str]], host_count: int
+) -> str:
     """Return the id of the latest store. stores has each store_id and generation, by host name.
 
-    Raises UsageError if a host has served another store, unless that store is older and most hosts have
-    served the latest one, as after a restore into new directories.
+    Raises UsageError if a host has served another store, except after a restore into new directories: that
+    store is older, and most hosts have served the latest one. A wrong clock can reverse the generations, so
+    the latest store's restore_ids must also extend those of the other.
     """
     ids_by_generation = {generation: store_id for store_id, generation in stores.values() if store_id}
     latest_generation = max((generation for _, generation in stores.values()), default=0)
@@ -82,8 +85,13 @@ def choose_store_id(stores: Mapping[str, tuple[str, int]], host_count: int) -> s
         for name, (store_id, generation) in stores.items()
         if (store_id or ids_by_generation.get(generation, "")) != latest_id
     }
-    has_majority = 2 * sum(store_id == latest_id != "" for store_id, _ in stores.values()) > host_count
-    if other_generations and (not has_majority or latest_generation in other_generations.values()):
+    latest_names = [name for name, (store_id, _) in stores.items() if store_id == latest_id != ""]
+    latest_restore_ids = frozenset[str]().union(*(restore_ids[name] for name in latest_names))
+    are_others_replaced = all(
+        generation < latest_generation and restore_ids[name] < latest_restore_ids
+        for name, generation in other_generations.items()
+    )
+    if other_generations and not (are_others_replaced and 2 * len(latest_names) > host_count):
         raise UsageError(
             f"the --state-directory of hosts {sorted(stores.keys() - other_generations.keys())} has served "
             f"another store than that of hosts {sorted(other_generations)}; put this cluster's directories "
