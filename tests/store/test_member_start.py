@@ -11,6 +11,7 @@ from orbitmesh.store import etcd_start
 from orbitmesh.store.etcd_log import LogPosition
 from orbitmesh.store.etcd_members import UNKNOWN_GENERATION, EtcdMember, MemberReport
 from orbitmesh.store.etcd_start import MemberStarter, UnprovenStartError, choose_source
+from orbitmesh.store.interface import StoreUnavailableError
 from orbitmesh.store.witness import Evidence, EvidenceTable
 
 MEMBERS = [EtcdMember(f"store-{index}", "127.0.0.1", 1 + index, 4 + index) for index in range(3)]
@@ -160,6 +161,13 @@ def test_member_excludes_a_peer_that_runs_with_an_earlier_generation(generation,
         pytest.param(True, 47, 45, False, id="learner-that-may-have-its-promotion"),
         pytest.param(True, 10, 30, False, id="outdated-member-list"),
         pytest.param(False, 10, 45, False, id="stale-voter"),
+        pytest.param(
+            *(True, 10, None, True),
+            id="learner-that-copies-from-a-restarted-voter",
+            marks=pytest.mark.xfail(
+                strict=True, raises=UnprovenStartError, reason="journal/bug-learner-blocks-voter.md"
+            ),
+        ),
     ],
 )
 def test_voter_that_is_behind_does_not_wait_for_a_learner(
@@ -174,6 +182,8 @@ def test_voter_that_is_behind_does_not_wait_for_a_learner(
     )
     gateway = AsyncMock()
     gateway.call_method.return_value = {"raftIndex": "45", "raftAppliedIndex": str(applied_index)}
+    if applied_index is None:  # A member answers no client before it has had a quorum.
+        gateway.call_method.side_effect = StoreUnavailableError
     monkeypatch.setattr(etcd_start, "EtcdGateway", Mock(return_value=gateway))
     reports = {
         "store-0": MemberReport(True, LogPosition(3, 50), LogPosition(), 5),
