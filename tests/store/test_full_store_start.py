@@ -3,6 +3,8 @@
 import asyncio
 from contextlib import suppress
 
+import pytest
+
 from orbitmesh.store.interface import StoreFullError
 from orbitmesh.store.retries import retry_store_call
 from tests.store.test_host_store import PEER
@@ -10,8 +12,7 @@ from tests.store.test_omitted_host import restart  # noqa: F401
 from tests.store.test_store_identity import record_peer
 
 
-def test_full_store_does_not_delay_the_decision_that_other_hosts_await(restart):  # noqa: F811
-    host_store, identity, evidence = restart
+def start_on_full_store(host_store, identity, evidence):
     record_peer(host_store, PEER, identity, evidence)
 
     async def apply_decisions():
@@ -29,4 +30,14 @@ def test_full_store_does_not_delay_the_decision_that_other_hosts_await(restart):
         await client.close()
 
     asyncio.run(apply_decisions())
-    assert host_store.pending_decision is None
+    return host_store
+
+
+def test_full_store_does_not_delay_the_decision_that_other_hosts_await(restart):  # noqa: F811
+    assert start_on_full_store(*restart).pending_decision is None
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-full-store-omitted-host.md")
+def test_full_store_outranks_the_disk_of_the_omitted_host(restart):  # noqa: F811
+    *_, evidence = restart
+    assert start_on_full_store(*restart).witness.table.get_version().generation > evidence.generation
