@@ -22,4 +22,9 @@ the learner has that voter's whole log, or the voter has applied its commit inde
 
 **Cost.** Up to two more requests per check, only while both peers run and one has no generation.
 
-**Limit.** By the code, the wait remains if the learner's log is incomplete and either ends among the voter's unapplied entries, or that voter has restarted too and answers no status request. Restart the learner's host then.
+**Later.** [An omitted member keeps its id](bug-omission-in-running-cluster.md), so this case has no learner any more. One arises only if 0.1.0 was stopped between a member's removal and its promotion.
+
+**Still open** for that learner. The wait remains if its log is incomplete and either ends among the voter's unapplied entries, or that voter has restarted too and answers no status request. Restart the learner's host then.
+Nothing is lost. The case `learner-that-copies-from-a-restarted-voter` of the test is an expected failure.
+
+Reading the promotion from the voter's log was not built: the wait would remain while that entry is uncommitted. Nor was the learner's restart by its launcher, which would poll both peers whenever any member is down.

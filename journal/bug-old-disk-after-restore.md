@@ -15,4 +15,4 @@ The reproduction script `operator-old-disk-wins-after-restore` exits 0 in its th
 The fix also caused [a regression](bug-foreign-witness.md).
 
 **Limits.** Histories without a common witness are ordered by the wall clock, so a new store that starts under a clock from before the old one's first start counts as the older. Two stores that 022d613 created both have generation 0.
-Both are [still open](bug-indistinguishable-stores.md).
+[What can be detected](bug-indistinguishable-stores.md) of the first is fixed.

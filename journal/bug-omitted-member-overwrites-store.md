@@ -22,4 +22,4 @@ The reproduction script `operator-returning-member` failed before the fix, and p
 **Cost.** The start waits up to 1.5 s more for the omitted member's reply. The store has two voters until that member rejoins, which takes both of them, and neither can move meanwhile.
 
 **Later.** etcd cannot remove an id that it does not list, and the removal [blocked a later start](bug-second-omission-blocks-start.md).
-[A TLS fence](bug-rejoined-member-overwrites-store.md) has replaced it, except in a running cluster. The test above is now `test_omitted_member_changes_nothing_at_its_return_and_rejoins`.
+[A TLS fence](bug-rejoined-member-overwrites-store.md) has replaced it, and [a running cluster omits no host](bug-omission-in-running-cluster.md). The test above is now `test_omitted_member_changes_nothing_at_its_return_and_rejoins`.

@@ -24,9 +24,4 @@ Launchers exchange these names. The excluded member's launcher kills it, and onl
 
 **Cost.** One more field in the launchers' state, and a restart of the excluded member. Only etcd 3.4.23 was run.
 
-**Limit.** If the other two hosts restart before the omitted one has noticed their generation, they exit with "has served another store". By the code, it suffices to stop the omitted host.
-The message advised only an empty directory, and now names that remedy first (`test_refusal_beside_an_omitted_host_names_the_remedy_without_loss_first`). `test_host_restarts_while_an_omitted_host_still_runs` is an expected failure.
-
-**Still open.** In a running cluster, the member that does not restart has no fence, so stations can write before the removal protects it.
-By the code, a loss needs that member to have missed the omitted one's election, the restarted one to have lost its disk, and the return to precede the removal. A removal does not cover an id that this member has missed either.
-Restarting it with a fence was not built, because it may hold the only running copy. `test_no_member_accepts_the_omitted_one_once_a_write_is_confirmed` is an expected failure.
+**Later.** Two limits were fixed separately: [a restart beside the omitted host](bug-restart-beside-omitted-host.md), and [an omission in a running cluster](bug-omission-in-running-cluster.md), whose other member had no fence.

@@ -9,5 +9,4 @@
 **Test.** `test_omitted_member_replaces_another_lost_one` failed with the removal. On real processes, the stations of b and c then replayed the stream.
 They printed no ready line, because one station had no satellite without host a. The same happens without the first omission.
 
-**Still open.** A running cluster that omits a host still removes its member, because the member that keeps running has no fence, and could otherwise lose confirmed writes.
-If one of the two voters is lost before the third rejoins, it must be replaced by an empty host at the same address. `test_running_cluster_that_omits_a_member_keeps_three_voters` is an expected failure.
+**Later.** A running cluster that omitted a host still removed its member. It [now omits none](bug-omission-in-running-cluster.md), so no member is removed.
