@@ -178,6 +178,7 @@ def test_a_stream_with_options_of_version_2_keeps_its_calls(station, client):
 
 
 STRICT_FIELDS = {"tools": [create_tool(strict=True)]}
+TWO_TOOL_FIELDS = {"tools": [create_tool(), create_tool(name="get_time")], "tool_choice": "required"}
 JSON_FIELDS = {"response_format": JSON_FORMAT, "tools": []}
 
 
@@ -210,6 +211,8 @@ def test_a_stop_string_outside_enforced_json_ends_the_reply(
         ({"tool_choice": "required"}, REPLIES["two"], "name"),
         ({"tool_choice": "required"}, REPLIES["two"], "Troms"),
         (STRICT_FIELDS, "<think></think>See. " + REPLIES["two"], "Oslo"),
+        (STRICT_FIELDS, "See. " + REPLIES["two"], "weather"),
+        (TWO_TOOL_FIELDS, render_calls([CALLS[0], CALLS[1].replace("get_weather", "get_time")]), "time"),
     ],
 )
 def test_a_stop_string_inside_enforced_json_is_an_error(station, client, fields, reply, stop):

@@ -68,6 +68,8 @@ class CallParser:
     @property
     def can_end(self) -> bool:
         """Whether the text so far is whole calls or free text, and so is no part of a JSON value."""
+        if self._depth and not self._is_call_open:  # A call has begun, and its arguments have not.
+            return False
         return self.has_complete_calls or (self._has_free_text and not self._call_count)
 
     def add_text(self, text: str, is_last: bool) -> list[ReplyPart]:
