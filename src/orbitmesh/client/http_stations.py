@@ -51,21 +51,24 @@ async def read_events(
     response: aiohttp.ClientResponse,
     handle_data: Callable[[bytes], Ending | None],
     handle_keep_alive: Callable[[], None],
+    handle_partial_event: Callable[[], None] = lambda: None,
 ) -> Ending:
     """Any bytes count as a keep-alive, because a long event can take many seconds on a slow link."""
     pieces: list[bytes] = []
     async for piece in response.content.iter_any():
         handle_keep_alive()
         pieces.append(piece)
-        if b"\n" not in piece:
-            continue
-        lines = b"".join(pieces).split(b"\n")
-        pieces = [lines.pop()]
+        lines = []
+        if b"\n" in piece:
+            *lines, rest = b"".join(pieces).split(b"\n")
+            pieces = [rest] if rest else []
         for line in lines:
             if line.startswith(b"data: [DONE]"):
                 return Ending("done")
             if line.startswith(b"data: ") and (ending := handle_data(line[len(b"data: ") :])):
                 return ending
+        if pieces and pieces[0].startswith(b"d"):  # Of a station's lines, only a data field starts so.
+            handle_partial_event()
     return Ending("truncated", message="the response ended with neither [DONE] nor an error")
 
 

@@ -118,7 +118,9 @@ class RelayClient(ResumingClient):
                 self._stream_path += f"/{self.stream_id}"
                 self._resume_path = self._stream_path + create_resume_query(-1)
             self.output.put_nowait(HttpReply(response.status, response.headers, None))
-        return await read_events(response, self._handle_data, self.handle_keep_alive)
+        return await read_events(
+            response, self._handle_data, self.handle_keep_alive, self._extend_gap_deadline
+        )
 
     async def _read_body(self, response: aiohttp.ClientResponse) -> Ending:
         pieces = []

@@ -132,6 +132,10 @@ class ResumingClient(ABC):
         self._failure_count = 0
         self._has_token, self._gap_deadline_s = True, now + GAP_TIMEOUT_S
 
+    def _extend_gap_deadline(self) -> None:
+        """Only silence ends the download of an event, which a resume would restart."""
+        self._gap_deadline_s = max(self._gap_deadline_s, self._silence_deadline_s)
+
     def _open_connection(self) -> None:
         timeout_s = ADMISSION_TIMEOUT_S if self.stream_id is None else SILENCE_TIMEOUT_S
         now = self._stations.get_time()
