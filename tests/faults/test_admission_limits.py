@@ -63,6 +63,22 @@ def test_bands_admit_nothing_if_a_token_needs_more_link_time_than_the_gap_timeou
     assert (stream.stream_id, stream.error.code) == (None, "overloaded")
 
 
+def test_refusal_of_an_idle_cluster_names_the_link_rate(tiny_model):
+    stream = open_stream(start_mesh(tiny_model, None, *BANDS, "links.rate_mbit_s=0.18"), [500], 2)
+    stream.wait_for_end()
+    assert "links.rate_mbit_s" in stream.error.message
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The limit has no margin for other streams")
+def test_bands_stall_no_stream_whose_token_needs_most_of_the_gap_timeout(tiny_model):
+    cluster = start_mesh(tiny_model, None, *BANDS, "links.rate_mbit_s=0.25", "links.failure_probability=0")
+    streams = []
+    for index in range(4):
+        streams.append(open_stream(cluster, create_token_ids(4, index), 12, index % 3))
+        cluster.run_for(2)
+    check_admitted_streams(cluster, streams)
+
+
 def test_copy_to_the_members_is_progress_after_a_mirror_is_replaced(tiny_model):
     """The lane slides by one column while its members need over 8.5 s more for the rows."""
     cluster = start_mesh(tiny_model, None, *BANDS, "links.rate_mbit_s=1", "emulation.start_time_s=30")

@@ -14,6 +14,7 @@ from orbitmesh.protocol.environment import Environment
 from orbitmesh.protocol.streams import GenerationListener, StreamError, StreamRequest
 from orbitmesh.routing.network import Network
 from orbitmesh.station.admission import AdmissionQueue
+from orbitmesh.station.bands.band_lanes import get_stream_limit
 from orbitmesh.station.bands.generation import BandGeneration
 from orbitmesh.station.bands.plane import BandPlane
 from orbitmesh.station.congestion_window import CongestionWindow
@@ -32,6 +33,11 @@ MAX_LISTED_RUNNING_BYTES = 160 * 1024
 """A process publishes at most 256 KiB of status, and a stream's entry grows with its holders."""
 MAX_LISTED_STOPPED_COUNT = 32
 HOST_OVERLOAD_MESSAGE = "The satellites' hosts are short of CPU. Retry later."
+SLOW_LINKS_ERROR = StreamError(
+    "overloaded",
+    "The links are too slow for bands: one token's link time exceeds the gap timeout. "
+    'The operator must raise links.rate_mbit_s or set service.layout = "lanes".',
+)
 DRAIN_GRACE_PERIOD_S = 30.0
 """A drained station's streams may finish within this time, because not every client resumes."""
 DRAINED_ERROR = StreamError("no_lane_available", "This station is drained. Retry or resume at another one.")
@@ -157,6 +163,9 @@ class Generator:
             generation.fail(NO_MODEL_ERROR)
             return True
         if plane and generation.refuse_if_oversized(plane.max_row_count):
+            return True
+        if (group_model := self._context.group_model) and get_stream_limit(group_model) == 0:
+            generation.fail(SLOW_LINKS_ERROR)
             return True
         if not (
             plane
