@@ -53,3 +53,14 @@ At 1 Mbit/s or less, the rows of 400 tokens need 100 s or more to reach a holder
 `generation_stalled`. In the simulator it finished after 2 resumes at 1 Mbit/s, and after 5 at 0.5 Mbit/s. Refusing such prompts would also refuse those that finish today.
 Starting on the holders that have the rows needs a scheduler that knows them before the first pass, which would change every band's seating.
 `test_bands_on_slow_links_stall_no_admitted_stream` at 0.5 Mbit/s is a strict expected failure.
+
+## A token that needs most of the gap timeout (open)
+
+**Found by** the independent test of the stream limit, with the 32-layer stand-in on `small`.
+
+At 1 Mbit/s, an idle cluster refused its only request with "Every lane is at capacity". The documented limit of 1 held only for the tests' 4 layers: 32 need over 8 s of link time per token, so the refusal is right.
+It is now immediate, and names the link rate. `test_refusal_of_an_idle_cluster_names_the_link_rate` fails without that. `/health` is still 200.
+
+At 2 Mbit/s, a token needs 5.8 s alone, and 4 of 12 admitted streams got `generation_stalled`. The limit leaves no margin for other streams' tokens, prefills and copies.
+A lower limit does not suffice, because 1 of only 4 streams on 4 bands stalls in the simulator. Refusing every request at that rate would also refuse the 8 that finished, so it was not built.
+`test_bands_stall_no_stream_whose_token_needs_most_of_the_gap_timeout` is a strict expected failure.

@@ -1,0 +1,19 @@
+# The gateway never finished an event that took over 9.8 s to download
+
+**Found by** a reading of the code, and reproduced on `small` behind a throttling proxy.
+
+**Symptom.** At 600 bytes/s, a stream of 3 tokens with `return_trace` finished in 35 s without the gateway. Through it, the stream ended with `stations_unreachable` after one token and 4 connections.
+
+**Cause.** Only a whole event reset the gap timeout, and each resume restarted the event's download.
+
+**Fix.** In the gateway and `chat`, the bytes of an incomplete `data` line extend the gap deadline to the silence deadline. Comments do not. The same case now finishes in 35 s on one connection.
+The clients of `bench` are unchanged, because they measure the time between whole tokens.
+
+**Cost.** If a link fails inside an event, the resume can be up to 5 s later.
+
+**Test.** The case `event` of `test_gap_timeout_waits_only_for_the_rest_of_an_event` fails without the fix.
+
+## The upload counts toward the first byte's timeout (unchanged)
+
+At 1,000 bytes/s, a body of 13 kB succeeded in 14 s without the gateway, and ended with `stations_unreachable` through it. A station allows 15 s for an upload, and the gateway 12 s until the first byte.
+Those 12 s are the documented failover time, and socket and proxy buffers hide an upload's progress. A longer timeout would delay every failover from a paused station, so only the documentation changed.
