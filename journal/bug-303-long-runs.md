@@ -34,3 +34,5 @@ The one run of the fixes without steal shows no cost. But it had the error, so t
 022d613 counts repeated work as progress, so the same event may only have cost it time.
 
 At b1e3886, seeds 0 to 999 of each layout passed, and so did band seeds 4227 and 6380.
+
+**A run of 2,400 s** on 0c0531a had one `generation_stalled`, from [a long copy that did not count as progress](bug-long-copy-to-new-seat.md). Its log also led to [unreported link failures](bug-link-down-at-contact-start.md), which starved prefill workers. Both are fixed.

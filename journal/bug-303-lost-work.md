@@ -31,14 +31,15 @@ With two pipelines it also computed rows that had arrived from its peer meanwhil
 **Cost.** One field in `PrefillPlan`. One duplicate chunk per worker and 2 s of silence. A stream with over about 480 rows on `lumara` waits up to 3 s for a blocked seat, or starts on its detour and moves while it decodes.
 `test_finished_layers_are_not_computed_again_while_a_later_one_is_slow` now counts computed chunks instead of sent ones.
 
-**Still so.** `tests/faults/test_open_stalls.py` has an expected failure for each case, beside a passing one without the trigger. The first three end in `generation_stalled`.
+**Four more causes** were fixed later. `tests/faults/test_open_stalls.py` has each case, which failed before, beside one without the trigger. The first three ended in `generation_stalled`.
 
-| Case | Cause | Test |
-| --- | --- | --- |
-| A layer's workers in different pipelines are lost one after the other, before the first replacement has copied the rows | The layer does not count as lost, so the job restarts | `test_workers_of_one_layer_are_lost_consecutively` |
-| A group of satellites is cut off, and keeps both a ring's link and a ground link | The scheduler does not see it as lost, so the job restarts | `test_worker_and_its_ring_neighbor_are_partitioned` |
-| A lane shifts twice during a long copy | A copy is no progress if its holder joined the placement later and only replaces a complete one | `test_lane_shifts_during_a_long_copy` |
-| Failed links cut off both members of a lane's first group, which are also workers | Only silence moves a lane at once. Until the band's review, at most 4 s later, the search for workers starts at a lost member and finds none | `test_partitioned_members_are_replaced_as_workers` |
+| Case | Cause | Fix | Test |
+| --- | --- | --- | --- |
+| A layer's workers in different pipelines are lost one after the other, before the first replacement has copied the rows | The layer did not count as lost, so the job restarted | It is lost once every pipeline has lost its worker, at any time | `test_workers_of_one_layer_are_lost_consecutively` |
+| A group of satellites is cut off, and keeps both a ring's link and a ground link | The scheduler did not see it as lost, so the job restarted | A satellite must reach a linked pair in every ring, if any satellite does. That costs one search per ring | `test_worker_and_its_ring_neighbor_are_partitioned` |
+| A lane shifts twice during a long copy | A copy was no progress if its holder joined the placement later | [Every holder has its own maximum](bug-long-copy-to-new-seat.md), which also covers a new seat | `test_lane_shifts_during_a_long_copy` |
+| Failed links cut off both members of a lane's first group, which are also workers | Until the band's review, at most 4 s later, the search for workers started at a lost member and found none | It then starts at the nearest usable satellite | `test_partitioned_members_are_replaced_as_workers` |
 
-The last case delayed the replacement by 2.7 s, which counts toward the 8.5 s. Moving lanes at every reported cut-off was not tried: such reports are often wrong for an instant, and no full-size run could check it.
-A rebuild is repeated work too. On boards of 1.8 GFLOPS, that delay and the rebuild of two adjacent layers with over 90 rows ended the stream.
+Moving lanes at every reported cut-off was not tried, because such reports are often wrong for an instant.
+
+**Still so.** A rebuild is repeated work too, so one that takes over 8.5 s while nothing else advances ends the stream.

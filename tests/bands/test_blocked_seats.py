@@ -3,6 +3,8 @@
 import itertools
 from random import Random
 
+import pytest
+
 from orbitmesh.emulation.faults import Fault
 from orbitmesh.protocol.band_messages import LinkReport, RowsHeld, StationRequirements, StreamRequirements
 from orbitmesh.protocol.data_messages import RowsReply
@@ -110,3 +112,37 @@ def test_members_first_copy_is_progress_after_a_complete_mirror_leaves(tiny_mode
     cluster.run_for(1)
     monkeypatch.setattr(BandLanes, "list_window", list_members)
     stream.check_reply()
+
+
+@pytest.mark.parametrize("is_failed", [False, True])
+def test_link_is_reported_if_it_is_down_when_its_contact_starts(tiny_model, monkeypatch, is_failed):
+    """Otherwise a lane on that link slides, and keeps a board busy that the scheduler gives to prompts."""
+    cluster = start_mesh(tiny_model, None, *BANDS, "emulation.start_time_s=70")
+    messages, contact_plan = record_messages(monkeypatch, LinkReport), cluster.context.contact_plan
+    assert not contact_plan.is_scheduled(10, 18, cluster.now)
+    if is_failed:
+        cut_links(cluster, [(10, 18)], 30)
+    cluster.wait_until(lambda: contact_plan.is_scheduled(10, 18, cluster.now), 10)
+    cluster.run_for(0.2)
+    reports = {(item.satellite, item.failed_neighbors) for item in messages}
+    assert reports == ({(10, (18,)), (18, (10,))} if is_failed else set())
+
+
+def test_long_copy_to_a_new_seat_is_progress(tiny_model, monkeypatch):
+    """The stream loses its seat near the end of the copy of its cached prompt, which takes over 8.5 s."""
+    cluster = start_mesh(tiny_model, None, *BANDS, "links.rate_mbit_s=10")
+    token_ids, lost_bands = create_token_ids(500), set()
+    open_stream(cluster, token_ids, 1, return_trace=False).check_reply()
+    cluster.run_for(20)
+
+    def has_unusable_seat(scheduler, stream, _route_delays):
+        if lost_bands or not any(item.is_copying and item.total_row_count > 900 for item in replies):
+            return False
+        lost_bands.add(stream.lane.band)
+        monkeypatch.setattr(scheduler, "_closed_bands", lost_bands)
+        return True
+
+    replies = record_messages(monkeypatch, RowsHeld)
+    monkeypatch.setattr(BandScheduler, "_has_unusable_seat", has_unusable_seat)
+    open_stream(cluster, token_ids, 1, return_trace=False).check_reply()
+    assert lost_bands

@@ -130,8 +130,8 @@ def test_finished_layers_are_not_computed_again_while_a_later_one_is_slow(tiny_m
     send = filter_messages(monkeypatch, delay_last_layer)
     open_stream(cluster, create_token_ids(100), 1).check_reply()
     assert cluster.now > end_time and len(first_layer_positions) == len(set(first_layer_positions)) > 0
-    # The station repeats its plan once, and that resends only the chunk that it awaits.
-    assert sent_positions == [*first_layer_positions, 96]
+    # The station repeats its plan once, and that resends no chunk that has arrived.
+    assert sent_positions == first_layer_positions
 
 
 def test_no_event_of_the_schedulers_station_places_more_than_one_prompt(tiny_model, monkeypatch):

@@ -259,14 +259,21 @@ def test_worker_that_restarts_undetected_costs_only_its_layer(tiny_model, monkey
     assert count_jobs(chains) == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Each silence of 2 s recovers only one chunk")
 def test_consecutive_lost_chunks_are_sent_again_together(tiny_model, monkeypatch):
     _, stream, _, _ = drop_chunks(tiny_model, monkeypatch, 201, 2)
     stream.wait_for_end(RECOVERY_TIMEOUT_S)
     stream.check_reply()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="No repeated plan reveals the restart")
+def test_late_reports_cause_no_duplicate_chunk(tiny_model, monkeypatch):
+    cluster = start_mesh(tiny_model, None, *BANDS, "board.gflops=3.5")
+    chunks, chains = record_messages(monkeypatch, PrefillChunk), record_messages(monkeypatch, WorkerChain)
+    delay_messages(monkeypatch, cluster, PrefillProgress, 3)
+    open_stream(cluster, create_token_ids(201), 1).check_reply()
+    assert any(plan.awaited_position >= 0 for plan in list_plans(chains))
+    assert len(chunks) == len({(chunk.position, chunk.task) for chunk in chunks})
+
+
 @pytest.mark.parametrize("layers", [(2,), (5, 9)])
 def test_finished_worker_that_restarts_undetected_costs_only_its_layer(stand_in, monkeypatch, layers):
     """The later layers keep reporting, and the prefill ends before the first lease renewal."""

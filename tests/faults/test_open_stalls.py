@@ -1,6 +1,6 @@
-"""Link failures that still end a stream on bands with generation_stalled (journal/bug-303-lost-work.md).
+"""Link failures that used to end a stream on bands with generation_stalled (journal/bug-303-lost-work.md).
 
-Each test has a passing case that differs only in the trigger.
+Each test also has a case without the trigger.
 """
 
 import pytest
@@ -16,24 +16,6 @@ from tests.bands.test_blocked_seats import cut_links
 from tests.faults.test_lost_workers import SNAPSHOT_S, isolate_worker, list_plans
 from tests.support.mesh_client import create_token_ids, filter_messages, open_stream, record_messages
 from tests.support.mesh_cluster import BANDS, PAIR_PRICE, start_mesh
-
-KEEPS_MEMBERS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="The lane keeps lost members")
-
-
-class GenerationStalledError(Exception):
-    """The only expected failure, so that an error in a test's setup is not hidden."""
-
-
-def mark_stalled(value, reason):
-    mark = pytest.mark.xfail(strict=True, raises=GenerationStalledError, reason=reason)
-    return pytest.param(value, marks=mark)
-
-
-def check_stream(stream):
-    stream.wait_for_end()
-    if stream.error and stream.error.code == "generation_stalled":
-        raise GenerationStalledError(stream.error)
-    stream.check_reply()
 
 
 def partition_satellites(cluster, satellites):
@@ -51,7 +33,7 @@ def start_prefill(checkpoint, monkeypatch, token_count):
     return cluster, stream, chains
 
 
-@pytest.mark.parametrize("interval_s", [3, mark_stalled(0, "The layer does not count as lost")])
+@pytest.mark.parametrize("interval_s", [3, 0])
 def test_workers_of_one_layer_are_lost_consecutively(tiny_model, monkeypatch, interval_s):
     """Within 3 s, the first worker's replacement has copied the rows from the second worker."""
     cluster, stream, chains = start_prefill(tiny_model, monkeypatch, 161)
@@ -60,10 +42,10 @@ def test_workers_of_one_layer_are_lost_consecutively(tiny_model, monkeypatch, in
     cluster.wait_until(lambda: list_plans(chains)[-1].losses, 3)
     cluster.run_for(interval_s)
     isolate_worker(cluster, second)
-    check_stream(stream)
+    stream.check_reply()
 
 
-@pytest.mark.parametrize("has_ground_link", [False, mark_stalled(True, "The pair does not count as lost")])
+@pytest.mark.parametrize("has_ground_link", [False, True])
 def test_worker_and_its_ring_neighbor_are_partitioned(tiny_model, monkeypatch, has_ground_link):
     cluster, stream, chains = start_prefill(tiny_model, monkeypatch, 121)
     contact_plan, (workers,) = cluster.context.contact_plan, list_plans(chains)[-1].workers
@@ -71,11 +53,11 @@ def test_worker_and_its_ring_neighbor_are_partitioned(tiny_model, monkeypatch, h
     pairs = ({worker, worker + 8} for worker in workers if worker + 8 not in workers)
     pair = next(pair for pair in pairs if bool(pair & gateways) == has_ground_link)
     partition_satellites(cluster, pair)
-    check_stream(stream)
+    stream.check_reply()
     assert list_plans(chains)[-1].losses
 
 
-@pytest.mark.parametrize("review_interval_s", [0.2, pytest.param(REVIEW_INTERVAL_S, marks=KEEPS_MEMBERS)])
+@pytest.mark.parametrize("review_interval_s", [0.2, REVIEW_INTERVAL_S])
 def test_partitioned_members_are_replaced_as_workers(tiny_model, monkeypatch, review_interval_s):
     """They are not silent, and the wait for their band's review counts toward the progress timeout."""
     cluster, _, chains = start_prefill(tiny_model, monkeypatch, 121)
@@ -85,7 +67,7 @@ def test_partitioned_members_are_replaced_as_workers(tiny_model, monkeypatch, re
     assert list_plans(chains)[-1].losses
 
 
-@pytest.mark.parametrize("shift_count", [1, mark_stalled(2, "The new member's copy is no progress")])
+@pytest.mark.parametrize("shift_count", [1, 2])
 def test_lane_shifts_during_a_long_copy(tiny_model, monkeypatch, shift_count):
     """A copy to slow_holders takes over 14 s. The second one joins the placement at the first shift."""
     cluster = start_mesh(tiny_model, None, *BANDS, f"service.spare_price={PAIR_PRICE}")
@@ -126,4 +108,4 @@ def test_lane_shifts_during_a_long_copy(tiny_model, monkeypatch, shift_count):
         home += 1
         cluster.wait_until(is_lane_at_home, 10)
     del slow_holders[0]
-    check_stream(stream)
+    stream.check_reply()

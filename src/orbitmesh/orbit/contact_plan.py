@@ -78,6 +78,10 @@ class ContactPlan:
             time = min(time, self._satellite_links.get_next_neighbor_change(node, t))
         return time + CHANGE_MARGIN_S
 
+    def get_next_neighbor_change(self, satellite: int, t: float) -> float:
+        """As get_next_change, for the inter-satellite links alone. May return inf."""
+        return self._satellite_links.get_next_neighbor_change(satellite, t) + CHANGE_MARGIN_S
+
     def get_contact_end(self, a: int, b: int, t: float) -> float:
         """Return the time until which a link stays scheduled, or t if it is not scheduled at t.
 

@@ -155,6 +155,24 @@ class PrefillProgress(LazyMessage):
     """The pass that starts at position has reached step."""
 
 
+class SentChunks(LazyMessage):
+    """After a silence, a band's prefill worker lists the chunks that it has sent to the receiver."""
+
+    run_id: int
+    version: int
+    """That of the repeated plan. The chunks were sent under earlier ones."""
+    keys: list[tuple[int, int]]
+    """Each chunk's position and task."""
+
+
+class MissingChunks(LazyMessage):
+    """Answers SentChunks with the keys that have not arrived, if there are any."""
+
+    run_id: int
+    version: int
+    keys: list[tuple[int, int]]
+
+
 class PromptLogprobs(LazyMessage):
     """The log probabilities of the prompt's tokens that follow position."""
 
@@ -332,6 +350,14 @@ class RowsRefusal(Message):
     has_stream: bool
 
 
+class RefusedLayers(LazyMessage):
+    """Precedes a holder's report of a failed copy, if every source has refused some rows of layers."""
+
+    run_id: int
+    request_number: int
+    layers: tuple[int, ...]
+
+
 class LaneLoads(Message):
     """What one station has put on each lane.
 
@@ -416,6 +442,8 @@ DataMessage = (
     | RunFailed
     | CloseRun
     | PrefillProgress
+    | SentChunks
+    | MissingChunks
     | PromptLogprobs
     | TokenReport
     | Handoff
@@ -428,6 +456,7 @@ DataMessage = (
     | RowsRequest
     | RowsReply
     | RowsRefusal
+    | RefusedLayers
     | LaneLoads
     | StreamLocation
     | PrefillLocation

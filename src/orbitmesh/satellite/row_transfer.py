@@ -200,6 +200,8 @@ class RowCopy:
         self._window_limit = MAX_WINDOW_SIZE
         """As in TCP, 1 after a timeout and 1 more per reply, so that congestion causes few duplicates."""
         self._timer: Cancellable | None = None
+        self.refused_layers: set[int] = set()
+        """Those with rows that every holder has said that it lacks, as opposed to a timeout."""
         self._send_requests()
 
     def cancel(self) -> None:
@@ -265,8 +267,10 @@ class RowCopy:
                 for holder in chunk.holders
                 if chunk.first_row < self._end_rows.get((holder, chunk.layer), chunk.end_row)
             )
-            if chunk.holders and self.stream.layers[chunk.layer].row_count < chunk.end_row:
-                return chunk
+            if self.stream.layers[chunk.layer].row_count < chunk.end_row:
+                if chunk.holders:
+                    return chunk
+                self.refused_layers.add(chunk.layer)
             self._chunks.popleft()
         return None
 

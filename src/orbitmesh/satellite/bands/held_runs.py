@@ -19,7 +19,14 @@ from orbitmesh.protocol.band_messages import (
     WorkerChain,
 )
 from orbitmesh.protocol.context import NodeContext
-from orbitmesh.protocol.data_messages import CloseRun, Mirror, RowSource, RunFailed, RunRejected
+from orbitmesh.protocol.data_messages import (
+    CloseRun,
+    Mirror,
+    RefusedLayers,
+    RowSource,
+    RunFailed,
+    RunRejected,
+)
 from orbitmesh.protocol.environment import Environment
 from orbitmesh.routing.network import Network
 from orbitmesh.satellite.inventory import Inventory
@@ -201,6 +208,9 @@ class HeldRuns:
     def _handle_copy(self, run: HeldRun, is_finished: bool) -> None:
         now, is_reply_owed = self._environment.now, run.is_reply_owed
         if is_finished:
+            if is_reply_owed and run.request.prefill is None and run.row_copy and run.row_copy.refused_layers:
+                layers = tuple(sorted(run.row_copy.refused_layers))
+                self._network.send(run.station, RefusedLayers(run.run_id, run.request.request_number, layers))
             run.row_copy, run.is_reply_owed = None, False
             self._start_copy(run)
         if is_reply_owed:

@@ -39,7 +39,15 @@ class LinkReporter:
 
     def _start_reports(self) -> None:
         self._network.subscribe_link_changes(self._handle_link_change)
+        self._follow_schedule()
+
+    def _follow_schedule(self) -> None:
+        """A link that is down when its contact starts causes no link change."""
         self._report_links(is_repeat=False)
+        environment = self._environment
+        time = self._context.contact_plan.get_next_neighbor_change(environment.node_id, environment.now)
+        if time < math.inf:
+            environment.call_at(time + _START_DELAY_S, self._follow_schedule)
 
     def _handle_link_change(self, neighbor: int, _is_usable: bool) -> None:
         if neighbor in self._neighbors:

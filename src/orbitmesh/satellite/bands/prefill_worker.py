@@ -21,7 +21,14 @@ from orbitmesh.model.sampling_options import TokenLogprobs
 from orbitmesh.placement.plan import NO_QUARTER
 from orbitmesh.protocol.band_messages import HolderAbsent, PrefillChunk, PrefillPlan
 from orbitmesh.protocol.context import NodeContext
-from orbitmesh.protocol.data_messages import PrefillProgress, PromptLogprobs, RunFailed, RunRejected
+from orbitmesh.protocol.data_messages import (
+    MissingChunks,
+    PrefillProgress,
+    PromptLogprobs,
+    RunFailed,
+    RunRejected,
+    SentChunks,
+)
 from orbitmesh.protocol.environment import Cancellable, Environment
 from orbitmesh.protocol.streams import StreamError
 from orbitmesh.routing.network import Network
@@ -121,6 +128,8 @@ class PrefillWorker:
         held.open_handlers.append(self._open_run)
         held.close_handlers.append(self._close_run)
         network.subscribe(PrefillChunk, self._handle_message)
+        network.subscribe(SentChunks, self._report_missing_chunks)
+        network.subscribe(MissingChunks, self._resend_missing_chunks)
 
     @property
     def chunk_count(self) -> int:
@@ -157,13 +166,32 @@ class PrefillWorker:
 
     def _resend_lost_chunks(self, run: PrefillRun) -> None:
         loss_versions = dict(run.plan.losses)
+        unconfirmed_keys: dict[int, list[tuple[int, int]]] = {}
         for key in sorted(run.sent_chunks):
             receiver, message = run.sent_chunks[key]
-            # A relay that link failures cut off loses its packets, and no worker is lost with it.
-            is_awaited = message.position == run.plan.awaited_position
-            if message.version < (run.plan.version if is_awaited else loss_versions.get(receiver, 0)):
-                del run.sent_chunks[key]
-                self._handle_message(self._node_id, message)
+            if message.version < loss_versions.get(receiver, 0):
+                self._resend_chunk(run, key)
+            elif run.plan.awaited_position >= 0 and message.version < run.plan.version:
+                # A relay that link failures cut off loses its packets, and no worker is lost with it.
+                unconfirmed_keys.setdefault(receiver, []).append(key)
+        for receiver, keys in unconfirmed_keys.items():
+            self._network.send(receiver, SentChunks(run.held.run_id, run.plan.version, keys))
+
+    def _resend_chunk(self, run: PrefillRun, key: tuple[int, int]) -> None:
+        self._handle_message(self._node_id, run.sent_chunks.pop(key)[1])
+
+    def _report_missing_chunks(self, sender: int, message: SentChunks) -> None:
+        """The list takes the route of its chunks, so those that are only late have arrived before it."""
+        if run := self._runs.get(message.run_id):
+            known = run.seen_tasks | {(position, _get_entry_task(task)) for position, task in run.sent_chunks}
+            if keys := [key for key in message.keys if (key[0], _get_entry_task(key[1])) not in known]:
+                self._network.send(sender, MissingChunks(message.run_id, message.version, keys))
+
+    def _resend_missing_chunks(self, _sender: int, message: MissingChunks) -> None:
+        if run := self._runs.get(message.run_id):
+            for key in message.keys:
+                if key in run.sent_chunks and run.sent_chunks[key][1].version < message.version:
+                    self._resend_chunk(run, key)
 
     def _close_run(self, held: HeldRun) -> None:
         self._take_early_messages(held.run_id)

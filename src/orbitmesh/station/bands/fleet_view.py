@@ -182,10 +182,26 @@ class FleetView:
         for satellite in self._lost:
             delays[graph.links[graph.offsets[satellite] : graph.offsets[satellite + 1]]] = np.inf
         self._live_link_delays, self._live_delays = delays, np.append(delays, np.inf)[self._links]
-        # Near a pole, two failures cut satellites off from every ring or station, which no report shows.
-        for roots in (self.members[..., :-1][self._live_delays < np.inf], self._gateways):
-            is_cut_off = search_tree(graph, delays, roots, np.zeros(len(roots)))[0] == np.inf
-            self._lost.update(np.flatnonzero(is_cut_off).tolist() if len(roots) else ())
+        self._lost.update(np.flatnonzero(self._find_cut_off_satellites()).tolist())
         self._is_usable = np.ones(self.satellite_count, bool)
         avoided = self._lost.union(self._suspect_times, self._drained_nodes)
         self._is_usable[list(avoided.intersection(self.coordinates))] = False
+
+    def _find_cut_off_satellites(self) -> np.ndarray:
+        """Return whether each satellite lacks a route to the stations, or to a linked pair of some ring.
+
+        Near a pole two failures cause that, and no report shows it. If no part of the shell has all rings,
+        one ring is enough.
+        """
+        graph, delays = self._contact_plan.graph, self._live_link_delays
+        firsts, is_linked = self.members[..., :-1], self._live_delays < np.inf
+        pairs = [firsts[:, ring][is_linked[:, ring]] for ring in range(firsts.shape[1])]
+        lacks_station, *lacks_ring = (
+            search_tree(graph, delays, roots, np.zeros(len(roots)))[0] == np.inf
+            for roots in (self._gateways, *pairs)
+        )
+        lacks_station &= len(self._gateways) > 0
+        for is_cut_off in (np.any(lacks_ring, axis=0), np.all(lacks_ring, axis=0)):
+            if not (lacks_station | is_cut_off).all():
+                return np.asarray(lacks_station | is_cut_off)
+        return np.asarray(lacks_station)

@@ -122,8 +122,6 @@ class BandGeneration(GenerationBase):
         """The leading rows that no job of this generation has computed, or None once it has decoded."""
         self._first_job_position: int | None = None
         """The start_position of the first job since the last token. Positions before it are new work too."""
-        self._first_holders: set[int] = set()
-        """The placement's holders at the first copy since the last token. None of them replaces another."""
         self._holders: LaneHolders
         """Exists after Phase.WAITING."""
 
@@ -289,7 +287,7 @@ class BandGeneration(GenerationBase):
             self._report_rejection(satellite, reply)
             self._restart_prefill([satellite])
         elif isinstance(reply, HolderAbsent):
-            job.record_absence(satellite)
+            job.record_absences({satellite})
         elif isinstance(reply, RowsHeld):
             self._record_worker_copy(job, satellite, reply.total_row_count)
             if self._source and not reply.is_copying and job.find_workers([satellite]):
@@ -309,14 +307,8 @@ class BandGeneration(GenerationBase):
     def _record_lane_copy(self, satellite: int, row_count: int) -> None:
         if self._holders.progress.record_count(satellite, row_count):
             self._record_activity()
-        rings = self._placement.holders if self._placement else ()
-        self._first_holders = self._first_holders or set(chain(*rings))
-        if satellite in self._first_holders:
-            # A ring's sum hides this copy after a holder with more rows has left the placement.
-            self._record_progress(("holder", satellite), row_count)
-        for ring, satellites in enumerate(rings):
-            for rank, count in enumerate(self._holders.accumulate_copied_rows(satellites)):
-                self._record_progress(("ring", ring, rank), count)
+        # A long copy to a new seat outlasts the progress timeout. Each satellite's rows count only once.
+        self._record_progress(("holder", satellite), row_count)
 
     def _record_worker_copy(self, job: PrefillJob, satellite: int, row_count: int) -> None:
         if job.progress.record_count(satellite, row_count):
@@ -347,7 +339,6 @@ class BandGeneration(GenerationBase):
         now = self._environment.now
         if self._receive_token(report.token, now, self._services.context.model.eos_token_ids):
             self._pass_start_time, self._first_job_position = now, None
-            self._first_holders.clear()
             self._stalls.expect_token(now, self._get_token_time())
             if report.absent_members:
                 self.routes.renew_route(self._get_token_time())
@@ -408,6 +399,9 @@ class BandGeneration(GenerationBase):
             return
         if self._failed_source:
             self._check_failed_source(placement, self._failed_source)
+        if self._job and self._job.row_count >= len(self.token_ids) - 1:
+            layers = self._holders.find_refused_layers(placement, self._job.row_count)
+            self._job.rebuild_layers(layers, self._services.lost_satellites)
         if self.phase is Phase.COPYING and self._job and self._is_job_needed(self._job, placement):
             self._enter_phase(Phase.PREFILLING)
         if self.phase is Phase.PREFILLING:

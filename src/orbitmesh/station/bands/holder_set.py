@@ -7,7 +7,7 @@ from dataclasses import dataclass
 from msgspec.structs import replace
 
 from orbitmesh.protocol.band_messages import HoldRows, RowsHeld
-from orbitmesh.protocol.data_messages import CloseRun, RowSource, RunRejected
+from orbitmesh.protocol.data_messages import CloseRun, RefusedLayers, RowSource, RunRejected
 from orbitmesh.protocol.message import Message
 from orbitmesh.station.bands.run_directory import RunDirectory, RunOwner, RunReply, create_hold_request
 from orbitmesh.station.run_opening import MEMBER_TIMEOUT_S, RESEND_INTERVAL_S
@@ -22,13 +22,13 @@ class Holder:
     """The time of the last reply, or of a later new request."""
     send_time: float
     row_count: int = 0
-    total_row_count: int = 0
-    """Summed over the holder's layers."""
     is_pending: bool = True
     """Whether the reply to request is outstanding, or says that a copy is in progress."""
     is_superseded: bool = False
     """Whether the station has stopped waiting for the copy, because another source is better."""
     failure_time: float = -math.inf
+    refused_layers: tuple[int, ...] = ()
+    """Those of which every source of request lacks some rows."""
 
     @property
     def requested_count(self) -> int:
@@ -69,8 +69,7 @@ class HolderSet:
         for satellite, (layers, source) in sources.items():
             request = replace(template, request_number=self.request_number, layers=layers, source=source)
             previous = self.holders.get(satellite)
-            counts = (previous.row_count, previous.total_row_count) if previous else (0, 0)
-            self.holders[satellite] = Holder(request, now, now, *counts)
+            self.holders[satellite] = Holder(request, now, now, previous.row_count if previous else 0)
         self._send_messages({satellite: self.holders[satellite].request for satellite in sources})
 
     def check_replies(self, extension_s: float, is_idle: bool, may_time_out: bool) -> list[int]:
@@ -106,8 +105,12 @@ class HolderSet:
                 or reply.request_number != holder.request.request_number
             ):
                 return
-            holder.contact_time, holder.total_row_count = self._environment.now, reply.total_row_count
+            holder.contact_time = self._environment.now
             holder.row_count, holder.is_pending = reply.row_count, reply.is_copying
+        elif isinstance(reply, RefusedLayers):
+            if holder and reply.request_number == holder.request.request_number:
+                holder.refused_layers = reply.layers
+            return
         elif isinstance(reply, RunRejected):
             self.record_failure(satellite)
         self._owner.handle_reply(satellite, reply)

@@ -1,7 +1,6 @@
 """Brings a stream's KV rows to the satellites around its lane, over each long route once."""
 
 from collections.abc import Collection, Iterable, Sequence
-from itertools import accumulate
 
 from orbitmesh.placement.plan import LanePlan
 from orbitmesh.protocol.band_messages import Group, Placement
@@ -58,14 +57,6 @@ class LaneHolders:
             holders |= dict.fromkeys(layers, tuple(complete))
         return RowSource(self._stream_id, row_count, holders)
 
-    def accumulate_copied_rows(self, satellites: Iterable[int]) -> list[int]:
-        """Return, for each n, the sum of the n largest counts of rows that satellites have reported.
-
-        The replacement of one holder lowers the total, but not the sum of those that are ahead of it.
-        """
-        counts = (self.run.holders[key].total_row_count for key in satellites if key in self.run.holders)
-        return list(accumulate(sorted(counts, reverse=True)))
-
     def is_settled(self, placement: Placement) -> bool:
         """Return whether mirrors keep exactly the placement's holders complete."""
         return len(self._mirrored) == len(self.run.holders) == sum(map(len, placement.holders))
@@ -109,6 +100,14 @@ class LaneHolders:
                 keys = placement.holders[ring] if has_failed_copy else counts
                 row_count = max([0, *(counts.get(key, 0) for key in keys if key not in lost)])
         return row_count
+
+    def find_refused_layers(self, placement: Placement, row_count: int) -> set[int]:
+        """Return the layers that a member's source lacked in a copy of at least row_count rows."""
+        members = (self.run.holders.get(key) for group in placement.lane.groups for key in group)
+        failed = (item for item in members if item and self._has_failed(item))
+        return {
+            layer for item in failed if item.requested_count >= row_count for layer in item.refused_layers
+        }
 
     def update_holders(
         self, placement: Placement, in_use: Sequence[Group], token_ids: list[int], source: RowSource | None

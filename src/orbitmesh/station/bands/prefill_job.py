@@ -48,6 +48,10 @@ class PrefillJob:
         self._request = create_hold_request(owner, self.run_id, tuple(token_ids), source, self._plan)
         self._receivers: dict[int, None] = {}
         """Every satellite that has been sent a plan."""
+        self._lost_stops: set[tuple[int, int]] = set()
+        """Each (pipeline, layer) that has lost its worker. The replacement confirms no copy of the rows."""
+        self._rebuilt_layers: set[int] = set()
+        """Those that have ever been in lost_layers."""
         self._send_plan(worker for column in zip(*workers, strict=True) for worker in column)
 
     @property
@@ -61,7 +65,7 @@ class PrefillJob:
 
     def has_lost_layer(self, lost_satellites: set[int]) -> bool:
         """Return whether a layer is being computed again, or will be once its workers are replaced."""
-        return bool(self._plan.lost_layers or _find_lost_layers(self._plan, lost_satellites))
+        return bool(self._plan.lost_layers or self._find_lost_layers(self._plan, lost_satellites))
 
     def list_finished_counts(self) -> tuple[int, ...]:
         """Return finished_counts for the scheduler. A lost layer before the last one starts again."""
@@ -121,13 +125,20 @@ class PrefillJob:
             receivers = [*self._list_rebuilders(), *receivers, *self._receivers]
         self._send_plan([key for key in receivers if key not in lost])
 
-    def record_absence(self, worker: int) -> None:
-        """worker is reachable but had no run, so it counts as lost and as its own replacement."""
-        if worker in self._receivers:
+    def rebuild_layers(self, layers: set[int], lost_satellites: set[int]) -> None:
+        """The workers of layers lack their finished rows, as after a restart. Each layer gets one attempt."""
+        layers = layers - self._rebuilt_layers
+        workers = {pipeline[2 * layer] for pipeline in self._plan.workers for layer in layers}
+        if workers.isdisjoint(lost_satellites):
+            self.record_absences(workers)
+
+    def record_absences(self, workers: set[int]) -> None:
+        """workers are reachable but had no run, so each counts as lost and as its own replacement."""
+        if workers := workers.intersection(self._receivers):
             plan = self._plan
             self._plan = replace(plan, version=plan.version + 1)
-            self._record_losses({worker}, plan)
-            self._send_plan([*self._list_rebuilders(), worker, *self._receivers])
+            self._record_losses(workers, plan)
+            self._send_plan([*self._list_rebuilders(), *sorted(workers), *self._receivers])
 
     def repeat_plan_if_silent(self, now: float) -> None:
         if now > self._report_time + SILENCE_TIMEOUT_S:
@@ -161,8 +172,20 @@ class PrefillJob:
             ),
             losses=tuple((dict(plan.losses) | dict.fromkeys(sorted(lost), plan.version)).items()),
             finished_position=self.row_count,
-            lost_layers=tuple(_find_lost_layers(previous_plan, lost).union(plan.lost_layers)),
+            lost_layers=tuple(self._find_lost_layers(previous_plan, lost).union(plan.lost_layers)),
         )
+        self._rebuilt_layers.update(self._plan.lost_layers)
+        self._lost_stops |= _find_stops(previous_plan, lost)
+
+    def _find_lost_layers(self, plan: PrefillPlan, lost_satellites: set[int]) -> set[int]:
+        """A replaced worker may have had the only copy of some rows, as its successor confirms no copy."""
+        stops = _find_stops(plan, lost_satellites)
+        all_stops = stops | self._lost_stops
+        return {
+            layer
+            for _, layer in stops
+            if all((index, layer) in all_stops for index in range(len(plan.workers)))
+        } | {layer for layer, keys in enumerate(plan.earlier_workers) if not lost_satellites.isdisjoint(keys)}
 
     def _send_plan(
         self, workers: Iterable[int], is_repeated: bool = False, awaited_position: int = -1
@@ -180,9 +203,11 @@ class PrefillJob:
         self._directory.network.send(first, chain)
 
 
-def _find_lost_layers(plan: PrefillPlan, lost_satellites: set[int]) -> set[int]:
-    """A replaced worker may have had the only copy of some rows, as its successor confirms no copy."""
-    by_layer = zip(*(pipeline[::2] for pipeline in plan.workers), strict=True)
-    return {layer for layer, workers in enumerate(by_layer) if lost_satellites.issuperset(workers)} | {
-        layer for layer, workers in enumerate(plan.earlier_workers) if not lost_satellites.isdisjoint(workers)
+def _find_stops(plan: PrefillPlan, satellites: set[int]) -> set[tuple[int, int]]:
+    """Return each (pipeline, layer) whose rows one of satellites makes."""
+    return {
+        (index, layer)
+        for index, pipeline in enumerate(plan.workers)
+        for layer, worker in enumerate(pipeline[::2])
+        if worker in satellites
     }

@@ -8,6 +8,7 @@ from orbitmesh.protocol.data_messages import (
     CloseRun,
     PrefillProgress,
     PromptLogprobs,
+    RefusedLayers,
     RowSource,
     RunFailed,
     RunRejected,
@@ -20,7 +21,16 @@ from orbitmesh.routing.network import Network
 from orbitmesh.station.lane_run import get_row_capacity
 from orbitmesh.station.prompt_logprobs import PromptLogprobTable
 
-RunReply = RowsHeld | HolderAbsent | RunRejected | RunFailed | PrefillProgress | PromptLogprobs | TokenReport
+RunReply = (
+    RowsHeld
+    | RefusedLayers
+    | HolderAbsent
+    | RunRejected
+    | RunFailed
+    | PrefillProgress
+    | PromptLogprobs
+    | TokenReport
+)
 ReplyHandler = Callable[[int, RunReply], None]
 """Takes the satellite and its reply."""
 

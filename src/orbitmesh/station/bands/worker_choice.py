@@ -156,6 +156,10 @@ class WorkerChooser:
         # rows have doubled, so that a slow job causes few copies (journal/bug-302-worker-churn.md).
         is_replaceable = row_counts >= 2 * copied_counts
         is_replaceable |= self._is_in_full_lane[chosen] | (extra_costs[chosen] >= NO_ROUTE_COST)
+        if origin in self._view.get_lost():
+            # No route leaves origin, so a search from there would prefer lost workers to all others.
+            delays = np.minimum(self._view.get_route_delays(origin), NO_ROUTE_COST / 2)
+            origin = int(np.argmin(delays + extra_costs))
         previous = chosen.copy()
         remaining_s = place_stops(
             self._timetable,
