@@ -5,7 +5,7 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from orbitmesh.api import limits
+from orbitmesh.api import endpoints, limits
 from orbitmesh.api.bodies import measure_containers
 from tests.support.api_requests import CHAT_PATH, MESSAGES, assert_error, create_body
 from tests.support.fake_station import serve_fake_station
@@ -158,3 +158,19 @@ def test_stream_belongs_to_the_key_that_created_it(tiny_model, method):
             200,
             200,
         ]
+
+
+def test_key_that_is_removed_while_the_body_arrives_is_refused(tiny_model, monkeypatch):
+    read_body = endpoints.read_body
+
+    async def remove_keys(request):
+        station.accounts.accounts = {}
+        return await read_body(request)
+
+    monkeypatch.setattr(endpoints, "read_body", remove_keys)
+    with serve_fake_station(tiny_model, ["first"]) as station:
+        response = httpx.post(
+            station.url + CHAT_PATH, json=create_body(), headers={"Authorization": "Bearer first"}
+        )
+    assert_error(response, 401, "invalid_api_key")
+    assert not station.saved_streams

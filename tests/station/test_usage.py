@@ -120,6 +120,18 @@ def test_removed_key_loses_its_connections():
     assert [client.ending for client in clients] == ["invalid_api_key", ("length", 10)]
 
 
+@pytest.mark.parametrize("delay_s", [0.0, 0.05, 0.1, 0.15, 0.2])
+def test_key_that_is_removed_before_its_stream_starts_gets_no_token(delay_s):
+    """delay_s varies the time until the periodic check of the keys."""
+    cluster = StreamCluster()
+    station = start_station(cluster)
+    cluster.run_for(1 + delay_s)
+    client = station.create_stream(create_request(1, scope="a"))
+    station.accounts.accounts = {"b": ACCOUNTS["b"]}
+    cluster.run_for(2)
+    assert (client.ending, client.tokens, read_usage(cluster)) == ("invalid_api_key", [], {})
+
+
 def test_running_stream_counts_under_its_accounts_new_name():
     cluster = StreamCluster()
     station = start_station(cluster)

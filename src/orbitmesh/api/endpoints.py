@@ -264,8 +264,12 @@ class Endpoints:
     @asynccontextmanager
     async def _receive_body(self, request: Request) -> AsyncIterator[tuple[bytes, float]]:
         """Yield the body, and the deadline for the workers that parse it off the event loop."""
-        with self._context.buffers.reserve_amount(authenticate_request(request), get_max_body_size(request)):
-            yield await read_body(request), time.monotonic() + limits.PARSE_QUEUE_TIMEOUT_S
+        scope = authenticate_request(request)
+        with self._context.buffers.reserve_amount(scope, get_max_body_size(request)):
+            body = await read_body(request)
+            if self._station.accounts.find_account(scope) is None:
+                raise ApiError("invalid_api_key", "The API key was removed; send a configured key.")
+            yield body, time.monotonic() + limits.PARSE_QUEUE_TIMEOUT_S
 
 
 def _parse_responses_body(data: bytes) -> ResponsesRequest:

@@ -129,8 +129,7 @@ class ActiveStream:
 
     @fail_on_exception
     def check_timeouts(self) -> None:
-        if self._services.accounts.find_account(self._request.scope) is None:
-            self.fail(_KEY_REMOVED)
+        self._fail_if_key_is_removed()
         now = self._environment.now
         error = STORE_UNAVAILABLE if self._unsaved_tokens or not self.has_claim else _STALLED
         for connection in list(self.connections):
@@ -157,6 +156,7 @@ class ActiveStream:
     @fail_on_exception
     def handle_generated(self, token: Token) -> None:
         self._has_generated_token = True
+        self._fail_if_key_is_removed()  # The stream may never have had an account to which to bill token.
         self._close_if_unused()
         if self._is_closed or self._has_generated_last_token:
             return
@@ -265,6 +265,10 @@ class ActiveStream:
         if self._request.first_choice_id:
             self._renew_stream(self._request.first_choice_id)
         return self._services.get_lease_end()
+
+    def _fail_if_key_is_removed(self) -> None:
+        if self._services.accounts.find_account(self._request.scope) is None:
+            self.fail(_KEY_REMOVED)
 
     def _submit_next_transaction(self) -> None:
         if self._is_busy or self._is_closed:
