@@ -98,6 +98,20 @@ def test_rows_of_a_streams_own_interrupted_prefill_do_not_count_as_cached(cluste
     assert resumed.cached_count == 32
 
 
+@pytest.mark.parametrize("station_index", [0, 1])
+def test_cached_count_survives_a_first_token_that_is_not_saved(cluster, monkeypatch, station_index):
+    prompt = create_next_prompt(run_turn(cluster, PROMPT))
+    announcements = record_messages(monkeypatch, CachedPrefixes)
+    stream = open_stream(cluster, prompt, 4)
+    cluster.wait_until(lambda: stream.stream_id, 5)
+    stream.disconnect()
+    cluster.run_for(3)
+    assert announcements[0].superseded_ids and not stream.tokens
+    resumed = stream.resume(station_index)
+    resumed.check_reply()
+    assert resumed.cached_count == 79
+
+
 def test_repeated_prompt_hits_after_its_next_turn(cluster):
     run_turn(cluster, create_next_prompt(run_turn(cluster, PROMPT)))
     cluster.run_for(HANDOVER_CACHE_S + SWEEP_INTERVAL_S)

@@ -46,6 +46,8 @@ class PrefixMatch(NamedTuple):
 class _Entry:
     prefixes: CachedPrefixes
     expiry_time: float
+    inherited_digests: frozenset[int]
+    """Those of the streams that this one has superseded."""
 
 
 class _PrefixHasher:
@@ -147,7 +149,10 @@ class PrefixIndex:
         return PrefixMatch(self._locations.get(latest.stream_id, latest), row_count)
 
     def count_shared_rows(self, stream_id: str, request: StreamRequest) -> int:
-        """Return the length of the prompt's longest prefix that a stream other than stream_id has cached."""
+        """Return the length of the prompt's longest prefix that a stream other than stream_id has cached.
+
+        That includes the streams that it has superseded, which it can do before its first token is saved.
+        """
         return max(self._list_matches(request, request.prompt_token_ids, stream_id), default=(0,))[0]
 
     def find_model(self, request: StreamRequest, models: Iterable[str]) -> str | None:
@@ -168,7 +173,8 @@ class PrefixIndex:
 
         def is_indexed(digest: int) -> bool:
             return any(
-                stream_id != excluded_stream_id for stream_id in self._entries_by_digest.get(digest, ())
+                stream_id != excluded_stream_id or digest in entry.inherited_digests
+                for stream_id, entry in self._entries_by_digest.get(digest, {}).items()
             )
 
         self._expire_entries()
@@ -196,13 +202,17 @@ class PrefixIndex:
             self._locations.popitem(last=False)
 
     def _record_prefixes(self, station: int, prefixes: CachedPrefixes) -> None:
+        previous = self._entries.get(prefixes.location.stream_id)
+        inherited_digests = previous.inherited_digests if previous else frozenset()
         for stream_id in prefixes.superseded_ids:
+            if entry := self._entries.get(stream_id):
+                inherited_digests = inherited_digests.union(entry.prefixes.digests)
             self._remove_entry(stream_id)
             self._locations.pop(stream_id, None)
         stream_id = prefixes.location.stream_id
         self._record_location(station, prefixes.location)
         self._remove_entry(stream_id)
-        self._add_entry(prefixes, self._lifetime_s)
+        self._add_entry(prefixes, self._lifetime_s, inherited_digests)
         self._expire_entries()
 
     def _request_pages(self, deadline: float) -> None:
@@ -236,14 +246,18 @@ class PrefixIndex:
         for prefixes, lifetime_s in new_entries:
             if prefixes.location.stream_id not in self._locations:
                 self._record_location(station, prefixes.location)
-            self._add_entry(prefixes, lifetime_s)
+            self._add_entry(prefixes, lifetime_s, frozenset())
         if new_entries:
             self._entries = OrderedDict(sorted(self._entries.items(), key=lambda item: item[1].expiry_time))
             self._expire_entries()
 
-    def _add_entry(self, prefixes: CachedPrefixes, lifetime_s: float) -> None:
+    def _add_entry(
+        self, prefixes: CachedPrefixes, lifetime_s: float, inherited_digests: frozenset[int]
+    ) -> None:
         stream_id = prefixes.location.stream_id
-        entry = self._entries[stream_id] = _Entry(prefixes, self._environment.now + lifetime_s)
+        entry = self._entries[stream_id] = _Entry(
+            prefixes, self._environment.now + lifetime_s, inherited_digests
+        )
         for digest in prefixes.digests:
             self._entries_by_digest.setdefault(digest, {})[stream_id] = entry
         self._digest_count += len(prefixes.digests)
