@@ -135,7 +135,7 @@ class LaneRun:
         self.is_started = False
         run_id = self._environment.random.getrandbits(62)
         self.credit = Credit(run_id, end_position, plan.epoch, plan.digest, 0)
-        self._request_number = 0
+        self._request_number = self._start_position = 0
         self._location: RowLocation | None = None
         self._timer: Cancellable | None = None
         self._is_opening = False
@@ -161,7 +161,7 @@ class LaneRun:
         self._timer = self._environment.call_at(now + RESEND_INTERVAL_S, self._check_replies)
 
     def start(self, position: int, is_urgent: bool) -> None:
-        self.is_started = True
+        self.is_started, self._start_position = True, position
         self._request_number += 1
         for member, request in self._create_requests(self.plan.stages[:1], None, position).items():
             request.is_urgent = is_urgent
@@ -248,7 +248,9 @@ class LaneRun:
 
     def _handle_logprobs(self, satellite: int, report: PromptLogprobs) -> None:
         table = self._listener.prompt_logprobs
-        self._listener.handle_progress(self, 0, table.record_report(report))
+        # After a lost report, a run repeats the later positions. They count once for each start position.
+        is_new = self._listener.progress.record_count(("logprobs", self._start_position), report.position)
+        self._listener.handle_progress(self, 0, table.record_report(report) or is_new)
         while table.is_complete and self._early_reports and self.credit.run_id in self._registry.runs:
             self.handle_reply(satellite, self._early_reports.pop(0))
 
