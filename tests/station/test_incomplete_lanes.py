@@ -62,7 +62,6 @@ def test_first_prompt_after_a_partition_finds_a_connected_lane(stand_in, station
     open_stream(cluster, create_token_ids(prompt_length), 1, station_index).check_reply()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The copy times out before the members return")
 def test_prefill_continues_after_a_pause_of_its_first_stage(tiny_model, monkeypatch):
     """The pause begins at position 352 of 600, and ends within the progress timeout of 8.5 s."""
     plan = (create_lane(0), create_lane(1))
@@ -73,3 +72,20 @@ def test_prefill_continues_after_a_pause_of_its_first_stage(tiny_model, monkeypa
     cluster.inject("pause", plan[requests[-1].lane].stages[0].members, 6.6)
     stream.wait_for_end()
     assert stream.error is None, stream.error
+
+
+@pytest.mark.parametrize(("kill_time_s", "max_resume_count"), [(5, 0), (10, 1)])
+def test_prefill_is_computed_again_after_the_loss_of_its_first_stage(
+    tiny_model, monkeypatch, kill_time_s, max_resume_count
+):
+    """The positions of 5 s can be computed again within the progress timeout, so no copy may delay them."""
+    plan = (create_lane(0), create_lane(1))
+    cluster = start_mesh(tiny_model, plan, "board.gflops=1.82")
+    requests = record_messages(monkeypatch, OpenRun)
+    stream = open_stream(cluster, create_token_ids(100), 1)
+    cluster.run_for(kill_time_s)
+    cluster.inject("kill", plan[requests[-1].lane].stages[0].members)
+    for _ in range(max_resume_count):
+        stream.wait_for_end()
+        stream = stream.resume(1)
+    stream.check_reply()

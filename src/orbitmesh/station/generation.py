@@ -76,6 +76,9 @@ class Generation(GenerationBase):
         self._is_decoding = False
         self._degraded_count = 0
         self._has_started = False
+        self._start_time = 0.0
+        self._prefill_s = 0.0
+        """The time that the finished positions took, or 0 if their copy has been repeated."""
         self._timed_out_lane: int | None = None
         """The lane of the last probe, unless the generation has made progress since."""
         self.needs_admission = False
@@ -229,6 +232,8 @@ class Generation(GenerationBase):
     def handle_progress(self, run: LaneRun, row_count: int, is_new: bool) -> None:
         if run is not self._run or self._is_decoding:
             return
+        if is_new and row_count:
+            self._prefill_s = self._environment.now - self._start_time
         if is_new:
             self._timed_out_lane = None
             self._stalls.record_progress(self._environment.now)
@@ -354,9 +359,14 @@ class Generation(GenerationBase):
                 self._lost_row_count = prefill_count - 1
                 self._close_runs()
                 return
+            if self._should_repeat_copy(run):
+                self._log_run(run, "repeats its copy")
+                self._prefill_s = 0.0
+                self._close_runs()
+                return
         self._lost_row_count = 0
         if not self._has_started:
-            self._has_started = True
+            self._has_started, self._start_time = True, now
             self._record_prefix_hit(position, services.count_event)
             self.progress.record_positions(position)
             self._stalls.record_progress(now)
@@ -371,6 +381,14 @@ class Generation(GenerationBase):
         if is_urgent or prefill_count == 1:
             self._begin_decoding(run, min(prefill_count, 2))
         run.start(position, is_urgent)
+
+    def _should_repeat_copy(self, run: LaneRun) -> bool:
+        """Return whether recomputing the finished rows that run lacks would time out as repeated work."""
+        lost_count = self.progress.row_count - run.opening.row_count
+        if self.has_token or lost_count <= 0 or not self._prefill_s:
+            return False
+        rebuild_s = self._prefill_s * lost_count / self.progress.row_count
+        return self._stalls.has_progress_timed_out(self._environment.now + rebuild_s)
 
     def _begin_decoding(self, run: LaneRun, pass_count: int = 1) -> None:
         """Expect the next token after the time of pass_count passes."""
