@@ -326,6 +326,8 @@ class StationRequirements(Message):
 
     streams: list[StreamRequirements]
     suspects: tuple[int, ...]
+    lateness_s: float = 0.0
+    """The moving average of the lateness that the satellites report to the station."""
 
 
 class Placements(Message):

@@ -22,6 +22,10 @@ LIMIT_DURATION_FACTOR = 5
 PERSISTENT_UPDATE_COUNT = 10
 DECREASE_FACTOR = 0.8
 """After that many congested updates, the window is this share of the running generations."""
+AVERAGE_WEIGHT = UPDATE_INTERVAL_S / 30
+MAX_AVERAGED_LATENESS_S = 2 * MAX_LATENESS_S
+"""The weight of an update in average_lateness_s, and the limit of its sample. That average reaches the
+lateness that stretches prefill only after 8 late updates, so one pause of the hosts has no effect."""
 
 
 class CongestionWindow:
@@ -35,10 +39,13 @@ class CongestionWindow:
         self._environment = environment
         self.host_delay_s = 0.0
         """The time by which congestion delays a reply. Earlier retries would add to the congestion."""
+        self.average_lateness_s = 0.0
         self._size = math.inf
         self._congested_count = 0
         """Recent congested updates, less the others."""
         self._limited_update_count = 0
+        self._lateness_s = 0.0
+        """The median of the last update that had reports."""
         self._lateness_samples: list[float] = []
         self._update_time = environment.now
         network.subscribe(TokenReport, self._record_report)
@@ -71,11 +78,12 @@ class CongestionWindow:
             self._size = math.inf
         elif self.is_congested and count >= LIMITING_UPDATE_COUNT:
             self._size = running_count * (DECREASE_FACTOR if count >= PERSISTENT_UPDATE_COUNT else 1)
-        if self._lateness_samples:
-            excess_s = max(median_low(self._lateness_samples) - MAX_LATENESS_S, 0.0)
-            self.host_delay_s = min(ROUND_TRIP_EVENT_COUNT * excess_s, MAX_HOST_DELAY_S)
-        elif not running_count:
-            self.host_delay_s = 0.0
+        if self._lateness_samples or not running_count:
+            self._lateness_s = median_low(self._lateness_samples or [0.0])
+        excess_s = max(self._lateness_s - MAX_LATENESS_S, 0.0)
+        self.host_delay_s = min(ROUND_TRIP_EVENT_COUNT * excess_s, MAX_HOST_DELAY_S)
+        sample_s = min(self._lateness_s, MAX_AVERAGED_LATENESS_S)
+        self.average_lateness_s += AVERAGE_WEIGHT * (sample_s - self.average_lateness_s)
         self._size += max(MIN_GROWTH, GROWTH_SHARE * self._size)
         self._lateness_samples, self._update_time = [], now
 

@@ -127,6 +127,7 @@ class BandPlane:
         for stream in streams:
             stream.weight = self._accounts.get_limits(stream.scope).weight
             stream.stream_digest = zlib.crc32(self._generations[stream.key].stream_id.encode())
-        self._network.send(self._host.leader, StationRequirements(streams, tuple(sorted(self._suspects))))
+        suspects, lateness_s = tuple(sorted(self._suspects)), self._services.window.average_lateness_s
+        self._network.send(self._host.leader, StationRequirements(streams, suspects, lateness_s))
         self._suspects.clear()
         self._is_report_due = False

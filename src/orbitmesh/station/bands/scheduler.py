@@ -5,6 +5,7 @@ from collections import Counter
 from collections.abc import Callable, Container, Iterator, Mapping
 from itertools import chain
 from random import Random
+from statistics import median_low
 
 import numpy as np
 
@@ -19,6 +20,7 @@ from orbitmesh.protocol.band_messages import (
     StreamRequirements,
 )
 from orbitmesh.protocol.context import NodeContext
+from orbitmesh.satellite.board import get_pacing_delay
 from orbitmesh.station.bands.band_lanes import (
     BLOCKED_SEAT_COST,
     VACANCY_TIMEOUT_S,
@@ -85,6 +87,7 @@ class BandScheduler:
         self._pricings = np.array([(*times, *axes, 0.0, service.mirror_count)], PRICING_DTYPE)
         self._streams: dict[int, dict[int, ScheduledStream]] = {}
         """By station and key."""
+        self._lateness_by_station: dict[int, float] = {}
         self._budget = RowBudget(context, self._plan, self.view.satellite_count)
         self._bands = [
             BandLanes(band, self.view, model, self._pricings, self._budget) for band in range(len(plans))
@@ -124,6 +127,7 @@ class BandScheduler:
     def record_requirements(self, station: int, message: StationRequirements, now: float) -> None:
         """Replace the station's streams."""
         self._budget.advance_time(now)
+        self._lateness_by_station[station] = message.lateness_s
         if message.suspects:
             # A satellite beyond a partition cannot reply to this station, and still serves the others.
             delays = self.view.get_route_delays(station)
@@ -201,6 +205,7 @@ class BandScheduler:
         yield from self._update_workers(streams, now)
         position_s = self._position_s / max(self._workers.idle_board_count, 1.0)
         self._update_price(position_s * sum(stream.requirements.prefill_count for stream in streams), now)
+        position_s *= self._get_pacing_factor(streams)
         self._backlogged_scopes = find_backlogged_scopes((item.requirements for item in streams), position_s)
         self.free_seat_count = 0 if self._is_full else self._count_free_seats(len(streams))
 
@@ -488,6 +493,12 @@ class BandScheduler:
             stream.prefill_end_time = now + remaining_s
             self._update_placement(stream)
             yield
+
+    def _get_pacing_factor(self, streams: list[ScheduledStream]) -> float:
+        """Return the factor by which late satellites stretch one layer of one position."""
+        lateness_s = median_low([self._lateness_by_station[stream.station] for stream in streams] or [0.0])
+        layer_s = self._position_s / self._context.model.shape.layer_count
+        return 1 + get_pacing_delay(layer_s, lateness_s) / layer_s
 
     def _update_price(self, backlog_s: float, now: float) -> None:
         """An idle board is worth more the longer the idle boards need for the admitted prompts."""

@@ -5,6 +5,8 @@ import math
 from collections.abc import Iterator
 from functools import partial
 
+from msgspec.structs import replace
+
 from orbitmesh.placement.plan import Stage
 from orbitmesh.protocol.band_messages import (
     LINK_REPORT_INTERVAL_S,
@@ -112,7 +114,7 @@ class SchedulerHost:
 
     def _queue_requirements(self, station: int, message: StationRequirements) -> None:
         if previous := self._requirements.get(station):
-            message = StationRequirements(message.streams, previous.suspects + message.suspects)
+            message = replace(message, suspects=previous.suspects + message.suspects)
         self._requirements[station] = message
         self._request_schedule()
 
