@@ -81,6 +81,27 @@ def test_late_satellites_slow_the_prompts_of_a_band(tiny_model):
     assert first_token_delays[1] > 2 * first_token_delays[0]
 
 
+@pytest.mark.parametrize(
+    ("lateness_s", "late_s", "calm_s", "error_code"),
+    [(0.0, 0, 0, None), (0.25, 4, 22, None), (0.012, 60, 0, "overloaded"), (0.012, 60, 2, "overloaded")],
+)
+def test_prefill_backlog_counts_lasting_lateness(tiny_model, lateness_s, late_s, calm_s, error_code):
+    """The prompts need under MAX_BACKLOG_S on boards that are on time, and over it on paced ones."""
+    cluster = start_mesh(tiny_model, None, *BANDS)
+    open_stream(cluster, create_token_ids(2), 1500, return_trace=False).wait_for_tokens(1)
+    set_lateness(cluster, lateness_s)
+    cluster.run_for(late_s)
+    if calm_s:
+        set_lateness(cluster, 0.0)
+        cluster.run_for(calm_s)
+    prompts = [open_stream(cluster, create_token_ids(1500, seed), 1) for seed in range(9)]
+    cluster.run_for(1)
+    latest = open_stream(cluster, create_token_ids(2, 9), 1)
+    latest.wait_for_end()
+    assert (latest.error and latest.error.code) == error_code
+    assert not any(stream.error for stream in prompts)
+
+
 def test_resume_that_a_late_station_reads_is_refused_within_ten_seconds(tiny_model):
     cluster = start_mesh(tiny_model, None, *BANDS)
     stream = open_stream(cluster, create_token_ids(2), 400)
