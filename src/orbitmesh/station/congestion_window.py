@@ -24,8 +24,8 @@ DECREASE_FACTOR = 0.8
 """After that many congested updates, the window is this share of the running generations."""
 AVERAGE_WEIGHT = UPDATE_INTERVAL_S / 30
 MAX_AVERAGED_LATENESS_S = 2 * MAX_LATENESS_S
-"""The weight of an update in average_lateness_s, and the limit of its sample. That average reaches the
-lateness that stretches prefill only after 8 late updates, so one pause of the hosts has no effect."""
+"""The weight of an update in average_lateness_s, and the limit of its sample. One pause of the hosts then
+adds little, and a short calm after an overload does not admit a whole backlog of prompts at once."""
 
 
 class CongestionWindow:

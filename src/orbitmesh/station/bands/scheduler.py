@@ -5,7 +5,6 @@ from collections import Counter
 from collections.abc import Callable, Container, Iterator, Mapping
 from itertools import chain
 from random import Random
-from statistics import median_low
 
 import numpy as np
 
@@ -20,7 +19,6 @@ from orbitmesh.protocol.band_messages import (
     StreamRequirements,
 )
 from orbitmesh.protocol.context import NodeContext
-from orbitmesh.satellite.board import get_pacing_delay
 from orbitmesh.station.bands.band_lanes import (
     BLOCKED_SEAT_COST,
     VACANCY_TIMEOUT_S,
@@ -30,7 +28,7 @@ from orbitmesh.station.bands.band_lanes import (
 )
 from orbitmesh.station.bands.fleet_view import PLANNING_HORIZON_S, FleetView
 from orbitmesh.station.bands.lane_search import ANY_HOME, PRICING_DTYPE
-from orbitmesh.station.bands.prefill_sharing import PrefillQueue, find_backlogged_scopes
+from orbitmesh.station.bands.prefill_sharing import PrefillQueue, find_backlogged_scopes, get_host_slowdown
 from orbitmesh.station.bands.row_budget import RowBudget, count_member_layers
 from orbitmesh.station.bands.worker_choice import WorkerChooser
 
@@ -58,6 +56,10 @@ An API key without a rebuild has twice the limit, so that another key cannot tak
 PRICED_BACKLOG_S = 0.5
 """The prefill backlog at which an idle board costs service.spare_price."""
 PRICE_SMOOTHING_S = 10.0
+BOARDS_PER_PROMPT = 10
+MIN_PROMPT_LIMIT = 64
+"""One prompt per that many boards, or this many prompts, fill the backlog however short they are. Each has a
+worker for every layer, and costs host CPU for plans, reports and copies however slowly it advances."""
 WORKER_REVIEW_INTERVAL_S = 0.5
 """The workers of running prompts are reconsidered this often."""
 
@@ -205,9 +207,14 @@ class BandScheduler:
         yield from self._update_workers(streams, now)
         position_s = self._position_s / max(self._workers.idle_board_count, 1.0)
         self._update_price(position_s * sum(stream.requirements.prefill_count for stream in streams), now)
-        position_s *= self._get_pacing_factor(streams)
-        self._backlogged_scopes = find_backlogged_scopes((item.requirements for item in streams), position_s)
-        self.free_seat_count = 0 if self._is_full else self._count_free_seats(len(streams))
+        slowdown = get_host_slowdown([self._lateness_by_station[stream.station] for stream in streams])
+        prompt_limit = max(self.view.members.size / BOARDS_PER_PROMPT, MIN_PROMPT_LIMIT) / slowdown
+        prompts = [stream.requirements for stream in streams if stream.requirements.prefill_count]
+        self._backlogged_scopes = find_backlogged_scopes(prompts, position_s * slowdown, prompt_limit)
+        # Every station may take all the seats that it is offered, before the next call sees its prompts.
+        share = math.ceil((prompt_limit - len(prompts)) / len(self._context.nodes.stations))
+        seat_count = min(self._count_free_seats(len(streams)), max(share, 1))
+        self.free_seat_count = 0 if self._is_full else seat_count
 
     def create_message(self, station: int, placements: dict[int, Placement]) -> Placements:
         scopes = self._backlogged_scopes
@@ -493,12 +500,6 @@ class BandScheduler:
             stream.prefill_end_time = now + remaining_s
             self._update_placement(stream)
             yield
-
-    def _get_pacing_factor(self, streams: list[ScheduledStream]) -> float:
-        """Return the factor by which late satellites stretch one layer of one position."""
-        lateness_s = median_low([self._lateness_by_station[stream.station] for stream in streams] or [0.0])
-        layer_s = self._position_s / self._context.model.shape.layer_count
-        return 1 + get_pacing_delay(layer_s, lateness_s) / layer_s
 
     def _update_price(self, backlog_s: float, now: float) -> None:
         """An idle board is worth more the longer the idle boards need for the admitted prompts."""
