@@ -86,7 +86,7 @@ def test_late_satellites_slow_the_prompts_of_a_band(tiny_model):
     [(0.0, 0, 0, None), (0.25, 4, 22, None), (0.012, 60, 0, "overloaded"), (0.012, 60, 2, "overloaded")],
 )
 def test_prefill_backlog_counts_lasting_lateness(tiny_model, lateness_s, late_s, calm_s, error_code):
-    """The prompts need under MAX_BACKLOG_S on boards that are on time, and over it on paced ones."""
+    """The prompts need under MAX_BACKLOG_S on boards that are on time, and over it on late ones."""
     cluster = start_mesh(tiny_model, None, *BANDS)
     open_stream(cluster, create_token_ids(2), 1500, return_trace=False).wait_for_tokens(1)
     set_lateness(cluster, lateness_s)
