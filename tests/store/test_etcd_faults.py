@@ -592,3 +592,26 @@ def test_one_disk_of_a_later_store_does_not_replace_two_of_an_earlier_one():
     }
     with pytest.raises(UnprovenStartError, match="store-0 and store-1 have the data of an earlier store"):
         choose_source("store-2", reports, Evidence(7, 3, 10, 2))
+
+
+def test_member_without_a_leader_counts_as_responsive(cluster, run):
+    member, *peers = cluster.members
+    for peer in peers:
+        stop_process(cluster.processes[peer])
+    maintainer = etcd_maintenance.MemberMaintainer(
+        member, peers, cluster.get_disk(member), cluster.tls, cluster.witness
+    )
+
+    async def wait_for_reply():
+        with pytest.raises(StoreUnavailableError, match="no leader"):
+            while True:
+                await cluster.call_member(member, "maintenance/status", {})
+                await asyncio.sleep(0.1)
+        maintenance = asyncio.create_task(maintainer.maintain_member())
+        while not maintainer.reply_time:
+            await asyncio.sleep(0.1)
+        maintenance.cancel()
+        await asyncio.wait([maintenance])
+
+    run(asyncio.wait_for(wait_for_reply(), 30))
+    assert maintainer.reply_time > 0

@@ -181,9 +181,14 @@ def test_voter_that_is_behind_does_not_wait_for_a_learner(
         etcd_start, "request_peer_port", AsyncMock(side_effect=lambda _, path, __: replies[path])
     )
     gateway = AsyncMock()
-    gateway.call_method.return_value = {"raftIndex": "45", "raftAppliedIndex": str(applied_index)}
-    if applied_index is None:  # A member answers no client before it has had a quorum.
-        gateway.call_method.side_effect = StoreUnavailableError
+
+    def get_status(method, arguments, requires_leader=True):
+        # The only running voter has no leader. A member answers no client before it has had a quorum.
+        if requires_leader or applied_index is None:
+            raise StoreUnavailableError
+        return {"raftIndex": "45", "raftAppliedIndex": str(applied_index)}
+
+    gateway.call_method.side_effect = get_status
     monkeypatch.setattr(etcd_start, "EtcdGateway", Mock(return_value=gateway))
     reports = {
         "store-0": MemberReport(True, LogPosition(3, 50), LogPosition(), 5),

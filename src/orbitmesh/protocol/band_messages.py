@@ -75,7 +75,8 @@ class PrefillPlan(msgspec.Struct, frozen=True, array_like=True, gc=False):
     finished_position: int = 0
     """Every layer had finished the earlier positions at the last loss, so only lost_layers need them."""
     awaited_position: int = -1
-    """In a plan that is repeated for lack of reports, the first unfinished chunk, which is sent again."""
+    """In a plan that is repeated for lack of reports, the first unfinished chunk. The workers then list the
+    chunks that they have sent."""
     is_repeated: bool = False
     """Whether every receiver has been sent a plan before. One without the run replies with HolderAbsent."""
 

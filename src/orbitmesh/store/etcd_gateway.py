@@ -30,7 +30,12 @@ class EtcdGateway:
         self._session: aiohttp.ClientSession | None = None
 
     async def call_method(
-        self, method: str, arguments: dict[str, Any], timeout_s: float | None = None
+        self,
+        method: str,
+        arguments: dict[str, Any],
+        timeout_s: float | None = None,
+        *,
+        requires_leader: bool = True,
     ) -> Any:
         """Post arguments (bytes become base64) to /v3/METHOD, and return the decoded reply.
 
@@ -39,10 +44,9 @@ class EtcdGateway:
         """
         if self._session is None:
             connector = aiohttp.TCPConnector(ssl=self._ssl_context or True)
-            self._session = aiohttp.ClientSession(
-                connector=connector, headers=_HEADERS, timeout=aiohttp.ClientTimeout()
-            )
+            self._session = aiohttp.ClientSession(connector=connector, timeout=aiohttp.ClientTimeout())
         body = msgspec.json.encode(arguments)
+        headers = _HEADERS if requires_leader else None
         first_index = self._member_index
         for offset in range(len(self._addresses)):
             index = (first_index + offset) % len(self._addresses)
@@ -51,7 +55,7 @@ class EtcdGateway:
                 # aiohttp's own timeout swallows a cancellation that coincides with it.
                 async with (
                     asyncio.timeout(timeout_s or self._timeout_s),
-                    self._session.post(url, data=body, allow_redirects=False) as response,
+                    self._session.post(url, data=body, headers=headers, allow_redirects=False) as response,
                 ):
                     payload = await response.read()
                 if response.status == 200:

@@ -51,7 +51,7 @@ class MemberMaintainer:
 
     async def _check_member(self) -> None:
         previous_inode = self._disk.get_previous_inode()
-        status = await self._gateway.call_method("maintenance/status", {})
+        status = await self._gateway.call_method("maintenance/status", {}, requires_leader=False)
         self.reply_time = time.monotonic()
         if status.get("isLearner"):  # It has returned after its removal.
             arguments = {"ID": status["header"]["member_id"]}

@@ -317,7 +317,7 @@ class MemberStarter:
         with suppress(StoreUnavailableError):
             if position != reports[voter.name].position:
                 async with aclosing(EtcdGateway([voter.client_address], self.tls)) as gateway:
-                    status = await gateway.call_method("maintenance/status", {})
+                    status = await gateway.call_method("maintenance/status", {}, requires_leader=False)
                 required_index = max(position.entry_index, int(status.get("raftIndex", 0)))
                 if int(status.get("raftAppliedIndex", 0)) < required_index:
                     return []
