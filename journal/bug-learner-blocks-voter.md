@@ -24,6 +24,8 @@ the learner has that voter's whole log, or the voter has applied its commit inde
 
 **Later.** [An omitted member keeps its id](bug-omission-in-running-cluster.md), so this case has no learner any more. One arises only if 0.1.0 was stopped between a member's removal and its promotion.
 
+[Its status request failed without a leader](bug-status-needs-leader.md), so the second condition never held until that was fixed.
+
 **Still open** for that learner. The wait remains if its log is incomplete and either ends among the voter's unapplied entries, or that voter has restarted too and answers no status request. Restart the learner's host then.
 Nothing is lost. The case `learner-that-copies-from-a-restarted-voter` of the test is an expected failure.
 
