@@ -17,7 +17,7 @@ The surge lasts from 200 to 320 s.
   Every prompt in flight costs lease renewals, progress reports and fetches, however slowly it advances. Plans alone took up to 1.4 cores.
 - From 420 to 450 s no station was congested and the host had CPU to spare, but requests were still refused, probably by the congestion windows. Then 200 prompts started within 30 s, as when those windows become unlimited.
 
-**First attempt: count the lateness.** The backlog was multiplied by the hosts' slowdown, from an average of the lateness over 30 s. That was not enough.
+**First attempt: count the lateness.** The backlog was multiplied by the hosts' slowdown, from an average of the lateness over 30 s, against a limit of 45 s. That was not enough.
 The runs below used `lumara` with 300 sessions on 14 cores, and a surge to 1,600 from 100 to 200 s, with other work on the remaining cores. Each ran once, on a build with added counters.
 
 | | Lateness only | Lateness and a limit on prompts |
@@ -28,15 +28,15 @@ The runs below used `lumara` with 300 sessions on 14 cores, and a surge to 1,600
 | Admitted connections that got an error | 662 | 0 |
 | Verdict | Failed, with 164 overdue prompts | Passed |
 
-On nine planes with 3 and 4 cores, the first attempt left output unchanged (85 and 117 tokens/s before, 91 and 118 with it).
+The unchanged code was not run at that size. On nine planes with 3 and 4 cores, the first attempt left output unchanged (85 and 117 tokens/s before, 91 and 118 with it).
 
 **Cause.** The backlog counted positions, but the host pays per prompt, and the surge's prompts are short: 200 of them were under 30 s. Every station was also offered all free seats at once, before the lateness could rise.
 
 **Fix.** One prompt per 10 boards fills the backlog too, and each station is offered its share of what remains. Both limits are divided by the slowdown.
-The limit in time rose from 30 to 45 s, because [a run of 2,400 s](bug-303-long-runs.md) refused 23 requests when many long prompts coincided. That run had at most about 70 prompts in flight, against the new limit of 105.
+The limit in time rose from 30 to 45 s, because [a run of 2,400 s](bug-303-long-runs.md) refused 23 requests when a dozen long prompts coincided. That the limit caused them is an estimate from the history. That run had at most about 70 prompts in flight, against the new limit of 105.
 
 **Not tried.** A congestion window that keeps growing instead of becoming unlimited.
 
-**Cost.** A host whose average lateness exceeds 4 ms refuses earlier. The constants were chosen on one machine.
+**Cost.** A host whose average lateness exceeds 4 ms refuses earlier, and above about 6 ms it can refuse plain `chat`. After the surge, refusals fell from 225 to 8 per 30 s over 150 s. The constants were chosen on one machine.
 
 **Tests.** `tests/bands/test_prompt_limits.py`, and `test_prefill_backlog_counts_lasting_lateness`, in which one pause must not close admission.
