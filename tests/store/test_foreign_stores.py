@@ -10,7 +10,7 @@ from orbitmesh.protocol.transactions import Transaction
 from orbitmesh.runtime.backups import create_backup
 from orbitmesh.runtime.state_directory import StoreAccess, read_host_evidence
 from orbitmesh.store.client import create_store_client
-from orbitmesh.store.identity import StoreIdentity, complete_identity
+from orbitmesh.store.identity import StoreIdentity, choose_store_id, complete_identity
 from orbitmesh.store.interface import StoreRefusedError, StoreVersion
 from orbitmesh.store.retries import retry_store_call
 from orbitmesh.store.witness import Evidence
@@ -101,3 +101,19 @@ def test_most_hosts_with_the_earlier_store_do_not_replace_one_that_started_under
         )
     with pytest.raises(UsageError, match="another store"):
         host_store.select_store()
+
+
+@pytest.mark.parametrize(
+    "earlier_restore_ids",
+    [
+        [],
+        pytest.param(
+            ["first"],
+            marks=pytest.mark.xfail(strict=True, raises=UsageError, reason="A backup has no restore ids"),
+        ),
+    ],
+)
+def test_one_earlier_directory_counts_as_old_after_a_restore_into_new_ones(earlier_restore_ids):
+    stores = {"a": ("restored", 9), "b": ("restored", 9), "c": ("earlier", 5)}
+    restore_ids = dict.fromkeys("ab", frozenset(["second"])) | {"c": frozenset(earlier_restore_ids)}
+    assert choose_store_id(stores, restore_ids, 3) == "restored"

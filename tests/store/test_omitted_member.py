@@ -240,6 +240,22 @@ def test_omission_confirms_no_write_while_a_member_accepts_the_omitted_one(clust
             run(request_peer_port(member.peer_url, "/version", omitted_tls))
 
 
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="Nothing restarts store-0 with a fence")
+def test_start_continues_if_a_host_is_lost_after_the_first_member_has_started(cluster, run):
+    first, second, lost = cluster.members
+    for process in cluster.processes.values():
+        stop_process(process)
+    change_disk(cluster, second, "wiped")
+    cluster.is_loss_accepted = True
+    run(cluster.start_process(first))
+    cluster.unreachable_hosts = {lost}
+    try:
+        run(asyncio.wait_for(cluster.start_process(second), 5))
+    except TimeoutError:
+        assert "store-0 still accepts that member" in cluster.waiting_reasons[second]
+        raise
+
+
 def test_member_is_killed_once_for_each_process_that_has_omitted_it():
     members = [EtcdMember(f"store-{index}", "127.0.0.1", 1 + index, 4 + index) for index in range(3)]
     events = []
