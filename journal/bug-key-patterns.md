@@ -55,3 +55,7 @@ In a closed object, `"\u000a"` matched a key pattern and evaded the schema of th
 **Fix.** It also applies to `required` beside `minProperties`, and to named keys beside key patterns. Such schemas produce no `\u` escapes.
 
 **Test.** Both cases of `test_escape_does_not_disguise_a_named_key` fail without the fix. **Rerun:** the tester's script passes on a real cluster.
+
+**That fix was incomplete**, as the test of it found. A schema with a control character keeps its escapes, so `"\u001F"` still reached a key pattern beside the property `"\u001f"`. That combination now gets a 400.
+And closing an object made its `required` keys unsatisfiable, a regression. They are now listed first.
+`test_key_pattern_beside_a_named_key_and_a_control_character_is_refused` and `test_closed_object_keeps_a_key_that_only_required_names` fail without this.

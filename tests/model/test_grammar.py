@@ -456,3 +456,18 @@ def test_boolean_exclusive_bound_applies_across_other_keywords(tiny_model, bound
 def test_escape_does_not_disguise_a_named_key(tiny_model, schema, valid_text, invalid_text):
     grammar = create_json_grammar(schema)
     assert [is_accepted(tiny_model, grammar, text) for text in (valid_text, invalid_text)] == [True, False]
+
+
+def test_key_pattern_beside_a_named_key_and_a_control_character_is_refused():
+    """The escape of the named key in upper case would match the pattern."""
+    schema = {"properties": {"\x1f": {"const": True}}, "patternProperties": {"^.$": {"type": "boolean"}}}
+    with pytest.raises(GrammarError, match="patternProperties beside named keys"):
+        create_json_grammar(schema | {"additionalProperties": False})
+
+
+def test_closed_object_keeps_a_key_that_only_required_names(tiny_model):
+    grammar = create_json_grammar(
+        {"required": ["a"], "minProperties": 1, "additionalProperties": {"enum": ["\x1f", 1]}}
+    )
+    texts = ('{"a": 1}', '{"a": 2}', r'{"a": 1, "\u0061": 1}')
+    assert [is_accepted(tiny_model, grammar, text) for text in texts] == [True, False, False]

@@ -100,7 +100,7 @@ def narrow_schema(
         else:
             result[key] = value if key in ("const", "enum") else narrow_schema(value, problems, guard, draft)
     if guard == "closed_objects" and _has_listed_and_unlisted_keys(schema):
-        result["additionalProperties"] = False
+        _close_object(result)
     if "patternProperties" in schema and "patternProperties" not in result:
         result.pop("additionalProperties", None)  # It would apply to the keys of the omitted patterns.
     if "prefixItems" in schema and not isinstance(schema.get("items"), list):
@@ -113,6 +113,16 @@ def narrow_schema(
     if extra_schema and isinstance(schemas, list):
         result["allOf"] = [*schemas, extra_schema]
     return result
+
+
+def _close_object(schema: dict[str, Any]) -> None:
+    """Allow no unlisted key. Keys that only required names keep the schema of additionalProperties."""
+    required, properties = schema.get("required"), schema.get("properties", {})
+    if isinstance(required, list) and isinstance(properties, dict) and not schema.get("patternProperties"):
+        value_schema = schema.get("additionalProperties", True)
+        names = (name for name in map(str, required) if name not in properties)
+        schema["properties"] = properties | dict.fromkeys(names, value_schema)
+    schema["additionalProperties"] = False
 
 
 def find_earliest_draft(schema: Any) -> int:
@@ -150,12 +160,16 @@ def _allows_key_aliases(schema: Any) -> bool:
 
 
 def _has_listed_and_unlisted_keys(schema: dict[str, Any]) -> bool:
-    """minProperties relies on the keys of required, and a key pattern can match the alias of a named key."""
-    has_named_keys = bool(schema.get("properties") or (schema.get("required") and "minProperties" in schema))
-    has_patterns = bool(schema.get("patternProperties"))
+    """A key pattern can match the alias of a named key."""
+    has_named_keys, has_patterns = _has_named_keys(schema), bool(schema.get("patternProperties"))
     if schema.get("additionalProperties") is False:
         return has_named_keys and has_patterns
     return has_named_keys or has_patterns
+
+
+def _has_named_keys(schema: dict[str, Any]) -> bool:
+    """minProperties relies on the keys of required."""
+    return bool(schema.get("properties") or (schema.get("required") and "minProperties" in schema))
 
 
 def _has_control_literal(value: Any) -> bool:
@@ -185,6 +199,8 @@ def _find_problem(schema: dict[str, Any], key: str, guard: AliasGuard, draft: in
         return "prefixItems and a list in items both describe the first items; remove one of them"
     if key == "oneOf" and guard == "closed_objects":  # Closing can make overlapping branches appear disjoint.
         return "oneOf and a control character require additionalProperties: false in each object; add that"
+    if key == "patternProperties" and value and guard == "closed_objects" and _has_named_keys(schema):
+        return "patternProperties beside named keys cannot be enforced with a control character; remove one"
     if key in ("const", "enum") and (numbers := _list_inexact_numbers(value)):
         return f"the number {reprlib.repr(numbers[0])} in {key} would be rounded; use a string"
     if isinstance(value, int | float) and _INWARD_DIRECTION_BY_BOUND.get(key, 0) * value > MAX_INNER_BOUND:
