@@ -36,3 +36,11 @@ The one run of the fixes without steal shows no cost. But it had the error, so t
 At b1e3886, seeds 0 to 999 of each layout passed, and so did band seeds 4227 and 6380.
 
 **A run of 2,400 s** on 0c0531a had one `generation_stalled`, from [a long copy that did not count as progress](bug-long-copy-to-new-seat.md). Its log also led to [unreported link failures](bug-link-down-at-contact-start.md), which starved prefill workers. Both are fixed.
+
+That run had 26 cores, with other work on the remaining 6 and 1.6 cores of steal, and was host-limited. Promises 1 to 4 held for 1,267,513 tokens, at 539 tokens/s and a p99 ITL of 704 ms. The script **failed** it twice:
+
+- 23 requests got `overloaded` between 2,232 and 2,248 s, and none at any other time. [The limit of the backlog](bug-312-surge.md) has been raised since.
+- Memory was 9.8% higher at 2,400 s than at 1,920 s, against a limit of 3%. The script compares two single samples, and the earlier one was a minimum. From 1,140 s on, the samples moved between 31.9 and 35.9 GB,
+  with a mean of 33.3 GB up to 1,740 s and 33.8 GB after that. Cached rows stayed between 7.3 and 9.1 GB.
+
+The run has not been repeated with the later fixes.

@@ -16,3 +16,9 @@ But a satellite's rows count only once per token, so a loop of restarts still en
 
 **Tests.** `test_long_copy_to_a_new_seat_is_progress` in `tests/bands/test_blocked_seats.py` and `test_lane_shifts_during_a_long_copy` in `tests/faults/test_open_stalls.py` fail without the fix.
 `test_repeated_work_ends_in_an_error` is unchanged. The main job was not rerun by the fix's author.
+
+**The independent test of this fix** got no wrong token in 33 single prompts and a load with 36 faults. It left three leads:
+
+- By the code, a prompt that keeps losing its seat counts one copy per satellite as progress, which delays its error. A stream with a token still has its connection's deadline.
+- Two prompts had neither a token nor an error after 70 s of continuous faults. Whether they were advancing is unknown.
+- A partition into halves, each with every ring and a station, ended a prompt of 300 tokens with `generation_stalled` in 3 of 3 runs, and in 2 of 3 before the fix.

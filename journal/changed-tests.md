@@ -137,3 +137,18 @@ Each test below passes, and failed when the product was changed as listed.
 | `..._that_has_rejoined_before_...` | The same helper | The certificate fence |
 
 The added read with `restarted_count=1` only establishes that the kept disk is current. The faults and their order are unchanged.
+
+## Review of 5b1d8bf, f811f7f, 6871791 and 1fef41b
+
+Two testers who wrote none of these commits read their test changes. No timeout, limit or seed changed.
+
+| Test | Verdict |
+|---|---|
+| The two tests of a member's removal | Deleted with the code that they tested |
+| Two expected failures, now `test_omission_confirms_no_write...` | Stricter on the fences. Its workload is now a refusal and a full restart, and it checks the refusal by its reason, not by a write |
+| `test_store_choice` | Narrower: only one store has had a restore, so it missed [a regression](bug-old-disk-after-second-restore.md), which now has its own case |
+| `test_finished_layers_are_not_computed_again_while_a_later_one_is_slow` | Stricter: no duplicate chunk instead of one. Another test now asserts that the plan is repeated |
+| The other changed tests | As strict or stricter |
+
+`test_stream_keeps_a_blocked_seat_near_the_end_of_a_long_copy` did not change, but passes with `_has_time_to_move` disabled, also before 1fef41b. So it does not test that guard. This is not corrected.
+The mock that 3e6c2c3 made stricter had no second review.
