@@ -298,3 +298,30 @@ and expires by the earliest. A median would have failed where one host runs most
 | b21da6d, four threads for disk copies | As strict. `responsiveness` and its timeouts are unchanged since 68d1e70 |
 | 91a3637, spreading of prompts | The limit is stricter than in 8e29f73. The precondition now holds for all pipelines together, instead of the first alone |
 | 91a3637, time of 100 bulk frames | Stricter than 738fe2a, and a gap of 1,280 bytes fails it. Still 0.82 ms (0.39%) above the limit of 1009669, which the code exceeds by 0.74 ms |
+
+## The check of every promise on `lumara`
+
+A tester who wrote none of the code extended an earlier load script and checker, which import nothing from `orbitmesh`. On `small`, the checker found all 52 planted defects; two rules were relaxed after that.
+Eight runs on `small` at 0c0531a, on both layouts and with 198 faults, showed no bug. Three alarms in them came from the tester's own tools.
+
+I ran both on 6cc0937: `lumara` with etcd and 400 sessions for 900 s, with every kind of request, resumes, races and the gateway. The faults were a cut of 15% of the links for 20 s, an isolation of four slots and the scheduler for 60 s,
+and a kill of three streams' holders for 30 s. The run was host-limited: p99 lateness was mostly 30 to 120 ms, with about 1 core of steal, and the test suite's end overlapped the first four minutes.
+
+| | |
+| --- | --- |
+| **Violations** | **0**, in 2,545 requests and 19,220 connections. Every stream finished |
+| Tokens equal to the reference | 420,493, of which 54,278 were traced. 168 more streams were compared by their last digest |
+| Longest wait of a connection for a token or an error | 9.1 s |
+| Longest gap of a stream, across its resumes | 150 s |
+| Tokens/s before the first fault, at the lowest, and after the last | 470, 202, 467 |
+| Usage | Exact for all three keys |
+| Retryable errors | 2,115 `overloaded`, 544 `generation_stalled`, 86 `no_lane_available`, 70 `store_unavailable` |
+| Those not within 30 s of a fault | 466 `overloaded`, 103 `generation_stalled`, 2 `store_unavailable` |
+
+The promises permit the last row, but it shows that this load exceeds one 32-core host, or that recovery takes longer than 30 s. The check does not cover promise 5, a prefill's progress, fair sharing, quotas or retention.
+
+**The reproduction scripts.** 76 of the 77 cases exit 0 at ab9bb23. Three of them needed a second run, because I had given parallel scripts the same port.
+`refused_batch_keeps_idempotency_key` still times out in its set-up, because its request is served instead of refused.
+
+**The operator's procedures.** A tester's scripts followed them on three launchers at 0c0531a, with an external etcd, an upgrade, more hosts, and restores during a rollout. Their logs end with no violation, and no two replays differed.
+That tester left no report.
