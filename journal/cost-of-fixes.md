@@ -30,3 +30,16 @@ The same comparison with `--duration 200` for f77f24d, which adds the fixes of t
 | All CPU per token, ms | 25.0, 24.7, 22.9 | 26.6, 24.4, 25.0 |
 
 So the later first tokens above were within the variation between runs, and the stations' CPU is the one measurable cost. Each bug's own file has the costs that these runs cannot show.
+
+The same comparison for 360 s with 3e6c2c3, which has every fix but one of the schemas' key patterns:
+
+| | 022d613 | 3e6c2c3 |
+| --- | --- | --- |
+| ITL p99, ms | 564, 566, 572 | 573, 562, 566 |
+| Tokens/s | 565, 566, 565 | 563, 566, 564 |
+| First token p99, s | 59, 54, 58 | 67, 70, 66 |
+| Errors | 0, 1, 0 | 0, 0, 0 |
+| Stations' CPU per token, ms | 3.0, 3.0, 3.1 | 4.4, 4.1, 4.7 |
+| All CPU per token, ms | 25.3, 25.2, 25.6 | 27.5, 25.9, 29.0 |
+
+Here the slowest first tokens are about 9 s later in the median, beyond the variation between runs, and the CPU time per token is 9% higher.
