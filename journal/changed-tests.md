@@ -105,7 +105,7 @@ No fault test's workload or seed was changed. [A third review](#review-of-ced5d7
 | `test_second_move_waits_while_the_source_replays_the_first` | It accepted any other reason for 60 s, in case of a timeout. By the code, no call that can report one precedes that reason, because `/members` is patched | The first reason must name the address again. The retry of the set-up call stays |
 | `test_member_does_not_start_before_it_has_compared_a_second_disk` | It called only `_request_reports`, which decides no start | It calls `_prepare_start` |
 
-No test covers the launchers' exchange of the required certificate names, or `LocalHost.kill_process`. Only [the rerun on real hosts](bug-rejoined-member-overwrites-store.md) did.
+No test covers the launchers' exchange of the required certificate names, or `LocalHost.kill_process`. Only [the rerun on real hosts](bugs/rejoined-member-overwrites-store.md) did.
 
 ### As strict, or stricter
 
@@ -146,7 +146,7 @@ Two testers who wrote none of these commits read their test changes. No timeout,
 |---|---|
 | The two tests of a member's removal | Deleted with the code that they tested |
 | Two expected failures, now `test_omission_confirms_no_write...` | Stricter on the fences. Its workload is now a refusal and a full restart, and it checks the refusal by its reason, not by a write |
-| `test_store_choice` | Narrower: only one store has had a restore, so it missed [a regression](bug-old-disk-after-second-restore.md), which now has its own case |
+| `test_store_choice` | Narrower: only one store has had a restore, so it missed [a regression](bugs/old-disk-after-second-restore.md), which now has its own case |
 | `test_finished_layers_are_not_computed_again_while_a_later_one_is_slow` | Stricter: no duplicate chunk instead of one. Another test now asserts that the plan is repeated |
 | The other changed tests | As strict or stricter |
 

@@ -324,7 +324,7 @@ The promises permit the last row, but it shows that this load exceeds one 32-cor
 `refused_batch_keeps_idempotency_key` still times out in its set-up, because its request is served instead of refused.
 
 **The operator's procedures.** A tester followed them on three launchers at 0c0531a, with an external `etcds://`, an upgrade from 022d613, more hosts, and restores during a rollout. No token was lost, and no two replays differed.
-It found [one bug](bug-status-needs-leader.md), and left three leads, which nobody has examined:
+It found [one bug](bugs/status-needs-leader.md), and left three leads, which nobody has examined:
 
 - A restore over a rolled-back or lost store reused epoch numbers, from 14 back to 12, so a restored token can name another plan. Seen once.
 - The rollout record was gone when the first start after the upgrade was also a restore without the store's disks. Replays were whole. Seen once.

@@ -11,7 +11,7 @@ a satellite of `lumara` holds 2,964 of its 3,000 MB, so it cannot stage a second
 | One model per satellite, one band or lane at a time | Built. A satellite checks the model when a run opens, and drops all runs and rows when it switches. A pass checks nothing new |
 | Any shape or tokenizer | Not built. Plans, cost tables, compiled kernels and the API's parser all derive from them, so each node would need two of everything |
 
-Fixed lanes can share a satellite after a repair. They switch together. Repairs paused during a rollout, because one could join lanes of two models, until [bug 406](bug-406-rollout-hangs.md).
+Fixed lanes can share a satellite after a repair. They switch together. Repairs paused during a rollout, because one could join lanes of two models, until [bug 406](bugs/406-rollout-hangs.md).
 
 The record holds only the operator's intent. `complete` is derived from the lane records, so no node has to write it, and a cancellation is the same
 procedure with the other model as its target.

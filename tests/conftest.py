@@ -6,8 +6,8 @@ from pathlib import Path
 
 import pytest
 
-from orbitmesh.model.checkpoint import Checkpoint, load_checkpoint
-from orbitmesh.model.stand_in import create_stand_in
+from orbitmesh.model.checkpoint.loading import Checkpoint, load_checkpoint
+from orbitmesh.model.checkpoint.stand_in import create_stand_in
 from tests.support.byte_fallback import create_byte_fallback_model
 
 

@@ -31,7 +31,7 @@ def append_line(path, line):
 def test_mypyc_build_is_keyed_on_imported_modules_only(package):
     script = "from orbitmesh.native import get_build_directory; print(get_build_directory())"
     original = run_script(package, script)
-    append_line(package / "bench" / "report.py", "LIMIT = 1")
+    append_line(package / "bench" / "history.py", "LIMIT = 1")
     assert run_script(package, script) == original
     append_line(package / "protocol" / "environment.py", "LIMIT = 1")
     assert run_script(package, script) != original
@@ -41,7 +41,7 @@ def test_numba_cache_is_keyed_on_imported_modules_only(package):
     (package / "probe_limit.py").write_text("LIMIT = 1\n")
     (package / "probe_relay.py").write_text("from orbitmesh import (  # (a comment)\n    probe_limit,\n)\n")
     (package / "probe.py").write_text(
-        "from orbitmesh.model.arithmetic import compile_kernel\n"
+        "from orbitmesh.model.kernels.arithmetic import compile_kernel\n"
         "from orbitmesh.probe_relay import probe_limit\n"
         "@compile_kernel\n"
         "def get_limit():\n"
@@ -49,7 +49,7 @@ def test_numba_cache_is_keyed_on_imported_modules_only(package):
     )
     script = "from orbitmesh.probe import get_limit; print(get_limit(), len(get_limit.stats.cache_hits))"
     assert run_script(package, script) == ["1", "0"]
-    append_line(package / "bench" / "report.py", "LIMIT = 1")
+    append_line(package / "bench" / "history.py", "LIMIT = 1")
     assert run_script(package, script) == ["1", "1"]
     append_line(package / "probe_limit.py", "LIMIT = 2")
     assert run_script(package, script) == ["2", "0"]

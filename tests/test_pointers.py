@@ -2,7 +2,7 @@ import numba
 import numpy as np
 import pytest
 
-from orbitmesh.model.arithmetic import compile_inline
+from orbitmesh.model.kernels.arithmetic import compile_inline
 from orbitmesh.pointers import CACHE_LINE_BYTES, allocate_stack, view_memory
 
 

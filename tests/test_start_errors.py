@@ -13,7 +13,7 @@ import huggingface_hub
 import pytest
 
 from orbitmesh.errors import UsageError
-from orbitmesh.model.checkpoint import load_checkpoint
+from orbitmesh.model.checkpoint.loading import load_checkpoint
 
 ONE_SATELLITE = ("--set=constellation.plane_count=1", "--set=constellation.satellites_per_plane=1")
 
@@ -91,7 +91,7 @@ def test_impossible_scenario(tiny_model_directory, arguments, expected_text):
 def test_warnings_and_the_last_output_of_a_crashed_program_are_logged_as_json():
     program = """
 import warnings
-from orbitmesh.runtime.logs import configure_logging, execute_with_json_logs
+from orbitmesh.runtime.host.logs import configure_logging, execute_with_json_logs
 configure_logging("store-0", "INFO")
 warnings.warn("deprecated")
 execute_with_json_logs(["/bin/sh", "-c", "echo panic >&2; exit 3"])

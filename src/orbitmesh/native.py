@@ -18,16 +18,23 @@ NATIVE_DIRECTORY = PACKAGE_DIRECTORY / "_native"
 MYPYC_OPTIONS = {"opt_level": "1", "debug_level": "0", "multi_file": True, "group_name": "orbitmesh_native"}
 COMPILED_MODULES = {
     "emulation": "board clock environment links",
-    "model": "kernels steps",
+    "model": "steps",
+    "model/kernels": "model_kernels",
     "orbit": "contact_plan imported_links satellite_links sgp4_links",
     "routing": "bulk_queue channel counters forwarder frames link link_functions network routes",
-    "runtime": "calendar_queue datagrams ground_driver host_clock host_transport impairments inbox "
-    "event_loop piece_check process_driver satellite_driver",
-    "satellite": "activations board compute decode_queue executor expert_server expert_step forwarding "
-    "inventory kv_cache message_checks partners remote_experts row_transfer runner sharded_runner sharding "
-    "solo_runner state turns",
-    "satellite/bands": "decoder group_pass group_repair held_runs node pass_memory "
-    "pass_output pass_queue pass_runner prefill_worker routes share_exchange",
+    "runtime/common": "host_clock",
+    "runtime/drivers": "ground_driver process_driver satellite_driver",
+    "runtime/simulator": "calendar_queue event_loop impairments piece_check",
+    "runtime/transport": "datagrams host_transport inbox",
+    "satellite": "board message_checks",
+    "satellite/bands": "held_runs node",
+    "satellite/bands/decode": "decoder group_pass group_repair pass_memory pass_output pass_queue "
+    "pass_runner routes share_exchange",
+    "satellite/bands/prefill": "worker",
+    "satellite/kv": "kv_cache row_transfer",
+    "satellite/lanes": "compute decode_queue executor expert_server expert_step forwarding partners "
+    "remote_experts runner sharded_runner sharding solo_runner state turns",
+    "satellite/weights": "activations inventory",
     "scenario": "costs",
 }
 

@@ -4,8 +4,8 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from orbitmesh.api.call_parser import CallParser, merge_parts
-from orbitmesh.model.call_formats import CALL_FORMATS
+from orbitmesh.api.openai.call_parser import CallParser, merge_parts
+from orbitmesh.model.text.call_formats import CALL_FORMATS
 
 ARGUMENTS = '{"a": {"b": "}\\\\\\"{ </tool_call>"}, "c": [1, {}]}'
 CALL = f'{{"name": "f", "arguments": {ARGUMENTS}}}'

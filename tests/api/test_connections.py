@@ -11,7 +11,7 @@ import psutil
 import pytest
 
 from orbitmesh.api import limits
-from orbitmesh.api.completion_formatter import CompletionFormatter
+from orbitmesh.api.openai.completion_formatter import CompletionFormatter
 from tests.support.api_requests import CHAT_PATH, create_body, open_socket, parse_events
 from tests.support.cluster import wait_until
 from tests.support.fake_station import serve_fake_station

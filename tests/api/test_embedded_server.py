@@ -5,7 +5,7 @@ import socket
 
 from fastapi import FastAPI
 
-from orbitmesh.api.embedded_server import serve_app
+from orbitmesh.api.http.embedded_server import serve_app
 
 
 def test_request_that_is_pending_at_shutdown_logs_no_traceback(caplog):

@@ -8,9 +8,10 @@ from concurrent.futures import ThreadPoolExecutor
 import httpx
 import pytest
 
-from orbitmesh.api import grammar_checker, limits
-from orbitmesh.api.completion_formatter import CompletionFormatter
-from orbitmesh.api.fair_sharing import FairQueue
+from orbitmesh.api import limits
+from orbitmesh.api.http.fair_sharing import FairQueue
+from orbitmesh.api.openai import grammar_checker
+from orbitmesh.api.openai.completion_formatter import CompletionFormatter
 from tests.support.api_requests import CHAT_PATH, assert_error, create_body, open_socket, parse_events
 from tests.support.cluster import wait_until
 from tests.support.fake_station import serve_fake_station

@@ -1,6 +1,6 @@
 """GET /v1/models during a rollout."""
 
-from orbitmesh.model.identity import FIRST_MODEL
+from orbitmesh.model.checkpoint.identity import FIRST_MODEL
 
 
 def test_two_models_with_one_name_are_both_listed(station, client, tiny_model):

@@ -7,7 +7,7 @@ import openai
 import psutil
 import pytest
 
-from orbitmesh.model.grammar import create_json_grammar
+from orbitmesh.model.grammar.grammar import create_json_grammar
 from orbitmesh.model.reference import ReferenceDecoder
 from orbitmesh.model.sampling_options import SamplingOptions
 from tests.support.api_requests import MESSAGES, TOOLS, WEATHER_FUNCTION

@@ -6,7 +6,7 @@ import pytest
 from openai.types import completion_create_params
 from openai.types.chat import completion_create_params as chat_create_params
 
-from orbitmesh.api import schemas
+from orbitmesh.api.openai import schemas
 from tests.support.api_requests import CHAT_PATH, MESSAGES, assert_error, create_body, parse_events
 from tests.support.byte_fallback import get_token_ids
 from tests.support.fake_station import serve_fake_station

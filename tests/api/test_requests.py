@@ -6,7 +6,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from orbitmesh.api import endpoints, limits
-from orbitmesh.api.bodies import measure_containers
+from orbitmesh.api.http.bodies import measure_containers
 from tests.support.api_requests import CHAT_PATH, MESSAGES, assert_error, create_body
 from tests.support.fake_station import serve_fake_station
 

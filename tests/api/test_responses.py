@@ -5,8 +5,8 @@ import pydantic
 import pytest
 from openai.types.responses import ResponseErrorEvent, response_create_params
 
-from orbitmesh.api import responses_request, schemas
-from orbitmesh.model.call_formats import CALL_FORMATS
+from orbitmesh.api.openai import responses_request, schemas
+from orbitmesh.model.text.call_formats import CALL_FORMATS
 from orbitmesh.protocol.streams import StreamError
 from tests.support.api_requests import (
     CALLS,

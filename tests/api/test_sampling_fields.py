@@ -5,7 +5,7 @@ from types import SimpleNamespace
 import msgspec
 import pytest
 
-from orbitmesh.api.logprobs import CompletionLogprobs
+from orbitmesh.api.openai.logprobs import CompletionLogprobs
 from orbitmesh.model.sampling_options import GREEDY, SamplingOptions
 from orbitmesh.protocol.streams import StreamError, StreamRequest
 from tests.support.api_requests import CHAT_PATH, assert_error, create_body, open_socket, parse_events

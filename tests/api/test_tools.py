@@ -4,9 +4,9 @@ import httpx
 import pytest
 from msgspec.structs import replace
 
-from orbitmesh.model.call_formats import CALL_FORMATS
-from orbitmesh.model.checkpoint import load_checkpoint
-from orbitmesh.model.grammar import GrammarMatcher
+from orbitmesh.model.checkpoint.loading import load_checkpoint
+from orbitmesh.model.grammar.grammar import GrammarMatcher
+from orbitmesh.model.text.call_formats import CALL_FORMATS
 from tests.support.api_requests import (
     CALLS,
     CHAT_PATH,

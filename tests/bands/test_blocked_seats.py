@@ -8,10 +8,10 @@ import pytest
 from orbitmesh.emulation.faults import Fault
 from orbitmesh.protocol.band_messages import LinkReport, RowsHeld, StationRequirements, StreamRequirements
 from orbitmesh.protocol.data_messages import RowsReply
-from orbitmesh.satellite.row_transfer import RowTransfers
-from orbitmesh.station.bands.band_lanes import BandLanes
-from orbitmesh.station.bands.fleet_view import FleetView
-from orbitmesh.station.bands.scheduler import BandScheduler
+from orbitmesh.satellite.kv.row_transfer import RowTransfers
+from orbitmesh.station.bands.scheduler.band_lanes import BandLanes
+from orbitmesh.station.bands.scheduler.fleet_view import FleetView
+from orbitmesh.station.bands.scheduler.scheduler import BandScheduler
 from tests.support.mesh_client import create_token_ids, filter_messages, open_stream, record_messages
 from tests.support.mesh_cluster import BANDS, start_mesh
 

@@ -5,7 +5,7 @@ from itertools import product
 import numpy as np
 import pytest
 
-from orbitmesh.model.kernels import EXPERT_SLICE_COUNT, HEAD_SHARD_COUNT
+from orbitmesh.model.kernels.model_kernels import EXPERT_SLICE_COUNT, HEAD_SHARD_COUNT
 from orbitmesh.placement.bands.group_model import (
     ATTENTION,
     DELAY_COUNT,

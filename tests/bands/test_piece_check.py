@@ -9,16 +9,16 @@ import pytest
 
 from orbitmesh.placement.bands.group_model import ATTENTION, EXPERTS
 from orbitmesh.placement.bands.step_timing import FRAME_COUNT, KEPT, STEP_DTYPE
-from orbitmesh.runtime import piece_rules
-from orbitmesh.runtime.deployment import Deployment, create_deployment
-from orbitmesh.runtime.impairments import Impairments
-from orbitmesh.runtime.piece_bounds import TIME
-from orbitmesh.runtime.piece_check import PhysicsViolationError
-from orbitmesh.runtime.simulator import Simulation
+from orbitmesh.runtime.common.deployment import Deployment, create_deployment
+from orbitmesh.runtime.simulator import piece_rules
+from orbitmesh.runtime.simulator.impairments import Impairments
+from orbitmesh.runtime.simulator.piece_bounds import TIME
+from orbitmesh.runtime.simulator.piece_check import PhysicsViolationError
+from orbitmesh.runtime.simulator.simulation import Simulation
+from orbitmesh.satellite.bands.decode.pass_function import KIND_COUNT, PASS_DTYPE, SCHEDULE_DTYPE
+from orbitmesh.satellite.bands.decode.pass_memory import TIMES_BYTES, StepKernels
+from orbitmesh.satellite.bands.decode.step import RELAYED_AUTHOR
 from orbitmesh.satellite.bands.node import BandSatellite
-from orbitmesh.satellite.bands.pass_function import KIND_COUNT, PASS_DTYPE, SCHEDULE_DTYPE
-from orbitmesh.satellite.bands.pass_memory import TIMES_BYTES, StepKernels
-from orbitmesh.satellite.bands.step import RELAYED_AUTHOR
 from orbitmesh.scenario.loading import load_scenario
 from tests.support.group_steps import BAND_SETTINGS, view_bytes, view_preview
 from tests.support.mesh_client import create_token_ids, open_stream

@@ -3,7 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
-from orbitmesh.station.bands.scheduler import MIN_PROMPT_LIMIT
+from orbitmesh.station.bands.scheduler.scheduler import MIN_PROMPT_LIMIT
 from tests.bands.test_seating import SchedulerDriver, create_requirements
 
 WIDE_SHELL = ("constellation.plane_count=33", "constellation.raan_spread_deg=165")

@@ -5,10 +5,10 @@ from random import Random
 import numpy as np
 import pytest
 
-from orbitmesh.model.kernels import EXPERT_SLICE_COUNT
+from orbitmesh.model.kernels.model_kernels import EXPERT_SLICE_COUNT
 from orbitmesh.placement.bands.group_model import ATTENTION, EXPERTS, FIRST_HEAD, _create_schedule
 from orbitmesh.placement.bands.units import FIRST_CLASS_MEMBERS, assign_units, list_unit_counts
-from orbitmesh.satellite.bands.pass_memory import StepKernels
+from orbitmesh.satellite.bands.decode.pass_memory import StepKernels
 from tests.bands.test_step import MISSING_QUARTERS, list_schedules, run_layer
 from tests.support.group_steps import LastPosition, StepGroup, create_band_context, create_member_kernels
 from tests.support.random_models import QWEN_MODELS

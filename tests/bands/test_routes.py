@@ -4,7 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from orbitmesh.protocol.band_messages import GroupHandoff, Lane, Route
-from orbitmesh.satellite.bands.routes import find_fallback, get_precedence, list_served, replace_group
+from orbitmesh.satellite.bands.decode.routes import find_fallback, get_precedence, list_served, replace_group
 
 HEAD_STEP = 9
 LANE = Lane(1, 0, ((20, 30), (21, 31)), (((20, 30), (10, 20), (30, 40)), ()), 0)

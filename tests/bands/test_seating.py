@@ -8,12 +8,12 @@ from msgspec.structs import replace
 from orbitmesh.emulation.faults import Fault
 from orbitmesh.protocol.band_messages import LinkReport, PrefillChunk, StationRequirements, StreamRequirements
 from orbitmesh.protocol.data_messages import RunRejected
-from orbitmesh.satellite.bands.prefill_worker import PrefillWorker
-from orbitmesh.satellite.kv_cache import KvCache
-from orbitmesh.satellite.run_lease import RUN_LEASE_S, SWEEP_INTERVAL_S
-from orbitmesh.station.bands.row_budget import RowBudget
-from orbitmesh.station.bands.scheduler import BandScheduler
-from orbitmesh.station.bands.worker_choice import WorkerChooser
+from orbitmesh.satellite.bands.prefill.worker import PrefillWorker
+from orbitmesh.satellite.kv.kv_cache import KvCache
+from orbitmesh.satellite.kv.run_lease import RUN_LEASE_S, SWEEP_INTERVAL_S
+from orbitmesh.station.bands.scheduler.row_budget import RowBudget
+from orbitmesh.station.bands.scheduler.scheduler import BandScheduler
+from orbitmesh.station.bands.scheduler.worker_choice import WorkerChooser
 from tests.support.mesh_client import create_token_ids, filter_messages, open_stream, record_messages
 from tests.support.mesh_cluster import BANDS, start_mesh
 

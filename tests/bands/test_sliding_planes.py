@@ -7,7 +7,7 @@ from orbitmesh.orbit.contact_formats import write_csv
 from orbitmesh.orbit.contacts import list_contacts
 from orbitmesh.scenario.loading import load_scenario
 from orbitmesh.scenario.nodes import NodeDirectory
-from orbitmesh.station.bands.fleet_view import PLANNING_HORIZON_S, FleetView
+from orbitmesh.station.bands.scheduler.fleet_view import PLANNING_HORIZON_S, FleetView
 from tests.support.element_sets import create_fleet, write_fleet
 from tests.support.mesh_client import create_token_ids, open_stream
 from tests.support.mesh_cluster import MeshCluster, start_mesh

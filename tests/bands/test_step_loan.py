@@ -2,9 +2,9 @@
 
 import pytest
 
-from orbitmesh.runtime.deployment import create_deployment
-from orbitmesh.runtime.impairments import Impairments
-from orbitmesh.runtime.simulator import Simulation
+from orbitmesh.runtime.common.deployment import create_deployment
+from orbitmesh.runtime.simulator.impairments import Impairments
+from orbitmesh.runtime.simulator.simulation import Simulation
 from orbitmesh.scenario.loading import load_scenario
 from tests.support.mesh_client import create_token_ids, open_stream
 from tests.support.mesh_cluster import PAIR_PRICE, SLICED_BANDS, MeshCluster

@@ -12,9 +12,9 @@ from orbitmesh.protocol.band_messages import (
     WorkerChain,
 )
 from orbitmesh.protocol.data_messages import PrefillProgress
-from orbitmesh.station.bands.fleet_view import REPORT_LIFETIME_S
-from orbitmesh.station.bands.scheduler import BandScheduler
-from orbitmesh.station.bands.worker_choice import WorkerChooser
+from orbitmesh.station.bands.scheduler.fleet_view import REPORT_LIFETIME_S
+from orbitmesh.station.bands.scheduler.scheduler import BandScheduler
+from orbitmesh.station.bands.scheduler.worker_choice import WorkerChooser
 from tests.support.mesh_client import create_token_ids, open_stream, record_messages
 from tests.support.mesh_cluster import BANDS, start_mesh
 

@@ -7,7 +7,7 @@ import pytest
 from aiohttp import web
 from aiohttp.test_utils import RawTestServer
 
-from orbitmesh.bench import admin
+from orbitmesh.bench.clients import admin
 from orbitmesh.errors import UsageError
 
 

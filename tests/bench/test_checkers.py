@@ -3,7 +3,7 @@
 import msgspec
 import pytest
 
-from orbitmesh.bench.checkers import check_history, check_resume_or_refuse, check_slowdown
+from orbitmesh.bench.checks.checkers import check_history, check_resume_or_refuse, check_slowdown
 from orbitmesh.bench.history import ConnectionRecord, FaultRecord
 from orbitmesh.errors import UsageError
 from tests.support.histories import create_request, create_test_history

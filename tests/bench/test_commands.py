@@ -11,7 +11,7 @@ from typer.testing import CliRunner
 from orbitmesh.bench.history import read_history, write_history
 from orbitmesh.cli.main import create_app
 from orbitmesh.errors import UsageError
-from orbitmesh.runtime.ports import find_free_ports
+from orbitmesh.runtime.host.ports import find_free_ports
 
 COMMAND = [sys.executable, "-m", "orbitmesh"]
 WORKLOAD = """

@@ -9,8 +9,8 @@ from scipy.stats import ttest_rel
 
 from orbitmesh.bench import arrivals
 from orbitmesh.bench.arrivals import read_arrivals
-from orbitmesh.bench.comparison_report import print_table, summarize_figure
 from orbitmesh.bench.history import read_history
+from orbitmesh.bench.reports.comparison_report import print_table, summarize_figure
 from orbitmesh.errors import UsageError
 from tests.bench.test_commands import COMMAND, invoke_command
 

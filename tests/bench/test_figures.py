@@ -2,10 +2,10 @@ import json
 
 import pytest
 
-from orbitmesh.bench.figures import compute_figures
 from orbitmesh.bench.history import FaultRecord, StatusSample, read_history, write_history
-from orbitmesh.bench.report_html import collect_chart_data
-from orbitmesh.bench.results import Results
+from orbitmesh.bench.reports.figures import compute_figures
+from orbitmesh.bench.reports.report_html import collect_chart_data
+from orbitmesh.bench.reports.results import Results
 from orbitmesh.errors import UsageError
 from tests.support.histories import create_request, create_test_history
 

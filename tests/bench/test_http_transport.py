@@ -7,9 +7,9 @@ import pytest
 from aiohttp import web
 from aiohttp.test_utils import RawTestServer
 
-from orbitmesh.bench.http_transport import HttpTransport
-from orbitmesh.bench.stream_client import StreamClient
-from orbitmesh.bench.transport import ChatRequest
+from orbitmesh.bench.clients.http_transport import HttpTransport
+from orbitmesh.bench.clients.stream_client import StreamClient
+from orbitmesh.bench.clients.transport import ChatRequest
 from orbitmesh.client.http_stations import create_http_session
 
 DONE = b"data: [DONE]\n\n"

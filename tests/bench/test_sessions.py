@@ -2,9 +2,9 @@ from collections import Counter
 
 import pytest
 
-from orbitmesh.bench.sessions import SessionRunner
-from orbitmesh.bench.stream_client import MAX_FAILURE_COUNT, StreamClient
-from orbitmesh.bench.transport import ChatRequest
+from orbitmesh.bench.clients.sessions import SessionRunner
+from orbitmesh.bench.clients.stream_client import MAX_FAILURE_COUNT, StreamClient
+from orbitmesh.bench.clients.transport import ChatRequest
 from orbitmesh.bench.workload import Workload, load_workload
 from orbitmesh.client.resumption import Ending
 from orbitmesh.scenario.loading import load_scenario

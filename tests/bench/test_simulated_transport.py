@@ -2,9 +2,9 @@ from dataclasses import replace
 
 import pytest
 
-from orbitmesh.bench.simulated_transport import SimulatedTransport
-from orbitmesh.bench.stream_client import StreamClient
-from orbitmesh.bench.transport import ChatRequest
+from orbitmesh.bench.clients.simulated_transport import SimulatedTransport
+from orbitmesh.bench.clients.stream_client import StreamClient
+from orbitmesh.bench.clients.transport import ChatRequest
 from tests.support.mesh_client import create_token_ids
 from tests.support.mesh_cluster import create_lane, start_mesh
 

@@ -6,14 +6,14 @@ from pathlib import Path
 import pytest
 from typer.testing import CliRunner
 
+from orbitmesh.bench.checks.verdict import list_failures
 from orbitmesh.bench.history import ConnectionRecord, FaultRecord, read_history, write_history
-from orbitmesh.bench.report import create_report
+from orbitmesh.bench.reports.report import create_report
 from orbitmesh.bench.simulated_run import simulate_workload
-from orbitmesh.bench.verdict import list_failures
 from orbitmesh.bench.workload import LogNormal, ScheduledFault, Turns, Workload, load_workload
 from orbitmesh.cli.main import create_app
 from orbitmesh.errors import UsageError
-from orbitmesh.runtime.simulator import Simulation
+from orbitmesh.runtime.simulator.simulation import Simulation
 from orbitmesh.scenario.loading import load_scenario
 from tests.support.histories import create_request, create_test_history
 

@@ -1,6 +1,6 @@
 import pytest
 
-from orbitmesh.model.checkpoint import Checkpoint
+from orbitmesh.model.checkpoint.loading import Checkpoint
 from tests.support.control_cluster import ControlCluster
 
 

@@ -4,7 +4,7 @@ import numpy as np
 
 from orbitmesh.controller.activations import HALF_LIFE_S, MIN_POSITION_COUNT, ActivationHistory
 from orbitmesh.controller.fleet import OUTAGE_TIMEOUT_S
-from orbitmesh.satellite.activations import MAX_REPORT_BYTES, ActivationCounter
+from orbitmesh.satellite.weights.activations import MAX_REPORT_BYTES, ActivationCounter
 from tests.support.control_cluster import ControlCluster
 
 

@@ -8,9 +8,9 @@ from msgspec.structs import replace
 
 from orbitmesh.controller.rollout import RESUME_GRACE_PERIOD_S
 from orbitmesh.errors import UsageError
-from orbitmesh.model.identity import FIRST_MODEL
+from orbitmesh.model.checkpoint.identity import FIRST_MODEL
 from orbitmesh.protocol.lane_records import LaneRecord
-from orbitmesh.runtime import drains
+from orbitmesh.runtime.launcher.admin import drains
 from tests.control.test_drains import set_drained_nodes
 from tests.control.test_rollouts import LAYOUTS, SMALL_BLOCKS, get_progress, wait_for_end, wait_for_phase
 from tests.support.control_cluster import SPARE, ControlCluster, create_lane_plan, replace_satellite

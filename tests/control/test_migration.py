@@ -2,7 +2,7 @@
 
 import pytest
 
-from orbitmesh.runtime.impairments import Impairments
+from orbitmesh.runtime.simulator.impairments import Impairments
 from tests.support.control_cluster import SPARE, ControlCluster, create_lane_plan, replace_satellite
 
 

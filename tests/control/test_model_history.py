@@ -8,12 +8,12 @@ from unittest.mock import AsyncMock
 
 import pytest
 
-from orbitmesh.model.checkpoint import load_checkpoint
+from orbitmesh.model.checkpoint.loading import load_checkpoint
 from orbitmesh.protocol.rollouts import MODEL_PREFIX, RolloutSnapshot
 from orbitmesh.protocol.transactions import Transaction
-from orbitmesh.runtime.backups import stage_restore
-from orbitmesh.runtime.rollouts import MAX_MODEL_COUNT
-from orbitmesh.satellite.inventory import preload_disk
+from orbitmesh.runtime.common.rollouts import MAX_MODEL_COUNT
+from orbitmesh.runtime.launcher.store.backups import stage_restore
+from orbitmesh.satellite.weights.inventory import preload_disk
 from orbitmesh.store.backup import write_backup
 from tests.control.test_rollouts import LANES, list_held_models, replay_stream, wait_for_end
 from tests.store.test_host_store import create_host_store

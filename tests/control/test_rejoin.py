@@ -3,8 +3,8 @@
 import msgspec
 
 from orbitmesh.protocol.control_messages import AssignmentUpdate, BlockChunk, LaneAssignment
-from orbitmesh.satellite.block_store import BLOCK_FILE_PREFIX
-from orbitmesh.satellite.manifest import MANIFEST_FILE
+from orbitmesh.satellite.weights.block_store import BLOCK_FILE_PREFIX
+from orbitmesh.satellite.weights.manifest import MANIFEST_FILE
 from tests.support.control_cluster import SPARE, ControlCluster, create_lane_plan
 
 EXPERT_BLOCK = "layer-0-expert-3"

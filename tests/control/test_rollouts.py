@@ -8,8 +8,8 @@ from msgspec.structs import replace
 
 from orbitmesh.controller.rollout import RESUME_GRACE_PERIOD_S
 from orbitmesh.errors import UsageError
-from orbitmesh.model.checkpoint import load_checkpoint
-from orbitmesh.model.identity import FIRST_MODEL
+from orbitmesh.model.checkpoint.identity import FIRST_MODEL
+from orbitmesh.model.checkpoint.loading import load_checkpoint
 from orbitmesh.model.sampling_options import SamplingOptions
 from orbitmesh.placement.plan import find_sharing_lanes
 from orbitmesh.protocol.band_messages import HoldRows

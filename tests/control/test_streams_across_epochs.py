@@ -7,10 +7,10 @@ import msgspec
 import pytest
 
 from orbitmesh.model.reference import ReferenceDecoder
-from orbitmesh.model.vocabulary import create_prompt
+from orbitmesh.model.text.vocabulary import create_prompt
 from orbitmesh.placement.plan import LanePlan
 from orbitmesh.protocol.streams import StreamRequest, TraceEntry
-from orbitmesh.runtime.deployment import Deployment
+from orbitmesh.runtime.common.deployment import Deployment
 from tests.support.control_cluster import SPARE, ControlCluster, create_lane_plan, replace_satellite
 
 OVERRIDES = ["cost_model.hidden_size=1024", "board.gflops=1"]

@@ -9,7 +9,7 @@ import pytest
 from safetensors.numpy import load_file, save_file
 
 from orbitmesh.errors import UsageError
-from orbitmesh.model.checkpoint import load_checkpoint
+from orbitmesh.model.checkpoint.loading import load_checkpoint
 from orbitmesh.model.reference import ReferenceDecoder
 from orbitmesh.model.sampling_options import GREEDY, SamplingOptions
 from orbitmesh.protocol.band_messages import GroupHandoff, PrefillChunk

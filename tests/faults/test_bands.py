@@ -9,9 +9,9 @@ import pytest
 from orbitmesh.emulation.faults import Fault
 from orbitmesh.protocol.band_messages import NeighborProbe, PrefillChunk, StationRequirements
 from orbitmesh.protocol.data_messages import TokenReport
-from orbitmesh.station.bands.fleet_view import FleetView
-from orbitmesh.station.bands.lane_holders import LaneHolders
-from orbitmesh.station.bands.scheduler_host import SchedulerHost
+from orbitmesh.station.bands.generation.lane_holders import LaneHolders
+from orbitmesh.station.bands.scheduler.fleet_view import FleetView
+from orbitmesh.station.bands.scheduler.scheduler_host import SchedulerHost
 from tests.support.mesh_client import create_token_ids, filter_messages, open_stream, record_messages
 from tests.support.mesh_cluster import BANDS, PAIR_PRICE, SLICED_BANDS, start_mesh
 

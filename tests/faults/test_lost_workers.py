@@ -11,8 +11,8 @@ from orbitmesh.protocol.band_messages import (
     WorkerChain,
 )
 from orbitmesh.protocol.data_messages import PrefillProgress, RowsReply
-from orbitmesh.station.bands import prefill_job
-from orbitmesh.station.bands.worker_choice import WorkerChooser
+from orbitmesh.station.bands.generation import prefill_job
+from orbitmesh.station.bands.scheduler.worker_choice import WorkerChooser
 from tests.support.mesh_client import (
     create_token_ids,
     delay_messages,

@@ -1,4 +1,4 @@
-"""Link failures that used to end a stream on bands with generation_stalled (journal/bug-303-lost-work.md).
+"""Link failures that used to end a stream on bands with generation_stalled (journal/bugs/303-lost-work.md).
 
 Each test also has a case without the trigger.
 """
@@ -7,11 +7,11 @@ import pytest
 
 from orbitmesh.protocol.band_messages import StationRequirements, WorkerChain
 from orbitmesh.protocol.data_messages import PrefillProgress, RowsReply
-from orbitmesh.satellite.row_transfer import RowTransfers
-from orbitmesh.station.bands import scheduler_host
-from orbitmesh.station.bands.band_lanes import BandLanes
-from orbitmesh.station.bands.scheduler import BandScheduler
-from orbitmesh.station.bands.scheduler_host import REVIEW_INTERVAL_S
+from orbitmesh.satellite.kv.row_transfer import RowTransfers
+from orbitmesh.station.bands.scheduler import scheduler_host
+from orbitmesh.station.bands.scheduler.band_lanes import BandLanes
+from orbitmesh.station.bands.scheduler.scheduler import BandScheduler
+from orbitmesh.station.bands.scheduler.scheduler_host import REVIEW_INTERVAL_S
 from tests.bands.test_blocked_seats import cut_links
 from tests.faults.test_lost_workers import SNAPSHOT_S, isolate_worker, list_plans
 from tests.support.mesh_client import create_token_ids, filter_messages, open_stream, record_messages

@@ -11,7 +11,7 @@ from orbitmesh.placement.plan import Stage
 from orbitmesh.protocol.accounts import Account
 from orbitmesh.protocol.band_messages import HoldRows, NeighborProbe, Placements, WorkerChain
 from orbitmesh.protocol.data_messages import CloseRun, PrefillProgress, RowsReply, TokenReport
-from orbitmesh.station.lane_prober import LaneProber
+from orbitmesh.station.lanes.lane_prober import LaneProber
 from tests.support.fault_simulation import DRAIN_TIMEOUT_S
 from tests.support.mesh_client import create_token_ids, filter_messages, open_stream, record_messages
 from tests.support.mesh_cluster import create_lane, start_mesh

@@ -6,8 +6,8 @@ from dataclasses import replace
 
 import pytest
 
-from orbitmesh.bench.checkers import check_history
-from orbitmesh.bench.report import create_report
+from orbitmesh.bench.checks.checkers import check_history
+from orbitmesh.bench.reports.report import create_report
 from orbitmesh.bench.simulated_run import simulate_workload
 from orbitmesh.bench.workload import Workload
 from tests.control.test_rollouts import LAYOUTS, list_held_models, wait_for_end

@@ -11,9 +11,9 @@ import sys
 import pytest
 
 from orbitmesh.native import get_build_directory
-from orbitmesh.satellite.kv_cache import KvCache, LayerRows
-from orbitmesh.station import generation
-from orbitmesh.station.lane_chooser import LaneChooser
+from orbitmesh.satellite.kv.kv_cache import KvCache, LayerRows
+from orbitmesh.station.lanes import generation
+from orbitmesh.station.lanes.lane_chooser import LaneChooser
 from tests.support.band_coverage import SITUATIONS, BandCoverage
 from tests.support.fault_simulation import BandFaultRun, FaultRun
 

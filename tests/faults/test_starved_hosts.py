@@ -7,7 +7,7 @@ import pytest
 
 from orbitmesh.protocol.band_messages import RowsHeld, StationRequirements
 from orbitmesh.protocol.data_messages import TokenReport
-from orbitmesh.station.congestion_window import MIN_SIZE
+from orbitmesh.station.admission.congestion_window import MIN_SIZE
 from tests.support.mesh_client import (
     create_token_ids,
     delay_messages,

@@ -3,7 +3,7 @@
 import pytest
 
 from orbitmesh.protocol.transactions import Transaction
-from orbitmesh.runtime.simulator import Simulation
+from orbitmesh.runtime.simulator.simulation import Simulation
 from tests.support.mesh_client import create_token_ids, open_stream
 from tests.support.mesh_cluster import BANDS, start_mesh
 

@@ -7,9 +7,9 @@ import numpy as np
 import pytest
 
 from orbitmesh.errors import UsageError
-from orbitmesh.model import checkpoint
-from orbitmesh.model.tensors import TensorReader
-from orbitmesh.runtime.forking import fork_process
+from orbitmesh.model.checkpoint import loading as checkpoint
+from orbitmesh.model.checkpoint.tensors import TensorReader
+from orbitmesh.runtime.host.forking import fork_process
 
 
 @pytest.fixture

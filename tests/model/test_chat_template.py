@@ -9,7 +9,7 @@ import pytest
 import transformers
 
 from orbitmesh.errors import UsageError
-from orbitmesh.model.tokenizer import Tokenizer
+from orbitmesh.model.text.tokenizer import Tokenizer
 from tests.support.byte_fallback import create_byte_fallback_model
 
 MESSAGES = [
@@ -197,7 +197,7 @@ def test_pytorch_is_neither_imported_nor_missed(byte_fallback_model, setup, monk
     program = f"""
 import pathlib, sys
 {setup}
-from orbitmesh.model.tokenizer import Tokenizer
+from orbitmesh.model.text.tokenizer import Tokenizer
 tokenizer = Tokenizer(pathlib.Path(sys.argv[1]), frozenset())
 tokenizer.decode_tokens(tokenizer.encode_chat({json.dumps([{"role": "user", "content": "a</s>b"}])}))
 print(sys.modules.get("torch"))

@@ -6,8 +6,8 @@ import shutil
 import pytest
 
 from orbitmesh.errors import UsageError
-from orbitmesh.model.checkpoint import load_checkpoint
-from orbitmesh.model.library import check_compatibility
+from orbitmesh.model.checkpoint.library import check_compatibility
+from orbitmesh.model.checkpoint.loading import load_checkpoint
 from tests.model.test_identity import update_json
 
 

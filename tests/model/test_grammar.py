@@ -5,15 +5,15 @@ from random import Random
 import numpy as np
 import pytest
 
-from orbitmesh.model.call_formats import CALL_FORMATS, CallFormat
-from orbitmesh.model.exact_schema import narrow_schema
-from orbitmesh.model.grammar import (
+from orbitmesh.model.grammar.exact_schema import narrow_schema
+from orbitmesh.model.grammar.grammar import (
     GrammarError,
     GrammarMatcher,
     create_call_grammar,
     create_json_grammar,
 )
-from orbitmesh.model.grammar_process import check_grammar
+from orbitmesh.model.grammar.grammar_process import check_grammar
+from orbitmesh.model.text.call_formats import CALL_FORMATS, CallFormat
 
 SCHEMA = {
     "type": "object",
@@ -189,7 +189,7 @@ def create_nested_schema(depth):
 )
 def test_a_schema_that_cannot_be_enforced_is_refused(tiny_model, monkeypatch, schema, reason):
     # On a loaded host, the child needs more than the default wall-clock timeout to reach its CPU limit.
-    monkeypatch.setattr("orbitmesh.model.grammar_process.MASK_TIMEOUT_S", 60)
+    monkeypatch.setattr("orbitmesh.model.grammar.grammar_process.MASK_TIMEOUT_S", 60)
     with pytest.raises(GrammarError, match=reason):
         check_grammar(
             tiny_model.tokenizer, tiny_model.config.shape.vocabulary_size, create_json_grammar(schema)

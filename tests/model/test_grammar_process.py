@@ -9,10 +9,10 @@ from contextlib import closing
 import numpy as np
 import pytest
 
-from orbitmesh.model import grammar_pool, grammar_process
-from orbitmesh.model.grammar import GrammarError, GrammarMatcher, create_json_grammar
-from orbitmesh.model.grammar_pool import GrammarPool
-from orbitmesh.model.grammar_process import GrammarProcess
+from orbitmesh.model.grammar import grammar_pool, grammar_process
+from orbitmesh.model.grammar.grammar import GrammarError, GrammarMatcher, create_json_grammar
+from orbitmesh.model.grammar.grammar_pool import GrammarPool
+from orbitmesh.model.grammar.grammar_process import GrammarProcess
 from tests.support.cluster import wait_until
 
 

@@ -7,8 +7,8 @@ import numpy as np
 import pytest
 from safetensors.numpy import load_file, save_file
 
-from orbitmesh.model import checkpoint
-from orbitmesh.model.checkpoint import load_checkpoint
+from orbitmesh.model.checkpoint import loading as checkpoint
+from orbitmesh.model.checkpoint.loading import load_checkpoint
 from tests.support.released_streams import MODEL_DIRECTORY
 
 

@@ -6,11 +6,11 @@ import numba
 import numpy as np
 import pytest
 
-from orbitmesh.model.arithmetic import compute_cosine_and_sine, compute_exp
-from orbitmesh.model.kernels import HEAD_SHARD_COUNT, Kernels
-from orbitmesh.model.packing import pack_tensors
+from orbitmesh.model.checkpoint.packing import pack_tensors
+from orbitmesh.model.kernels.arithmetic import compute_cosine_and_sine, compute_exp
+from orbitmesh.model.kernels.model_kernels import HEAD_SHARD_COUNT, Kernels
+from orbitmesh.model.kernels.simd import LANE_COUNT, load_vector, store_vector
 from orbitmesh.model.reference import ReferenceDecoder
-from orbitmesh.model.simd import LANE_COUNT, load_vector, store_vector
 from tests.support.models import ForwardPass, create_chat_prompt, split_range
 from tests.support.random_models import QWEN_MODELS
 

@@ -10,8 +10,8 @@ import numba
 import numpy as np
 import pytest
 
-from orbitmesh.model.arithmetic import FIXED_POINT_SCALE, add_unit, apply_gains, multiply_columns
-from orbitmesh.model.packing import convert_to_floats, pack_tensors
+from orbitmesh.model.checkpoint.packing import convert_to_floats, pack_tensors
+from orbitmesh.model.kernels.arithmetic import FIXED_POINT_SCALE, add_unit, apply_gains, multiply_columns
 from tests.support.models import split_range
 
 INPUT_COUNT, OUTPUT_COUNT, EPSILON = 80, 48, 1e-5

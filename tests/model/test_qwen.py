@@ -9,9 +9,9 @@ import transformers
 from safetensors.numpy import load_file, save_file
 from transformers.modeling_rope_utils import ROPE_INIT_FUNCTIONS
 
-from orbitmesh.model.checkpoint import fetch_config_file, load_checkpoint
+from orbitmesh.model.checkpoint.loading import fetch_config_file, load_checkpoint
 from orbitmesh.model.config import read_model_config
-from orbitmesh.model.rope import compute_frequencies
+from orbitmesh.model.kernels.rope import compute_frequencies
 from tests.model.test_checkpoint import assert_rejected, update_config
 from tests.model.test_transformers import assert_equal_to_transformers
 from tests.support.random_models import QWEN_MODELS, create_qwen_model, save_model

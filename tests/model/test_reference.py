@@ -10,7 +10,7 @@ import msgspec
 import numpy as np
 import pytest
 
-from orbitmesh.model.checkpoint import load_checkpoint
+from orbitmesh.model.checkpoint.loading import load_checkpoint
 from orbitmesh.model.reference import ReferenceDecoder, decode_requests
 from orbitmesh.model.sampling_options import SamplingOptions
 from tests.support.models import create_chat_prompt

@@ -10,11 +10,11 @@ import transformers
 from msgspec.structs import replace
 from scipy.stats import chisquare
 
-from orbitmesh.model.grammar import create_json_grammar
-from orbitmesh.model.kernels import HEAD_SHARD_COUNT
+from orbitmesh.model.grammar.grammar import create_json_grammar
+from orbitmesh.model.kernels.model_kernels import HEAD_SHARD_COUNT
+from orbitmesh.model.kernels.sampling_kernels import compute_log_sum
 from orbitmesh.model.reference import ReferenceDecoder
 from orbitmesh.model.sampling import Sampler
-from orbitmesh.model.sampling_kernels import compute_log_sum
 from orbitmesh.model.sampling_options import SamplingOptions
 from tests.support.models import ForwardPass, create_chat_prompt
 

@@ -5,13 +5,13 @@ import dataclasses
 import numpy as np
 import pytest
 
-from orbitmesh.model.blocks import BlockCatalog
-from orbitmesh.model.checkpoint import load_checkpoint
-from orbitmesh.model.kernels import HEAD_SHARD_COUNT
+from orbitmesh.model.checkpoint.blocks import BlockCatalog
+from orbitmesh.model.checkpoint.loading import load_checkpoint
+from orbitmesh.model.checkpoint.stand_in import STAND_IN_VERSION, create_stand_in
+from orbitmesh.model.kernels.model_kernels import HEAD_SHARD_COUNT
 from orbitmesh.model.profile import measure_activations
 from orbitmesh.model.reference import ReferenceDecoder, decode_requests
-from orbitmesh.model.stand_in import STAND_IN_VERSION, create_stand_in
-from orbitmesh.model.vocabulary import TOPIC_COUNT
+from orbitmesh.model.text.vocabulary import TOPIC_COUNT
 from tests.support.models import ForwardPass, create_chat_prompt
 
 

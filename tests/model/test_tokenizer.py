@@ -4,8 +4,8 @@ import pytest
 from hypothesis import given, settings, strategies
 
 from orbitmesh.errors import UsageError
-from orbitmesh.model.tokenizer import Tokenizer
-from orbitmesh.model.vocabulary import TOPIC_COUNT, create_prompt
+from orbitmesh.model.text.tokenizer import Tokenizer
+from orbitmesh.model.text.vocabulary import TOPIC_COUNT, create_prompt
 
 # Jerome K. Jerome, Three Men in a Boat (1889).
 PLAIN_ENGLISH = (

@@ -6,7 +6,7 @@ import re
 import pytest
 import transformers
 
-from orbitmesh.model.tokenizer import Tokenizer
+from orbitmesh.model.text.tokenizer import Tokenizer
 from tests.support.byte_fallback import create_byte_fallback_model
 
 MARKERS = ["<|tool_call|>", "<tool_call>", "</tool_call>", "[TOOL_CALLS]"]

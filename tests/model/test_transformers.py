@@ -9,8 +9,8 @@ import pytest
 import torch
 import transformers
 
-from orbitmesh.model.checkpoint import load_checkpoint
-from orbitmesh.model.kernels import HEAD_SHARD_COUNT
+from orbitmesh.model.checkpoint.loading import load_checkpoint
+from orbitmesh.model.kernels.model_kernels import HEAD_SHARD_COUNT
 from orbitmesh.model.reference import ReferenceDecoder
 from tests.support.models import ForwardPass, create_chat_prompt
 from tests.support.random_models import YARN, create_random_model

@@ -7,7 +7,7 @@ import pytest
 from orbitmesh.bench.fault_targets import resolve_fault
 from orbitmesh.bench.workload import ScheduledFault
 from orbitmesh.orbit.contact_plan import ContactPlan
-from orbitmesh.placement.grid import ShellGrid
+from orbitmesh.placement.lanes.grid import ShellGrid
 from orbitmesh.scenario.loading import load_scenario
 
 SHELL = {"plane_count": 24, "inclination_deg": 53, "raan_spread_deg": 360, "phasing": 5}

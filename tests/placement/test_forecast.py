@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 from scipy.sparse.csgraph import dijkstra
 
-from orbitmesh.placement.forecast import LaneForecaster
+from orbitmesh.placement.lanes.forecast import LaneForecaster
 from orbitmesh.placement.paths import PathFinder
 from tests.support.planning import create_inputs
 

@@ -6,7 +6,7 @@ from random import Random
 import msgspec
 import pytest
 
-from orbitmesh.placement.forecast import LaneForecaster
+from orbitmesh.placement.lanes.forecast import LaneForecaster
 from orbitmesh.placement.plan import LanePlan, Plan
 from orbitmesh.placement.planner import PLACEMENTS, fits_during_move
 from tests.support.planning import (

@@ -10,8 +10,8 @@ from typer.testing import CliRunner
 from orbitmesh.cli.main import create_app
 from orbitmesh.errors import UsageError
 from orbitmesh.protocol.accounts import Account
-from orbitmesh.runtime.api_keys import MAX_KEY_COUNT, load_accounts
-from orbitmesh.runtime.shared_memory import SharedSlots
+from orbitmesh.runtime.host.api_keys import MAX_KEY_COUNT, load_accounts
+from orbitmesh.runtime.host.shared_memory import SharedSlots
 from tests.support.cluster import REQUEST_TIMEOUT_S, start_cluster, wait_until
 
 

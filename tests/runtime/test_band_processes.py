@@ -6,10 +6,10 @@ import httpx
 import pytest
 from tokenizers import ByteLevelBPETokenizer
 
-from orbitmesh.model.checkpoint import load_checkpoint
+from orbitmesh.model.checkpoint.loading import load_checkpoint
 from orbitmesh.model.reference import ReferenceDecoder
-from orbitmesh.runtime.datagram_format import MAX_DATAGRAM_BYTES
-from orbitmesh.satellite.bands.pass_runner import ACTIVATION_SAMPLE_INTERVAL
+from orbitmesh.runtime.transport.datagram_format import MAX_DATAGRAM_BYTES
+from orbitmesh.satellite.bands.decode.pass_runner import ACTIVATION_SAMPLE_INTERVAL
 from tests.support.cluster import REQUEST_TIMEOUT_S, start_cluster, wait_until
 from tests.support.mesh_client import create_token_ids
 from tests.support.mesh_cluster import PAIR_PRICE, SLICED_BANDS

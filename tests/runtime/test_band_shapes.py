@@ -8,7 +8,7 @@ import transformers
 
 from orbitmesh.cli.commands.status import create_summary
 from orbitmesh.errors import UsageError
-from orbitmesh.model.checkpoint import load_checkpoint
+from orbitmesh.model.checkpoint.loading import load_checkpoint
 from orbitmesh.protocol.control_messages import REPORT_INTERVAL_S
 from orbitmesh.scenario.loading import load_scenario
 from orbitmesh.scenario.nodes import NodeDirectory

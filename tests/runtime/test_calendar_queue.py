@@ -4,7 +4,7 @@ from random import Random
 import pytest
 
 from orbitmesh.emulation.clock import NodeClock, TimerQueue
-from orbitmesh.runtime.calendar_queue import CalendarQueue
+from orbitmesh.runtime.simulator.calendar_queue import CalendarQueue
 
 
 def list_fired_timers(timers, seed):

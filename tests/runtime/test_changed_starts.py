@@ -6,8 +6,8 @@ import shutil
 import socket
 from contextlib import ExitStack
 
-from orbitmesh.runtime.ports import find_free_ports
-from orbitmesh.satellite.inventory import PRELOAD_FILE
+from orbitmesh.runtime.host.ports import find_free_ports
+from orbitmesh.satellite.weights.inventory import PRELOAD_FILE
 from tests.model.test_identity import update_json
 from tests.runtime.test_hosts import CLUSTER_KEY, write_cluster_file
 from tests.support.cluster import RunningCluster, wait_until

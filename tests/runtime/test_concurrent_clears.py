@@ -5,7 +5,7 @@ from contextlib import ExitStack
 
 import httpx
 
-from orbitmesh.runtime.ports import find_free_ports
+from orbitmesh.runtime.host.ports import find_free_ports
 from tests.runtime.test_hosts import CLUSTER_KEY, HOST_NAMES, write_cluster_file
 from tests.support.cluster import REQUEST_TIMEOUT_S, RunningCluster, wait_until
 

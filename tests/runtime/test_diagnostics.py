@@ -12,7 +12,7 @@ from prometheus_client.parser import text_string_to_metric_families
 from typer.testing import CliRunner
 
 from orbitmesh.cli.main import create_app
-from orbitmesh.runtime.shared_timelines import TIMELINES_PER_STATION, SharedTimelines
+from orbitmesh.runtime.host.shared_timelines import TIMELINES_PER_STATION, SharedTimelines
 from orbitmesh.station.timeline import MAX_EVENT_COUNT, TimelineRecorder
 from tests.support.cluster import REQUEST_TIMEOUT_S, start_cluster, wait_until
 from tests.support.mesh_cluster import SLICED_BANDS

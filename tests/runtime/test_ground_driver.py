@@ -3,13 +3,13 @@
 import asyncio
 from random import SystemRandom
 
-from orbitmesh.runtime.datagram_format import FRAME_KIND, PASSIVE_FRAME_KIND
-from orbitmesh.runtime.datagrams import AddressBook, DatagramEndpoint
-from orbitmesh.runtime.disks import MemoryDisk
-from orbitmesh.runtime.ground_driver import GroundDriver
-from orbitmesh.runtime.inbox import create_inboxes
-from orbitmesh.runtime.satellite_driver import compile_wait_loop
-from orbitmesh.runtime.shared_memory import SharedMemory
+from orbitmesh.runtime.common.disks import MemoryDisk
+from orbitmesh.runtime.drivers.ground_driver import GroundDriver
+from orbitmesh.runtime.drivers.satellite_driver import compile_wait_loop
+from orbitmesh.runtime.host.shared_memory import SharedMemory
+from orbitmesh.runtime.transport.datagram_format import FRAME_KIND, PASSIVE_FRAME_KIND
+from orbitmesh.runtime.transport.datagrams import AddressBook, DatagramEndpoint
+from orbitmesh.runtime.transport.inbox import create_inboxes
 from tests.support.probe_nodes import create_probe_deployment
 
 

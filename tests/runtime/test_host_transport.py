@@ -8,11 +8,11 @@ from select import select
 
 import pytest
 
-from orbitmesh.runtime import host_transport
-from orbitmesh.runtime.datagram_format import FRAME_KIND
-from orbitmesh.runtime.datagrams import AddressBook, DatagramEndpoint
-from orbitmesh.runtime.host_clock import HostClock
-from orbitmesh.runtime.inbox import SOCKET_BUFFER_BYTES, create_inboxes
+from orbitmesh.runtime.common.host_clock import HostClock
+from orbitmesh.runtime.transport import host_transport
+from orbitmesh.runtime.transport.datagram_format import FRAME_KIND
+from orbitmesh.runtime.transport.datagrams import AddressBook, DatagramEndpoint
+from orbitmesh.runtime.transport.inbox import SOCKET_BUFFER_BYTES, create_inboxes
 from orbitmesh.scenario.loading import load_scenario
 
 MTU = 1500

@@ -16,10 +16,10 @@ from typer.testing import CliRunner
 from orbitmesh.cli.main import create_app
 from orbitmesh.errors import UsageError
 from orbitmesh.placement.plan import LanePlan, Stage
-from orbitmesh.runtime.cluster_file import Host
-from orbitmesh.runtime.layout import assign_nodes, create_layout
-from orbitmesh.runtime.options import LaunchOptions
-from orbitmesh.runtime.ports import find_free_ports
+from orbitmesh.runtime.host.cluster_file import Host
+from orbitmesh.runtime.host.host_assignment import assign_nodes, create_layout
+from orbitmesh.runtime.host.options import LaunchOptions
+from orbitmesh.runtime.host.ports import find_free_ports
 from orbitmesh.scenario.loading import load_scenario
 from tests.support.cluster import READY_TIMEOUT_S, RunningCluster, wait_until
 

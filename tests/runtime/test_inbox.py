@@ -9,11 +9,16 @@ import numpy as np
 import pytest
 
 from orbitmesh.pointers import copy_memory
-from orbitmesh.runtime import inbox_memory
-from orbitmesh.runtime.datagram_format import FRAME_KIND, HEADER, MAX_DATAGRAM_BYTES, TERRESTRIAL_KIND
-from orbitmesh.runtime.forking import fork_process
-from orbitmesh.runtime.inbox import create_inboxes
-from orbitmesh.runtime.inbox_memory import SLOT_COUNT
+from orbitmesh.runtime.host.forking import fork_process
+from orbitmesh.runtime.transport import inbox_memory
+from orbitmesh.runtime.transport.datagram_format import (
+    FRAME_KIND,
+    HEADER,
+    MAX_DATAGRAM_BYTES,
+    TERRESTRIAL_KIND,
+)
+from orbitmesh.runtime.transport.inbox import create_inboxes
+from orbitmesh.runtime.transport.inbox_memory import SLOT_COUNT
 
 
 @numba.njit

@@ -8,11 +8,11 @@ import pytest
 
 from orbitmesh.cli.scenario_choice import choose_scenario
 from orbitmesh.errors import UsageError
-from orbitmesh.model.checkpoint import fetch_config_file, load_checkpoint
-from orbitmesh.runtime import capacity
-from orbitmesh.runtime.deployment import create_deployment
-from orbitmesh.runtime.disks import COMPARISON_BYTES, DeduplicatingDisk
-from orbitmesh.satellite.block_store import BLOCK_FILE_PREFIX
+from orbitmesh.model.checkpoint.loading import fetch_config_file, load_checkpoint
+from orbitmesh.runtime.common.deployment import create_deployment
+from orbitmesh.runtime.common.disks import COMPARISON_BYTES, DeduplicatingDisk
+from orbitmesh.runtime.launcher import capacity
+from orbitmesh.satellite.weights.block_store import BLOCK_FILE_PREFIX
 from orbitmesh.scenario.loading import load_scenario
 
 BLOCK_NAME = BLOCK_FILE_PREFIX + "head"

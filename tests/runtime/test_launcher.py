@@ -13,7 +13,7 @@ import httpx
 import psutil
 import pytest
 
-from orbitmesh.runtime.ports import find_free_ports
+from orbitmesh.runtime.host.ports import find_free_ports
 from tests.support.cluster import start_cluster, wait_until
 
 COMPLETION = {"prompt": [5, 6, 7], "max_tokens": 3, "ignore_eos": True}

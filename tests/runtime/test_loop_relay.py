@@ -9,14 +9,14 @@ import pytest
 
 from orbitmesh.emulation.faults import LinkFaults
 from orbitmesh.protocol.data_messages import RowsReply
-from orbitmesh.runtime.datagrams import AddressBook, DatagramEndpoint
-from orbitmesh.runtime.deployment import create_deployment
-from orbitmesh.runtime.disks import MemoryDisk
-from orbitmesh.runtime.inbox import create_inboxes
-from orbitmesh.runtime.inbox_memory import SLOT_COUNT
-from orbitmesh.runtime.satellite_driver import SatelliteDriver, compile_wait_loop
-from orbitmesh.runtime.shared_memory import SharedMemory
-from orbitmesh.runtime.simulator import Simulation
+from orbitmesh.runtime.common.deployment import create_deployment
+from orbitmesh.runtime.common.disks import MemoryDisk
+from orbitmesh.runtime.drivers.satellite_driver import SatelliteDriver, compile_wait_loop
+from orbitmesh.runtime.host.shared_memory import SharedMemory
+from orbitmesh.runtime.simulator.simulation import Simulation
+from orbitmesh.runtime.transport.datagrams import AddressBook, DatagramEndpoint
+from orbitmesh.runtime.transport.inbox import create_inboxes
+from orbitmesh.runtime.transport.inbox_memory import SLOT_COUNT
 from orbitmesh.scenario.loading import load_scenario
 
 SOURCE, RELAY, DESTINATION = NODES = (0, 1, 2)
@@ -30,9 +30,9 @@ WARMUP_ID = 1000
 def remove_nondeterminism(monkeypatch):
     """A stall of the test process must not count as a pause, and the nodes' own reports have fixed times."""
     seeds = count()
-    monkeypatch.setattr("orbitmesh.runtime.process_driver.SystemRandom", lambda: Random(next(seeds)))
+    monkeypatch.setattr("orbitmesh.runtime.drivers.process_driver.SystemRandom", lambda: Random(next(seeds)))
     for module in ("process_driver", "satellite_driver"):
-        monkeypatch.setattr(f"orbitmesh.runtime.{module}.PAUSE_THRESHOLD_S", math.inf)
+        monkeypatch.setattr(f"orbitmesh.runtime.drivers.{module}.PAUSE_THRESHOLD_S", math.inf)
 
 
 class LoopExitError(Exception):

@@ -2,7 +2,7 @@ from types import SimpleNamespace
 
 import psutil
 
-from orbitmesh.runtime.memory_meter import MAX_SAMPLE_SIZE, estimate_memory
+from orbitmesh.runtime.launcher.memory_meter import MAX_SAMPLE_SIZE, estimate_memory
 
 
 def test_large_role_is_sampled_and_small_role_is_measured_in_full(monkeypatch):

@@ -4,8 +4,8 @@ import os
 
 import pytest
 
-from orbitmesh.runtime.forking import fork_process
-from orbitmesh.runtime.model_files import ModelFiles
+from orbitmesh.runtime.host.forking import fork_process
+from orbitmesh.runtime.host.model_files import ModelFiles
 
 MODEL = "ab" * 32
 

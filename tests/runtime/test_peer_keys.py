@@ -8,9 +8,9 @@ import msgspec
 import pytest
 
 from orbitmesh.errors import UsageError
-from orbitmesh.runtime import cluster as cluster_module
-from orbitmesh.runtime import peers
-from orbitmesh.runtime.host_clock import HostClock
+from orbitmesh.runtime.common.host_clock import HostClock
+from orbitmesh.runtime.launcher import cluster as cluster_module
+from orbitmesh.runtime.launcher import peers
 from orbitmesh.scenario.loading import load_scenario
 
 

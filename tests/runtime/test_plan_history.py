@@ -6,10 +6,10 @@ from orbitmesh.controller.bootstrap import get_deployment_keys
 from orbitmesh.placement.plan import LanePlan
 from orbitmesh.protocol.lane_records import LaneRecord, add_checksums
 from orbitmesh.protocol.transactions import Transaction
-from orbitmesh.runtime.deployment import create_deployment
-from orbitmesh.runtime.plan_history import PlanHistory
+from orbitmesh.runtime.common.deployment import create_deployment
+from orbitmesh.runtime.common.plan_history import PlanHistory
 from orbitmesh.scenario.loading import load_scenario
-from orbitmesh.store.sqlite import SqliteStore
+from orbitmesh.store.embedded.sqlite import SqliteStore
 
 
 def test_plans_are_read_only_after_a_change_and_superseded_ones_are_kept(tiny_model):

@@ -5,7 +5,7 @@ import socket
 import pytest
 
 from orbitmesh.errors import UsageError
-from orbitmesh.runtime import ports
+from orbitmesh.runtime.host import ports
 
 
 def test_found_ports_are_reserved_for_a_server(monkeypatch):

@@ -5,8 +5,8 @@ import os
 import numpy as np
 import pytest
 
-from orbitmesh.runtime.lateness import BIN_COUNT
-from orbitmesh.runtime.priorities import WINDOW_INTERVAL_COUNT, SatellitePriority
+from orbitmesh.runtime.host.lateness import BIN_COUNT
+from orbitmesh.runtime.launcher.priorities import WINDOW_INTERVAL_COUNT, SatellitePriority
 
 PUNCTUAL_BIN, DELAYED_BIN, LATE_BIN = 10, 110, 140  # 0.03, 6 and 22 ms.
 

@@ -5,14 +5,14 @@ from select import POLLIN, poll, select
 
 import pytest
 
-from orbitmesh.runtime.datagram_format import FRAME_KIND, HEADER
-from orbitmesh.runtime.datagrams import AddressBook, DatagramEndpoint
-from orbitmesh.runtime.disks import DirectoryDisk, MemoryDisk
-from orbitmesh.runtime.host_clock import HostClock
-from orbitmesh.runtime.inbox import create_inboxes
-from orbitmesh.runtime.lateness import get_percentile_ms
-from orbitmesh.runtime.satellite_driver import SatelliteDriver, compile_wait_loop
-from orbitmesh.runtime.shared_memory import SharedMemory
+from orbitmesh.runtime.common.disks import DirectoryDisk, MemoryDisk
+from orbitmesh.runtime.common.host_clock import HostClock
+from orbitmesh.runtime.drivers.satellite_driver import SatelliteDriver, compile_wait_loop
+from orbitmesh.runtime.host.lateness import get_percentile_ms
+from orbitmesh.runtime.host.shared_memory import SharedMemory
+from orbitmesh.runtime.transport.datagram_format import FRAME_KIND, HEADER
+from orbitmesh.runtime.transport.datagrams import AddressBook, DatagramEndpoint
+from orbitmesh.runtime.transport.inbox import create_inboxes
 from orbitmesh.scenario.loading import load_scenario
 from tests.support.probe_nodes import create_probe_deployment
 

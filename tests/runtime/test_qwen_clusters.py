@@ -2,7 +2,7 @@
 
 import pytest
 
-from orbitmesh.model.checkpoint import load_checkpoint
+from orbitmesh.model.checkpoint.loading import load_checkpoint
 from orbitmesh.model.reference import ReferenceDecoder
 from orbitmesh.protocol.control_messages import REPORT_INTERVAL_S
 from tests.runtime.test_band_processes import TOKEN_COUNT, request_tokens

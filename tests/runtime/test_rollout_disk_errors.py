@@ -9,8 +9,8 @@ import pytest
 
 from orbitmesh.errors import UsageError
 from orbitmesh.protocol.rollouts import ModelEntry, Rollout
-from orbitmesh.runtime.host_rollouts import HostRollouts
-from orbitmesh.runtime.model_files import ModelFiles
+from orbitmesh.runtime.host.model_files import ModelFiles
+from orbitmesh.runtime.launcher.host_rollouts import HostRollouts
 
 
 @pytest.mark.parametrize("error_number", [errno.ENOSPC, errno.EROFS])

@@ -7,8 +7,8 @@ import sys
 
 import httpx
 
-from orbitmesh.runtime.backups import create_backup
-from orbitmesh.runtime.ports import find_free_ports
+from orbitmesh.runtime.host.ports import find_free_ports
+from orbitmesh.runtime.launcher.store.backups import create_backup
 from tests.runtime.test_hosts import CLUSTER_KEY, write_cluster_file
 from tests.runtime.test_rollout_processes import create_completion, replay_completion, start_cluster
 from tests.support.cluster import REQUEST_TIMEOUT_S, wait_until

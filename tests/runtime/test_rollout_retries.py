@@ -6,11 +6,11 @@ from unittest.mock import MagicMock
 import pytest
 
 from orbitmesh.protocol.rollouts import ModelEntry, Rollout
-from orbitmesh.runtime import plan_history
-from orbitmesh.runtime.host_rollouts import HostRollouts
-from orbitmesh.runtime.model_files import ModelFiles
+from orbitmesh.runtime.common import plan_history
+from orbitmesh.runtime.host.model_files import ModelFiles
+from orbitmesh.runtime.launcher.host_rollouts import HostRollouts
+from orbitmesh.store.embedded.sqlite import SqliteStore
 from orbitmesh.store.interface import StoreUnavailableError
-from orbitmesh.store.sqlite import SqliteStore
 
 
 @pytest.mark.parametrize("is_applied", [False, True])

@@ -3,8 +3,8 @@ from functools import partial
 
 from orbitmesh.orbit.contact_plan import ContactPlan
 from orbitmesh.orbit.ground_links import Assignment
-from orbitmesh.runtime.forking import fork_process
-from orbitmesh.runtime.shared_memory import CACHE_SLOT_COUNT, create_shared_cache
+from orbitmesh.runtime.host.forking import fork_process
+from orbitmesh.runtime.host.shared_memory import CACHE_SLOT_COUNT, create_shared_cache
 from orbitmesh.scenario.loading import load_scenario
 
 

@@ -12,18 +12,18 @@ from unittest.mock import AsyncMock, MagicMock
 import httpx
 import pytest
 
-from orbitmesh.runtime import drains as drains_module
-from orbitmesh.runtime import launcher as launcher_module
-from orbitmesh.runtime import peers
-from orbitmesh.runtime.cluster_file import Host
-from orbitmesh.runtime.drains import DrainRequest, Drains
-from orbitmesh.runtime.host_store import OperatorDecision
-from orbitmesh.runtime.launcher import Launcher
+from orbitmesh.runtime.host.cluster_file import Host
+from orbitmesh.runtime.launcher import launcher as launcher_module
+from orbitmesh.runtime.launcher import peers
+from orbitmesh.runtime.launcher.admin import drains as drains_module
+from orbitmesh.runtime.launcher.admin.drains import DrainRequest, Drains
+from orbitmesh.runtime.launcher.launcher import Launcher
+from orbitmesh.runtime.launcher.store.host_store import OperatorDecision
 from orbitmesh.scenario.loading import load_scenario
 from orbitmesh.scenario.nodes import NodeDirectory
-from orbitmesh.store.etcd_gateway import EtcdGateway
+from orbitmesh.store.embedded.sqlite import SqliteStore
+from orbitmesh.store.etcd.gateway import EtcdGateway
 from orbitmesh.store.interface import StoreUnavailableError
-from orbitmesh.store.sqlite import SqliteStore
 from tests.support.cluster import start_cluster
 
 HOST = Host(name="c", address="127.0.0.1")

@@ -3,8 +3,8 @@ import pytest
 from orbitmesh.emulation.faults import Fault
 from orbitmesh.errors import UsageError
 from orbitmesh.protocol.transactions import STORE_TIMEOUT_S, Transaction
-from orbitmesh.runtime.impairments import Impairments
-from orbitmesh.runtime.simulator import Simulation
+from orbitmesh.runtime.simulator.impairments import Impairments
+from orbitmesh.runtime.simulator.simulation import Simulation
 from orbitmesh.scenario.loading import load_scenario
 from tests.support.probe_nodes import ProbeSimulation
 

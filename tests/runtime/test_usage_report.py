@@ -2,9 +2,9 @@ import asyncio
 from datetime import date
 from types import SimpleNamespace
 
-from orbitmesh.runtime.usage_report import create_usage_report
+from orbitmesh.runtime.launcher.admin.usage_report import create_usage_report
+from orbitmesh.store.embedded.sqlite import SqliteStore
 from orbitmesh.store.interface import StoreUnavailableError
-from orbitmesh.store.sqlite import SqliteStore
 
 
 def test_report_survives_a_timeout_of_the_first_etcd_member():

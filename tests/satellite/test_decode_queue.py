@@ -7,7 +7,7 @@ import pytest
 
 from orbitmesh.placement.plan import Stage
 from orbitmesh.placement.step_times import StepTimes
-from orbitmesh.satellite.compute import StepComputer
+from orbitmesh.satellite.lanes.compute import StepComputer
 from tests.support.mesh_client import create_token_ids, open_stream
 from tests.support.mesh_cluster import MEMORY_BOUND_BOARD, create_lane, start_mesh
 

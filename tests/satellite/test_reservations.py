@@ -5,7 +5,7 @@ from dataclasses import dataclass
 import pytest
 
 from orbitmesh.emulation.faults import Fault
-from orbitmesh.runtime.deployment import Deployment
+from orbitmesh.runtime.common.deployment import Deployment
 from tests.support import mesh_cluster
 from tests.support.mesh_client import create_token_ids, open_stream
 from tests.support.mesh_cluster import create_lane, split_experts, start_mesh

@@ -2,7 +2,7 @@
 
 from orbitmesh.protocol.data_messages import CloseRun, OpenRun
 from orbitmesh.satellite.board import PREFILL_PRIORITY, BoardScheduler
-from orbitmesh.satellite.run_lease import RUN_LEASE_S, SWEEP_INTERVAL_S
+from orbitmesh.satellite.kv.run_lease import RUN_LEASE_S, SWEEP_INTERVAL_S
 from tests.support.mesh_client import create_token_ids, filter_messages, open_stream, record_messages
 from tests.support.mesh_cluster import create_lane, start_mesh
 

@@ -7,15 +7,15 @@ from statistics import mean
 
 import pytest
 
-from orbitmesh.model.grammar import GrammarError, GrammarMatcher, create_json_grammar
+from orbitmesh.model.grammar.grammar import GrammarError, GrammarMatcher, create_json_grammar
 from orbitmesh.model.sampling_options import GREEDY, SamplingOptions
 from orbitmesh.protocol.band_messages import HeadLogits
 from orbitmesh.protocol.codec import encode_message
 from orbitmesh.protocol.data_messages import HeadResult, Partial
-from orbitmesh.satellite.bands.pass_memory import SHARE_TIMEOUT_HOP_COUNT
+from orbitmesh.satellite.bands.decode.pass_memory import SHARE_TIMEOUT_HOP_COUNT
 from orbitmesh.satellite.run_sampler import MASK_POLL_INTERVAL_S
-from orbitmesh.station import generation
-from orbitmesh.station.lane_chooser import LaneChooser
+from orbitmesh.station.lanes import generation
+from orbitmesh.station.lanes.lane_chooser import LaneChooser
 from orbitmesh.station.prompt_logprobs import PromptLogprobTable
 from tests.support.fault_simulation import SCHEMA
 from tests.support.mesh_client import create_token_ids, filter_messages, open_stream, record_messages

@@ -7,8 +7,8 @@ import pytest
 from orbitmesh.emulation.faults import Fault
 from orbitmesh.protocol.data_messages import ExpertRequest, Mirror, OpenRun
 from orbitmesh.routing.network import Network
-from orbitmesh.satellite import state
-from orbitmesh.satellite.executor import DECODE_CHECK_INTERVAL_S
+from orbitmesh.satellite.lanes import state
+from orbitmesh.satellite.lanes.executor import DECODE_CHECK_INTERVAL_S
 from tests.support.mesh_client import create_token_ids, filter_messages, open_stream, record_messages
 from tests.support.mesh_cluster import MeshCluster, create_lane, split_experts, start_mesh
 

@@ -3,7 +3,7 @@
 import pytest
 
 from orbitmesh.protocol.data_messages import OpenRun, RowsRequest, RunOpened
-from orbitmesh.station.lane_chooser import LaneChooser
+from orbitmesh.station.lanes.lane_chooser import LaneChooser
 from tests.support.mesh_client import create_token_ids, delay_messages, open_stream, record_messages
 from tests.support.mesh_cluster import BANDS, create_lane, start_mesh
 

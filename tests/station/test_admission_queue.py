@@ -9,7 +9,7 @@ import pytest
 from orbitmesh.protocol.accounts import Account, AccountTable
 from orbitmesh.protocol.admission_messages import CapacityShortage
 from orbitmesh.protocol.streams import StreamRequest
-from orbitmesh.station.admission import (
+from orbitmesh.station.admission.queue import (
     MAX_QUEUE_LENGTH,
     MAX_QUEUE_TIME_S,
     ROUND_INTERVAL_S,

@@ -8,7 +8,7 @@ import pytest
 from orbitmesh.protocol.accounts import Account
 from orbitmesh.protocol.data_messages import CloseRun, LaneLoads, OpenRun
 from orbitmesh.protocol.streams import StreamRequest
-from orbitmesh.station.admission import PREEMPTED_MESSAGE
+from orbitmesh.station.admission.queue import PREEMPTED_MESSAGE
 from tests.support.mesh_client import create_token_ids, filter_messages, open_stream
 from tests.support.mesh_cluster import create_lane, start_mesh
 

@@ -7,7 +7,7 @@ import msgspec
 import pytest
 
 from orbitmesh.protocol.data_messages import Credit, Handoff, OpenRun, RowsReply
-from orbitmesh.station.lane_chooser import LaneChoice, LaneChooser
+from orbitmesh.station.lanes.lane_chooser import LaneChoice, LaneChooser
 from tests.support.mesh_client import (
     create_token_ids,
     delay_messages,

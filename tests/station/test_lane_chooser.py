@@ -2,7 +2,7 @@
 
 import pytest
 
-from orbitmesh.station.lane_chooser import Demand, LaneChoice
+from orbitmesh.station.lanes.lane_chooser import Demand, LaneChoice
 from tests.support.mesh_client import create_token_ids, open_stream
 from tests.support.mesh_cluster import MEMORY_BOUND_BOARD, create_lane, start_mesh
 

@@ -1,5 +1,5 @@
-from orbitmesh.runtime.shared_memory import SharedSlots
-from orbitmesh.station.generation import Generation
+from orbitmesh.runtime.host.shared_memory import SharedSlots
+from orbitmesh.station.lanes.generation import Generation
 from tests.support.mesh_client import create_token_ids, open_stream
 from tests.support.mesh_cluster import create_lane, start_mesh
 

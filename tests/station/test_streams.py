@@ -5,7 +5,7 @@ import re
 import msgspec
 import pytest
 
-from orbitmesh.model.identity import ModelIdentity
+from orbitmesh.model.checkpoint.identity import ModelIdentity
 from orbitmesh.station.streams.retention import SWEEP_BATCH_SIZE
 from tests.support.stream_cluster import REPLY, FakeStation, StreamCluster, create_request
 

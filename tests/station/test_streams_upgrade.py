@@ -8,13 +8,13 @@ import httpx
 import pytest
 import tokenizers
 
-from orbitmesh.model.checkpoint import load_checkpoint
-from orbitmesh.model.identity import ModelIdentity
+from orbitmesh.model.checkpoint.identity import ModelIdentity
+from orbitmesh.model.checkpoint.loading import load_checkpoint
 from orbitmesh.model.reference import ReferenceDecoder
 from orbitmesh.protocol.streams import Token, TraceEntry
 from orbitmesh.protocol.transactions import Transaction
 from orbitmesh.station.streams.format_1_text import Format1Decoder
-from orbitmesh.store.sqlite import SqliteStore
+from orbitmesh.store.embedded.sqlite import SqliteStore
 from tests.support.api_requests import parse_events
 from tests.support.cluster import start_cluster
 from tests.support.released_streams import ENTRIES, MODEL_DIRECTORY, STREAMS

@@ -9,7 +9,7 @@ import pytest
 from orbitmesh.protocol.accounts import Account
 from orbitmesh.protocol.checksums import DamagedValueError
 from orbitmesh.protocol.transactions import Transaction
-from orbitmesh.runtime.usage_report import create_usage_report
+from orbitmesh.runtime.launcher.admin.usage_report import create_usage_report
 from orbitmesh.station.streams.usage_ledger import SETTLEMENT_BATCH_SIZE
 from orbitmesh.station.streams.usage_records import DAYS_PREFIX, get_utc_day
 from tests.support.stream_cluster import FakeStation, StreamCluster, create_request

@@ -12,9 +12,9 @@ from contextlib import aclosing
 import httpx
 import pytest
 
-from orbitmesh.runtime.disks import TEMPORARY_NAME
-from orbitmesh.store.etcd_gateway import EtcdGateway
-from orbitmesh.store.tls import TlsFiles
+from orbitmesh.runtime.common.disks import TEMPORARY_NAME
+from orbitmesh.store.etcd.gateway import EtcdGateway
+from orbitmesh.store.etcd.tls import TlsFiles
 from tests.support.cluster import RunningCluster, start_cluster, wait_until
 
 REQUEST = {"prompt": [5, 6, 7], "max_tokens": 4, "ignore_eos": True}

@@ -8,9 +8,10 @@ import pytest
 
 from orbitmesh.errors import UsageError
 from orbitmesh.protocol.transactions import Transaction, TransactionResult
-from orbitmesh.store import etcd_client, etcd_gateway
 from orbitmesh.store.backup import load_backup, write_backup
 from orbitmesh.store.client import create_store_client
+from orbitmesh.store.etcd import client as etcd_client
+from orbitmesh.store.etcd import gateway as etcd_gateway
 from tests.support.store_processes import EmbeddedStoreProcess, EtcdCluster, execute_with_retries
 
 

@@ -12,10 +12,11 @@ import pytest
 
 from orbitmesh.errors import UsageError
 from orbitmesh.protocol.transactions import Transaction
-from orbitmesh.store import embedded_client, server
 from orbitmesh.store.client import create_store_client
+from orbitmesh.store.embedded import client as embedded_client
+from orbitmesh.store.embedded import server
+from orbitmesh.store.embedded.sqlite import SqliteStore
 from orbitmesh.store.interface import StoreUnavailableError
-from orbitmesh.store.sqlite import SqliteStore
 from orbitmesh.store.witness import Witness, read_evidence
 from tests.support.store_processes import EmbeddedStoreProcess, execute_with_retries, stop_process
 

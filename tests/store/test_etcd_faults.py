@@ -14,12 +14,15 @@ import pytest
 from orbitmesh.errors import UsageError
 from orbitmesh.protocol.lane_records import DEPLOYMENT_KEY, LAST_EPOCH_KEY
 from orbitmesh.protocol.transactions import Transaction
-from orbitmesh.runtime.ports import find_free_ports
-from orbitmesh.store import backup, etcd_client, etcd_gateway, etcd_maintenance
+from orbitmesh.runtime.host.ports import find_free_ports
+from orbitmesh.store import backup
 from orbitmesh.store.client import create_store_client
-from orbitmesh.store.etcd_log import LogPosition, read_log_position
-from orbitmesh.store.etcd_members import QUOTA_VARIABLE, MemberDisk, MemberReport, create_command
-from orbitmesh.store.etcd_start import UnprovenStartError, choose_source
+from orbitmesh.store.etcd import client as etcd_client
+from orbitmesh.store.etcd import gateway as etcd_gateway
+from orbitmesh.store.etcd import maintenance as etcd_maintenance
+from orbitmesh.store.etcd.log import LogPosition, read_log_position
+from orbitmesh.store.etcd.members import QUOTA_VARIABLE, MemberDisk, MemberReport, create_command
+from orbitmesh.store.etcd.start import UnprovenStartError, choose_source
 from orbitmesh.store.interface import StaleStoreError, StoreFullError, StoreUnavailableError
 from orbitmesh.store.retries import retry_store_call
 from orbitmesh.store.witness import Evidence, Witness

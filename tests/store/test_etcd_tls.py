@@ -11,8 +11,8 @@ import pytest
 from orbitmesh.errors import UsageError
 from orbitmesh.protocol.transactions import Transaction
 from orbitmesh.store.client import create_store_client
+from orbitmesh.store.etcd.tls import write_host_credentials
 from orbitmesh.store.interface import StoreUnavailableError
-from orbitmesh.store.tls import write_host_credentials
 from tests.support.cluster import start_cluster
 from tests.support.store_processes import CLUSTER_KEY, EtcdCluster, execute_with_retries
 

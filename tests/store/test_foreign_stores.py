@@ -7,8 +7,8 @@ import pytest
 
 from orbitmesh.errors import UsageError
 from orbitmesh.protocol.transactions import Transaction
-from orbitmesh.runtime.backups import create_backup
-from orbitmesh.runtime.state_directory import StoreAccess, read_host_evidence
+from orbitmesh.runtime.host.state_directory import StoreAccess, read_host_evidence
+from orbitmesh.runtime.launcher.store.backups import create_backup
 from orbitmesh.store.client import create_store_client
 from orbitmesh.store.identity import StoreIdentity, choose_store_id, complete_identity
 from orbitmesh.store.interface import StoreRefusedError, StoreVersion
@@ -46,7 +46,7 @@ def test_running_host_uses_a_later_generation_of_etcd_only_with_its_own_id(tmp_p
 
     with closing(EtcdCluster(tmp_path)) as etcd:
         asyncio.run(create_later_store(etcd))
-        monkeypatch.setattr("orbitmesh.store.etcd_gateway.CALL_TIMEOUT_S", 30)
+        monkeypatch.setattr("orbitmesh.store.etcd.gateway.CALL_TIMEOUT_S", 30)
         with pytest.raises(StoreRefusedError, match="its id is later"):
             asyncio.run(execute_and_close(create_running_host(etcd, "real").create_client(), WRITE))
         with pytest.raises(UsageError, match="its id is later"):

@@ -37,7 +37,7 @@ def test_full_store_does_not_delay_the_decision_that_other_hosts_await(restart):
     assert start_on_full_store(*restart).pending_decision is None
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-full-store-omitted-host.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/full-store-omitted-host.md")
 def test_full_store_outranks_the_disk_of_the_omitted_host(restart):  # noqa: F811
     *_, evidence = restart
     assert start_on_full_store(*restart).witness.table.get_version().generation > evidence.generation

@@ -12,16 +12,16 @@ from orbitmesh.errors import UsageError
 from orbitmesh.protocol.lane_records import DEPLOYMENT_KEY
 from orbitmesh.protocol.rollouts import Rollout, RolloutSnapshot
 from orbitmesh.protocol.transactions import Transaction
-from orbitmesh.runtime.backups import stage_restore
-from orbitmesh.runtime.cluster import Cluster
-from orbitmesh.runtime.cluster_file import Host
-from orbitmesh.runtime.host_store import HostStore
-from orbitmesh.runtime.state_directory import StateDirectory
+from orbitmesh.runtime.host.cluster_file import Host
+from orbitmesh.runtime.host.state_directory import StateDirectory
+from orbitmesh.runtime.launcher.cluster import Cluster
+from orbitmesh.runtime.launcher.store.backups import stage_restore
+from orbitmesh.runtime.launcher.store.host_store import HostStore
 from orbitmesh.store.backup import write_backup
-from orbitmesh.store.etcd_client import KEY_NAMESPACE
+from orbitmesh.store.embedded.sqlite import SqliteStore
+from orbitmesh.store.etcd.client import KEY_NAMESPACE
 from orbitmesh.store.identity import StoreIdentity
 from orbitmesh.store.retries import retry_store_call
-from orbitmesh.store.sqlite import SqliteStore
 from orbitmesh.store.witness import Evidence, Witness
 from tests.store.test_state_directory import EMBEDDED_DATA, open_version_1_directory
 from tests.support.store_processes import EtcdCluster

@@ -7,12 +7,12 @@ from dataclasses import replace
 import pytest
 
 from orbitmesh.protocol.transactions import Transaction
-from orbitmesh.runtime.ports import find_free_ports
-from orbitmesh.store import etcd_start
+from orbitmesh.runtime.host.ports import find_free_ports
 from orbitmesh.store.client import create_store_client
-from orbitmesh.store.etcd_gateway import request_peer_port
-from orbitmesh.store.etcd_log import GENERATION_KEY, read_proposed_generations
-from orbitmesh.store.etcd_maintenance import MemberMaintainer
+from orbitmesh.store.etcd import start as etcd_start
+from orbitmesh.store.etcd.gateway import request_peer_port
+from orbitmesh.store.etcd.log import GENERATION_KEY, read_proposed_generations
+from orbitmesh.store.etcd.maintenance import MemberMaintainer
 from orbitmesh.store.retries import retry_store_call
 from orbitmesh.store.witness import Evidence, Witness
 from tests.store.test_etcd_faults import (

@@ -7,10 +7,10 @@ from unittest.mock import AsyncMock, Mock, patch
 import pytest
 from msgspec.structs import replace
 
-from orbitmesh.store import etcd_start
-from orbitmesh.store.etcd_log import LogPosition
-from orbitmesh.store.etcd_members import UNKNOWN_GENERATION, EtcdMember, MemberReport
-from orbitmesh.store.etcd_start import MemberStarter, UnprovenStartError, choose_source
+from orbitmesh.store.etcd import start as etcd_start
+from orbitmesh.store.etcd.log import LogPosition
+from orbitmesh.store.etcd.members import UNKNOWN_GENERATION, EtcdMember, MemberReport
+from orbitmesh.store.etcd.start import MemberStarter, UnprovenStartError, choose_source
 from orbitmesh.store.interface import StoreUnavailableError
 from orbitmesh.store.witness import Evidence, EvidenceTable
 
@@ -165,7 +165,7 @@ def test_member_excludes_a_peer_that_runs_with_an_earlier_generation(generation,
             *(True, 10, None, True),
             id="learner-that-copies-from-a-restarted-voter",
             marks=pytest.mark.xfail(
-                strict=True, raises=UnprovenStartError, reason="journal/bug-learner-blocks-voter.md"
+                strict=True, raises=UnprovenStartError, reason="journal/bugs/learner-blocks-voter.md"
             ),
         ),
     ],

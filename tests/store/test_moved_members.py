@@ -6,10 +6,10 @@ from unittest.mock import MagicMock
 import pytest
 
 from orbitmesh.errors import UsageError
-from orbitmesh.runtime.cluster_file import Host
-from orbitmesh.runtime.layout import STORE_PORT_OFFSET
-from orbitmesh.runtime.ports import HostPorts
-from orbitmesh.runtime.state_directory import StateDirectory
+from orbitmesh.runtime.host.cluster_file import Host
+from orbitmesh.runtime.host.host_assignment import STORE_PORT_OFFSET
+from orbitmesh.runtime.host.ports import HostPorts
+from orbitmesh.runtime.host.state_directory import StateDirectory
 from orbitmesh.scenario.loading import load_scenario
 from orbitmesh.scenario.nodes import NodeDirectory
 

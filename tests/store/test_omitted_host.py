@@ -11,7 +11,7 @@ from orbitmesh.controller.bootstrap import create_snapshot_read, create_snapshot
 from orbitmesh.protocol.lane_records import DeploymentKeys
 from orbitmesh.protocol.rollouts import ROLLOUT_KEY, Rollout, RolloutSnapshot
 from orbitmesh.protocol.transactions import Transaction
-from orbitmesh.runtime.backups import stage_restore
+from orbitmesh.runtime.launcher.store.backups import stage_restore
 from orbitmesh.store.backup import write_backup
 from orbitmesh.store.witness import Evidence
 from tests.store.test_host_store import PEER, THIRD_HOST, create_host_store

@@ -12,15 +12,15 @@ from unittest.mock import Mock
 import pytest
 
 from orbitmesh.protocol.transactions import Transaction
-from orbitmesh.runtime.host_store import HostStore
-from orbitmesh.runtime.ports import find_free_ports
-from orbitmesh.runtime.state_directory import LOCK_NAME, StateDirectory
-from orbitmesh.store.etcd_fences import MemberFences
-from orbitmesh.store.etcd_gateway import request_peer_port
-from orbitmesh.store.etcd_members import EtcdMember
-from orbitmesh.store.etcd_start import MemberStarter, find_entry
+from orbitmesh.runtime.host.ports import find_free_ports
+from orbitmesh.runtime.host.state_directory import LOCK_NAME, StateDirectory
+from orbitmesh.runtime.launcher.store.host_store import HostStore
+from orbitmesh.store.etcd.fences import MemberFences
+from orbitmesh.store.etcd.gateway import request_peer_port
+from orbitmesh.store.etcd.members import EtcdMember
+from orbitmesh.store.etcd.start import MemberStarter, find_entry
+from orbitmesh.store.etcd.tls import write_host_credentials
 from orbitmesh.store.interface import StoreUnavailableError
-from orbitmesh.store.tls import write_host_credentials
 from tests.store.test_etcd_faults import change_disk, copy_disk, get_waiting_reason, start_members
 from tests.store.test_host_store import LOCAL_HOST, PEER
 from tests.store.test_member_logs import execute_transaction
@@ -234,7 +234,7 @@ def test_omission_confirms_no_write_while_a_member_accepts_the_omitted_one(clust
     start_without_third_member(cluster, run, monkeypatch, "wiped")
     assert [entry.get("isLearner") for entry in run(list_members(cluster))] == [None] * 3
     omitted_tls = write_host_credentials(CLUSTER_KEY, PEER.address, cluster.directory / "omitted-tls")
-    monkeypatch.setattr("orbitmesh.store.etcd_gateway.CALL_TIMEOUT_S", 60)
+    monkeypatch.setattr("orbitmesh.store.etcd.gateway.CALL_TIMEOUT_S", 60)
     for member in (restarted, running):
         with pytest.raises(StoreUnavailableError):
             run(request_peer_port(member.peer_url, "/version", omitted_tls))

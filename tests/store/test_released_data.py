@@ -7,7 +7,7 @@ from pathlib import Path
 import httpx
 import pytest
 
-from orbitmesh.runtime.state_directory import read_host_evidence
+from orbitmesh.runtime.host.state_directory import read_host_evidence
 from tests.store.test_restores import run_command
 from tests.support.api_requests import parse_events
 from tests.support.cluster import start_cluster

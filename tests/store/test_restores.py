@@ -10,9 +10,9 @@ from types import SimpleNamespace
 
 import pytest
 
-from orbitmesh.runtime.ports import find_free_ports
+from orbitmesh.runtime.host.ports import find_free_ports
 from orbitmesh.store.backup import load_backup
-from orbitmesh.store.sqlite import SqliteStore
+from orbitmesh.store.embedded.sqlite import SqliteStore
 from tests.runtime.test_hosts import CLUSTER_KEY, HOST_NAMES, write_cluster_file
 from tests.store.test_cluster_disks import create_stream, get_start_error, replay_stream, wait_for_replay
 from tests.support.cluster import RunningCluster, start_cluster

@@ -9,10 +9,10 @@ import pytest
 
 from orbitmesh.errors import UsageError
 from orbitmesh.protocol.transactions import Transaction
-from orbitmesh.runtime.disks import DeduplicatingDisk, DirectoryDisk
-from orbitmesh.runtime.state_directory import StateDirectory, read_host_evidence
-from orbitmesh.satellite.block_store import BLOCK_FILE_PREFIX
-from orbitmesh.store.sqlite import SqliteStore
+from orbitmesh.runtime.common.disks import DeduplicatingDisk, DirectoryDisk
+from orbitmesh.runtime.host.state_directory import StateDirectory, read_host_evidence
+from orbitmesh.satellite.weights.block_store import BLOCK_FILE_PREFIX
+from orbitmesh.store.embedded.sqlite import SqliteStore
 from orbitmesh.store.witness import Evidence, Witness
 
 EMBEDDED_DATA, ETCD_DATA = "store-0/store.sqlite", "store-1/etcd/member"

@@ -12,15 +12,16 @@ from orbitmesh.errors import UsageError
 from orbitmesh.protocol.lane_records import add_checksums
 from orbitmesh.protocol.rollouts import Rollout, RolloutSnapshot
 from orbitmesh.protocol.transactions import Transaction
-from orbitmesh.runtime.backups import stage_restore
-from orbitmesh.runtime.cluster import Cluster
-from orbitmesh.runtime.deployment import create_deployment
-from orbitmesh.runtime.plan_history import PlanHistory
-from orbitmesh.runtime.rollouts import create_rollout_transaction
-from orbitmesh.runtime.state_directory import STATE_VERSION, StateDirectory, read_host_evidence
+from orbitmesh.runtime.common.deployment import create_deployment
+from orbitmesh.runtime.common.plan_history import PlanHistory
+from orbitmesh.runtime.common.rollouts import create_rollout_transaction
+from orbitmesh.runtime.host.state_directory import STATE_VERSION, StateDirectory, read_host_evidence
+from orbitmesh.runtime.launcher.cluster import Cluster
+from orbitmesh.runtime.launcher.store.backups import stage_restore
 from orbitmesh.scenario.loading import load_scenario
 from orbitmesh.store.backup import write_backup
 from orbitmesh.store.client import create_store_client
+from orbitmesh.store.embedded.sqlite import SqliteStore
 from orbitmesh.store.identity import (
     STORE_ID_KEY,
     StoreIdentity,
@@ -29,7 +30,6 @@ from orbitmesh.store.identity import (
     read_identity,
 )
 from orbitmesh.store.retries import retry_store_call
-from orbitmesh.store.sqlite import SqliteStore
 from orbitmesh.store.witness import Evidence
 from tests.store.test_cluster_disks import create_stream, get_start_error, wait_for_replay
 from tests.store.test_host_store import PEER, THIRD_HOST, create_host_store

@@ -9,9 +9,9 @@ import pytest
 
 from orbitmesh.errors import UsageError
 from orbitmesh.protocol.transactions import Transaction
-from orbitmesh.runtime.state_directory import read_host_evidence
+from orbitmesh.runtime.host.state_directory import read_host_evidence
 from orbitmesh.store.client import create_store_client
-from orbitmesh.store.etcd_maintenance import MemberMaintainer
+from orbitmesh.store.etcd.maintenance import MemberMaintainer
 from orbitmesh.store.identity import StoreIdentity
 from orbitmesh.store.interface import StaleStoreError, StoreVersion
 from orbitmesh.store.retries import retry_store_call
@@ -135,7 +135,7 @@ def test_host_that_joins_running_hosts_starts_no_generation(tmp_path, server):
 def test_etcd_disk_does_not_record_the_generation_that_a_start_ends(monkeypatch, generation):
     """Otherwise a stop just after the upgrade would leave only disks that count as old."""
     check_version = AsyncMock(return_value=StoreVersion(generation, 9))
-    monkeypatch.setattr("orbitmesh.store.etcd_maintenance.check_store_version", check_version)
+    monkeypatch.setattr("orbitmesh.store.etcd.maintenance.check_store_version", check_version)
     maintainer = MagicMock(_gateway=MagicMock(call_method=AsyncMock(return_value={})))
     maintainer._witness.table.get_version.return_value = StoreVersion(generation, 9)
     maintainer._disk.get_previous_inode.return_value = None

@@ -11,12 +11,12 @@ from orbitmesh.protocol.band_messages import (
     WorkerChain,
 )
 from orbitmesh.routing.network import Network
-from orbitmesh.satellite.bands.group_repair import GroupRepair
+from orbitmesh.satellite.bands.decode.group_repair import GroupRepair
+from orbitmesh.satellite.bands.decode.pass_output import PassOutput
 from orbitmesh.satellite.bands.held_runs import HeldRuns
-from orbitmesh.satellite.bands.pass_output import PassOutput
-from orbitmesh.satellite.kv_cache import MEMORY_FULL, KvCache
-from orbitmesh.station.bands.generation import BandGeneration
-from orbitmesh.station.bands.scheduler_host import HEARTBEAT_INTERVAL_S
+from orbitmesh.satellite.kv.kv_cache import MEMORY_FULL, KvCache
+from orbitmesh.station.bands.generation.generation import BandGeneration
+from orbitmesh.station.bands.scheduler.scheduler_host import HEARTBEAT_INTERVAL_S
 
 SITUATIONS = frozenset(
     {

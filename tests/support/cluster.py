@@ -14,7 +14,7 @@ from typing import Any, TypeVar
 import httpx
 import psutil
 
-from orbitmesh.runtime.ports import find_free_ports
+from orbitmesh.runtime.host.ports import find_free_ports
 
 READY_TIMEOUT_S = 240.0
 REQUEST_TIMEOUT_S = 60.0

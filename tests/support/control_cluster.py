@@ -7,7 +7,7 @@ from typing import Any
 import msgspec
 
 from orbitmesh.controller.node import Controller
-from orbitmesh.model.checkpoint import Checkpoint
+from orbitmesh.model.checkpoint.loading import Checkpoint
 from orbitmesh.placement.plan import LanePlan, Stage
 from orbitmesh.protocol.context import NodeContext
 from orbitmesh.protocol.environment import Environment, Node
@@ -20,9 +20,9 @@ from orbitmesh.protocol.lane_records import (
 )
 from orbitmesh.protocol.transactions import Transaction
 from orbitmesh.routing.network import Network
-from orbitmesh.runtime.deployment import Deployment, create_deployment
-from orbitmesh.runtime.impairments import Impairments
-from orbitmesh.satellite.inventory import Inventory
+from orbitmesh.runtime.common.deployment import Deployment, create_deployment
+from orbitmesh.runtime.simulator.impairments import Impairments
+from orbitmesh.satellite.weights.inventory import Inventory
 from orbitmesh.scenario.loading import load_scenario
 from orbitmesh.station.plan_directory import PlanDirectory
 from tests.support.stepped_simulation import SteppedSimulation

@@ -7,8 +7,8 @@ import threading
 from dataclasses import dataclass, field
 from types import SimpleNamespace
 
-from orbitmesh.api.authentication import compute_scope
-from orbitmesh.api.server import serve_api
+from orbitmesh.api.http.authentication import compute_scope
+from orbitmesh.api.http.server import serve_api
 from orbitmesh.model.sampling_options import TokenLogprobs
 from orbitmesh.protocol.accounts import Account, AccountTable
 from orbitmesh.protocol.streams import StreamError, StreamRequest, Token, TraceEntry

@@ -6,7 +6,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from typing import Any
 
-from orbitmesh.bench.transport import ChatRequest, ConnectionListener
+from orbitmesh.bench.clients.transport import ChatRequest, ConnectionListener
 from orbitmesh.protocol.streams import Token
 
 

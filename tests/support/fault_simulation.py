@@ -9,17 +9,17 @@ from random import Random
 
 import msgspec
 
-from orbitmesh.bench.checkers import check_history
+from orbitmesh.bench.checks.checkers import check_history
+from orbitmesh.bench.clients.simulated_transport import SimulatedTransport
+from orbitmesh.bench.clients.stream_client import StreamClient
+from orbitmesh.bench.clients.transport import ChatRequest
 from orbitmesh.bench.history import FaultRecord, History
 from orbitmesh.bench.simulated_run import simulate_workload
-from orbitmesh.bench.simulated_transport import SimulatedTransport
-from orbitmesh.bench.stream_client import StreamClient
-from orbitmesh.bench.transport import ChatRequest
 from orbitmesh.bench.workload import LogNormal, Sampling, Turns, Workload
 from orbitmesh.emulation.faults import Fault
-from orbitmesh.model.checkpoint import Checkpoint
+from orbitmesh.model.checkpoint.loading import Checkpoint
 from orbitmesh.orbit.topology import Topology
-from orbitmesh.runtime.impairments import Impairments
+from orbitmesh.runtime.simulator.impairments import Impairments
 from tests.support.mesh_cluster import MeshCluster
 
 WORKLOAD_DURATION_S = 30.0

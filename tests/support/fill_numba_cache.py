@@ -3,10 +3,10 @@
 from pathlib import Path
 from tempfile import TemporaryDirectory
 
-from orbitmesh.model.checkpoint import load_checkpoint
-from orbitmesh.model.stand_in import create_stand_in
-from orbitmesh.runtime.deployment import create_deployment
-from orbitmesh.runtime.satellite_driver import compile_wait_loop
+from orbitmesh.model.checkpoint.loading import load_checkpoint
+from orbitmesh.model.checkpoint.stand_in import create_stand_in
+from orbitmesh.runtime.common.deployment import create_deployment
+from orbitmesh.runtime.drivers.satellite_driver import compile_wait_loop
 from orbitmesh.scenario.loading import load_scenario
 
 if __name__ == "__main__":

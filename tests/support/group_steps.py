@@ -1,4 +1,4 @@
-"""Groups that run satellite/bands/step.py without links, timers or a cluster."""
+"""Groups that run satellite/bands/decode/step.py without links, timers or a cluster."""
 
 import ctypes
 from copy import copy
@@ -6,21 +6,21 @@ from copy import copy
 import numpy as np
 
 from orbitmesh.model import steps
-from orbitmesh.model.checkpoint import Checkpoint
-from orbitmesh.model.packing import pack_tensors, unpack_matrix
+from orbitmesh.model.checkpoint.loading import Checkpoint
+from orbitmesh.model.checkpoint.packing import pack_tensors, unpack_matrix
 from orbitmesh.model.reference import ReferenceDecoder
 from orbitmesh.placement.bands.group_model import ATTENTION, MemberSchedule
 from orbitmesh.protocol.context import NodeContext
 from orbitmesh.protocol.step_loan import CONTINUE, STOP
-from orbitmesh.runtime.deployment import create_deployment
-from orbitmesh.satellite.bands import step
-from orbitmesh.satellite.bands.pass_memory import (
+from orbitmesh.runtime.common.deployment import create_deployment
+from orbitmesh.satellite.bands.decode import step
+from orbitmesh.satellite.bands.decode.pass_memory import (
     HEADER_BYTES,
     TIMES_BYTES,
     PassMemory,
     StepKernels,
 )
-from orbitmesh.satellite.kv_cache import LayerRows, StreamRows
+from orbitmesh.satellite.kv.kv_cache import LayerRows, StreamRows
 from orbitmesh.scenario.loading import load_scenario
 from tests.support.models import ForwardPass, create_chat_prompt
 

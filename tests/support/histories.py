@@ -5,7 +5,7 @@ from typing import Any
 
 from orbitmesh.bench.history import ConnectionRecord, Footer, Header, History, RequestRecord
 from orbitmesh.bench.workload import Workload
-from orbitmesh.model.checkpoint import ARITHMETIC_VERSION, Checkpoint
+from orbitmesh.model.checkpoint.loading import ARITHMETIC_VERSION, Checkpoint
 from orbitmesh.model.reference import ReferenceDecoder
 from orbitmesh.model.steps import get_step_count
 from orbitmesh.placement.plan import LanePlan, Stage

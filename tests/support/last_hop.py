@@ -10,7 +10,7 @@ from dataclasses import dataclass, field
 
 import httpx
 
-from orbitmesh.runtime.ports import find_free_ports
+from orbitmesh.runtime.host.ports import find_free_ports
 from tests.support.fake_station import serve_in_thread
 
 

@@ -8,7 +8,7 @@ from random import Random
 import msgspec
 import pytest
 
-from orbitmesh.bench.traces import TraceValidator
+from orbitmesh.bench.checks.traces import TraceValidator
 from orbitmesh.model.reference import ReferenceDecoder
 from orbitmesh.model.sampling_options import GREEDY, SamplingOptions
 from orbitmesh.protocol.environment import Cancellable

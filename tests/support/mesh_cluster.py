@@ -8,15 +8,15 @@ from typing import Any
 
 import msgspec
 
-from orbitmesh.model.checkpoint import Checkpoint
+from orbitmesh.model.checkpoint.loading import Checkpoint
 from orbitmesh.model.steps import get_expert_layers
-from orbitmesh.placement.grid import ShellGrid
+from orbitmesh.placement.lanes.grid import ShellGrid
+from orbitmesh.placement.lanes.repair import LaneRepair
 from orbitmesh.placement.plan import DecodeMode, LanePlan, Plan, Stage
-from orbitmesh.placement.repair import LaneRepair
-from orbitmesh.runtime.deployment import create_deployment
-from orbitmesh.runtime.impairments import Impairments
+from orbitmesh.runtime.common.deployment import create_deployment
+from orbitmesh.runtime.simulator.impairments import Impairments
 from orbitmesh.scenario.loading import load_scenario
-from orbitmesh.station.bands import scheduler_host
+from orbitmesh.station.bands.scheduler import scheduler_host
 from tests.support.stepped_simulation import SteppedSimulation
 
 RELIABLE_LINKS = ("links.failure_probability=0", "links.frame_loss_probability=0")

@@ -6,11 +6,11 @@ from random import Random
 
 import numpy as np
 
-from orbitmesh.model.checkpoint import Checkpoint
-from orbitmesh.model.identity import FIRST_MODEL
-from orbitmesh.model.kernels import EXPERT_SLICE_COUNT, Kernels
+from orbitmesh.model.checkpoint.identity import FIRST_MODEL
+from orbitmesh.model.checkpoint.loading import Checkpoint
+from orbitmesh.model.kernels.model_kernels import EXPERT_SLICE_COUNT, Kernels
 from orbitmesh.model.steps import get_attention_block_id, get_expert_block_id, get_router_block_id
-from orbitmesh.model.vocabulary import create_prompt
+from orbitmesh.model.text.vocabulary import create_prompt
 
 
 def create_chat_prompt(checkpoint: Checkpoint, topic: int, token_count: int = 30, seed: int = 0) -> list[int]:

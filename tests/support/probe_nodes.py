@@ -3,11 +3,11 @@
 from dataclasses import dataclass
 from typing import Any
 
-from orbitmesh.model.checkpoint import Checkpoint
+from orbitmesh.model.checkpoint.loading import Checkpoint
 from orbitmesh.protocol.environment import Environment
-from orbitmesh.runtime.deployment import Deployment, create_deployment
-from orbitmesh.runtime.impairments import Impairments
-from orbitmesh.runtime.simulator import Simulation
+from orbitmesh.runtime.common.deployment import Deployment, create_deployment
+from orbitmesh.runtime.simulator.impairments import Impairments
+from orbitmesh.runtime.simulator.simulation import Simulation
 from orbitmesh.scenario.loading import load_scenario
 
 RELIABLE_LINKS = ("links.failure_probability=0", "links.frame_loss_probability=0")

@@ -19,8 +19,8 @@ from tempfile import TemporaryDirectory
 import pytest
 
 import orbitmesh
-from orbitmesh.model.checkpoint import Checkpoint, load_checkpoint
-from orbitmesh.model.stand_in import create_stand_in
+from orbitmesh.model.checkpoint.loading import Checkpoint, load_checkpoint
+from orbitmesh.model.checkpoint.stand_in import create_stand_in
 from tests.support.band_coverage import SITUATIONS, BandCoverage
 from tests.support.fault_simulation import BandFaultRun, FaultRun
 

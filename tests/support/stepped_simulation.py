@@ -4,7 +4,7 @@ from collections.abc import Callable, Iterable
 from typing import Any
 
 from orbitmesh.emulation.faults import Fault, FaultAction
-from orbitmesh.runtime.simulator import Simulation
+from orbitmesh.runtime.simulator.simulation import Simulation
 
 POLL_INTERVAL_S = 0.02
 

@@ -13,21 +13,21 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from orbitmesh.protocol.transactions import Transaction, TransactionResult
-from orbitmesh.runtime.ports import find_free_ports
-from orbitmesh.store.etcd_client import check_store_version
-from orbitmesh.store.etcd_gateway import EtcdGateway
-from orbitmesh.store.etcd_maintenance import MemberMaintainer
-from orbitmesh.store.etcd_members import EtcdMember, MemberDisk, MemberReport, get_etcd_url
-from orbitmesh.store.etcd_start import MemberStarter
+from orbitmesh.runtime.host.ports import find_free_ports
+from orbitmesh.store.etcd.client import check_store_version
+from orbitmesh.store.etcd.gateway import EtcdGateway
+from orbitmesh.store.etcd.maintenance import MemberMaintainer
+from orbitmesh.store.etcd.members import EtcdMember, MemberDisk, MemberReport, get_etcd_url
+from orbitmesh.store.etcd.start import MemberStarter
+from orbitmesh.store.etcd.tls import write_host_credentials
 from orbitmesh.store.interface import StoreClient, StoreUnavailableError
-from orbitmesh.store.tls import write_host_credentials
 from orbitmesh.store.witness import Witness
 
 CLUSTER_KEY = b"a cluster key for tests"
 _SERVER_PROGRAM = """
 import asyncio, socket, sys
-from orbitmesh.store.server import serve_store
-from orbitmesh.store.sqlite import SqliteStore
+from orbitmesh.store.embedded.server import serve_store
+from orbitmesh.store.embedded.sqlite import SqliteStore
 store = SqliteStore(sys.argv[1])
 asyncio.run(serve_store(store, socket.socket(fileno=int(sys.argv[2])), sys.argv[3].encode() or None))
 """

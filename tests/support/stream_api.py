@@ -9,7 +9,7 @@ from unittest.mock import patch
 
 import httpx
 
-from orbitmesh.api.server import serve_api
+from orbitmesh.api.http.server import serve_api
 from orbitmesh.protocol.streams import StreamError
 from tests.support import fake_station
 from tests.support.cluster import wait_until

@@ -6,13 +6,13 @@ from itertools import count
 from random import Random
 from types import SimpleNamespace
 
-from orbitmesh.model.identity import ModelIdentity
+from orbitmesh.model.checkpoint.identity import ModelIdentity
 from orbitmesh.protocol.accounts import AccountTable
 from orbitmesh.protocol.streams import StreamError, StreamRequest, Token, TraceEntry
 from orbitmesh.protocol.transactions import STORE_TIMEOUT_S, Transaction
 from orbitmesh.station.streams import StreamManager
 from orbitmesh.station.streams.usage_records import DAYS_PREFIX, REVISION_KEY
-from orbitmesh.store.sqlite import SqliteStore
+from orbitmesh.store.embedded.sqlite import SqliteStore
 from tests.support.models import FirstModelOnly
 
 EOS_TOKEN_ID = 256

@@ -8,9 +8,9 @@ from dataclasses import dataclass
 from functools import partial
 
 from orbitmesh.api import limits
-from orbitmesh.api.connection import Connection, EnterNode
 from orbitmesh.api.errors import ApiError
-from orbitmesh.api.fair_sharing import FairPool
+from orbitmesh.api.http.connection import Connection, EnterNode
+from orbitmesh.api.http.fair_sharing import FairPool
 from orbitmesh.api.metrics import StationMetrics
 from orbitmesh.api.station_interface import StreamService
 from orbitmesh.protocol.http_codes import get_retry_delay

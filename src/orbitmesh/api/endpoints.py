@@ -15,20 +15,20 @@ from fastapi.responses import JSONResponse
 from prometheus_client import CONTENT_TYPE_PLAIN_0_0_4
 
 from orbitmesh.api import limits
-from orbitmesh.api.authentication import ANONYMOUS_CLIENT, authenticate_request
 from orbitmesh.api.background import BackgroundStreams
-from orbitmesh.api.batches import BatchResponse
-from orbitmesh.api.bodies import decode_fields, get_max_body_size, read_body
-from orbitmesh.api.connection import EnterNode
 from orbitmesh.api.errors import ApiError
-from orbitmesh.api.fair_sharing import FairPool, FairWorker, LoopScheduler
-from orbitmesh.api.formatting import ID_PREFIXES, Endpoint, ServedModel, decode_options
-from orbitmesh.api.grammar_checker import GrammarChecker
-from orbitmesh.api.http_responses import BufferedResponse, CompletionResponse, ResponseContext, StreamReader
+from orbitmesh.api.http.authentication import ANONYMOUS_CLIENT, authenticate_request
+from orbitmesh.api.http.bodies import decode_fields, get_max_body_size, read_body
+from orbitmesh.api.http.connection import EnterNode
+from orbitmesh.api.http.fair_sharing import FairPool, FairWorker, LoopScheduler
+from orbitmesh.api.http.responses import BufferedResponse, CompletionResponse, ResponseContext, StreamReader
+from orbitmesh.api.http.result_events import ResultEventsResponse
 from orbitmesh.api.metrics import StationMetrics
-from orbitmesh.api.parsing import Generation, Origin, RequestParser, compute_response_digest
-from orbitmesh.api.responses_request import ResponsesRequest, append_items
-from orbitmesh.api.result_events import ResultEventsResponse
+from orbitmesh.api.openai.choices import BatchResponse
+from orbitmesh.api.openai.formatting import ID_PREFIXES, Endpoint, ServedModel, decode_options
+from orbitmesh.api.openai.grammar_checker import GrammarChecker
+from orbitmesh.api.openai.parsing import Generation, Origin, RequestParser, compute_response_digest
+from orbitmesh.api.openai.responses_request import ResponsesRequest, append_items
 from orbitmesh.api.station_interface import StationInterface
 from orbitmesh.protocol.context import get_context_limit
 from orbitmesh.protocol.http_codes import KEY_ENCODING_HEADER, RESULT_EVENTS_HEADER

@@ -3,7 +3,7 @@
 from collections.abc import Callable
 from typing import Any, Protocol
 
-from orbitmesh.model.tokenizer import Tokenizer
+from orbitmesh.model.text.tokenizer import Tokenizer
 from orbitmesh.protocol.accounts import AccountTable
 from orbitmesh.protocol.context import NodeContext
 from orbitmesh.protocol.environment import Cancellable

@@ -12,7 +12,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from orbitmesh.errors import UsageError
-from orbitmesh.runtime.forking import set_parent_death_signal
+from orbitmesh.runtime.host.forking import set_parent_death_signal
 
 READY_TIMEOUT_S = 900.0
 STOP_TIMEOUT_S = 30.0

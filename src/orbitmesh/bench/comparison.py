@@ -11,14 +11,14 @@ from itertools import chain
 from pathlib import Path
 
 from orbitmesh.bench.history import write_history
-from orbitmesh.bench.report import Report
-from orbitmesh.bench.results import Results
+from orbitmesh.bench.reports.report import Report
+from orbitmesh.bench.reports.results import Results
 from orbitmesh.bench.simulated_run import simulate_workload
 from orbitmesh.bench.workload import Workload
 from orbitmesh.errors import UsageError
-from orbitmesh.model.checkpoint import load_checkpoint
-from orbitmesh.runtime.forking import set_parent_death_signal
-from orbitmesh.runtime.simulator import Simulation
+from orbitmesh.model.checkpoint.loading import load_checkpoint
+from orbitmesh.runtime.host.forking import set_parent_death_signal
+from orbitmesh.runtime.simulator.simulation import Simulation
 from orbitmesh.scenario.settings import Scenario
 
 MAX_RUN_COUNT = 1000

@@ -13,20 +13,20 @@ from typing import Any
 import aiohttp
 import numpy as np
 
-from orbitmesh.bench.admin import AdminClient
+from orbitmesh.bench.clients.admin import AdminClient
+from orbitmesh.bench.clients.http_transport import HttpTransport
+from orbitmesh.bench.clients.sessions import REPLAY_TIMEOUT_S, SessionRunner
 from orbitmesh.bench.fault_targets import resolve_fault, validate_fault_targets
 from orbitmesh.bench.gaps import compute_percentile
 from orbitmesh.bench.history import FaultRecord, Record, RolloutRecord, encode_record
-from orbitmesh.bench.http_transport import HttpTransport
 from orbitmesh.bench.progress import ProgressCallback
 from orbitmesh.bench.recorder import SAMPLE_INTERVAL_S, ClusterRecorder, SampledStatus
-from orbitmesh.bench.sessions import REPLAY_TIMEOUT_S, SessionRunner
 from orbitmesh.bench.workload import Workload
 from orbitmesh.client.http_stations import create_http_session
 from orbitmesh.errors import UsageError
-from orbitmesh.model.checkpoint import Checkpoint, load_checkpoint
-from orbitmesh.model.hub import resolve_source
-from orbitmesh.runtime.ports import raise_descriptor_limit
+from orbitmesh.model.checkpoint.hub import resolve_source
+from orbitmesh.model.checkpoint.loading import Checkpoint, load_checkpoint
+from orbitmesh.runtime.host.ports import raise_descriptor_limit
 from orbitmesh.scenario.nodes import NodeDirectory
 from orbitmesh.scenario.settings import Scenario
 

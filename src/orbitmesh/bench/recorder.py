@@ -8,7 +8,7 @@ import msgspec
 
 from orbitmesh.bench.history import Footer, Header, Record, StatusSample
 from orbitmesh.bench.workload import Workload
-from orbitmesh.model.checkpoint import ARITHMETIC_VERSION, Checkpoint
+from orbitmesh.model.checkpoint.loading import ARITHMETIC_VERSION, Checkpoint
 from orbitmesh.placement.plan import LanePlan
 from orbitmesh.scenario.settings import Scenario
 

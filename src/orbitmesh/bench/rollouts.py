@@ -6,7 +6,7 @@ from typing import Any
 
 from orbitmesh.bench.history import History, RequestRecord
 from orbitmesh.errors import UsageError
-from orbitmesh.model.checkpoint import Checkpoint, load_checkpoint
+from orbitmesh.model.checkpoint.loading import Checkpoint, load_checkpoint
 
 
 def load_models(history: History, checkpoints: Sequence[Checkpoint]) -> dict[str, Checkpoint]:

@@ -7,16 +7,16 @@ from contextlib import contextmanager
 from random import Random
 from typing import cast
 
+from orbitmesh.bench.clients.sessions import REPLAY_TIMEOUT_S, SessionRunner
+from orbitmesh.bench.clients.simulated_transport import SimulatedTransport
 from orbitmesh.bench.fault_targets import resolve_fault, validate_fault_targets
 from orbitmesh.bench.history import FaultRecord, History, Record, RolloutRecord, create_history
 from orbitmesh.bench.progress import ProgressCallback
 from orbitmesh.bench.recorder import SAMPLE_INTERVAL_S, ClusterRecorder
-from orbitmesh.bench.sessions import REPLAY_TIMEOUT_S, SessionRunner
-from orbitmesh.bench.simulated_transport import SimulatedTransport
 from orbitmesh.bench.workload import ScheduledFault, ScheduledRollout, Workload
 from orbitmesh.errors import UsageError
-from orbitmesh.model.checkpoint import Checkpoint, load_checkpoint
-from orbitmesh.runtime.simulator import Simulation
+from orbitmesh.model.checkpoint.loading import Checkpoint, load_checkpoint
+from orbitmesh.runtime.simulator.simulation import Simulation
 from orbitmesh.station.node import Station
 
 READY_TIMEOUT_S = 30.0

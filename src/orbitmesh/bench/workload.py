@@ -11,7 +11,7 @@ from pydantic import BaseModel, ConfigDict, Field, ValidationError, model_valida
 
 from orbitmesh.bench.arrivals import Arrival, read_arrivals
 from orbitmesh.errors import UsageError
-from orbitmesh.model.grammar import create_json_grammar
+from orbitmesh.model.grammar.grammar import create_json_grammar
 from orbitmesh.model.sampling_options import SamplingOptions
 from orbitmesh.validation import describe_validation_error, read_toml_file
 

@@ -15,7 +15,7 @@ def request_admin_api(
 
     import aiohttp
 
-    from orbitmesh.bench.admin import AdminClient
+    from orbitmesh.bench.clients.admin import AdminClient
 
     async def send_request() -> Any:
         async with aiohttp.ClientSession() as session:

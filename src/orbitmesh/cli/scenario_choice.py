@@ -13,7 +13,7 @@ def choose_scenario(scenario_name: str | None, model: str | None) -> str:
     if model is None:
         return DEFAULT_SCENARIO
 
-    from orbitmesh.model.checkpoint import LARGE_MODEL_BYTES, fetch_config_file
+    from orbitmesh.model.checkpoint.loading import LARGE_MODEL_BYTES, fetch_config_file
     from orbitmesh.scenario.costs import BYTES_PER_MB
     from orbitmesh.scenario.loading import load_scenario
 

@@ -10,9 +10,9 @@ from aiohttp import HttpVersion11, web
 
 from orbitmesh.api import limits
 from orbitmesh.api.errors import ApiError
-from orbitmesh.api.formatting import DONE_EVENT, KEEP_ALIVE_COMMENT, encode_event
-from orbitmesh.api.http_protocol import WRITE_CHECK_COUNT, count_unsent_bytes, set_reset_on_close
-from orbitmesh.api.responses_formatter import encode_response_error
+from orbitmesh.api.http.protocol import WRITE_CHECK_COUNT, count_unsent_bytes, set_reset_on_close
+from orbitmesh.api.openai.formatting import DONE_EVENT, KEEP_ALIVE_COMMENT, encode_event
+from orbitmesh.api.openai.responses_formatter import encode_response_error
 from orbitmesh.client.http_stations import HttpStations, create_http_session
 from orbitmesh.client.relay import HttpReply, HttpRequest, RelayClient, StreamEvent
 from orbitmesh.client.resumption import Ending

@@ -15,7 +15,7 @@ from orbitmesh.protocol.context import NodeContext
 from orbitmesh.protocol.control_messages import SatelliteReport, StationReport, UnreadySatellites
 from orbitmesh.protocol.environment import Environment
 from orbitmesh.routing.network import Network
-from orbitmesh.station.model_loads import ModelLoadTable
+from orbitmesh.station.admission.model_loads import ModelLoadTable
 
 TICK_INTERVAL_S = 1.0
 

@@ -10,7 +10,7 @@ from orbitmesh.placement.plan import LanePlan, find_sharing_lanes
 from orbitmesh.protocol.lane_records import ROLLOUT_PHASES, LaneRecord
 from orbitmesh.protocol.rollouts import Rollout
 from orbitmesh.protocol.serving_lanes import list_serving_lanes
-from orbitmesh.station.model_loads import ModelLoadTable, get_stream_limit
+from orbitmesh.station.admission.model_loads import ModelLoadTable, get_stream_limit
 
 RESUME_GRACE_PERIOD_S = 30.0
 """A model's last lane stays unused for this long before it switches, so that a client that has lost its

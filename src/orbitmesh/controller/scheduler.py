@@ -5,9 +5,9 @@ from collections.abc import Callable, Iterator, Mapping
 
 from orbitmesh.controller.activations import ActivationHistory
 from orbitmesh.controller.fleet import Fleet
+from orbitmesh.placement.lanes.rebalance import is_returning_home
 from orbitmesh.placement.plan import LanePlan, Plan
 from orbitmesh.placement.planner import fits_during_move, revise_lane
-from orbitmesh.placement.rebalance import is_returning_home
 from orbitmesh.protocol.context import NodeContext
 from orbitmesh.protocol.lane_records import CLOSED_PHASES, LaneRecord, Phase
 from orbitmesh.protocol.serving_lanes import list_serving_lanes

@@ -5,7 +5,7 @@ from collections.abc import AsyncIterator, Sequence
 import msgspec
 from pydantic import BaseModel, NonNegativeInt
 
-from orbitmesh.api.formatting import encode_event
+from orbitmesh.api.openai.formatting import encode_event
 from orbitmesh.client.http_stations import HttpStations, create_http_session
 from orbitmesh.client.relay import HttpRequest, RelayClient, StreamEvent
 from orbitmesh.client.resumption import Ending

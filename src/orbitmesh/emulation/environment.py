@@ -11,7 +11,7 @@ from orbitmesh.emulation.faults import LinkFaults
 from orbitmesh.emulation.links import Links
 from orbitmesh.emulation.node_report import NodeReport
 from orbitmesh.emulation.terrestrial import TerrestrialNetwork
-from orbitmesh.model.grammar import GrammarMatcher, MaskSourceFactory
+from orbitmesh.model.grammar.grammar import GrammarMatcher, MaskSourceFactory
 from orbitmesh.protocol.context import NodeContext
 from orbitmesh.protocol.environment import Disk, Node
 from orbitmesh.protocol.transactions import StoreCallback, Transaction

@@ -14,8 +14,8 @@ import numba
 import numpy as np
 
 from orbitmesh.jit import compile_cached
-from orbitmesh.model.arithmetic import compile_inline
-from orbitmesh.model.kernels import specialize_operation
+from orbitmesh.model.kernels.arithmetic import compile_inline
+from orbitmesh.model.kernels.model_kernels import specialize_operation
 from orbitmesh.pointers import view_memory
 
 DELAY_WINDOW_S: Final = 1.0

@@ -7,8 +7,8 @@ from typing import Any
 
 import numpy as np
 
-from orbitmesh.model.config_file import Architecture, GraniteFile, QwenFile, read_config_file
-from orbitmesh.model.rope import RopeSettings, YarnScaling
+from orbitmesh.model.checkpoint.config_file import Architecture, GraniteFile, QwenFile, read_config_file
+from orbitmesh.model.kernels.rope import RopeSettings, YarnScaling
 from orbitmesh.scenario.costs import ModelShape
 
 

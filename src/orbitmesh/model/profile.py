@@ -8,10 +8,15 @@ import numpy as np
 from numpy.typing import NDArray
 
 from orbitmesh.errors import NumericRangeError
-from orbitmesh.model.checkpoint import LARGE_MODEL_BYTES, Checkpoint, fetch_config_file, load_checkpoint
-from orbitmesh.model.kernels import EXPERT_SLICE_COUNT, Kernels
+from orbitmesh.model.checkpoint.loading import (
+    LARGE_MODEL_BYTES,
+    Checkpoint,
+    fetch_config_file,
+    load_checkpoint,
+)
+from orbitmesh.model.kernels.model_kernels import EXPERT_SLICE_COUNT, Kernels
 from orbitmesh.model.steps import get_attention_block_id, get_expert_block_id, get_router_block_id
-from orbitmesh.model.vocabulary import TOPIC_COUNT, create_prompt
+from orbitmesh.model.text.vocabulary import TOPIC_COUNT, create_prompt
 from orbitmesh.scenario.costs import ModelShape
 
 CALIBRATION_TEXT = (

@@ -8,11 +8,11 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from orbitmesh.errors import NumericRangeError, UsageError
-from orbitmesh.model.arithmetic import Block, FixedArray, FloatArray, compile_kernel
-from orbitmesh.model.checkpoint import Checkpoint
+from orbitmesh.model.checkpoint.loading import Checkpoint
 from orbitmesh.model.config import ModelConfig
-from orbitmesh.model.kernels import EXPERT_SLICE_COUNT, HEAD_SHARD_COUNT, Kernels
-from orbitmesh.model.operations import (
+from orbitmesh.model.kernels.arithmetic import Block, FixedArray, FloatArray, compile_kernel
+from orbitmesh.model.kernels.model_kernels import EXPERT_SLICE_COUNT, HEAD_SHARD_COUNT, Kernels
+from orbitmesh.model.kernels.operations import (
     Parameters,
     embed_tokens,
     run_attention,
@@ -21,9 +21,9 @@ from orbitmesh.model.operations import (
     run_router,
     write_rows,
 )
+from orbitmesh.model.kernels.simd import view_as_readonly
 from orbitmesh.model.sampling import Sampler, needs_logits
 from orbitmesh.model.sampling_options import GREEDY, SamplingOptions, TokenLogprobs
-from orbitmesh.model.simd import view_as_readonly
 
 BATCHES_PER_CORE = 4
 

@@ -9,16 +9,16 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from orbitmesh.model.arithmetic import FloatArray
 from orbitmesh.model.config import ModelConfig
-from orbitmesh.model.grammar import (
+from orbitmesh.model.grammar.grammar import (
     GrammarError,
     GrammarMatcher,
     MaskSource,
     MaskSourceFactory,
     load_vocabulary,
 )
-from orbitmesh.model.sampling_kernels import (
+from orbitmesh.model.kernels.arithmetic import FloatArray
+from orbitmesh.model.kernels.sampling_kernels import (
     Scores,
     compute_log_sum,
     draw_token,
@@ -26,7 +26,7 @@ from orbitmesh.model.sampling_kernels import (
     find_top_ids,
 )
 from orbitmesh.model.sampling_options import SamplingOptions, TokenLogprobs
-from orbitmesh.model.tokenizer import Tokenizer
+from orbitmesh.model.text.tokenizer import Tokenizer
 
 
 class TokenChoice(NamedTuple):

@@ -4,7 +4,7 @@ import math
 
 from orbitmesh.orbit.contact_plan import ContactPlan
 from orbitmesh.placement.bands.planner import get_paired_share
-from orbitmesh.placement.lane_shape import MAX_BOARD_SHARE
+from orbitmesh.placement.design_load import MAX_BOARD_SHARE
 from orbitmesh.placement.step_times import get_chunk_time
 from orbitmesh.placement.summary import PlanSummary
 from orbitmesh.scenario.costs import CostModel

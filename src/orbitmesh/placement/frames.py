@@ -1,7 +1,7 @@
 """The limit that links.max_frame_bytes puts on messages, which are never fragmented."""
 
 from orbitmesh.errors import UsageError
-from orbitmesh.model.grammar import MAX_GRAMMAR_BYTES
+from orbitmesh.model.grammar.grammar import MAX_GRAMMAR_BYTES
 from orbitmesh.model.sampling_options import MAX_LOGIT_BIAS_COUNT
 from orbitmesh.scenario.costs import FRAME_METADATA_BYTES, CostModel
 from orbitmesh.scenario.settings import Scenario

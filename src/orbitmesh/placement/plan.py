@@ -9,7 +9,7 @@ from typing import Literal
 import msgspec
 
 from orbitmesh.model import steps
-from orbitmesh.model.identity import FIRST_MODEL
+from orbitmesh.model.checkpoint.identity import FIRST_MODEL
 
 FIRST_EPOCH = 1
 """The epoch of the planner's plans, with which the satellites' disks are preloaded."""

@@ -6,17 +6,17 @@ from orbitmesh.errors import UsageError
 from orbitmesh.orbit.contact_plan import ContactPlan
 from orbitmesh.orbit.link_graph import IntArray
 from orbitmesh.orbit.topology import Topology, has_sliding_planes
-from orbitmesh.placement.backups import BackupFinder, has_stale_backups
 from orbitmesh.placement.bands.realignment import realign_band
-from orbitmesh.placement.forecast import LaneForecaster
 from orbitmesh.placement.frames import check_messages_fit
+from orbitmesh.placement.lanes.backups import BackupFinder, has_stale_backups
+from orbitmesh.placement.lanes.forecast import LaneForecaster
+from orbitmesh.placement.lanes.mesh import LanePlanner
+from orbitmesh.placement.lanes.rebalance import ExpertMover, can_move_experts, is_returning_home
+from orbitmesh.placement.lanes.repair import LaneRepair, find_cut_off_satellites, needs_repair
+from orbitmesh.placement.lanes.single_lane import SingleLanePlanner
 from orbitmesh.placement.layout_choice import choose_layout
 from orbitmesh.placement.memory import check_blocks_fit, fits_during_move
-from orbitmesh.placement.mesh import LanePlanner
 from orbitmesh.placement.plan import LanePlan, Plan
-from orbitmesh.placement.rebalance import ExpertMover, can_move_experts, is_returning_home
-from orbitmesh.placement.repair import LaneRepair, find_cut_off_satellites, needs_repair
-from orbitmesh.placement.single_lane import SingleLanePlanner
 from orbitmesh.scenario.costs import CostModel
 from orbitmesh.scenario.nodes import NodeDirectory
 from orbitmesh.scenario.settings import Scenario

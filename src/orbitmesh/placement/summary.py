@@ -11,9 +11,10 @@ from orbitmesh.placement.activations import get_probabilities
 from orbitmesh.placement.bands.forecast import BandForecaster
 from orbitmesh.placement.bands.group_model import GROUP_SIZES
 from orbitmesh.placement.bands.shapes import BandShape
+from orbitmesh.placement.design_load import STREAMS_PER_SATELLITE
+from orbitmesh.placement.estimate import LaneEstimate
 from orbitmesh.placement.failure_forecast import FailureForecast, forecast_failures
-from orbitmesh.placement.forecast import LaneEstimate, LaneForecaster
-from orbitmesh.placement.lane_shape import STREAMS_PER_SATELLITE
+from orbitmesh.placement.lanes.forecast import LaneForecaster
 from orbitmesh.placement.layout_choice import LayoutChoice, choose_layout
 from orbitmesh.placement.memory import MemoryLedger, get_total_bytes
 from orbitmesh.placement.plan import LanePlan, Plan

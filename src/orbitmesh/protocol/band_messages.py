@@ -6,8 +6,8 @@ lane, which decode, or on the workers of a prefill.
 
 import msgspec
 
-from orbitmesh.model.identity import FIRST_MODEL
-from orbitmesh.model.kernels import HEAD_SHARD_COUNT
+from orbitmesh.model.checkpoint.identity import FIRST_MODEL
+from orbitmesh.model.kernels.model_kernels import HEAD_SHARD_COUNT
 from orbitmesh.protocol.data_messages import CloseRun, RowSource, RunSampling, count_reserved_rows
 from orbitmesh.protocol.message import LazyMessage, Message
 from orbitmesh.protocol.streams import TraceEntry

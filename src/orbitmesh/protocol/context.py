@@ -2,13 +2,13 @@
 
 from dataclasses import dataclass
 
-from orbitmesh.model.arithmetic import FloatArray
-from orbitmesh.model.blocks import BlockCatalog
+from orbitmesh.model.checkpoint.blocks import BlockCatalog
+from orbitmesh.model.checkpoint.identity import ModelIdentity
+from orbitmesh.model.checkpoint.library import ModelLibrary
 from orbitmesh.model.config import ModelConfig
-from orbitmesh.model.identity import ModelIdentity
-from orbitmesh.model.kernels import Kernels
-from orbitmesh.model.library import ModelLibrary
-from orbitmesh.model.tokenizer import Tokenizer
+from orbitmesh.model.kernels.arithmetic import FloatArray
+from orbitmesh.model.kernels.model_kernels import Kernels
+from orbitmesh.model.text.tokenizer import Tokenizer
 from orbitmesh.orbit.contact_plan import ContactPlan
 from orbitmesh.placement.bands.group_model import GroupModel
 from orbitmesh.scenario.costs import CostModel

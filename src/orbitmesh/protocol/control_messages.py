@@ -2,7 +2,7 @@
 
 import msgspec
 
-from orbitmesh.model.identity import FIRST_MODEL
+from orbitmesh.model.checkpoint.identity import FIRST_MODEL
 from orbitmesh.placement.plan import LanePlan
 from orbitmesh.protocol.message import LazyMessage, Message
 from orbitmesh.scenario.costs import CostModel

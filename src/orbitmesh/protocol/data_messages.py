@@ -8,7 +8,7 @@ from collections.abc import Container, Iterable
 
 import msgspec
 
-from orbitmesh.model.identity import FIRST_MODEL
+from orbitmesh.model.checkpoint.identity import FIRST_MODEL
 from orbitmesh.model.sampling_options import SamplingOptions, TokenLogprobs
 from orbitmesh.protocol.message import LazyMessage, Message
 from orbitmesh.protocol.streams import StreamError, Token, TraceEntry

@@ -9,7 +9,7 @@ from collections.abc import Callable
 from random import Random
 from typing import Any, Final, Protocol
 
-from orbitmesh.model.grammar import MaskSourceFactory
+from orbitmesh.model.grammar.grammar import MaskSourceFactory
 from orbitmesh.protocol.transactions import StoreCallback, Transaction
 from orbitmesh.scenario.costs import Work
 

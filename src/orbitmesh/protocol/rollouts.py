@@ -5,7 +5,7 @@ from typing import Literal
 
 import msgspec
 
-from orbitmesh.model.identity import FIRST_MODEL
+from orbitmesh.model.checkpoint.identity import FIRST_MODEL
 from orbitmesh.placement.plan import Plan
 from orbitmesh.protocol.lane_records import CONTROL_PREFIX, ROLLOUT_PHASES, LaneRecord
 

@@ -5,7 +5,7 @@ from typing import Literal, Protocol
 
 import msgspec
 
-from orbitmesh.model.identity import FIRST_MODEL
+from orbitmesh.model.checkpoint.identity import FIRST_MODEL
 from orbitmesh.model.sampling_options import GREEDY, SamplingOptions, TokenLogprobs
 
 FinishReason = Literal["stop", "length", "cancelled"]

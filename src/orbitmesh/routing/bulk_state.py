@@ -3,7 +3,7 @@
 from typing import Any, Final
 
 from orbitmesh.jit import compile_cached
-from orbitmesh.model.arithmetic import compile_inline
+from orbitmesh.model.kernels.arithmetic import compile_inline
 from orbitmesh.pointers import free_memory, get_data_address
 from orbitmesh.routing.channel_state import TRANSMISSION_SIZE, store_packet, view_channel, view_transmission
 from orbitmesh.routing.frame_format import view_packet

@@ -12,7 +12,7 @@ from typing import Any, Final
 import numpy as np
 
 from orbitmesh.jit import compile_cached
-from orbitmesh.model.arithmetic import compile_inline
+from orbitmesh.model.kernels.arithmetic import compile_inline
 from orbitmesh.pointers import allocate_memory, copy_memory, free_memory, get_data_address, view_memory
 from orbitmesh.routing.frame_format import (
     ACKNOWLEDGEMENT_KIND,

@@ -10,7 +10,7 @@ from typing import Any, Final
 import numpy as np
 
 from orbitmesh.jit import compile_cached
-from orbitmesh.model.arithmetic import compile_inline
+from orbitmesh.model.kernels.arithmetic import compile_inline
 from orbitmesh.pointers import get_data_address, view_memory
 
 ACKNOWLEDGEMENT_KIND: Final = 0

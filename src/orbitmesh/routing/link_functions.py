@@ -5,7 +5,7 @@ from typing import Any
 
 import numba
 
-from orbitmesh.model.kernels import specialize_operation
+from orbitmesh.model.kernels.model_kernels import specialize_operation
 from orbitmesh.routing import bulk_state, channel_state, frame_format, relay
 
 

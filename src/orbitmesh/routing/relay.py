@@ -10,7 +10,7 @@ from typing import Any, Final
 import numpy as np
 
 from orbitmesh.jit import compile_cached
-from orbitmesh.model.arithmetic import compile_inline
+from orbitmesh.model.kernels.arithmetic import compile_inline
 from orbitmesh.pointers import copy_memory, get_data_address, view_memory
 from orbitmesh.routing.bulk_state import MAX_QUEUED_PACKETS, count_charged_bytes
 from orbitmesh.routing.channel_state import WINDOW_SIZE, view_channel

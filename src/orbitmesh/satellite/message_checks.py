@@ -14,7 +14,7 @@ from orbitmesh.protocol.data_messages import (
     OpenRun,
     RowsRequest,
 )
-from orbitmesh.satellite.kv_cache import StreamRows
+from orbitmesh.satellite.kv.kv_cache import StreamRows
 
 FIXED_BYTES: Final = 8
 FLOAT_BYTES: Final = 4

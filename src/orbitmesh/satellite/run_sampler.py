@@ -3,16 +3,16 @@
 from collections.abc import Callable, Sequence
 from contextlib import suppress
 
-from orbitmesh.model.arithmetic import Block, FixedArray, FloatArray
-from orbitmesh.model.grammar import GrammarError
-from orbitmesh.model.kernels import HEAD_SHARD_COUNT
+from orbitmesh.model.grammar.grammar import GrammarError
+from orbitmesh.model.kernels.arithmetic import Block, FixedArray, FloatArray
+from orbitmesh.model.kernels.model_kernels import HEAD_SHARD_COUNT
 from orbitmesh.model.sampling import Sampler, TokenChoice
 from orbitmesh.model.sampling_options import TokenLogprobs
 from orbitmesh.protocol.context import NodeContext
 from orbitmesh.protocol.data_messages import RunSampling
 from orbitmesh.protocol.environment import Cancellable, Environment
 from orbitmesh.protocol.streams import StreamError
-from orbitmesh.satellite.kv_cache import StreamRows
+from orbitmesh.satellite.kv.kv_cache import StreamRows
 
 MASK_POLL_INTERVAL_S = 0.002
 

@@ -106,7 +106,7 @@ class CostModel:
         self.router_bytes: int = hidden_size * shape.expert_count * weight_bytes
         self.expert_bytes: int = 3 * hidden_size * expert_size * weight_bytes
         self.preview_bytes: int = 4 * (hidden_size + query_size) * shape.expert_count
-        """One layer's float32 matrix in model/preview.py."""
+        """One layer's float32 matrix in model/checkpoint/preview.py."""
         self.head_bytes = self.embedding_bytes = hidden_size * vocabulary_size * weight_bytes
         self.weight_capacity_bytes = int(scenario.board.weight_memory_mb * BYTES_PER_MB)
         self.kv_capacity_bytes = int(scenario.board.kv_memory_mb * BYTES_PER_MB)

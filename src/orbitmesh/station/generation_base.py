@@ -9,9 +9,9 @@ from msgspec.structs import replace
 from orbitmesh.model.sampling import needs_logits
 from orbitmesh.protocol.data_messages import RunSampling, count_reserved_rows
 from orbitmesh.protocol.streams import GenerationListener, StreamError, StreamRequest, Token
-from orbitmesh.station.lane_run import get_row_capacity
 from orbitmesh.station.prefill_progress import PrefillProgressFilter
 from orbitmesh.station.prompt_logprobs import PromptLogprobTable
+from orbitmesh.station.row_location import get_row_capacity
 from orbitmesh.station.stall_detector import PROGRESS_TIMEOUT_S, StallDetector
 from orbitmesh.station.timeline import EventKind, TimelineRecorder
 from orbitmesh.station.token_sequence import TokenSequence

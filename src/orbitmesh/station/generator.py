@@ -13,16 +13,16 @@ from orbitmesh.protocol.context import NodeContext
 from orbitmesh.protocol.environment import Environment
 from orbitmesh.protocol.streams import GenerationListener, StreamError, StreamRequest
 from orbitmesh.routing.network import Network
-from orbitmesh.station.admission import AdmissionQueue
-from orbitmesh.station.bands.band_lanes import get_stream_limit
-from orbitmesh.station.bands.generation import BandGeneration
-from orbitmesh.station.bands.plane import BandPlane
-from orbitmesh.station.congestion_window import CongestionWindow
-from orbitmesh.station.generation import Generation
+from orbitmesh.station.admission.congestion_window import CongestionWindow
+from orbitmesh.station.admission.model_chooser import ModelChooser
+from orbitmesh.station.admission.queue import AdmissionQueue
+from orbitmesh.station.bands.generation.backend import BandPlane
+from orbitmesh.station.bands.generation.generation import BandGeneration
+from orbitmesh.station.bands.scheduler.band_lanes import get_stream_limit
 from orbitmesh.station.generation_base import GenerationBase
 from orbitmesh.station.lane_health import LaneHealth
-from orbitmesh.station.lane_plane import LanePlane
-from orbitmesh.station.model_chooser import ModelChooser
+from orbitmesh.station.lanes.backend import LanePlane
+from orbitmesh.station.lanes.generation import Generation
 from orbitmesh.station.plan_directory import PlanDirectory
 from orbitmesh.station.prefix_index import PrefixIndex
 from orbitmesh.station.timeline import TimelineRecorder

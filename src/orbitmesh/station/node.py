@@ -2,7 +2,7 @@
 
 from typing import Any
 
-from orbitmesh.model.checkpoint import Checkpoint
+from orbitmesh.model.checkpoint.loading import Checkpoint
 from orbitmesh.protocol.accounts import AccountTable
 from orbitmesh.protocol.context import NodeContext
 from orbitmesh.protocol.environment import Environment

@@ -28,7 +28,7 @@ from orbitmesh.protocol.rollouts import (
 from orbitmesh.protocol.serving_lanes import list_serving_lanes
 from orbitmesh.protocol.transactions import Transaction, TransactionResult
 from orbitmesh.routing.network import Network
-from orbitmesh.satellite.block_server import BlockServer
+from orbitmesh.satellite.weights.block_server import BlockServer
 from orbitmesh.station.satellite_gateway import SatelliteGateway
 
 POLL_INTERVAL_S = 0.5

@@ -5,7 +5,7 @@ from collections.abc import Iterator, Mapping, Sequence
 import numpy as np
 from scipy.sparse.csgraph import dijkstra
 
-from orbitmesh.model.identity import FIRST_MODEL
+from orbitmesh.model.checkpoint.identity import FIRST_MODEL
 from orbitmesh.protocol.context import NodeContext
 from orbitmesh.protocol.control_messages import (
     AssignmentUpdate,

@@ -25,7 +25,7 @@ from orbitmesh.errors import UsageError
 from orbitmesh.protocol.checksums import add_checksum
 from orbitmesh.protocol.lane_records import DEPLOYMENT_KEY, LAST_EPOCH_KEY
 from orbitmesh.protocol.transactions import Transaction
-from orbitmesh.store.etcd_members import QUOTA_VARIABLE
+from orbitmesh.store.etcd.members import QUOTA_VARIABLE
 from orbitmesh.store.interface import StoreClient, StoreFullError, StoreUnavailableError
 
 BACKUP_HEADER = b"orbitmesh backup 1\n"

@@ -4,10 +4,10 @@ import re
 from collections.abc import Callable
 
 from orbitmesh.errors import UsageError
-from orbitmesh.store.embedded_client import EmbeddedStoreClient
-from orbitmesh.store.etcd_client import EtcdStoreClient
+from orbitmesh.store.embedded.client import EmbeddedStoreClient
+from orbitmesh.store.etcd.client import EtcdStoreClient
+from orbitmesh.store.etcd.tls import TlsFiles
 from orbitmesh.store.interface import StoreClient, StoreUnavailableError
-from orbitmesh.store.tls import TlsFiles
 from orbitmesh.store.witness import Witness
 
 __all__ = ["StoreClient", "StoreUnavailableError", "create_store_client"]

@@ -14,7 +14,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from orbitmesh.protocol.transactions import STORE_TIMEOUT_S
-from orbitmesh.store.etcd_log import LogPosition
+from orbitmesh.store.etcd.log import LogPosition
 from orbitmesh.store.interface import StoreUnavailableError, StoreVersion
 
 _FILE_MAGIC = b"witness2"

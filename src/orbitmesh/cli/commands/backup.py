@@ -19,7 +19,7 @@ def back_up_store(
     file: FileArgument, state_directory: StateDirectoryOption = DEFAULT_STATE_DIRECTORY
 ) -> None:
     """Copy the saved streams of a running cluster, as of one moment."""
-    from orbitmesh.runtime.backups import create_backup
+    from orbitmesh.runtime.launcher.store.backups import create_backup
 
     print(f"wrote {create_backup(state_directory, file)} entries to {file}")
 
@@ -28,7 +28,7 @@ def restore_store(
     file: FileArgument, state_directory: StateDirectoryOption = DEFAULT_STATE_DIRECTORY
 ) -> None:
     """Replace the saved streams of a stopped or new cluster with a backup, at its next start."""
-    from orbitmesh.runtime.backups import stage_restore
+    from orbitmesh.runtime.launcher.store.backups import stage_restore
 
     entry_count = stage_restore(state_directory, file)
     print(

@@ -28,8 +28,8 @@ def run_benchmark(
     from orbitmesh.bench.fault_targets import validate_fault_targets
     from orbitmesh.bench.http_run import run_http_workload
     from orbitmesh.bench.progress import show_progress
-    from orbitmesh.bench.results import Results
-    from orbitmesh.runtime.ports import find_free_ports
+    from orbitmesh.bench.reports.results import Results
+    from orbitmesh.runtime.host.ports import find_free_ports
     from orbitmesh.scenario.loading import load_scenario
 
     overrides, model = options.overrides or (), options.model

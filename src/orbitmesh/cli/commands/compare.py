@@ -39,14 +39,14 @@ def compare_variants(
 ) -> None:
     """Simulate variants of a scenario on the same seeds, and show which differences exceed the noise."""
     from orbitmesh.bench.comparison import MAX_RUN_COUNT, Variant, run_variants
-    from orbitmesh.bench.comparison_report import (
+    from orbitmesh.bench.reports.comparison_report import (
         COMPARISON_VERSION,
         print_table,
         summarize_variant,
         write_csv,
     )
-    from orbitmesh.bench.results import Results
-    from orbitmesh.model.checkpoint import load_checkpoint
+    from orbitmesh.bench.reports.results import Results
+    from orbitmesh.model.checkpoint.loading import load_checkpoint
     from orbitmesh.scenario.loading import load_scenario
 
     if as_csv and options.as_json:

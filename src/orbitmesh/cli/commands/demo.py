@@ -29,7 +29,7 @@ def run_demo(
     from orbitmesh.bench.demo import choose_time_scale, create_demo_workload
     from orbitmesh.bench.http_run import run_http_workload
     from orbitmesh.bench.progress import show_progress
-    from orbitmesh.bench.results import Results
+    from orbitmesh.bench.reports.results import Results
     from orbitmesh.bench.workload import override_workload
     from orbitmesh.scenario.loading import load_scenario
 

@@ -35,7 +35,7 @@ def deploy_model(
     as_json: JsonOption = False,
 ) -> None:
     """Roll a model out while serving, one band or lane at a time. The exit status is 1 if that is undone."""
-    from orbitmesh.model.hub import resolve_source
+    from orbitmesh.model.checkpoint.hub import resolve_source
 
     if bool(model) == is_cancel:
         raise UsageError("give either --model DIR_OR_HUB_ID or --cancel")

@@ -17,7 +17,7 @@ def create_model(
     ] = None,
 ) -> None:
     """Write the stand-in as a Hugging Face Mixtral checkpoint, with its tokenizer and chat template."""
-    from orbitmesh.model.stand_in import create_stand_in
+    from orbitmesh.model.checkpoint.stand_in import create_stand_in
 
     try:
         if directory.exists() and any(directory.iterdir()):

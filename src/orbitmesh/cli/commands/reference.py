@@ -38,7 +38,7 @@ class RequestLine(BaseModel):
     json_schema: dict[str, Any] | None = None
 
     def create_options(self) -> "SamplingOptions":
-        from orbitmesh.model.grammar import create_json_grammar
+        from orbitmesh.model.grammar.grammar import create_json_grammar
         from orbitmesh.model.sampling_options import SamplingOptions
 
         values = self.model_dump(include=set(SamplingOptions.__struct_fields__), exclude_none=True)
@@ -74,8 +74,8 @@ def decode_reference(model: ModelOption = None) -> None:
     and writes lines of {"token_ids", "state_digests"} in the same order. A line may also have the API's
     sampling fields, "top_logprobs", "echo" and "json_schema".
     """
-    from orbitmesh.model.checkpoint import load_checkpoint
-    from orbitmesh.model.grammar_process import check_grammar
+    from orbitmesh.model.checkpoint.loading import load_checkpoint
+    from orbitmesh.model.grammar.grammar_process import check_grammar
     from orbitmesh.model.reference import decode_requests, validate_request
 
     checkpoint = load_checkpoint(model)

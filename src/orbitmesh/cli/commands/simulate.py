@@ -14,10 +14,10 @@ def run_simulation(options: RunOptions) -> None:
     """Run a workload in virtual time, verify every token and write a report. One seed gives one result."""
     from orbitmesh.bench.history import write_history
     from orbitmesh.bench.progress import show_progress
-    from orbitmesh.bench.results import Results
+    from orbitmesh.bench.reports.results import Results
     from orbitmesh.bench.simulated_run import simulate_workload
-    from orbitmesh.model.checkpoint import load_checkpoint
-    from orbitmesh.runtime.simulator import Simulation
+    from orbitmesh.model.checkpoint.loading import load_checkpoint
+    from orbitmesh.runtime.simulator.simulation import Simulation
     from orbitmesh.scenario.loading import load_scenario
 
     placements = options.list_placements()

@@ -85,10 +85,10 @@ def start_cluster(
     log_level: Literal["debug", "info", "warning", "error"] = "info",
 ) -> None:
     """Start every process, in the foreground. SIGINT or SIGTERM stops them all."""
-    from orbitmesh.runtime.launcher import run_launcher
-    from orbitmesh.runtime.options import LaunchOptions
+    from orbitmesh.runtime.host.options import LaunchOptions
+    from orbitmesh.runtime.launcher.launcher import run_launcher
     from orbitmesh.scenario.loading import load_scenario
-    from orbitmesh.store.tls import TlsFiles
+    from orbitmesh.store.etcd.tls import TlsFiles
 
     if any(not key.strip() for key in api_keys or ()):
         raise UsageError("--api-key is empty; give a secret, or omit the option")

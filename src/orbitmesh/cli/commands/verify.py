@@ -37,9 +37,9 @@ def verify_history(
 ) -> None:
     """Check a recorded history against each promise. The exit status is 1 if the run fails."""
     from orbitmesh.bench.history import read_history
-    from orbitmesh.bench.report import create_report
-    from orbitmesh.bench.report_text import print_reports
-    from orbitmesh.model.checkpoint import load_checkpoint
+    from orbitmesh.bench.reports.report import create_report
+    from orbitmesh.bench.reports.report_text import print_reports
+    from orbitmesh.model.checkpoint.loading import load_checkpoint
 
     history = read_history(history_path)
     baseline = read_history(baseline_path) if baseline_path else None

@@ -7,7 +7,7 @@ from orbitmesh.orbit.geometry import FloatArray
 from orbitmesh.orbit.link_graph import IntArray
 from orbitmesh.placement.bands.group_model import GroupModel
 from orbitmesh.placement.bands.planner import create_group_model, get_ring_links
-from orbitmesh.placement.forecast import LaneEstimate
+from orbitmesh.placement.estimate import LaneEstimate
 from orbitmesh.placement.paths import BoolArray, PathFinder, find_dead_links
 from orbitmesh.placement.plan import LanePlan, Plan
 from orbitmesh.placement.step_times import TYPICAL_CONTEXT_LENGTH, StepTimes

@@ -9,7 +9,7 @@ from orbitmesh.orbit.contact_plan import ContactPlan
 from orbitmesh.orbit.geometry import FloatArray
 from orbitmesh.orbit.link_graph import IntArray
 from orbitmesh.placement.bands.group_model import GroupModel
-from orbitmesh.placement.lane_shape import STREAMS_PER_SATELLITE
+from orbitmesh.placement.design_load import STREAMS_PER_SATELLITE
 from orbitmesh.placement.memory import get_kv_layer_limit, get_total_bytes
 from orbitmesh.placement.plan import FIRST_EPOCH, NO_QUARTER, LanePlan, Plan, Stage
 from orbitmesh.scenario.costs import CostModel

@@ -8,7 +8,7 @@ from typing import Final
 from msgspec.structs import replace
 
 from orbitmesh.model import steps
-from orbitmesh.model.blocks import BlockCatalog
+from orbitmesh.model.checkpoint.blocks import BlockCatalog
 from orbitmesh.protocol.band_messages import (
     HolderAbsent,
     HoldRows,
@@ -29,11 +29,11 @@ from orbitmesh.protocol.data_messages import (
 )
 from orbitmesh.protocol.environment import Environment
 from orbitmesh.routing.network import Network
-from orbitmesh.satellite.inventory import Inventory
-from orbitmesh.satellite.kv_cache import MEMORY_FULL, KvCache, StreamRows
+from orbitmesh.satellite.kv.kv_cache import MEMORY_FULL, KvCache, StreamRows
+from orbitmesh.satellite.kv.row_transfer import RowCopy, RowTransfers
+from orbitmesh.satellite.kv.run_lease import COPY_REPORT_INTERVAL_S, RUN_LEASE_S, RunLeases
 from orbitmesh.satellite.message_checks import MessageChecks
-from orbitmesh.satellite.row_transfer import RowCopy, RowTransfers
-from orbitmesh.satellite.run_lease import COPY_REPORT_INTERVAL_S, RUN_LEASE_S, RunLeases
+from orbitmesh.satellite.weights.inventory import Inventory
 
 MAX_SEEN_CHAIN_COUNT: Final = 256
 IDLE_REPORT_DELAY_S: Final = 12.0

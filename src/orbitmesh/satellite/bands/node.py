@@ -6,14 +6,14 @@ from orbitmesh.protocol.context import NodeContext
 from orbitmesh.protocol.environment import Environment
 from orbitmesh.routing.network import Network
 from orbitmesh.routing.outages import OutageNotices
-from orbitmesh.satellite.bands import step
-from orbitmesh.satellite.bands.decoder import Decoder
+from orbitmesh.satellite.bands.decode import step
+from orbitmesh.satellite.bands.decode.decoder import Decoder
+from orbitmesh.satellite.bands.decode.pass_memory import StepKernels
 from orbitmesh.satellite.bands.held_runs import HeldRuns
 from orbitmesh.satellite.bands.link_reporter import LinkReporter
 from orbitmesh.satellite.bands.neighbor_probes import NeighborProbes
-from orbitmesh.satellite.bands.pass_memory import StepKernels
-from orbitmesh.satellite.bands.prefill_worker import PrefillWorker
-from orbitmesh.satellite.inventory import Inventory
+from orbitmesh.satellite.bands.prefill.worker import PrefillWorker
+from orbitmesh.satellite.weights.inventory import Inventory
 
 _SHARE_MARKER: Final = step.SHARE_MARKER
 

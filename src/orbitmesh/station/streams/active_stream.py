@@ -10,7 +10,7 @@ from functools import partial
 
 from msgspec.structs import replace
 
-from orbitmesh.model.checkpoint import ARITHMETIC_VERSION
+from orbitmesh.model.checkpoint.loading import ARITHMETIC_VERSION
 from orbitmesh.protocol.checksums import DamagedValueError
 from orbitmesh.protocol.streams import StreamError, Token
 from orbitmesh.protocol.transactions import TransactionResult

@@ -7,7 +7,7 @@ from typing import Any
 
 from msgspec.structs import replace
 
-from orbitmesh.model.tokenizer import Tokenizer
+from orbitmesh.model.text.tokenizer import Tokenizer
 from orbitmesh.protocol.accounts import AccountTable
 from orbitmesh.protocol.checksums import DamagedValueError
 from orbitmesh.protocol.context import NodeContext

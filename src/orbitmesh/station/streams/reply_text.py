@@ -2,7 +2,7 @@
 
 from collections.abc import Collection
 
-from orbitmesh.model.tokenizer import Tokenizer
+from orbitmesh.model.text.tokenizer import Tokenizer
 from orbitmesh.protocol.streams import FinishReason, StreamRequest
 
 

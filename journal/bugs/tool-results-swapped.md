@@ -1,0 +1,31 @@
+# Tool results in the right order reached the model swapped
+
+**Found by** the independent test of the clients, as a regression of [the sorting of results](113-tool-result-dropped.md). The items `function_call c1`, an assistant's message,
+`function_call c2` and their two outputs gave a prompt with the results c2, c1. The notation has no ids, so each answered the other call.
+
+**Cause.** The sort knew only the calls of the last message, and put a result with any other id last. For the same reason it disturbed results whose calls shared an id, or one of which had a wrong id.
+
+**Fix.** The sort uses the calls of all messages since the previous results. If two of them share an id, or a result with an unknown id could answer a call that has none, the results stay as they were sent.
+
+**Test.** All 16 cases of `test_results_are_reordered_only_by_unambiguous_ids` failed without the fix.
+
+**Rerun.** `clients-tool-results-swapped` exits 0.
+
+## Results in several groups
+
+**Found by** a review of that fix, as a lead. With the calls a and b, the result a, the call c and then the results b and c, the prompt had c before b.
+With an assistant's message between the results b and a, they stayed reversed.
+
+**Cause.** Each assistant's message after a result discarded the calls that were still unanswered, and only consecutive results were sorted.
+
+**Fix.** A call is kept until it has a result. The results of one message's calls also exchange their positions across groups.
+
+**Not chosen.** Sorting all results of a conversation would let one late result shift those of every turn after its call. So a late result of another message stays in its group.
+
+**Test.** 16 cases of `test_results_in_several_groups_follow_the_order_of_their_calls` fail without the fix. **Rerun:** a real cluster's prompts had the right order in three such conversations.
+
+## An id from an interrupted turn
+
+**Found by** the independent test of the clients. An unanswered `call_0` before a user's message made the next turn's `call_0` ambiguous, so reversed results stayed reversed.
+
+**Fix.** Only ids after the last user's message can repeat each other. **Test:** the case `A ? AB b a` fails without it. **Rerun:** the tester's script passes on a real cluster.

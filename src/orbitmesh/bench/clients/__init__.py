@@ -1,0 +1,1 @@
+"""The clients that run a workload's sessions."""

@@ -1,0 +1,1 @@
+"""Reading, packing and identifying checkpoints, and the stand-in."""

@@ -1,0 +1,1 @@
+"""The compiled arithmetic, which gives the same bits on every CPU."""

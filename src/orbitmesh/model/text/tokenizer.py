@@ -1,0 +1,346 @@
+"""A checkpoint's tokenizer and chat template, as `transformers` loads and renders them."""
+
+import json
+import os
+import re
+from collections import Counter
+from collections.abc import Callable, Iterable, Mapping, Sequence
+from contextlib import suppress
+from functools import partial
+from pathlib import Path
+from typing import Any
+
+from jinja2 import TemplateError
+from tokenizers import AddedToken
+
+from orbitmesh.errors import UsageError
+from orbitmesh.model.checkpoint.files import report_file_errors
+from orbitmesh.model.text.token_text import IncrementalDecoder, TokenBytes
+from orbitmesh.model.text.tool_prompt import ToolPrompt
+
+OPTIONAL_FILE_NAMES = [
+    "tokenizer_config.json",
+    "special_tokens_map.json",
+    "added_tokens.json",
+    "chat_template.jinja",
+]
+MARKER_CHARACTERS = "\U000f0000\U000f0001"
+"""transformers puts these private-use characters around a control token that it must encode as text."""
+# A template escapes them if it writes a value as ASCII JSON or as a Python literal.
+_START_MARKER_PATTERN = r"\U000f0000|\\udb80\\udc00|\\U000f0000"
+_END_MARKER_PATTERN = r"\U000f0001|\\udb80\\udc01|\\U000f0001"
+_INERT_CHARACTER = "\U000f0002"
+
+
+class Tokenizer:
+    """An EOS token that ends a reply has no text. Elsewhere it keeps its text, so that the ids re-encode."""
+
+    def __init__(self, directory: Path, eos_token_ids: frozenset[int]) -> None:
+        self.eos_token_ids = eos_token_ids
+        self._tokenizer = _load_tokenizer(directory)
+        self._backend = self._tokenizer.backend_tokenizer
+        self._backend.no_truncation()
+        self._backend.no_padding()
+        self._token_bytes = TokenBytes(self._tokenizer)
+        self.special_ids = self._token_bytes.special_ids
+        control_tokens = _find_control_tokens(self._tokenizer)
+        self._control_spellings = {token_id: token.content for token_id, token in control_tokens.items()}
+        spellings = sorted(self._control_spellings.values(), key=len, reverse=True)
+        self._control_pattern = re.compile("|".join(map(re.escape, spellings)) or "(?!)")
+        self._marked_pattern = re.compile(
+            f"(?:{_START_MARKER_PATTERN})({self._control_pattern.pattern})(?:{_END_MARKER_PATTERN})"
+        )
+        # Other text could extend a token that is part of a longer one, so a trial does not exempt it.
+        joined_spellings = "\0".join(spellings)
+        whole_spellings = [spelling for spelling in spellings if joined_spellings.count(spelling) == 1]
+        self._literal_pattern = re.compile("|".join(map(re.escape, whole_spellings)) or "(?!)")
+        self._normalized_control_ids = {
+            token_id
+            for token_id, token in control_tokens.items()
+            if token.normalized and self._backend.normalizer and token_id != self._tokenizer.unk_token_id
+        }
+        template = self._tokenizer.chat_template or ""
+        if isinstance(template, dict):
+            template = template.get("tool_use") or template.get("default", "")
+        self.tool_prompt = ToolPrompt(template)
+        self.base_vocabulary_size: int = self._tokenizer.vocab_size
+        """Excludes the added tokens, of which an unused one may have no embedding."""
+
+    def get_settings(self) -> dict[str, object]:
+        """Return all that decides a prompt's tokens or a reply's text, from whichever file it was loaded."""
+        templates = self._tokenizer.chat_template
+        named_templates = templates if isinstance(templates, dict) else {"default": templates}
+        return {
+            **{f"chat template {name!r}": template for name, template in named_templates.items()},
+            **self._tokenizer.special_tokens_map,
+            **{f"tokenizer {key}": value for key, value in json.loads(self._backend.to_str()).items()},
+            "chat_control_tokens": self._tokenizer.chat_control_tokens,
+            "split_special_tokens": self._tokenizer.split_special_tokens,
+        }
+
+    def encode_text(self, text: str, add_special_tokens: bool = True) -> list[int]:
+        """Encode a plain prompt. add_special_tokens adds the BOS token if the checkpoint's tokenizer does."""
+        _check_unicode(text)
+        # Unlike encode, the batch call releases the GIL, so a long text does not stall a station's streams.
+        return list(self._backend.encode_batch_fast([text], add_special_tokens=add_special_tokens)[0].ids)
+
+    def encode_chat(
+        self,
+        messages: Sequence[Mapping[str, Any]],
+        add_generation_prompt: bool = True,
+        continue_final_message: bool = False,
+        add_special_tokens: bool = False,
+        tools: Sequence[Any] = (),
+    ) -> list[int]:
+        """Only the template and an assistant's content can write control tokens. Other text stays text."""
+        from transformers.utils.chat_template_utils import encode_marked_chat
+
+        if not self._tokenizer.chat_template:
+            raise UsageError("the model has no chat template; use /v1/completions")
+
+        options = {
+            "add_generation_prompt": add_generation_prompt,
+            "continue_final_message": continue_final_message,
+        }
+        try:
+            messages, tools = _map_user_text(self._mark_text, messages, tools)
+            text = self.tool_prompt.render_prompt(partial(self._render_template, options), messages, tools)
+            self._check_control_tokens(options, messages, tools)
+            text, marked_count = self._marked_pattern.subn(r"\1".join(MARKER_CHARACTERS), text)
+            if not marked_count:
+                return self.encode_text(text, add_special_tokens)
+            _check_unicode(text)
+            token_ids = encode_marked_chat(self._tokenizer, text)
+        except UsageError:
+            raise
+        except Exception as error:  # A template is a program, and can raise any exception.
+            reason = str(error).partition("\n")[0]
+            raise UsageError(f"the chat template rejects messages: {reason}") from error
+        return self._add_special_tokens(token_ids) if add_special_tokens else token_ids
+
+    def mark_reply(self, text: str, token_ids: Sequence[int]) -> str:
+        """Return text, a part of the reply token_ids, as an assistant's content for encode_chat.
+
+        A control token that the reply has spelled in ordinary tokens stays text. Raises UsageError.
+        """
+        ordinary_ids = [token_id for token_id in token_ids if token_id not in self._control_spellings]
+        has_final_eos = not self.eos_token_ids.isdisjoint(token_ids[-1:])  # It has no text.
+        generated = set(map(self._control_spellings.get, token_ids[: len(token_ids) - has_final_eos]))
+        generated.difference_update(self._control_pattern.findall(self.decode_tokens(ordinary_ids)))
+        return self._marked_pattern.sub(
+            lambda match: match[1] if match[1] in generated else match[0], self._mark_text(text)
+        )
+
+    def count_control_tokens(self, text: str) -> int:
+        """Return a bound on the pieces of text that encode_chat encodes by separate calls."""
+        return len(self._control_pattern.findall(text)) + sum(map(text.count, MARKER_CHARACTERS))
+
+    def decode_tokens(
+        self, token_ids: Iterable[int], skip_special_tokens: bool = False, context_ids: Sequence[int] = ()
+    ) -> str:
+        decoder = self.create_decoder(skip_special_tokens, context_ids)
+        return "".join(map(decoder.add_token, token_ids)) + decoder.flush()
+
+    def decode_prompt(self, token_ids: Sequence[int]) -> list[str]:
+        """Return the text that each token adds. Unlike in a reply, a final EOS token has text."""
+        decoder = IncrementalDecoder(self._token_bytes, (), (), ())
+        texts = list(map(decoder.add_token, token_ids))
+        return [*texts[:-1], texts[-1] + decoder.flush()]
+
+    def create_decoder(
+        self, skip_special_tokens: bool = False, context_ids: Sequence[int] = (), kept_ids: Iterable[int] = ()
+    ) -> IncrementalDecoder:
+        """context_ids are the tokens whose text the decoded text continues. kept_ids are never skipped."""
+        skipped_ids = self.special_ids.difference(kept_ids) if skip_special_tokens else frozenset()
+        return IncrementalDecoder(self._token_bytes, self.eos_token_ids, skipped_ids, context_ids)
+
+    def get_token_strings(self, token_ids: Iterable[int]) -> list[str | None]:
+        """Return each token as the vocabulary spells it."""
+        return [self._backend.id_to_token(token_id) for token_id in token_ids]
+
+    def get_token_bytes(self, token_id: int) -> bytes:
+        """Return the bytes that the token adds to a text. An id that only pads the vocabulary has none."""
+        return self._token_bytes.get_bytes(token_id, is_first=False) or b""
+
+    def find_special_id(self, spelling: str) -> int | None:
+        token_id: int | None = self._backend.token_to_id(spelling)
+        return token_id if token_id in self.special_ids else None
+
+    def _render_template(
+        self,
+        options: Mapping[str, Any],
+        messages: Sequence[Any],
+        tools: Sequence[Any],
+        marks_literals: bool = False,
+    ) -> str:
+        """marks_literals also marks the control tokens in the template's source and in its variables."""
+        template = self._tokenizer.get_chat_template(tools=list(tools) or None)
+        variables = {"chat_template": template, **self._tokenizer.special_tokens_map}
+        text: str = self._tokenizer.apply_chat_template(
+            list(messages),
+            tools=list(tools) or None,
+            tokenize=False,
+            **options,
+            **(self._mark_literals(variables) if marks_literals else variables),
+        )
+        return text
+
+    def _check_control_tokens(
+        self, options: Mapping[str, Any], messages: Sequence[Mapping[str, Any]], tools: Sequence[Any]
+    ) -> None:
+        """Refuse a control token that the template assembles from the marked messages or tools.
+
+        In a trial that marks every whole token, the unmarked ones are assembled. Those that are also
+        assembled from inert text, such as "<|" + role + "|>", are the template's own.
+        """
+        render = partial(self._render_template, options, marks_literals=True)
+        messages = [
+            {**message, "content": self._mark_literals(message.get("content"))}
+            if message["role"] == "assistant"
+            else message
+            for message in messages
+        ]
+        if counts := self._count_unmarked_tokens(self.tool_prompt.render_prompt(render, messages, tools)):
+            inert_input = _map_user_text(_create_inert_text, messages, tools)
+            with suppress(TemplateError):  # A template that rejects inert text excuses no token.
+                counts -= self._count_unmarked_tokens(self.tool_prompt.render_prompt(render, *inert_input))
+        if counts:
+            raise UsageError(
+                f"the chat template turns messages into the control token {min(counts)}; remove it"
+            )
+
+    def _count_unmarked_tokens(self, text: str) -> Counter[str]:
+        text = self._marked_pattern.sub("\n", text)
+        return Counter(self._control_pattern.findall(text) + self._list_normalized_tokens(text))
+
+    def _list_normalized_tokens(self, text: str) -> list[str]:
+        """A normalizer such as NFKC can make a control token of other characters, which get no markers."""
+        if not self._normalized_control_ids:
+            return []
+        token_ids = self.encode_text(self._control_pattern.sub("\n", text), add_special_tokens=False)
+        return [self._backend.id_to_token(item) for item in token_ids if item in self._normalized_control_ids]
+
+    def _mark_literals(self, value: Any) -> Any:
+        from transformers.utils.chat_template_utils import mark_control_tokens
+
+        return mark_control_tokens(value, self._literal_pattern)
+
+    def _mark_text(self, text: str) -> str:
+        from transformers.utils.chat_template_utils import mark_control_tokens
+
+        # Marking comes first, because it removes the text's own markers, and so joins their neighbors.
+        if self._control_pattern.search(text):
+            text = str(mark_control_tokens(text, self._control_pattern))
+        if tokens := self._list_normalized_tokens(text):
+            raise UsageError(f"messages has text that normalizes to the control token {tokens[0]}; remove it")
+        return text
+
+    def _add_special_tokens(self, token_ids: list[int]) -> list[int]:
+        """Surround token_ids with the tokens that the post-processor puts around any text."""
+        sample = self._backend.encode("a")
+        indices = [index for index, sequence in enumerate(sample.sequence_ids) if sequence is not None]
+        return [*sample.ids[: indices[0]], *token_ids, *sample.ids[indices[-1] + 1 :]]
+
+
+class _InertText(str):
+    """Renders as a character of no control token, but equals its original, so keys and types still work."""
+
+    original: str
+
+    def __eq__(self, other: object) -> bool:
+        return self.original == other
+
+    def __ne__(self, other: object) -> bool:
+        return self.original != other
+
+    def __hash__(self) -> int:
+        return hash(self.original)
+
+
+def _create_inert_text(text: str) -> str:
+    inert_text = _InertText(_INERT_CHARACTER if text else "")
+    inert_text.original = text
+    return inert_text
+
+
+def _map_user_text(
+    convert_text: Callable[[str], str], messages: Sequence[Mapping[str, Any]], tools: Sequence[Any]
+) -> tuple[list[Any], list[Any]]:
+    """Convert all strings but roles and an assistant's content, which must re-encode unchanged.
+
+    That includes keys, which users choose in schemas and arguments.
+    """
+
+    def convert_value(value: Any) -> Any:
+        if isinstance(value, dict):
+            return {convert_text(key): convert_value(item) for key, item in value.items()}
+        if isinstance(value, list):
+            return [convert_value(item) for item in value]
+        return convert_text(value) if isinstance(value, str) else value
+
+    converted_messages = [
+        {
+            key: value
+            if key == "role" or (message["role"], key) == ("assistant", "content")
+            else convert_value(value)
+            for key, value in message.items()
+        }
+        for message in messages
+    ]
+    return converted_messages, convert_value(list(tools))
+
+
+def _load_tokenizer(directory: Path) -> Any:
+    # Without this, importing transformers reports the absence of PyTorch on standard error.
+    os.environ.setdefault("TRANSFORMERS_VERBOSITY", "error")
+    # AutoTokenizer selects this class for both architectures, but imports PyTorch if it is installed.
+    from transformers import TokenizersBackend
+
+    _check_files(directory)
+    # The tokenizers library raises a plain Exception for a malformed file.
+    with report_file_errors(directory / "tokenizer.json", Exception):
+        tokenizer: Any = TokenizersBackend.from_pretrained(directory, local_files_only=True)
+    # transformers ignores the cleanup for BPE, unless the second key forces it.
+    is_cleanup_applied = tokenizer.clean_up_tokenization_spaces and (
+        type(tokenizer.backend_tokenizer.model).__name__ != "BPE"
+        or tokenizer.clean_up_tokenization_spaces_for_bpe_even_though_it_will_corrupt_output
+    )
+    for key, is_set in [
+        ("auto_map", "auto_map" in tokenizer.init_kwargs),
+        ("clean_up_tokenization_spaces", is_cleanup_applied),
+    ]:
+        if is_set:
+            raise UsageError(
+                f"unsupported model {directory / 'tokenizer_config.json'}: "
+                f"{key} = {tokenizer.init_kwargs[key]!r} is not implemented; remove the key"
+            )
+    return tokenizer
+
+
+def _check_files(directory: Path) -> None:
+    """Name an unreadable file, which the errors of transformers do not."""
+    optional_paths = filter(Path.exists, map(directory.joinpath, OPTIONAL_FILE_NAMES))
+    for path in [directory / "tokenizer.json", *optional_paths]:
+        with report_file_errors(path, ValueError):
+            text = path.read_text(encoding="utf-8")
+            if path.suffix == ".json":
+                json.loads(text)
+
+
+def _find_control_tokens(tokenizer: Any) -> dict[int, AddedToken]:
+    """Return, by id, the special tokens and the other added tokens that the chat template uses."""
+    template_tokens = tokenizer.chat_control_tokens or str(tokenizer.chat_template)
+    return {
+        token_id: token
+        for token_id, token in tokenizer.added_tokens_decoder.items()
+        if token.special or (token.content in template_tokens and not token.content.isspace())
+    }
+
+
+def _check_unicode(text: str) -> None:
+    try:
+        text.encode()
+    except UnicodeEncodeError as error:
+        raise UsageError(
+            f"the text has a lone surrogate at index {error.start}; send valid Unicode"
+        ) from error

@@ -1,0 +1,1 @@
+"""The planner of fixed lanes, and the baselines."""

@@ -1,0 +1,1 @@
+"""What the process drivers, the simulator and the launcher share."""

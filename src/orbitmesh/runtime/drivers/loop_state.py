@@ -1,0 +1,91 @@
+"""What a satellite's driver and its compiled wait loop share, and how the loop sends a datagram."""
+
+import ctypes
+from ctypes import c_double, c_int64
+from typing import Any, Final
+
+import numpy as np
+
+from orbitmesh.model.kernels.arithmetic import compile_inline
+from orbitmesh.pointers import view_memory
+from orbitmesh.runtime.transport.datagram_format import (
+    HEADER_DTYPE,
+    PASSIVE_FRAME_KIND,
+)
+from orbitmesh.runtime.transport.inbox_memory import add_datagram, round_wake_time
+
+DATAGRAM_HEADER_BYTES: Final = HEADER_DTYPE.itemsize
+MAX_PREFETCH_COUNT: Final = 32
+
+
+class LoopState(ctypes.Structure):
+    _fields_ = (
+        # Results of a wait.
+        ("time", c_double),  # The node's clock.
+        ("lateness_s", c_double),
+        ("limit_time", c_double),  # Of the loop's next event, which the interpreter must not run past.
+        ("deadline", c_double),  # The next one of the link layer.
+        ("deadline_channel", c_int64),
+        ("payload_source", c_int64),  # -1 unless the buffer has a payload for the node.
+        # The node.
+        ("node_id", c_int64),
+        ("loan", c_int64),  # 0 unless a pass is lent.
+        ("loan_neighbors", c_int64 * 2),
+        ("channel_table", c_int64),
+        ("link_counts", c_int64),
+        ("ports", c_int64),
+        ("port_count", c_int64),
+        # The process.
+        ("inbox", c_int64),
+        ("remote_descriptor", c_int64),  # -1 on a single host.
+        ("clock_origin", c_int64),
+        ("time_scale", c_double),
+        ("pause_threshold_s", c_double),
+        ("lateness_counts", c_int64),
+        ("buffer", c_int64),
+        ("armed_time", c_double),
+        ("prefetch_count", c_int64),
+        ("prefetch_addresses", c_int64 * MAX_PREFETCH_COUNT),
+    )
+
+
+_LOOP_DTYPE: Final = np.dtype(LoopState)
+_PORT_DTYPE: Final = np.dtype([(name, np.int64) for name in ("neighbor", "transmitter", "inbox")])
+"""A neighbor on this host, with the addresses of the link's Transmitter and of the neighbor's inbox."""
+
+
+@compile_inline
+def view_loop(address: int) -> Any:
+    return view_memory(address, 1, _LOOP_DTYPE)[0]
+
+
+@compile_inline
+def list_ports(loop: Any) -> Any:
+    return view_memory(loop.ports, loop.port_count, _PORT_DTYPE)
+
+
+@compile_inline
+def find_port(loop: Any, neighbor: int) -> int:
+    """Return an index into list_ports, or -1."""
+    ports = list_ports(loop)
+    for index in range(len(ports)):
+        if ports[index].neighbor == neighbor:
+            return index
+    return -1
+
+
+@compile_inline
+def get_wake_time(loop: Any, time: float) -> float:
+    origin = view_memory(loop.clock_origin, 1, np.float64)[0]
+    return round_wake_time(origin + time * loop.time_scale)
+
+
+@compile_inline
+def send_buffer(loop: Any, port: Any, kind: int, frame_bytes: int, arrival_time: float) -> None:
+    """Send the frame that follows the room for a header in the loop's buffer."""
+    header = view_memory(loop.buffer, 1, HEADER_DTYPE)[0]
+    header.kind, header.source, header.fragment_count = kind, loop.node_id, 1
+    header.time = arrival_time
+    datagram = view_memory(loop.buffer, DATAGRAM_HEADER_BYTES + frame_bytes, np.uint8)
+    wake_time = np.inf if kind == PASSIVE_FRAME_KIND else get_wake_time(loop, arrival_time)
+    add_datagram(port.inbox, datagram, wake_time)

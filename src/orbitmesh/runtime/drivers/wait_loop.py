@@ -1,0 +1,237 @@
+"""A satellite's wait for its next event, as a compiled loop that also relays and runs a lent pass's steps.
+
+All processes share this code, and it touches a few kilobytes of their own memory. An interpreted event
+touches hundreds of objects, of which every process has a private copy (journal/step-loop.md).
+"""
+
+import select
+from typing import Any, Final
+
+import numpy as np
+
+from orbitmesh.jit import compile_cached
+from orbitmesh.model.kernels.arithmetic import compile_inline
+from orbitmesh.pointers import allocate_stack, call_function, copy_memory, view_memory
+from orbitmesh.protocol.step_loan import CONTINUE, LOAN_HEADER_DTYPE, OUTBOX_SIZE, REJECT
+from orbitmesh.routing.relay import find_next_deadline
+from orbitmesh.runtime.common.loan_bursts import reserve_next_burst
+from orbitmesh.runtime.drivers.loop_prefetch import prefetch_addresses, record_addresses
+from orbitmesh.runtime.drivers.loop_relay import (
+    FRAME_REJECTED,
+    handle_deadline,
+    handle_frame,
+    may_lose_frame,
+    send_early_acknowledgements,
+)
+from orbitmesh.runtime.drivers.loop_state import (
+    DATAGRAM_HEADER_BYTES,
+    find_port,
+    get_wake_time,
+    list_ports,
+    send_buffer,
+    view_loop,
+)
+from orbitmesh.runtime.host.lateness import record_lateness
+from orbitmesh.runtime.transport.datagram_format import FRAME_KIND, MAX_FRAGMENT_BYTES, PASSIVE_FRAME_KIND
+from orbitmesh.runtime.transport.inbox_memory import (
+    get_datagram_bytes,
+    get_filled_slots,
+    locate_datagram,
+    read_socket,
+    release_slots,
+    set_wake_time,
+    view_header,
+    view_inbox,
+)
+from orbitmesh.runtime.transport.system_calls import poll_descriptors, read_descriptor, read_monotonic_clock
+
+TIMER_DUE: Final = 0
+"""Or the lent pass must be returned. A positive result is the size of the buffer's datagram or payload."""
+REMOTE_READABLE: Final = -1
+DEADLINE_DUE: Final = -2
+"""The link layer must handle its deadline in the interpreter."""
+_POLLIN: Final = select.POLLIN
+
+
+@compile_inline
+def _find_first_frame(inbox: int) -> tuple[int, float, float]:
+    """Return the slot and arrival time of the first frame, and that of the first which is not passive.
+
+    Frames stay in their slots until then, so that the interpreter need not see them.
+    """
+    slot_bits, slot, first_slot, first_time, active_time = get_filled_slots(inbox), 0, 0, np.inf, np.inf
+    while slot_bits >> slot:
+        if slot_bits >> slot & 1:
+            header = view_header(locate_datagram(inbox, slot))
+            if header.time < first_time:
+                first_slot, first_time = slot, header.time
+            if header.kind != PASSIVE_FRAME_KIND:
+                active_time = min(active_time, header.time)
+        slot += 1
+    return first_slot, first_time, active_time
+
+
+@compile_cached
+def _send_outbox(address: int) -> bool:
+    """Send the loan's new shares, and return False at the first that the interpreter must send.
+
+    That one would lose a frame, outlast its link's state, or not fit the loop's buffer without fragments.
+    """
+    loop = view_loop(address)
+    loan, target = view_memory(loop.loan, 1, LOAN_HEADER_DTYPE)[0], loop.buffer + DATAGRAM_HEADER_BYTES
+    while loan.sent_count < loan.written_count:
+        index = loan.sent_count % OUTBOX_SIZE
+        port_index = find_port(loop, loop.loan_neighbors[loan.outbox_sides[index]])
+        if port_index < 0 or loan.burst_bytes > MAX_FRAGMENT_BYTES:
+            return False
+        port = list_ports(loop)[port_index]
+        arrival_time = reserve_next_burst(loan, loop.link_counts, port.transmitter, loop.time, 0.0, target)
+        if arrival_time == np.inf:
+            return False
+        send_buffer(loop, port, FRAME_KIND, loan.burst_bytes, arrival_time)
+    return True
+
+
+@compile_cached
+def send_loan_shares(address: int, loan: int, lower: int, upper: int, now: float) -> int:
+    """Implements Environment.send_loan_shares."""
+    loop, header = view_loop(address), view_memory(loan, 1, LOAN_HEADER_DTYPE)[0]
+    loop.loan, loop.loan_neighbors[0], loop.loan_neighbors[1], loop.time = loan, lower, upper, now
+    sent_count = header.sent_count
+    _send_outbox(address)
+    return int(header.sent_count - sent_count)
+
+
+@compile_inline
+def _wait_for_timer(loop: Any) -> bool:
+    """Sleep, and return whether a packet from another host has ended the sleep."""
+    loop.armed_time, timer = np.nan, view_inbox(loop.inbox).timer
+    memory = allocate_stack(16)
+    if loop.remote_descriptor < 0:
+        read_descriptor(timer, memory, 8)
+        return False
+    requests = view_memory(memory, (2, 2), np.int32)  # struct pollfd
+    requests[0, 0], requests[1, 0], requests[:, 1] = timer, loop.remote_descriptor, _POLLIN
+    poll_descriptors(memory, 2, -1)
+    return bool(requests[1, 1] != _POLLIN)
+
+
+@compile_inline
+def _is_burst(loop: Any, neighbor: int, frame: int, size: int) -> bool:
+    loan = view_memory(loop.loan, 1, LOAN_HEADER_DTYPE)[0]
+    if not loop.loan or may_lose_frame(loop, neighbor):
+        return False
+    return bool(size == loan.burst_bytes and view_memory(frame, 1, np.uint8)[0] == loan.marker)
+
+
+@compile_inline
+def _get_limit_time(loop: Any) -> float:
+    return float(min(_find_first_frame(loop.inbox)[1], loop.deadline))
+
+
+@compile_inline
+def _run_frame(address: int, datagram: int, time: float) -> tuple[int, int]:
+    """Return the loan function's status or its equivalent, and the size of a payload for the node or 0."""
+    loop = view_loop(address)
+    frame, size = datagram + DATAGRAM_HEADER_BYTES, get_datagram_bytes(datagram) - DATAGRAM_HEADER_BYTES
+    if _is_burst(loop, view_header(datagram).source, frame, size):
+        return call_function(
+            view_memory(loop.loan, 1, LOAN_HEADER_DTYPE)[0].function, loop.loan, frame, time
+        ), 0
+    result = handle_frame(address, view_header(datagram).source, frame, size, time)
+    if result == FRAME_REJECTED:
+        return REJECT, 0
+    loop.deadline, loop.deadline_channel = find_next_deadline(loop.channel_table)
+    return CONTINUE, max(result, 0)
+
+
+@compile_inline
+def _run_events(address: int, timer_time: float, resume_time: float) -> int:
+    loop = view_loop(address)
+    loan = view_memory(loop.loan, 1, LOAN_HEADER_DTYPE)[0]
+    loop.deadline, loop.deadline_channel = find_next_deadline(loop.channel_table)
+    while True:
+        size = read_socket(loop.inbox, loop.buffer)
+        if size:
+            loop.limit_time = -np.inf
+            return size
+        step_time = loan.wake_time if loop.loan else np.inf
+        return_time = min(timer_time, loan.deadline) if loop.loan else timer_time
+        origin = view_memory(loop.clock_origin, 1, np.float64)[0]
+        present = (read_monotonic_clock() - origin) / loop.time_scale
+        slot, frame_time, active_time = _find_first_frame(loop.inbox)
+        next_time = min(active_time, step_time, loop.deadline, return_time)
+        if min(next_time, frame_time) > present:
+            wake_time = get_wake_time(loop, next_time)
+            if wake_time == loop.armed_time:
+                record_addresses(loop)
+                is_remote_readable = _wait_for_timer(loop)
+                prefetch_addresses(loop)
+                if is_remote_readable:
+                    loop.limit_time = -np.inf
+                    return REMOTE_READABLE
+            elif loop.deadline < np.inf and send_early_acknowledgements(address, loop.time):
+                loop.deadline, loop.deadline_channel = find_next_deadline(loop.channel_table)
+            else:
+                loop.armed_time = wake_time
+                set_wake_time(loop.inbox, wake_time)
+            continue
+        loop.limit_time = min(frame_time, loop.deadline)
+        event_time, datagram = min(loop.limit_time, step_time), locate_datagram(loop.inbox, slot)
+        if return_time <= event_time:
+            return TIMER_DUE
+        is_frame = frame_time == event_time != loop.deadline
+        is_passive = is_frame and view_header(datagram).kind == PASSIVE_FRAME_KIND
+        time = max(loop.time, event_time)
+        if is_passive:
+            event_time = min(next_time, present)  # It is not late until it delays another event.
+        lateness_s = present - max(event_time, resume_time)
+        is_paused, status, payload_bytes = lateness_s > loop.pause_threshold_s, CONTINUE, 0
+        if is_frame:
+            size = get_datagram_bytes(datagram)
+            status, payload_bytes = (REJECT, 0) if is_paused else _run_frame(address, datagram, time)
+            if status == REJECT:
+                copy_memory(loop.buffer, datagram, size)
+            release_slots(loop.inbox, 1 << slot)
+            if status == REJECT:
+                view_header(loop.buffer).time = event_time
+                loop.limit_time = max(_get_limit_time(loop), event_time)
+                return size
+            if is_passive and loop.payload_source < 0:
+                continue
+        elif event_time == loop.deadline:
+            if is_paused or not handle_deadline(address, loop.deadline_channel, time):
+                loop.limit_time = frame_time
+                return DEADLINE_DUE
+            loop.deadline, loop.deadline_channel = find_next_deadline(loop.channel_table)
+        elif is_paused:
+            return TIMER_DUE
+        else:
+            status = call_function(loan.function, loop.loan, 0, time)
+        loop.time = time
+        loop.lateness_s = record_lateness(loop.lateness_counts, loop.lateness_s, lateness_s)
+        if loop.payload_source >= 0 or (loop.loan and (not _send_outbox(address) or status != CONTINUE)):
+            loop.limit_time = _get_limit_time(loop)
+            return payload_bytes or TIMER_DUE
+
+
+@compile_cached
+def wait_for_event(
+    address: int,
+    loan: tuple[int, int, int],
+    timer_time: float,
+    time: float,
+    resume_time: float,
+    lateness_s: float,
+) -> tuple[int, int, float, float, float]:
+    """Run the loop's own events before timer_time, and return when the interpreter has something to do.
+
+    loan is the result of lend_pass, or has the address 0. Returns the reason, payload_source, the node's new
+    time and lateness_s, and the time up to which the interpreter may run. That time is -inf if the
+    interpreter only has to read datagrams, which may not have arrived yet.
+    """
+    loop = view_loop(address)
+    loop.loan, loop.loan_neighbors[0], loop.loan_neighbors[1] = loan
+    loop.time, loop.lateness_s, loop.payload_source = time, lateness_s, -1
+    result = _run_events(address, timer_time, resume_time)
+    return result, loop.payload_source, loop.time, loop.lateness_s, loop.limit_time

@@ -1,0 +1,1 @@
+"""One host's configuration, files and shared memory."""

@@ -1,0 +1,248 @@
+"""The launcher's directory, which holds one subdirectory per node, and remembers its store."""
+
+import fcntl
+import logging
+import mmap
+import os
+import re
+import shutil
+from collections import Counter
+from contextlib import suppress
+from functools import reduce
+from pathlib import Path
+
+import msgspec
+from msgspec.structs import replace
+
+from orbitmesh.errors import UsageError
+from orbitmesh.protocol.rollouts import RolloutSnapshot
+from orbitmesh.runtime.common.disks import replace_file, sync_directory
+from orbitmesh.runtime.host.disk_errors import convert_full_disk_error
+from orbitmesh.runtime.host.options import EMBEDDED_STORE, MANAGED_ETCD_STORE
+from orbitmesh.scenario.nodes import STORE_COUNT
+from orbitmesh.store.etcd.members import DATA_DIRECTORY_NAME
+from orbitmesh.store.identity import StoreIdentity
+from orbitmesh.store.witness import Evidence, read_evidence
+
+logger = logging.getLogger(__name__)
+
+STATE_VERSION = 3
+MANIFEST_NAME = "state.json"
+LOCK_NAME = "lock"
+DATABASE_NAME = "store.sqlite"
+WITNESS_NAME = "store-witness"
+STORE_ACCESS_NAME = "store-access.json"
+PENDING_RESTORE_NAME = "pending-restore"
+_STORE_DATA_PATTERNS = {
+    EMBEDDED_STORE: f"store-*/{DATABASE_NAME}",
+    MANAGED_ETCD_STORE: f"store-*/{DATA_DIRECTORY_NAME}*",
+}
+_ETCD_MEMBER_PATTERN = re.compile(rb'"peerURLs":\["https://127\.0\.0\.1:(\d+)"\],"name":"store-(\d)"')
+
+
+class Manifest(msgspec.Struct):
+    version: int = STATE_VERSION
+    preloaded_digest: str = ""
+    """The deployment whose first placement the satellites' disks have received."""
+    etcd_port: int = 0
+    """The first etcd port on a single host. etcd records its ports, so they cannot change between starts."""
+    store: str = ""
+    """The --store of the last start that reached its store. Version 1 did not record it."""
+    rollout_deployment: str = ""
+    """The deployment in which a rollout may have replaced the preloaded blocks."""
+    # Version 2 lacks the following fields. The first start that reaches its store sets them.
+    rollout_snapshot: RolloutSnapshot | None = None
+    was_single_host: bool = False
+    """Whether the last start that reached its store had no other host."""
+    store_identity: StoreIdentity = StoreIdentity()
+
+
+class StoreAccess(msgspec.Struct):
+    """How the directory's owner reaches the store of the running launcher."""
+
+    url: str
+    key: bytes
+    tls_paths: list[str]
+
+
+def read_store_access(path: Path) -> StoreAccess:
+    try:
+        with (path / LOCK_NAME).open() as lock_file:
+            with suppress(BlockingIOError):
+                fcntl.flock(lock_file, fcntl.LOCK_SH | fcntl.LOCK_NB)
+                raise ProcessLookupError("it is not locked")
+            return msgspec.json.decode((path / STORE_ACCESS_NAME).read_bytes(), type=StoreAccess)
+    except (OSError, msgspec.DecodeError) as error:
+        raise UsageError(
+            f"--state-directory is {path}: no cluster is running there ({error}); give that of `orbitmesh up`"
+        ) from error
+
+
+def read_host_store_id(path: Path) -> str:
+    """Return the store's id that the state directory at path has saved, or "" if it is unknown."""
+    with suppress(OSError, msgspec.DecodeError, UnicodeDecodeError):
+        return msgspec.json.decode((path / MANIFEST_NAME).read_bytes(), type=Manifest).store_identity.store_id
+    return ""
+
+
+def read_host_evidence(path: Path) -> Evidence:
+    """Merge the witness files of the launcher and of every node in the state directory at path."""
+    witness_paths = [path / WITNESS_NAME, *path.glob(f"*/{WITNESS_NAME}")]
+    return reduce(Evidence.merge_with, map(read_evidence, witness_paths))
+
+
+class StateDirectory:
+    """Private to its owner, and locked for as long as any process of the cluster lives."""
+
+    def __init__(self, path: Path) -> None:
+        self._path = path.absolute()
+        try:
+            path.mkdir(parents=True, exist_ok=True)
+            if not (path / LOCK_NAME).exists() and any(path.iterdir()):
+                raise self._create_error("it holds other files; use an empty or new directory")
+            path.chmod(0o700)
+            descriptor = os.open(path / LOCK_NAME, os.O_CREAT | os.O_RDWR, 0o600)
+            fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError as error:
+            raise self._create_error("another cluster is using it; stop that or use another one") from error
+        except OSError as error:
+            raise self._create_error(f"{error.strerror}; use a writable directory") from error
+        self.manifest = self._read_manifest()
+        self.manifest.version = STATE_VERSION
+        self.manifest.etcd_port = self.manifest.etcd_port or self._recover_etcd_port()
+
+    def choose_store(self, store: str | None, is_single_host: bool) -> str:
+        """Return the value of --store, which defaults to the directory's store and may not contradict it."""
+        known_stores = [self.manifest.store] if self.manifest.store else self.find_stores_with_data()
+        if store is None:
+            was_external = is_single_host and self.manifest.preloaded_digest and not known_stores
+            if len(known_stores) > 1 or was_external:
+                raise self._create_error("it does not record which store has its streams; give --store")
+            return known_stores[0] if known_stores else EMBEDDED_STORE
+        if "://" in store and not self.manifest.store:
+            return store  # Local data may be left over. HostStore refuses that store if it is empty.
+        # The addresses of an operator's cluster may change. The witnesses refuse one that lacks the data.
+        if known_stores and not any(
+            each == store or ("://" in each and "://" in store) for each in known_stores
+        ):
+            raise self._create_error(
+                f"its streams are in --store {known_stores[0]}, not {store}; "
+                "omit --store, or use another directory"
+            )
+        return store
+
+    def get_node_directory(self, name: str) -> Path:
+        return self._path / name
+
+    def get_database_path(self, name: str) -> Path:
+        return self._path / name / DATABASE_NAME
+
+    def get_witness_path(self, name: str = "") -> Path:
+        """Return the witness file of the node name, or else the launcher's."""
+        return self._path / name / WITNESS_NAME
+
+    def read_evidence(self) -> Evidence:
+        return read_host_evidence(self._path)
+
+    def get_pending_restore_path(self) -> Path:
+        return self._path / PENDING_RESTORE_NAME
+
+    def get_restore_id_path(self) -> Path:
+        """Return the file with the random id of the pending restore, which the store records with it."""
+        return self._path / f"{PENDING_RESTORE_NAME}-id"
+
+    def read_restore_id(self) -> str:
+        """Return "" without a pending restore, or for one that 022d613 staged."""
+        path = self.get_restore_id_path()
+        return path.read_bytes().hex() if path.exists() else ""
+
+    def finish_restore(self) -> None:
+        """Record that the restore was applied, cancelled or replaced, so that no old disk brings it back."""
+        if restore_id := self.read_restore_id():
+            identity = self.manifest.store_identity
+            self.save_store_identity(replace(identity, restore_ids=identity.restore_ids | {restore_id}))
+        for path in (self.get_pending_restore_path(), self.get_restore_id_path()):
+            path.unlink(missing_ok=True)
+        sync_directory(self._path)
+
+    def get_shared_block_directory(self) -> Path:
+        return self._path / "blocks"
+
+    def get_model_directory(self) -> Path:
+        return self._path / "models"
+
+    def get_tls_directory(self) -> Path:
+        return self._path / "tls"
+
+    def wipe_node_directory(self, name: str) -> None:
+        directory = self.get_node_directory(name)
+        for path in directory.glob("*"):
+            try:
+                if path.is_dir() and not path.is_symlink():
+                    shutil.rmtree(path)
+                else:
+                    path.unlink()
+            except OSError as error:
+                logger.error("the wipe of %s is incomplete: %s", name, error)
+        with suppress(OSError):  # A mount point, or a link to another disk, stays.
+            directory.rmdir()
+
+    def save_manifest(self) -> None:
+        self._write_json(MANIFEST_NAME, self.manifest)
+
+    def read_store_id(self) -> str:
+        """For a forked process, whose manifest is that of the fork."""
+        return read_host_store_id(self._path)
+
+    def save_store_identity(self, identity: StoreIdentity) -> None:
+        """Raises UsageError if the disk is full."""
+        if identity != self.manifest.store_identity:
+            self.manifest.store_identity = identity
+            with convert_full_disk_error(self._path):
+                self.save_manifest()
+
+    def save_store_access(self, access: StoreAccess) -> None:
+        self._write_json(STORE_ACCESS_NAME, access)
+
+    def _write_json(self, name: str, value: msgspec.Struct) -> None:
+        replace_file(self._path / name, msgspec.json.encode(value), self._path / f"{name}.partial")
+
+    def _read_manifest(self) -> Manifest:
+        try:
+            manifest = msgspec.json.decode((self._path / MANIFEST_NAME).read_bytes(), type=Manifest)
+        except FileNotFoundError:
+            return Manifest()
+        except (msgspec.DecodeError, UnicodeDecodeError) as error:
+            logger.warning("%s is damaged (%s); rebuilding it from the other files", MANIFEST_NAME, error)
+            return Manifest()
+        if not 1 <= manifest.version <= STATE_VERSION:
+            raise self._create_error(
+                f"its version is {manifest.version}, and this release opens 1 to {STATE_VERSION}; "
+                "use the release that wrote it"
+            )
+        return manifest
+
+    def find_stores_with_data(self) -> list[str]:
+        stores = [store for store, pattern in _STORE_DATA_PATTERNS.items() if any(self._path.glob(pattern))]
+        return stores or ([MANAGED_ETCD_STORE] if self.manifest.etcd_port else [])
+
+    def find_single_host_etcd_port(self) -> int:
+        """Return the first port on loopback if the directory has most etcd members' data, or else 0."""
+        paths = self._path.glob(_STORE_DATA_PATTERNS[MANAGED_ETCD_STORE])
+        return self._recover_etcd_port() if 2 * len({path.parent for path in paths}) > STORE_COUNT else 0
+
+    def _recover_etcd_port(self) -> int:
+        """Return the first port according to the member lists in the etcd databases, or 0 without any."""
+        first_ports: Counter[int] = Counter()
+        for path in self._path.glob(f"{_STORE_DATA_PATTERNS[MANAGED_ETCD_STORE]}/member/snap/db"):
+            with (
+                suppress(ValueError),  # An empty file cannot be mapped.
+                path.open("rb") as file,
+                mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ) as data,
+            ):
+                members = set(_ETCD_MEMBER_PATTERN.findall(data))
+                first_ports.update(int(peer_port) - 2 * int(index) - 1 for peer_port, index in members)
+        return max(first_ports, key=first_ports.__getitem__, default=0)
+
+    def _create_error(self, reason: str) -> UsageError:
+        return UsageError(f"--state-directory is {self._path}: {reason}")

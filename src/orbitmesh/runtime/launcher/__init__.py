@@ -1,0 +1,1 @@
+"""`orbitmesh up`: starts and supervises one host's nodes."""

@@ -1,0 +1,211 @@
+"""Takes satellites and stations out of service, and waits until no stream depends on them."""
+
+import asyncio
+import logging
+import time
+from collections.abc import Callable, Collection
+
+import msgspec
+from pydantic import BaseModel, ConfigDict, Field
+
+from orbitmesh.errors import UsageError
+from orbitmesh.protocol.drains import DrainRecord, decode_drain_record
+from orbitmesh.protocol.lane_records import LaneRecord, add_checksums, verify_values
+from orbitmesh.protocol.serving_lanes import list_serving_lanes
+from orbitmesh.protocol.transactions import Transaction, TransactionResult
+from orbitmesh.runtime.host.cluster_file import Host
+from orbitmesh.runtime.host.host_assignment import Layout, find_host
+from orbitmesh.runtime.launcher.cluster import Cluster
+from orbitmesh.scenario.nodes import NodeDirectory
+from orbitmesh.store.interface import StoreClient, StoreUnavailableError
+from orbitmesh.store.retries import retry_store_call
+
+logger = logging.getLogger(__name__)
+
+OPERATOR = "operator"
+POLL_INTERVAL_S = 0.25
+SHUTDOWN_TIMEOUT_S = 45.0
+"""Longer than a station's grace period, and shorter than the 90 s after which systemd kills a service."""
+
+Owners = dict[str, frozenset[int]]
+
+
+class DrainRequest(BaseModel):
+    """The body of POST and DELETE /drains."""
+
+    model_config = ConfigDict(frozen=True, extra="forbid", strict=True)
+    nodes: tuple[str, ...] = ()
+    host: str | None = None
+    timeout_s: float = Field(default=600.0, ge=0, le=86_400)
+
+
+def check_drain(
+    records: Collection[LaneRecord],
+    nodes: NodeDirectory,
+    failed: frozenset[int],
+    before: frozenset[int],
+    after: frozenset[int],
+    is_shutdown: bool = False,
+) -> None:
+    """Raise UsageError unless a station and a lane serve once the drained nodes change from before to after.
+
+    Where the failed nodes have stopped the service already, it must return when they recover.
+    Each served model must keep a lane too, unless is_shutdown is set: those nodes stop even after a refusal.
+    """
+    is_station_outage = (before | failed).issuperset(nodes.stations)
+    if (after if is_station_outage else after | failed).issuperset(nodes.stations):
+        raise UsageError("the drain would leave no station in service")
+    is_lane_outage = not list_serving_lanes(records, before, failed)
+    if not list_serving_lanes(records, after, nodes.dead_satellites if is_lane_outage else failed):
+        raise UsageError(
+            "the drain would leave no lane in service; "
+            "any other lane is drained, has lost satellites, or is closed for a rollout or a repair"
+        )
+    # An emptying lane still serves its model if no other lane does.
+    reopened = [LaneRecord(record.plan) if record.phase == "emptying" else record for record in records]
+    models_before, models_after = (
+        {plan.model for plan in list_serving_lanes(reopened, drained, failed)} for drained in (before, after)
+    )
+    if models_before - models_after and not is_shutdown:
+        raise UsageError(
+            "the drain would close the last lane of one of the rollout's models, whose streams could not "
+            "resume; repeat it when the next lane has switched"
+        )
+
+
+def _get_owner(host: Host) -> str:
+    return f"host {host.name}"
+
+
+class Drains:
+    """Methods raise UsageError for a bad request, and StoreUnavailableError."""
+
+    def __init__(self, cluster: Cluster, layout: Layout, store: StoreClient) -> None:
+        self._cluster = cluster
+        self._layout = layout
+        self._store = store
+        self._nodes = cluster.deployment.context.nodes
+        self._key = cluster.plans.keys.drains_key
+        self._host_owner = _get_owner(layout.local_host)
+
+    async def list_names(self) -> list[str]:
+        return [self._nodes.get_name(node) for node in sorted((await self._read_record())[1].nodes)]
+
+    async def drain_nodes(self, request: DrainRequest, owner: str = OPERATOR) -> None:
+        """Raises TimeoutError after request.timeout_s. The nodes then stay out of service."""
+        if not (nodes := self._resolve_nodes(request)):
+            raise UsageError("the drain has no satellite or station; give nodes or a host")
+        deadline = time.monotonic() + request.timeout_s
+        await self._update_record(lambda owners: owners | {owner: nodes.union(owners.get(owner, ()))})
+        while nodes <= (record := (await self._read_record())[1]).nodes:
+            if not (obstacles := self._list_obstacles(record)):
+                return
+            if time.monotonic() >= deadline:
+                raise TimeoutError(
+                    f"the drain is incomplete after {request.timeout_s:g} s, and continues: {obstacles[0]}"
+                )
+            await asyncio.sleep(POLL_INTERVAL_S)
+        raise UsageError("another request has returned the nodes to service")
+
+    async def restore_nodes(self, request: DrainRequest) -> None:
+        """A request without nodes and host restores all."""
+        nodes = self._resolve_nodes(request) if request.nodes or request.host is not None else None
+        await self._update_record(
+            lambda owners: {} if nodes is None else {key: value - nodes for key, value in owners.items()}
+        )
+
+    async def drain_local_host(self) -> None:
+        """Prepare this host's shutdown, which proceeds whatever the outcome."""
+        # The request's timeout names the obstacle, but is checked only between calls to the store.
+        request = DrainRequest(host=self._layout.local_host.name, timeout_s=0.98 * SHUTDOWN_TIMEOUT_S)
+        logger.info("draining for up to %g s; a second signal stops at once", SHUTDOWN_TIMEOUT_S)
+        try:
+            async with asyncio.timeout(SHUTDOWN_TIMEOUT_S):
+                await self.drain_nodes(request, self._host_owner)
+        except (UsageError, TimeoutError, StoreUnavailableError) as error:
+            logger.warning("stopping without a complete drain: %s", str(error) or "the store is too slow")
+
+    async def restore_local_host(self) -> frozenset[int]:
+        """End the drain of this host's last shutdown, and return the nodes that stay drained.
+
+        The drains of hosts that have left the cluster file end too.
+        """
+        kept = {OPERATOR, *map(_get_owner, self._layout.hosts)} - {self._host_owner}
+        while True:
+            try:
+                await self._update_record(
+                    lambda owners: {key: nodes for key, nodes in owners.items() if key in kept}
+                )
+                return (await self._read_record())[1].nodes
+            except StoreUnavailableError:
+                await asyncio.sleep(POLL_INTERVAL_S)
+
+    def _resolve_nodes(self, request: DrainRequest) -> frozenset[int]:
+        drainable = frozenset([*self._nodes.satellites, *self._nodes.stations])
+        nodes = frozenset(map(self._nodes.get_id, request.nodes))
+        if others := nodes - drainable:
+            name = self._nodes.get_name(min(others))
+            raise UsageError(f"node {name!r} carries no streams; give satellites or stations")
+        if request.host is None:
+            return nodes
+        host = find_host(self._layout.hosts, request.host)
+        return nodes.union(node for node in drainable if self._layout.node_hosts.get(node) == host)
+
+    async def _check_remaining_service(
+        self, before: frozenset[int], after: frozenset[int], is_shutdown: bool
+    ) -> dict[str, bytes | None]:
+        """Take the drained nodes, and return the condition that no lane has changed since this check."""
+        keys = self._cluster.plans.keys
+        result = await self._execute_transaction(Transaction(read_prefixes=(keys.prefix,)))
+        records = keys.decode_records(verify_values(result.values)[0])
+        failed = frozenset(
+            node
+            for node, status in self._cluster.get_node_statuses().items()
+            if status.state != "running"
+            or any(
+                lane in records and epoch <= records[lane].plan.epoch  # A later epoch is only being prepared.
+                for lane, epoch in status.report.details.get("incomplete_epochs", ())
+            )
+            or self._cluster.local_host.faults.get_link_faults(node).is_isolated
+        )
+        check_drain(records.values(), self._nodes, failed, before, after, is_shutdown)
+        return {keys.revisions_key: result.values.get(keys.revisions_key)}
+
+    def _list_obstacles(self, record: DrainRecord) -> list[str]:
+        """A station that is killed, or whose host is lost, has no streams."""
+        statuses, obstacles = self._cluster.get_node_statuses(), []
+        for station in self._nodes.stations:
+            name, details = self._nodes.get_name(station), statuses[station].report.details
+            if statuses[station].state in ("killed", "unreachable"):
+                continue
+            if details.get("drain_revision") != record.revision:
+                obstacles.append(f"{name} has not read it from the store")
+            elif count := details["draining_stream_count"]:
+                obstacles.append(f"{count} streams of {name} depend on drained nodes")
+        return obstacles
+
+    async def _execute_transaction(self, transaction: Transaction) -> TransactionResult:
+        """Outlast the election that follows the stop of a host. Every write is conditional on the record."""
+        return (await retry_store_call(lambda: self._store.execute([transaction])))[0]
+
+    async def _read_record(self) -> tuple[bytes | None, DrainRecord]:
+        """Return the stored value and its record, which is empty if the value is damaged."""
+        result = await self._execute_transaction(Transaction(read_prefixes=(self._key,)))
+        payloads, _ = verify_values(result.values)
+        return result.values.get(self._key), decode_drain_record(payloads.get(self._key))
+
+    async def _update_record(self, change_owners: Callable[[Owners], Owners]) -> None:
+        while True:
+            value, record = await self._read_record()
+            owners = {owner: nodes for owner, nodes in change_owners(record.nodes_by_owner).items() if nodes}
+            if owners == record.nodes_by_owner:
+                return
+            new_record = DrainRecord(record.revision + 1, owners)
+            conditions = {self._key: value}
+            if not new_record.nodes <= record.nodes:
+                is_shutdown = owners.get(self._host_owner) != record.nodes_by_owner.get(self._host_owner)
+                conditions |= await self._check_remaining_service(record.nodes, new_record.nodes, is_shutdown)
+            writes = add_checksums({self._key: msgspec.msgpack.encode(new_record)})
+            result = await self._execute_transaction(Transaction(conditions=conditions, writes=writes))
+            if result.succeeded:
+                return

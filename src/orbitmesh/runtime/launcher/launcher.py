@@ -1,0 +1,405 @@
+"""`orbitmesh up`: prepares one host, starts its nodes and serves the admin API until a signal."""
+
+import asyncio
+import logging
+import os
+import signal
+import socket
+import time
+from collections.abc import Callable
+from dataclasses import replace
+from functools import partial
+
+from orbitmesh import IS_COMPILED
+from orbitmesh.controller.bootstrap import create_first_plan_transaction
+from orbitmesh.errors import UsageError
+from orbitmesh.model.checkpoint.loading import load_checkpoint
+from orbitmesh.orbit.ground_links import Assignment
+from orbitmesh.protocol.lane_records import LAST_EPOCH_KEY
+from orbitmesh.protocol.transactions import Transaction
+from orbitmesh.runtime.common.deployment import create_deployment
+from orbitmesh.runtime.common.status import NodeStatus
+from orbitmesh.runtime.drivers.satellite_driver import compile_wait_loop
+from orbitmesh.runtime.host.api_keys import HostKeys
+from orbitmesh.runtime.host.disk_errors import DiskErrors, convert_full_disk_error
+from orbitmesh.runtime.host.heap import freeze_heap
+from orbitmesh.runtime.host.host_assignment import Layout, create_layout
+from orbitmesh.runtime.host.logs import configure_logging
+from orbitmesh.runtime.host.model_files import ModelFiles
+from orbitmesh.runtime.host.options import LaunchOptions
+from orbitmesh.runtime.host.ports import HostPorts
+from orbitmesh.runtime.host.shared_memory import SharedMemory, create_shared_cache
+from orbitmesh.runtime.host.shared_timelines import SharedTimelines
+from orbitmesh.runtime.host.state_directory import StateDirectory
+from orbitmesh.runtime.launcher.admin.drains import Drains
+from orbitmesh.runtime.launcher.admin.server import serve_admin_api
+from orbitmesh.runtime.launcher.capacity import check_disk, check_memory
+from orbitmesh.runtime.launcher.cluster import Cluster
+from orbitmesh.runtime.launcher.host_rollouts import HostRollouts
+from orbitmesh.runtime.launcher.local_host import LocalHost
+from orbitmesh.runtime.launcher.node_programs import START_POLL_INTERVAL_S, NodePrograms
+from orbitmesh.runtime.launcher.priorities import SatellitePriority
+from orbitmesh.runtime.launcher.store.host_store import HostStore
+from orbitmesh.scenario.settings import Scenario
+from orbitmesh.store.interface import (
+    ACCEPT_OPTION,
+    StaleStoreError,
+    StoreClient,
+    StoreFullError,
+    StoreUnavailableError,
+)
+
+logger = logging.getLogger(__name__)
+
+POLL_INTERVAL_S = 0.1
+SAMPLE_INTERVAL_S = 1.0
+WAIT_WARNING_INTERVAL_S = 15.0
+INCOMPLETE_PRELOAD = "incomplete"
+"""A Manifest.preloaded_digest that matches no deployment."""
+MISSING_HOST_TIMEOUT_S = 20.0
+"""How long a start with --accept-stale-store waits for the hosts that do not answer."""
+CLEANUP_TIMEOUT_S = 5.0
+"""How long a stopping launcher waits for its tasks and threads. A model's download cannot be canceled."""
+
+
+def run_launcher(scenario: Scenario, options: LaunchOptions) -> None:
+    configure_logging("launcher", options.log_level)
+    os.umask(0o077)
+    state = StateDirectory(options.state_directory)
+    store = state.choose_store(options.store, is_single_host=options.cluster_file is None)
+    deployment = create_deployment(scenario, load_checkpoint(options.model), options.placement)
+    model_files = ModelFiles(deployment.context.catalog, state.get_model_directory())
+    deployment = replace(deployment, context=replace(deployment.context, models=model_files))
+    if has_foreign_rollout := state.manifest.rollout_deployment not in ("", deployment.get_id()):
+        logger.warning(
+            "the model, scenario or placement differs from that of the last rollout; serving %s on all lanes",
+            deployment.checkpoint.config.name,
+        )
+        state.manifest.preloaded_digest = INCOMPLETE_PRELOAD
+    nodes = deployment.context.nodes
+    layout = create_layout(scenario, deployment.initial_plan, options, store)
+    with convert_full_disk_error(options.state_directory):
+        ports = HostPorts(nodes, layout, options, state)
+        host_store = HostStore(nodes, layout, ports, state, options.accept_stale_store)
+    check_memory(deployment, layout.local_nodes)
+    if state.manifest.preloaded_digest != layout.get_preload_digest(deployment.get_digest()):
+        check_disk(deployment, options.state_directory)
+    shared = SharedMemory(scenario, nodes.stores.stop)
+    deployment.context.contact_plan.add_antenna_cache(partial(create_shared_cache, Assignment))
+    keys = HostKeys(options, layout.cluster_key, shared.accounts)
+    disk_errors = DiskErrors(options.state_directory)
+    timelines = SharedTimelines(nodes.stations)
+    programs = NodePrograms(
+        deployment, options, ports, state, shared, host_store, disk_errors, timelines, has_foreign_rollout
+    )
+    if not IS_COMPILED:
+        logger.warning("running from source, which uses more CPU; install with a C compiler to avoid that")
+    compile_wait_loop(deployment)
+    freeze_heap()
+    local_host = LocalHost(programs)
+    try:
+        model_files.load_saved_models()
+        asyncio.run(Launcher(programs, layout, local_host, keys).run_until_signal())
+    finally:
+        signal.alarm(0)
+        local_host.stop_nodes()
+
+
+def schedule_forced_exit(local_host: LocalHost) -> None:
+    """Stop the nodes and exit after CLEANUP_TIMEOUT_S. The state directory tolerates an exit at any point."""
+
+    def force_exit(*_: object) -> None:
+        logger.warning("exiting with tasks that still run %g s after their cancellation", CLEANUP_TIMEOUT_S)
+        local_host.stop_nodes()
+        os._exit(0)
+
+    signal.signal(signal.SIGALRM, force_exit)
+    signal.setitimer(signal.ITIMER_REAL, CLEANUP_TIMEOUT_S)
+
+
+async def wait_until(
+    condition: Callable[[], bool], description: str, get_reason: Callable[[], str] = str
+) -> None:
+    warning_time = time.monotonic() + WAIT_WARNING_INTERVAL_S
+    while not condition():
+        if time.monotonic() > warning_time:
+            logger.warning("still waiting for %s%s", description, get_reason())
+            warning_time += WAIT_WARNING_INTERVAL_S
+        await asyncio.sleep(POLL_INTERVAL_S)
+
+
+class Launcher:
+    def __init__(self, programs: NodePrograms, layout: Layout, local_host: LocalHost, keys: HostKeys) -> None:
+        self._programs = programs
+        self._layout = layout
+        self._local_host = local_host
+        self._cluster = Cluster(programs, layout, local_host, keys)
+        self._is_store_bootstrapped = False
+        self._is_store_usable = False
+        self._drained_nodes: frozenset[int] = frozenset()
+        """As of the start, which does not wait for them."""
+        self._omitted_hosts: set[str] = set()
+        """The hosts that answered during the start, and were lost before it."""
+
+    async def run_until_signal(self) -> None:
+        signals: asyncio.Queue[int] = asyncio.Queue()
+        for signal_number in (signal.SIGINT, signal.SIGTERM):
+            asyncio.get_running_loop().add_signal_handler(signal_number, signals.put_nowait, signal_number)
+        store = self._programs.store.create_client()
+        drains = Drains(self._cluster, self._layout, store)
+        rollouts = HostRollouts(self._cluster, self._programs.state, store, self._layout)
+        ports = self._programs.ports
+        api_key = self._cluster.keys.dashboard_key
+        coroutines = [
+            self._local_host.send_commands(),
+            self._local_host.watch_supervisor(),
+            self._cluster.exchange.exchange_states(
+                self._programs.store.create_report_route, rollouts.exchange.create_route
+            ),
+            serve_admin_api(
+                self._cluster, drains, rollouts, socket.create_server(ports.admin_address), api_key
+            ),
+            self._start_cluster(drains),
+            self._omit_lost_hosts(),
+            self._follow_store(store),
+            rollouts.follow_record(),
+            self._cluster.keys.watch_file(),
+            self._sample_counters(),
+            self._adjust_priorities(),
+            self._programs.store.maintain_store(),
+            self._programs.store.watch_generation(),
+            self._programs.disk_errors.watch_errors(lambda: self._cluster.ready_time is not None),
+        ]
+        usage_errors: list[Exception] = []
+        try:
+            async with asyncio.TaskGroup() as group:
+                tasks = [group.create_task(coroutine) for coroutine in coroutines]
+                await self._wait_for_shutdown(signals, drains)
+                logger.info("stopping")
+                schedule_forced_exit(self._local_host)
+                for task in tasks:
+                    task.cancel()
+        except* UsageError as errors:
+            # Before Python 3.11.4, an exception that is raised here is wrapped in a new group.
+            usage_errors += errors.exceptions
+        if usage_errors:
+            raise usage_errors[0] from None
+
+    async def _wait_for_shutdown(self, signals: asyncio.Queue[int], drains: Drains) -> None:
+        """SIGTERM first drains a host whose cluster continues, until any further signal."""
+        exchange, signal_number = self._cluster.exchange, await signals.get()
+
+        def has_peers() -> bool:
+            return any(map(exchange.is_reachable, exchange.peers))
+
+        async def wait_for_loss_of_peers() -> None:
+            """A host counts as reachable for some seconds after its stop."""
+            while has_peers():
+                await asyncio.sleep(POLL_INTERVAL_S)
+            logger.warning("stopping without a complete drain: no other host is reachable")
+
+        if signal_number == signal.SIGTERM and self._cluster.ready_time is not None and has_peers():
+            coroutines = (drains.drain_local_host(), signals.get(), wait_for_loss_of_peers())
+            tasks = [asyncio.create_task(coroutine) for coroutine in coroutines]
+            await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+            for task in tasks:
+                task.cancel()
+
+    async def _wait_for_hosts(self) -> None:
+        """A missing host may have the only current witness, or still run, so only an operator can omit it."""
+        cluster, deadline = self._cluster, time.monotonic() + MISSING_HOST_TIMEOUT_S
+
+        def list_missing_hosts() -> list[str]:
+            return [host.name for host in cluster.exchange.peers if host.name not in cluster.peer_states]
+
+        await wait_until(
+            lambda: (
+                cluster.clock.is_started
+                or not list_missing_hosts()
+                or any(peer.is_prepared for peer in cluster.peer_states.values())
+                or (self._programs.store.has_any_accept_option() and time.monotonic() > deadline)
+            ),
+            "the other hosts",
+            lambda: f" {list_missing_hosts()}; if they are lost, {ACCEPT_OPTION} starts without them",
+        )
+
+    async def _omit_lost_hosts(self) -> None:
+        """With the operator's consent, a start omits a host that falls silent, as one that never answered.
+
+        A host with a pending restore stays awaited, because it could resume that while the others serve.
+        """
+        cluster, store = self._cluster, self._programs.store
+        reply_times: dict[str, float] = {}
+        has_accept_option = False
+        while not cluster.clock.is_started:
+            has_accept_option |= store.has_any_accept_option()  # It is reset once the store has the decision.
+            for host in cluster.exchange.peers:
+                if cluster.exchange.is_reachable(host):
+                    reply_times[host.name] = time.monotonic()
+                    self._omitted_hosts.discard(host.name)
+                elif has_accept_option and (state := cluster.peer_states.get(host.name)):
+                    silence_s = time.monotonic() - reply_times.setdefault(host.name, time.monotonic())
+                    is_restoring = state.store_decision and state.store_decision.backup_digest
+                    if silence_s > MISSING_HOST_TIMEOUT_S and not is_restoring:
+                        self._omitted_hosts.add(host.name)
+                        store.record_peer_decision(host, None, is_cluster_running=False)
+            await asyncio.sleep(POLL_INTERVAL_S)
+
+    async def _wait_for_prepared_hosts(self) -> None:
+        cluster = self._cluster
+
+        def list_awaited_hosts() -> list[str]:
+            names = {name for name, state in cluster.peer_states.items() if not state.is_prepared}
+            return sorted(names - self._omitted_hosts)
+
+        await wait_until(
+            lambda: cluster.clock.is_started or not list_awaited_hosts(),
+            "the nodes of the hosts",
+            lambda: f" {list_awaited_hosts()}; if they are lost, {ACCEPT_OPTION} starts without them",
+        )
+        if self._omitted_hosts:
+            logger.warning("starting without the lost hosts %s", sorted(self._omitted_hosts))
+
+    async def _wait_for_store(self) -> None:
+        await wait_until(
+            lambda: self._is_store_usable,
+            f"the store at {self._programs.ports.store_url}",
+            lambda: f": {self._cluster.store_error or 'no reply'}",
+        )
+
+    async def _start_cluster(self, drains: Drains) -> None:
+        cluster, state = self._cluster, self._programs.state
+        clock = cluster.clock
+        await self._wait_for_hosts()
+        self._programs.store.select_store()
+        is_rejoining = clock.is_started
+        digest = self._layout.get_preload_digest(cluster.deployment.get_digest())
+        if state.manifest.preloaded_digest not in ("", digest):
+            state.manifest.preloaded_digest = INCOMPLETE_PRELOAD
+            self._save_manifest()
+            if not is_rejoining:
+                # The preload overwrites earlier weights, which a start that fails at the store must keep.
+                self._local_host.start_stores()
+                await self._wait_for_store()
+        self._local_host.start_nodes(not is_rejoining and state.manifest.preloaded_digest != digest)
+        await wait_until(self._local_host.have_nodes_prepared, "the node processes")
+        await self._wait_for_store()
+        state.manifest.preloaded_digest = digest
+        state.manifest.store = self._layout.store
+        state.manifest.was_single_host = len(self._layout.hosts) == 1
+        if state.manifest.rollout_deployment != cluster.plans.keys.deployment:
+            state.manifest.rollout_deployment = ""
+        self._save_manifest()
+        cluster.is_prepared = True
+        await self._wait_for_prepared_hosts()
+        start_delay_s = 2 * START_POLL_INTERVAL_S / clock.time_scale
+        clock.advance_time(cluster.deployment.scenario.emulation.start_time_s - start_delay_s)
+        self._drained_nodes = await drains.restore_local_host()
+        await wait_until(self._are_nodes_ready, "the stations to be able to serve", self._get_unready_reason)
+        cluster.ready_time = cluster.get_time()
+        cluster.sample_counters()
+        address, port = self._programs.ports.admin_address
+        stations, uncovered = cluster.deployment.context.nodes.stations, self._find_uncovered_stations()
+        for station in sorted(uncovered):
+            logger.warning(
+                "%s (%s) has no satellite in view, and refuses requests until it has one",
+                self._programs.get_name(station),
+                cluster.deployment.scenario.ground.stations[stations.index(station)].name,
+            )
+        urls = dict(zip(stations, cluster.get_station_urls(), strict=False))
+        url = urls[min(urls, key=uncovered.__contains__)]
+        print(
+            f"ready: {len(self._layout.node_hosts)} nodes, API at {url}/v1, "
+            f"dashboard at http://{address}:{port}/",
+            flush=True,
+        )
+
+    def _save_manifest(self) -> None:
+        with convert_full_disk_error(self._programs.options.state_directory):
+            self._programs.state.save_manifest()
+
+    def _are_nodes_ready(self) -> bool:
+        return self._cluster.plans.get_latest_epoch() > 0 and not self._find_awaited_nodes()
+
+    def _find_uncovered_stations(self) -> set[int]:
+        context = self._cluster.deployment.context
+        links = context.contact_plan.get_ground_links(self._cluster.get_time())
+        return set(context.nodes.stations).difference(station for station, _, _ in links)
+
+    def _find_awaited_nodes(self) -> dict[int, NodeStatus]:
+        """Omit nodes under a fault or on a lost host, and stations without coverage unless all lack it."""
+        uncovered = self._find_uncovered_stations()
+        if uncovered.issuperset(self._cluster.deployment.context.nodes.stations):
+            uncovered.clear()
+        omitted = uncovered | self._drained_nodes
+        return {
+            node: status
+            for node, status in self._cluster.get_node_statuses().items()
+            if status.state == "starting"
+            or (status.state in ("running", "unresponsive") and not status.is_ready and node not in omitted)
+        }
+
+    def _get_unready_reason(self) -> str:
+        for node, status in self._find_awaited_nodes().items():
+            if reason := status.report.details.get("unavailable_reason"):
+                return f": at {self._cluster.deployment.context.nodes.get_name(node)}, {reason}"
+        return ""
+
+    async def _follow_store(self, store: StoreClient) -> None:
+        """Bootstrap the store, then record the plans that controllers commit to it."""
+        await wait_until(lambda: self._local_host.has_started_nodes, "the start of the nodes")
+        plans = self._cluster.plans
+        try:
+            while True:
+                try:
+                    if not self._is_store_bootstrapped:
+                        await self._bootstrap_store(store)
+                    if plans.is_stale((await store.execute([plans.create_revision_transaction()]))[0]):
+                        plans.add_plans((await store.execute([plans.create_read_transaction()]))[0])
+                    self._cluster.store_error = None
+                except StoreUnavailableError as error:
+                    self._report_store_error(error)
+                await asyncio.sleep(
+                    POLL_INTERVAL_S if self._cluster.ready_time is None else SAMPLE_INTERVAL_S
+                )
+        finally:
+            await store.close()
+
+    async def _bootstrap_store(self, store: StoreClient) -> None:
+        await self._programs.store.apply_operator_decisions(store, self._cluster.clock.is_started)
+        await self._cluster.apply_rollout_snapshot(store)
+        await store.execute(self._cluster.deployment.create_bootstrap_transactions())
+        if not (deployment := self._cluster.deployment).context.nodes.controllers:
+            (counter,) = await store.execute([Transaction(read_prefixes=(LAST_EPOCH_KEY,))])
+            keys = self._cluster.plans.keys
+            await store.execute(
+                [create_first_plan_transaction(deployment.initial_plan, keys, counter.values)]
+            )
+        self._is_store_bootstrapped = self._is_store_usable = True
+
+    def _report_store_error(self, error: StoreUnavailableError) -> None:
+        is_restoring = self._programs.state.get_pending_restore_path().exists()
+        if isinstance(error, StoreFullError) and not is_restoring:
+            self._is_store_usable = True  # Only running stations can delete the streams that fill it.
+        if isinstance(error, StaleStoreError):
+            if not self._is_store_usable and not self._programs.store.is_loss_accepted():
+                raise UsageError(f"--store is {self._layout.store}: {error}") from error
+            if str(error) != self._cluster.store_error:
+                logger.error("%s", error)
+        self._cluster.store_error = str(error)
+
+    async def _adjust_priorities(self) -> None:
+        """The start saturates any host briefly, and is ignored because a niceness may be irreversible."""
+        while self._cluster.ready_time is None:
+            await asyncio.sleep(POLL_INTERVAL_S)
+        shared, satellites = self._programs.shared, self._cluster.deployment.context.nodes.satellites
+        priority = SatellitePriority(shared.get_lateness_histogram())
+        while True:
+            await asyncio.sleep(SAMPLE_INTERVAL_S)
+            pids = [pid for node in satellites if (pid := shared.pids[node])]
+            priority.update_niceness(shared.get_lateness_histogram(), pids)
+
+    async def _sample_counters(self) -> None:
+        while True:
+            self._cluster.sample_counters()
+            await asyncio.sleep(SAMPLE_INTERVAL_S)

@@ -1,0 +1,159 @@
+"""How the launchers of several hosts share time, faults and status: each polls all the others."""
+
+import asyncio
+import logging
+import math
+import time
+from collections.abc import Callable
+
+import aiohttp
+import msgspec
+from aiohttp import web
+
+from orbitmesh.emulation.faults import FaultRecord
+from orbitmesh.protocol.rollouts import RolloutSnapshot
+from orbitmesh.runtime.host.cluster_file import Host
+from orbitmesh.runtime.host.host_assignment import Layout
+from orbitmesh.runtime.host.shared_timelines import PublishedTimeline, SharedTimelines
+from orbitmesh.runtime.host.signed_requests import create_signed_route, send_signed_request
+from orbitmesh.runtime.launcher.local_host import HostReport
+from orbitmesh.runtime.launcher.store.host_store import OperatorDecision
+from orbitmesh.store.identity import StoreIdentity
+from orbitmesh.store.witness import Evidence
+
+logger = logging.getLogger(__name__)
+
+MIN_POLL_INTERVAL_S = 0.2
+MAX_POLLS_PER_S = 40
+"""Over all peers. Each reply repeats the time and faults that its host has learned, so these spread in
+a logarithmic number of polls, although the interval for one peer grows with the cluster."""
+POLLS_PER_REPORT = 5
+PEER_TIMEOUT_S = 3.0
+MAX_REQUEST_BYTES = 1024
+STATE_PATH = "/v1/state"
+TIMELINES_PATH = "/v1/timelines"
+
+
+class PeerState(msgspec.Struct, frozen=True):
+    launch_id: str
+    configuration_digest: str
+    api_key_digest: bytes
+    is_prepared: bool
+    """Whether the host's nodes only await the start of emulated time."""
+    faults: list[FaultRecord]
+    cleared_fault_ids: list[str]
+    report: HostReport | None
+    store_evidence: Evidence
+    store_identity: StoreIdentity
+    store_decision: OperatorDecision | None
+    rollout_snapshot: RolloutSnapshot | None
+    """Until the start, for the host that bootstraps a new or rolled-back store."""
+    time: float
+    """Emulated time when the reply was made, or -inf before the start."""
+    required_certificate_names: frozenset[str]
+    """What the host's etcd members require of the members that they exclude."""
+
+
+class PeerExchange:
+    def __init__(
+        self,
+        layout: Layout,
+        get_state: Callable[[bool], PeerState],
+        handle_state: Callable[[Host, PeerState], None],
+        refuse_host: Callable[[Host, str], None],
+        timelines: SharedTimelines,
+    ) -> None:
+        """refuse_host receives a host that has another cluster key or release, and the reason."""
+        self.peers = [host for host in layout.hosts if host != layout.local_host]
+        self._layout = layout
+        self._get_state = get_state
+        self._handle_state = handle_state
+        self._refuse_host = refuse_host
+        self._timelines = timelines
+        self._reply_times: dict[str, float] = {}
+        self._poll_interval_s = max(MIN_POLL_INTERVAL_S, len(self.peers) / MAX_POLLS_PER_S)
+
+    def is_reachable(self, host: Host) -> bool:
+        silence_s = time.monotonic() - self._reply_times.get(host.name, -math.inf)
+        return silence_s < self._poll_interval_s + PEER_TIMEOUT_S
+
+    async def exchange_states(self, *route_factories: Callable[[bytes], web.RouteDef]) -> None:
+        """Serve and poll until canceled. Each of route_factories receives the cluster key."""
+        cluster_key = self._layout.cluster_key
+        if not self.peers or cluster_key is None:
+            return
+        app = web.Application(client_max_size=MAX_REQUEST_BYTES)
+        state_route = create_signed_route(cluster_key, STATE_PATH, self._serve_state)
+        timeline_route = create_signed_route(cluster_key, TIMELINES_PATH, self._serve_timelines)
+        app.add_routes([state_route, timeline_route, *(create(cluster_key) for create in route_factories)])
+        runner = web.AppRunner(app, access_log=None, shutdown_timeout=0.1)
+        await runner.setup()
+        try:
+            await web.TCPSite(
+                runner, self._layout.local_host.address, self._layout.local_host.base_port
+            ).start()
+            connector = aiohttp.TCPConnector(limit=0)
+            async with aiohttp.ClientSession(connector=connector) as session:
+                await asyncio.gather(*(self._poll_peer(session, host) for host in self.peers))
+        finally:
+            await runner.cleanup()
+
+    async def collect_timelines(self, id_prefix: str) -> tuple[list[PublishedTimeline], list[str]]:
+        """Return the matching timelines of all hosts, and the names of the hosts that did not answer."""
+        entries = self._timelines.find_timelines(id_prefix)
+        unreachable_hosts: list[str] = []
+
+        async def request_timelines(host: Host) -> None:
+            key = self._layout.cluster_key
+            assert key is not None
+            try:
+                async with asyncio.timeout(PEER_TIMEOUT_S):
+                    reply = await send_signed_request(session, key, host, TIMELINES_PATH, id_prefix.encode())
+                entries.extend(msgspec.msgpack.decode(reply, type=list[PublishedTimeline]))
+            except (PermissionError, aiohttp.ClientError, TimeoutError, msgspec.DecodeError):
+                unreachable_hosts.append(host.name)
+
+        async with aiohttp.ClientSession() as session:
+            await asyncio.gather(*map(request_timelines, self.peers))
+        return entries, sorted(unreachable_hosts)
+
+    async def _serve_timelines(self, id_prefix: bytes) -> bytes:
+        return msgspec.msgpack.encode(self._timelines.find_timelines(id_prefix.decode()))
+
+    async def _serve_state(self, body: bytes) -> bytes:
+        return msgspec.msgpack.encode(self._get_state(msgspec.msgpack.decode(body, type=bool)))
+
+    async def _poll_peer(self, session: aiohttp.ClientSession, host: Host) -> None:
+        next_report_time = -math.inf
+        previous_problem = ""
+        await asyncio.sleep(self.peers.index(host) / MAX_POLLS_PER_S)
+        while True:
+            problem = ""
+            try:
+                state = await self._request_state(session, host, time.monotonic() >= next_report_time)
+            except PermissionError:
+                problem = "has another cluster key; set the same ORBITMESH_CLUSTER_KEY on every host"
+                self._refuse_host(host, problem)
+            except msgspec.DecodeError:
+                problem = "runs another release of orbitmesh; stop every host, and install the same release"
+                self._refuse_host(host, problem)
+            except (aiohttp.ClientError, TimeoutError):
+                problem = "is unreachable"
+            else:
+                self._reply_times[host.name] = time.monotonic()
+                if state.report:
+                    next_report_time = time.monotonic() + POLLS_PER_REPORT * self._poll_interval_s
+                self._handle_state(host, state)
+            if problem != previous_problem:
+                logger.warning("host %s %s", host.name, problem or "is reachable")
+                previous_problem = problem
+            await asyncio.sleep(self._poll_interval_s)
+
+    async def _request_state(
+        self, session: aiohttp.ClientSession, host: Host, is_report_requested: bool
+    ) -> PeerState:
+        assert self._layout.cluster_key is not None
+        body = msgspec.msgpack.encode(is_report_requested)
+        async with asyncio.timeout(PEER_TIMEOUT_S):
+            reply = await send_signed_request(session, self._layout.cluster_key, host, STATE_PATH, body)
+        return msgspec.msgpack.decode(reply, type=PeerState)

@@ -1,0 +1,1 @@
+"""A host's part of the store, and its backups."""

@@ -1,0 +1,1 @@
+"""Delivery of datagrams between node processes, within a host and between hosts."""

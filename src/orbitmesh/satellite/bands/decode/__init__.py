@@ -1,0 +1,1 @@
+"""A band's decode passes."""

@@ -1,0 +1,86 @@
+"""The order in which a satellite's board serves its decode passes."""
+
+from collections.abc import Callable
+from math import inf
+from typing import Final
+
+from orbitmesh.errors import NumericRangeError
+from orbitmesh.protocol.data_messages import RunFailed
+from orbitmesh.protocol.environment import Environment
+from orbitmesh.protocol.streams import StreamError
+from orbitmesh.routing.network import Network
+from orbitmesh.satellite.bands.decode.group_pass import GroupPass
+from orbitmesh.satellite.bands.decode.pass_output import DecodeRun, PassOutput
+
+PHASE_TIMEOUT_FACTOR: Final = 1.5
+"""After this many token times without a stage's end, the lane's other streams count as gone."""
+
+
+class PassQueue:
+    def __init__(
+        self,
+        environment: Environment,
+        network: Network,
+        output: PassOutput,
+        token_time_s: float,
+        advance_passes: Callable[[], None],
+    ) -> None:
+        """advance_passes is called when a timeout has made a pass ready."""
+        self.ready: Final[list[DecodeRun]] = []
+        """The runs that have a pass here, by priority. Only the first starts steps."""
+        self.entering: Final[list[DecodeRun]] = []
+        """The runs that are new to their lane, and wait for the phase that its other streams leave free."""
+        self._environment = environment
+        self._network = network
+        self._output = output
+        self._advance_passes = advance_passes
+        self._phase_timeout_s: float = PHASE_TIMEOUT_FACTOR * token_time_s
+        self._stage_end = (-inf, 0)
+        """The time and the run id of the last stage that ended here."""
+
+    def add_pass(self, run: DecodeRun, current: GroupPass) -> None:
+        (end_time, last_run_id), now = self._stage_end, self._environment.now
+        if current.handoff.is_entering and (
+            self.ready or (last_run_id != current.run_id and now < end_time + self._phase_timeout_s)
+        ):
+            self.entering.append(run)
+            self._environment.call_at(now + self._phase_timeout_s, self._end_phase_wait, run, current)
+        else:
+            self.enqueue_run(run, current.handoff.priority)
+
+    def enqueue_run(self, run: DecodeRun, priority: float) -> None:
+        if run in self.entering:
+            self.entering.remove(run)
+        if run not in self.ready:
+            self.ready.append(run)
+        run.priority = priority
+        self.ready.sort(key=lambda other: (other.priority, other.held.run_id))
+
+    def end_stage(self, run: DecodeRun) -> None:
+        now = self._environment.now
+        self._output.publish_rows(run)
+        self._stage_end = (now, run.held.run_id)
+        if self.entering:
+            self.enqueue_run(self.entering[0], max(now, run.priority + 1e-6))
+
+    def drop_pass(self, run: DecodeRun) -> None:
+        if run.current is not None:
+            self._output.publish_rows(run)
+            run.current.release_shares()
+        run.current = None
+        for runs in (self.ready, self.entering):
+            if run in runs:
+                runs.remove(run)
+
+    def fail_run(self, run: DecodeRun, error: NumericRangeError) -> None:
+        assert run.handoff is not None
+        failure = RunFailed(
+            run.held.run_id, run.handoff.position, StreamError("numeric_overflow", str(error))
+        )
+        self._network.send(run.held.station, failure)
+        self.drop_pass(run)
+
+    def _end_phase_wait(self, run: DecodeRun, group_pass: GroupPass) -> None:
+        if run.current is group_pass and run in self.entering:
+            self.enqueue_run(run, self._environment.now)
+            self._advance_passes()

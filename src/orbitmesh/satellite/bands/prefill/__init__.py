@@ -1,0 +1,1 @@
+"""Prefill on a band's spare satellites."""

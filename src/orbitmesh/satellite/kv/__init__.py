@@ -1,0 +1,1 @@
+"""KV rows: their memory, their copies and their leases."""

@@ -1,0 +1,324 @@
+"""Copying of KV rows between streams and between satellites."""
+
+from collections import defaultdict, deque
+from collections.abc import Callable
+from dataclasses import dataclass, replace
+from functools import partial
+from math import inf
+from typing import Final
+
+from orbitmesh.protocol.context import NodeContext
+from orbitmesh.protocol.data_messages import (
+    MAX_PRIORITY_ROW_COUNT,
+    RowRange,
+    RowSource,
+    RowsRefusal,
+    RowsReply,
+    RowsRequest,
+)
+from orbitmesh.protocol.environment import MAX_LATENESS_S, Cancellable, Environment
+from orbitmesh.routing.network import Network
+from orbitmesh.satellite.kv.kv_cache import KvCache, StreamRows, get_backup_id
+from orbitmesh.satellite.message_checks import MessageChecks
+
+CHUNK_BYTES: Final = 304 * 1024
+"""The largest full size of one reply. At 1 Gbit/s it has left a pair's link before a step's next piece is
+ready. A slow link takes fewer rows."""
+WINDOW_SIZE: Final = 12
+"""The outstanding chunks of a copy, beside those that fill its route."""
+MAX_WINDOW_SIZE: Final = 64
+"""Four copies over one link then fit its bulk queue."""
+LATE_WINDOW_SIZE: Final = 1
+"""The window on a saturated host, where relayed chunks would take the CPU from tokens."""
+IDLE_TIMEOUT_S: Final = 1.0
+MAX_IDLE_TIMEOUT_S: Final = 4.0
+"""Replies after a timeout show congestion, and double that timeout once, up to this."""
+MAX_TIMEOUT_COUNT: Final = 3
+UNRESPONSIVE_S: Final = 10.0
+"""A holder that let a request time out is asked last for this time."""
+
+
+@dataclass
+class Chunk:
+    layer: int
+    first_row: int
+    end_row: int
+    holders: tuple[int, ...]
+    """The holders that may still have these rows, in the order in which they are asked."""
+
+
+class RowTransfers:
+    """Serves this satellite's rows, and routes replies to the copies in progress."""
+
+    def __init__(
+        self, environment: Environment, context: NodeContext, network: Network, cache: KvCache
+    ) -> None:
+        self.environment = environment
+        self.network = network
+        self.chunk_row_count = min(
+            max(1, CHUNK_BYTES // context.costs.kv_row_bytes), context.costs.background_row_count
+        )
+        self._chunk_s: float = context.costs.get_transmission_time(
+            self.chunk_row_count * context.costs.kv_row_bytes
+        )
+        self.copies: dict[int, RowCopy] = {}
+        self.copied_row_count = 0
+        self.timeout_times: dict[int, float] = {}
+        """By holder, when a request to it last timed out."""
+        self._cache = cache
+        self.checks = MessageChecks(context)
+        network.subscribe(RowsRequest, self._serve_rows)
+        network.subscribe(RowsReply, self._handle_reply)
+        network.subscribe(RowsRefusal, self._handle_refusal)
+
+    def start_copy(
+        self, stream: StreamRows, source: RowSource, handle_progress: Callable[[bool], None]
+    ) -> "RowCopy | None":
+        """Copy the rows that stream lacks. Return None if no remote rows are needed.
+
+        handle_progress(is_finished) runs after each reply that brings rows, and at the end.
+        """
+        self._copy_local_rows(stream, source)
+        known_count, size = source.row_count - source.pending_count, self.chunk_row_count
+        chunks = deque(
+            Chunk(layer, first_row, min(first_row + size, end_row), remote_holders)
+            for start_row, end_row in ((0, known_count), (known_count, source.row_count))
+            for layer, holders in source.holders.items()
+            if (remote_holders := tuple(holder for holder in holders if holder != self.environment.node_id))
+            for first_row in range(max(start_row, stream.layers[layer].row_count), end_row, size)
+        )
+        return RowCopy(self, stream, source, chunks, handle_progress) if chunks else None
+
+    def get_window_size(self, holder: int) -> int:
+        """Return the number of outstanding chunks with which a copy from holder uses a link's whole rate."""
+        if self.environment.lateness_s > MAX_LATENESS_S:
+            return LATE_WINDOW_SIZE
+        round_trip_s = 2 * self.network.get_route_delay(holder)
+        return int(min(WINDOW_SIZE + round_trip_s / self._chunk_s, MAX_WINDOW_SIZE))
+
+    def get_holder_rank(self, holder: int) -> float:
+        """Return a sort key that is equal for responsive holders, and highest for the latest timeout."""
+        time = self.timeout_times.get(holder, -inf)
+        return time if self.environment.now - time < UNRESPONSIVE_S else -inf
+
+    def _copy_local_rows(self, stream: StreamRows, source: RowSource) -> None:
+        origin = self._cache.get_stream(source.stream_id)
+        row_count = source.row_count
+        if origin is None or origin is stream:
+            return
+        if origin.get_chain_digest(row_count) != stream.get_chain_digest(row_count):
+            return
+        for layer in origin.layers.keys() & stream.layers.keys():
+            rows = origin.layers[layer]
+            stream.layers[layer].write_rows(0, rows.read_rows(0, min(row_count, rows.row_count)))
+
+    def _serve_rows(self, requester: int, request: RowsRequest) -> None:
+        stream = self._cache.get_stream(request.stream_id)
+        if not self.checks.is_valid_rows_request(request, stream):
+            self.network.count_malformed_message()
+            return
+        refused_ids: list[int] = []
+        for part in request.ranges:
+            if stream is None or stream.get_chain_digest(part.digest_row_count) != part.chain_digest:
+                refused_ids.append(part.request_id)
+            elif self._has_longer_backup(request.stream_id, stream, part):
+                self._send_rows(requester, get_backup_id(request.stream_id), part)
+            elif part.layer not in stream.layers:
+                refused_ids.append(part.request_id)
+            elif stream.layers[part.layer].row_count < part.end_row and (
+                part.digest_row_count <= stream.layers[part.layer].row_count
+                or (request.may_wait and any(copy.stream is stream for copy in self.copies.values()))
+            ):
+                send_rows = partial(self._send_rows, requester, request.stream_id, part)
+                stream.layers[part.layer].wait_for_rows(part.end_row, send_rows)
+            elif stream.layers[part.layer].row_count > part.first_row:
+                self._send_rows(requester, request.stream_id, part)
+            else:
+                refused_ids.append(part.request_id)
+        if refused_ids:
+            self.network.send(requester, RowsRefusal(refused_ids, stream is not None))
+
+    def _has_longer_backup(self, stream_id: str, stream: StreamRows, part: RowRange) -> bool:
+        """Return whether the backup has more rows of part than stream, computed from the same token ids."""
+        backup = self._cache.get_stream(get_backup_id(stream_id))
+        if backup is None or part.layer not in backup.layers or part.digest_row_count < part.end_row:
+            return False
+        row_count = min(backup.layers[part.layer].row_count, part.end_row)
+        own_count = stream.layers[part.layer].row_count if part.layer in stream.layers else 0
+        is_longer = row_count > max(own_count, part.first_row)
+        return is_longer and backup.get_chain_digest(row_count) == stream.get_chain_digest(row_count)
+
+    def _send_rows(self, requester: int, stream_id: str, part: RowRange) -> None:
+        stream = self._cache.get_stream(stream_id)
+        assert stream is not None
+        layer = stream.layers[part.layer]
+        end_row = max(min(part.end_row, layer.row_count), part.first_row)
+        row_count, is_pending = end_row - part.first_row, part.digest_row_count < part.end_row
+        token_ids = stream.read_tokens(part.first_row, end_row) if is_pending else ()
+        reply = RowsReply(part.request_id, row_count, layer.read_rows(part.first_row, end_row), token_ids)
+        is_bulk = row_count > MAX_PRIORITY_ROW_COUNT or row_count == self.chunk_row_count
+        self.network.send(requester, reply, is_bulk=is_bulk)
+
+    def _handle_reply(self, holder: int, reply: RowsReply) -> None:
+        copy = self.copies.get(reply.request_id)
+        if copy and not copy.is_valid_reply(reply):
+            self.network.count_malformed_message()
+        elif copy:
+            self.copied_row_count += reply.row_count
+            copy.handle_reply(holder, reply)
+
+    def _handle_refusal(self, holder: int, refusal: RowsRefusal) -> None:
+        copies = [self.copies[key] for key in refusal.request_ids if key in self.copies]
+        if copies:
+            copies[0].handle_refusal(holder, refusal)
+
+
+class RowCopy:
+    """A windowed pull of one stream's rows. It skips the rows that no holder has."""
+
+    def __init__(
+        self,
+        transfers: RowTransfers,
+        stream: StreamRows,
+        source: RowSource,
+        chunks: deque[Chunk],
+        handle_progress: Callable[[bool], None],
+    ) -> None:
+        self._transfers = transfers
+        self.stream = stream
+        self._source = source
+        self._due_time = transfers.environment.now + source.pending_s
+        self._chunks = chunks
+        self._handle_progress = handle_progress
+        self._requests: dict[int, Chunk] = {}
+        self._overdue_requests: dict[int, Chunk] = {}
+        """Their chunks are requested again, but a late reply is still used."""
+        self._end_rows: dict[tuple[int, int], int] = {}
+        """By (holder, layer), the first row that the holder lacked. It is asked for no later one."""
+        self._timeout_s = self._expired_timeout_s = IDLE_TIMEOUT_S
+        self._timeout_count = 0
+        self._window_limit = MAX_WINDOW_SIZE
+        """As in TCP, 1 after a timeout and 1 more per reply, so that congestion causes few duplicates."""
+        self._timer: Cancellable | None = None
+        self.refused_layers: set[int] = set()
+        """Those with rows that every holder has said that it lacks, as opposed to a timeout."""
+        self._send_requests()
+
+    def cancel(self) -> None:
+        if self._timer:
+            self._timer.cancel()
+        for request_id in [*self._requests, *self._overdue_requests]:
+            del self._transfers.copies[request_id]
+        self._requests.clear()
+        self._overdue_requests.clear()
+
+    def is_valid_reply(self, reply: RowsReply) -> bool:
+        chunk = self._requests.get(reply.request_id) or self._overdue_requests[reply.request_id]
+        is_pending = chunk.end_row > self._source.row_count - self._source.pending_count
+        return (
+            reply.row_count <= chunk.end_row - chunk.first_row
+            and len(reply.rows) == reply.row_count * self._transfers.checks.row_bytes
+            and len(reply.token_ids) == is_pending * reply.row_count
+        )
+
+    def handle_reply(self, holder: int, reply: RowsReply) -> None:
+        chunk = self._finish_request(holder, reply.request_id, reply.row_count)
+        # The rows of other token ids are not copied. The next pass or OpenRun reports the conflict.
+        if reply.row_count and self.stream.record_tokens(chunk.first_row, reply.token_ids):
+            self.stream.layers[chunk.layer].write_rows(chunk.first_row, reply.rows)
+            self._timeout_count = 0
+            self._window_limit += 1
+            self._handle_progress(False)
+        self._send_requests()
+
+    def handle_refusal(self, holder: int, refusal: RowsRefusal) -> None:
+        for request_id in reversed(refusal.request_ids):
+            if request_id in self._requests or request_id in self._overdue_requests:
+                self._finish_request(holder, request_id, 0)
+        if not refusal.has_stream:
+            for layer in self._source.holders:
+                self._record_end_row(holder, layer, 0)
+        self._send_requests()
+
+    def _finish_request(self, holder: int, request_id: int, row_count: int) -> Chunk:
+        """Queue the chunk's rows after row_count for its next holder, and return the chunk."""
+        del self._transfers.copies[request_id]
+        is_late = request_id in self._overdue_requests
+        chunk = (self._overdue_requests if is_late else self._requests).pop(request_id)
+        first_missing_row = chunk.first_row + row_count
+        if is_late:
+            self._timeout_s = min(2 * self._expired_timeout_s, MAX_IDLE_TIMEOUT_S)
+        elif first_missing_row < chunk.end_row:
+            self._record_end_row(holder, chunk.layer, first_missing_row)
+            self._chunks.appendleft(Chunk(chunk.layer, first_missing_row, chunk.end_row, chunk.holders[1:]))
+        return chunk
+
+    def _record_end_row(self, holder: int, layer: int, row: int) -> None:
+        """With may_wait, the first holder copies these rows too, and may not have been told so yet."""
+        if not (self._source.may_wait and holder in self._source.holders[layer][:1]):
+            self._end_rows[holder, layer] = min(row, self._end_rows.get((holder, layer), row))
+
+    def _get_next_chunk(self) -> Chunk | None:
+        """Return the first of _chunks, after dropping those that have arrived or have no holder left."""
+        while self._chunks:
+            chunk = self._chunks[0]
+            chunk.holders = tuple(
+                holder
+                for holder in chunk.holders
+                if chunk.first_row < self._end_rows.get((holder, chunk.layer), chunk.end_row)
+            )
+            if self.stream.layers[chunk.layer].row_count < chunk.end_row:
+                if chunk.holders:
+                    return chunk
+                self.refused_layers.add(chunk.layer)
+            self._chunks.popleft()
+        return None
+
+    def _handle_timeout(self) -> None:
+        self._timeout_count += 1
+        self._expired_timeout_s, self._window_limit = self._timeout_s, 1
+        for chunk in self._requests.values():
+            self._transfers.timeout_times[chunk.holders[0]] = self._transfers.environment.now
+        self._chunks.extendleft(reversed(self._requests.values()))
+        self._overdue_requests.update(self._requests)
+        self._requests.clear()
+        if self._timeout_count == MAX_TIMEOUT_COUNT:
+            self._chunks.clear()
+        elif (head := self._get_next_chunk()) is not None and head.end_row > head.first_row + 1:
+            # One row is no bulk packet, so its reply distinguishes a congested route from a lost holder.
+            self._chunks[0] = replace(head, first_row=head.first_row + 1)
+            self._chunks.appendleft(replace(head, end_row=head.first_row + 1))
+        self._send_requests()
+
+    def _send_requests(self) -> None:
+        environment = self._transfers.environment
+        ranges: defaultdict[int, list[RowRange]] = defaultdict(list)
+        chunk = self._get_next_chunk()
+        window_size = (
+            min(self._transfers.get_window_size(chunk.holders[0]), self._window_limit) if chunk else 0
+        )
+        free_count = window_size - len(self._requests)
+        is_batch_due = 2 * free_count >= min(window_size, WINDOW_SIZE)
+        while chunk is not None and is_batch_due and len(self._requests) < window_size:
+            self._chunks.popleft()
+            chunk.holders = tuple(sorted(chunk.holders, key=self._transfers.get_holder_rank))
+            request_id = environment.random.getrandbits(62)
+            self._requests[request_id] = chunk
+            self._transfers.copies[request_id] = self
+            known_count = min(chunk.end_row, self._source.row_count - self._source.pending_count)
+            digest = self.stream.get_chain_digest(known_count)
+            part = RowRange(request_id, chunk.layer, chunk.first_row, chunk.end_row, known_count, digest)
+            ranges[chunk.holders[0]].append(part)
+            chunk = self._get_next_chunk()
+        for holder in ranges:
+            self._transfers.network.send(
+                holder, RowsRequest(self._source.stream_id, ranges[holder], self._source.may_wait)
+            )
+        if self._timer:
+            self._timer.cancel()
+        if self._requests:
+            deadline = max(environment.now, self._due_time) + self._timeout_s
+            self._timer = environment.call_at(deadline, self._handle_timeout)
+        else:
+            self.cancel()
+            self._handle_progress(True)

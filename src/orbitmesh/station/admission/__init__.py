@@ -1,0 +1,1 @@
+"""Which requests a station admits, and on which model."""

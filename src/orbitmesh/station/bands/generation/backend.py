@@ -1,0 +1,137 @@
+"""A station's generations on the bands, and its conversation with the scheduler."""
+
+import math
+import zlib
+from collections.abc import Callable, Sequence
+
+from orbitmesh.protocol.accounts import AccountTable
+from orbitmesh.protocol.band_messages import Group, Placements, StationRequirements
+from orbitmesh.protocol.context import NodeContext
+from orbitmesh.protocol.environment import Environment
+from orbitmesh.routing.network import Network
+from orbitmesh.station.admission.congestion_window import CongestionWindow
+from orbitmesh.station.bands.generation.generation import BandGeneration, BandServices
+from orbitmesh.station.bands.generation.run_directory import RunDirectory
+from orbitmesh.station.bands.scheduler.scheduler import get_row_limit
+from orbitmesh.station.bands.scheduler.scheduler_host import (
+    HEARTBEAT_INTERVAL_S,
+    SchedulerHost,
+    get_batch_delay,
+)
+from orbitmesh.station.generation_base import GenerationBase
+from orbitmesh.station.plan_directory import PlanDirectory
+from orbitmesh.station.prefix_index import PrefixIndex
+
+
+class BandPlane:
+    def __init__(
+        self,
+        accounts: AccountTable,
+        environment: Environment,
+        context: NodeContext,
+        network: Network,
+        directory: PlanDirectory,
+        prefixes: PrefixIndex,
+        window: CongestionWindow,
+        count_event: Callable[[str, int], None],
+    ) -> None:
+        plan = directory.lanes[0]
+        self.max_row_count = get_row_limit(context, plan)
+        self._accounts = accounts
+        self._environment = environment
+        self._network = network
+        self._row_count_limit = self.max_row_count * len(directory.lanes) * len(plan.stages[0].members)
+        self._host = SchedulerHost(environment, context, network, directory)
+        runs = RunDirectory(environment, network)
+        self._services = BandServices(
+            environment, context, network, directory, runs, prefixes, window, self._report_change, count_event
+        )
+        self._generations: dict[int, BandGeneration] = {}
+        self._suspects: set[int] = set()
+        self._is_report_due = False
+        self._free_seat_count = 1
+        self._full_until = -math.inf
+        """A scheduler's report that no seat is free is valid until this time."""
+        self._backlogged_scopes: tuple[str, ...] = ()
+        network.subscribe(Placements, self._handle_placements)
+
+    def try_start(self, generation: GenerationBase) -> bool:
+        assert isinstance(generation, BandGeneration)
+        if not (generation.has_output or self._may_request_seat(generation)):
+            return False
+        self._free_seat_count -= 1
+        generation.start(self._services)
+        self._generations[generation.key] = generation
+        self._report_change(())
+        return True
+
+    def is_full(self, generation: GenerationBase) -> bool:
+        """Return whether generation waits for a seat, and not for a scheduler or its key's backlog."""
+        is_backlogged = generation.request.scope in self._backlogged_scopes
+        return self._environment.now < self._full_until and not is_backlogged
+
+    def run_tick(self, is_congested: bool) -> None:
+        """The scheduler does the periodic work."""
+
+    def get_epochs_in_use(self) -> set[tuple[int, int]]:
+        return {key for item in self._list_running() for key in item.routes.get_epochs_in_use()}
+
+    def get_kv_usage(self) -> float:
+        """Return the share of the fleet's KV memory that this station's streams have reserved."""
+        holder_count = 2 + 2 * self._services.context.scenario.service.mirror_count
+        return (
+            holder_count
+            * sum(item.reserved_row_count for item in self._list_running())
+            / self._row_count_limit
+        )
+
+    def get_lane_groups(self) -> dict[str, tuple[Group, ...]]:
+        """Return, by lane id, the groups on which this station's streams decode."""
+        lanes = (generation.get_decoding_lane() for generation in self._list_running())
+        return {str(lane.lane_id): lane.groups for lane in lanes if lane}
+
+    def _may_request_seat(self, generation: BandGeneration) -> bool:
+        """Without a free seat, one request per key waits at the scheduler, and competes with the resumes."""
+        scope = generation.request.scope
+        if self.is_full(generation):
+            return not any(item.is_unplaced and item.request.scope == scope for item in self._list_running())
+        return self._free_seat_count > 0 and scope not in self._backlogged_scopes
+
+    def _list_running(self) -> list[BandGeneration]:
+        return [generation for generation in self._generations.values() if not generation.is_stopped]
+
+    def _handle_placements(self, station: int, message: Placements) -> None:
+        if station != self._host.leader:
+            return
+        self._free_seat_count = message.free_seat_count
+        self._full_until = self._environment.now + 2 * HEARTBEAT_INTERVAL_S if message.is_full else -math.inf
+        self._backlogged_scopes = message.backlogged_scopes
+        lost = self._services.lost_satellites
+        new_losses = message.lost_satellites - lost
+        lost.clear()
+        lost.update(message.lost_satellites)
+        for key, placement in message.placements.items():
+            if (generation := self._generations.get(key)) and not generation.is_stopped:
+                generation.handle_placement(placement)
+        for generation in self._list_running() if new_losses else ():
+            if not new_losses.isdisjoint(generation.list_satellites()):
+                generation.handle_losses(new_losses)
+        self._report_change(())
+
+    def _report_change(self, suspects: Sequence[int]) -> None:
+        self._suspects.update(suspects)
+        if not self._is_report_due:
+            self._is_report_due = True
+            time = self._environment.now + get_batch_delay(self._environment)
+            self._environment.call_at(time, self._send_requirements)
+
+    def _send_requirements(self) -> None:
+        self._generations = {generation.key: generation for generation in self._list_running()}
+        streams = [generation.get_requirements() for generation in self._generations.values()]
+        for stream in streams:
+            stream.weight = self._accounts.get_limits(stream.scope).weight
+            stream.stream_digest = zlib.crc32(self._generations[stream.key].stream_id.encode())
+        suspects, lateness_s = tuple(sorted(self._suspects)), self._services.window.average_lateness_s
+        self._network.send(self._host.leader, StationRequirements(streams, suspects, lateness_s))
+        self._suspects.clear()
+        self._is_report_due = False

@@ -1,0 +1,139 @@
+"""A station's side of a lane's run: its requests to hold rows, and what each satellite has replied."""
+
+import math
+from collections.abc import Iterable, Mapping
+from dataclasses import dataclass
+
+from msgspec.structs import replace
+
+from orbitmesh.protocol.band_messages import HoldRows, RowsHeld
+from orbitmesh.protocol.data_messages import CloseRun, RefusedLayers, RowSource, RunRejected
+from orbitmesh.protocol.message import Message
+from orbitmesh.station.bands.generation.run_directory import (
+    RunDirectory,
+    RunOwner,
+    RunReply,
+    create_hold_request,
+)
+from orbitmesh.station.timeouts import MEMBER_TIMEOUT_S, RESEND_INTERVAL_S
+
+LEASE_RENEWAL_S = 10.0
+
+
+@dataclass
+class Holder:
+    request: HoldRows
+    contact_time: float
+    """The time of the last reply, or of a later new request."""
+    send_time: float
+    row_count: int = 0
+    is_pending: bool = True
+    """Whether the reply to request is outstanding, or says that a copy is in progress."""
+    is_superseded: bool = False
+    """Whether the station has stopped waiting for the copy, because another source is better."""
+    failure_time: float = -math.inf
+    refused_layers: tuple[int, ...] = ()
+    """Those of which every source of request lacks some rows."""
+
+    @property
+    def requested_count(self) -> int:
+        return self.request.source.row_count if self.request.source else 0
+
+    @property
+    def has_replied(self) -> bool:
+        return not self.is_pending and self.failure_time < self.contact_time
+
+    @property
+    def has_requested_rows(self) -> bool:
+        return self.has_replied and self.row_count >= self.requested_count
+
+
+class HolderSet:
+    def __init__(self, directory: RunDirectory, owner: RunOwner, is_bundled: bool) -> None:
+        """A bundle is lost if the satellite that unpacks it has failed, so a recovery sends none."""
+        self._is_bundled = is_bundled
+        self._directory = directory
+        self._environment = directory.environment
+        self._network = directory.network
+        self._owner = owner
+        self._timeout_start_time = -math.inf
+        self.request_number = 0
+        self.run_id = directory.open_run(self._handle_reply)
+        self.holders: dict[int, Holder] = {}
+
+    def request_rows(
+        self,
+        token_ids: Iterable[int],
+        sources: Mapping[int, tuple[tuple[int, ...], RowSource | None]],
+    ) -> None:
+        """sources has each satellite's layers, and where it copies their rows from."""
+        if not sources:
+            return
+        self.request_number += 1
+        now, template = self._environment.now, create_hold_request(self._owner, self.run_id, tuple(token_ids))
+        for satellite, (layers, source) in sources.items():
+            request = replace(template, request_number=self.request_number, layers=layers, source=source)
+            previous = self.holders.get(satellite)
+            self.holders[satellite] = Holder(request, now, now, previous.row_count if previous else 0)
+        self._send_messages({satellite: self.holders[satellite].request for satellite in sources})
+
+    def check_replies(self, extension_s: float, is_idle: bool, may_time_out: bool) -> list[int]:
+        """Repeat overdue requests, and return the satellites that have just become unresponsive.
+
+        is_idle means that no pass renews the satellites' leases. may_time_out=False restarts each timeout.
+        """
+        now, failed = self._environment.now, []
+        if not may_time_out:
+            self._timeout_start_time = now
+        for satellite, holder in self.holders.items():
+            start_time = max(holder.contact_time, self._timeout_start_time)
+            if holder.is_pending and now > start_time + MEMBER_TIMEOUT_S + extension_s:
+                self.record_failure(satellite)
+                failed.append(satellite)
+            elif holder.is_pending or is_idle:
+                interval_s = RESEND_INTERVAL_S + extension_s if holder.is_pending else LEASE_RENEWAL_S
+                if now > max(holder.send_time, holder.contact_time) + interval_s:
+                    holder.send_time = now
+                    self._network.send(satellite, holder.request)
+        return failed
+
+    def record_failure(self, satellite: int) -> None:
+        if holder := self.holders.get(satellite):
+            holder.row_count, holder.is_pending, holder.failure_time = 0, False, self._environment.now
+
+    def _handle_reply(self, satellite: int, reply: RunReply) -> None:
+        holder = self.holders.get(satellite)
+        if isinstance(reply, RowsHeld):
+            if (
+                holder is None
+                or not holder.is_pending
+                or reply.request_number != holder.request.request_number
+            ):
+                return
+            holder.contact_time = self._environment.now
+            holder.row_count, holder.is_pending = reply.row_count, reply.is_copying
+        elif isinstance(reply, RefusedLayers):
+            if holder and reply.request_number == holder.request.request_number:
+                holder.refused_layers = reply.layers
+            return
+        elif isinstance(reply, RunRejected):
+            self.record_failure(satellite)
+        self._owner.handle_reply(satellite, reply)
+
+    def release_holders(self, satellites: Iterable[int], caching: Iterable[int] = ()) -> None:
+        """Close the run on satellites. Those in caching keep its rows for a later prompt."""
+        messages = {key: CloseRun(self.run_id, key not in caching, self.request_number) for key in satellites}
+        for satellite in messages:
+            del self.holders[satellite]
+        self._send_messages(messages)
+
+    def close(self, caching: Iterable[int] = ()) -> None:
+        self._directory.close_run(self.run_id)
+        self.release_holders(list(self.holders), caching)
+
+    def _send_messages(self, messages: Mapping[int, Message]) -> None:
+        if self._is_bundled and messages:
+            self._network.send_bundle(messages)
+        else:
+            for satellite, message in messages.items():
+                self._network.send(satellite, message)

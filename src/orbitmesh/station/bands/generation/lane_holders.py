@@ -1,0 +1,224 @@
+"""Brings a stream's KV rows to the satellites around its lane, over each long route once."""
+
+from collections.abc import Collection, Iterable, Sequence
+
+from orbitmesh.placement.plan import LanePlan
+from orbitmesh.protocol.band_messages import Group, Placement
+from orbitmesh.protocol.data_messages import RowSource
+from orbitmesh.protocol.environment import Environment
+from orbitmesh.station.bands.generation.holder_set import Holder, HolderSet
+from orbitmesh.station.prefill_progress import PrefillProgressFilter
+
+MIN_EARLY_COPY_COUNT = 128
+"""While the prompt is being computed, a holder copies at least this many rows at a time."""
+RETRY_INTERVAL_S = 1.0
+RELEASE_DELAY_S = 3.0
+"""A holder that the placement no longer names is kept until the passes in flight have left it."""
+
+
+class LaneHolders:
+    """A holder copies from an adjacent one that has more rows. Only one per ring copies from further away."""
+
+    def __init__(
+        self, environment: Environment, run: HolderSet, stream_id: str, plan: LanePlan, lost: set[int]
+    ) -> None:
+        """lost has the satellites that the scheduler reports as lost, and is kept up to date."""
+        self.run = run
+        self.progress = PrefillProgressFilter()
+        """Of this run's copies alone."""
+        self._lost = lost
+        self._environment = environment
+        self._stream_id = stream_id
+        self._layers = [tuple(plan.get_attention_layers(stage)) for stage in plan.stages]
+        self._column_stride = plan.stages[0].members[1] - plan.stages[0].members[0]
+        self._rings: dict[int, int] = {}
+        self._use_times: dict[int, float] = {}
+        self._mirrored: set[int] = set()
+        """The holders whose copy reached the rows that mirrors keep up to date."""
+        self._first_request_number = 0
+        """Earlier requests named another source, so their failures say nothing about the present one."""
+
+    def list_ready(self, row_count: int) -> tuple[int, ...]:
+        return tuple(sorted(key for key in self.run.holders if self._count_rows(key, row_count) >= row_count))
+
+    def list_by_ring(self, satellites: Iterable[int]) -> tuple[Group, ...]:
+        ordered = sorted(satellites)
+        return tuple(
+            tuple(key for key in ordered if self._rings[key] == ring) for ring in range(len(self._layers))
+        )
+
+    def get_source(self, row_count: int) -> RowSource:
+        """Return the most rows, up to row_count, that some holder of every ring has."""
+        rings = [self._count_ring_rows(ring, row_count) for ring in range(len(self._layers))]
+        row_count = min(max([0, *counts.values()]) for counts in rings)
+        holders: dict[int, tuple[int, ...]] = {}
+        for counts, layers in zip(rings, self._layers, strict=True):
+            complete = [key for key, count in counts.items() if count >= max(row_count, 1)]
+            holders |= dict.fromkeys(layers, tuple(complete))
+        return RowSource(self._stream_id, row_count, holders)
+
+    def is_settled(self, placement: Placement) -> bool:
+        """Return whether mirrors keep exactly the placement's holders complete."""
+        return len(self._mirrored) == len(self.run.holders) == sum(map(len, placement.holders))
+
+    def start_mirroring(self, row_count: int) -> None:
+        """Record that passes start, and keep the holders with row_count rows complete."""
+        self._mirrored.update(self.list_ready(row_count))
+
+    def record_absence(self, satellite: int) -> None:
+        if satellite in self._mirrored:
+            self._mirrored.remove(satellite)
+            self.run.record_failure(satellite)
+
+    def forget_failures(self) -> None:
+        self._first_request_number = self.run.request_number + 1
+
+    def restart_copies(self, lost: Collection[int] | None = None) -> None:
+        """Have update_holders request again each copy that would wait for one of lost, or every copy."""
+        for holder in self.run.holders.values():
+            sources = holder.request.source.holders.values() if holder.request.source else ()
+            if holder.is_pending and (lost is None or any(key in lost for keys in sources for key in keys)):
+                holder.is_pending, holder.is_superseded = False, True
+
+    def count_obtainable_rows(self, placement: Placement, source: RowSource, lost: Collection[int]) -> int:
+        """Return source.row_count, or a lower bound if a ring has shown that it cannot get those rows.
+
+        The holders in lost count as failed without an attempt.
+        """
+        row_count = source.row_count
+        failed = {
+            key
+            for key, holder in self.run.holders.items()
+            if self._has_failed(holder) and holder.requested_count >= source.row_count
+        }
+        absent = failed.union(lost)
+        for ring, members in enumerate(placement.lane.groups):
+            has_failed_copy = any(key in failed and self.run.holders[key].has_replied for key in members)
+            if has_failed_copy or any(absent.issuperset(source.holders[key]) for key in self._layers[ring]):
+                counts = self._count_ring_rows(ring, row_count)
+                # The member has asked the holders of an earlier lane too, which a partition may separate.
+                keys = placement.holders[ring] if has_failed_copy else counts
+                row_count = max([0, *(counts.get(key, 0) for key in keys if key not in lost)])
+        return row_count
+
+    def find_refused_layers(self, placement: Placement, row_count: int) -> set[int]:
+        """Return the layers that a member's source lacked in a copy of at least row_count rows."""
+        members = (self.run.holders.get(key) for group in placement.lane.groups for key in group)
+        failed = (item for item in members if item and self._has_failed(item))
+        return {
+            layer for item in failed if item.requested_count >= row_count for layer in item.refused_layers
+        }
+
+    def update_holders(
+        self, placement: Placement, in_use: Sequence[Group], token_ids: list[int], source: RowSource | None
+    ) -> None:
+        """in_use has the groups that decode, if any. source has the rows that are outside these holders."""
+        now, row_count = self._environment.now, len(token_ids) - 1
+        for satellite in self._mirrored & self._lost:
+            self._drop_lost_holder(satellite)
+        if in_use:
+            self._mirrored.update(
+                key
+                for key, holder in self.run.holders.items()
+                if holder.has_requested_rows and holder.requested_count >= len(holder.request.token_ids) - 1
+            )
+        requests: dict[int, tuple[tuple[int, ...], RowSource]] = {}
+        for ring, satellites in enumerate(placement.holders):
+            self._rings.update(dict.fromkeys(satellites, ring))
+            self._use_times.update(dict.fromkeys((*satellites, *(in_use[ring] if in_use else ())), now))
+            if not self._mirrored.issuperset(satellites):
+                sources = self._choose_sources(ring, placement, row_count, source, bool(in_use))
+                requests |= {key: (self._layers[ring], value) for key, value in sources.items()}
+        self.run.request_rows(token_ids, requests)
+        unused = [key for key in self.run.holders if now > self._use_times[key] + RELEASE_DELAY_S]
+        self._mirrored.difference_update(unused)
+        self.run.release_holders(unused)
+
+    def _choose_sources(
+        self,
+        ring: int,
+        placement: Placement,
+        row_count: int,
+        source: RowSource | None,
+        is_decoding: bool,
+    ) -> dict[int, RowSource]:
+        """Return the source of each of the ring's holders that should start a copy now."""
+        members, neighbors = placement.lane.groups[ring], placement.holders[ring]
+        layers, counts = self._layers[ring], self._count_ring_rows(ring, row_count)
+        is_complete = is_decoding or (source.row_count if source else 0) >= row_count
+        is_copying = any(self.run.holders[key].is_pending for key in counts)
+        sources: dict[int, RowSource] = {}
+        for satellite in sorted(
+            filter(self._may_request, neighbors), key=lambda key: (key not in members, key)
+        ):
+            min_count = counts.get(satellite, -1) + 1
+            if not is_complete:
+                min_count = max(min_count - 1, 0) + MIN_EARLY_COPY_COUNT
+            peers = [key for key, count in counts.items() if count >= max(min_count, 1)]
+            peers = sorted(self._omit_lost(peers), key=lambda key: abs(key - satellite))
+            is_adjacent = bool(peers) and abs(peers[0] - satellite) == self._column_stride
+            is_local = source is None or all(satellite in source.holders[layer] for layer in layers)
+            # The first pass waits for a member, and a holder of the source has nothing to copy.
+            is_urgent = is_complete and not is_decoding and (satellite in members or is_local)
+            if (is_copying or sources) and not (is_urgent or is_adjacent):
+                continue
+            outside = source.select_layers(layers) if source and source.row_count >= min_count else None
+            if outside:
+                outside.holders = {layer: self._omit_lost(keys) for layer, keys in outside.holders.items()}
+                # A partition may separate the holders of an earlier lane from this one.
+                peers = [key for key in peers if key in neighbors or key in outside.holders[layers[0]]]
+            if peers and (not outside or (is_adjacent and not is_urgent) or counts[peers[0]] >= row_count):
+                holders = dict.fromkeys(layers, tuple(peers))
+                chosen = RowSource(self._stream_id, counts[peers[0]], holders)
+                is_local = is_local or peers[0] in neighbors
+            elif outside:
+                chosen = outside
+                if peers and outside.stream_id == self._stream_id:
+                    # Peers have replied in this run. The source's other holders may have failed.
+                    chosen.holders = {
+                        layer: tuple(dict.fromkeys((*peers, *keys)))
+                        for layer, keys in outside.holders.items()
+                    }
+            elif min_count == 0 and not row_count:
+                chosen = RowSource(self._stream_id, 0, {})
+            else:
+                continue
+            if sources and chosen.stream_id == self._stream_id and not is_local:
+                # The rows take the long route once, and each frame is passed on as it arrives.
+                first = next(iter(sources))
+                chosen.holders = {layer: (first, *keys) for layer, keys in chosen.holders.items()}
+                chosen.may_wait = True
+            sources[satellite] = chosen
+        return sources
+
+    def _omit_lost(self, satellites: Sequence[int]) -> Group:
+        """If all of satellites are lost they are kept, as they may return."""
+        return tuple(key for key in satellites if key not in self._lost) or tuple(satellites)
+
+    def _drop_lost_holder(self, satellite: int) -> None:
+        """A ring's last copy is kept, as it may return."""
+        if sum(self._rings[key] == self._rings[satellite] for key in self._mirrored) < 2:
+            return
+        self.record_absence(satellite)
+        self.forget_failures()
+        self.restart_copies({satellite})
+
+    def _has_failed(self, holder: Holder) -> bool:
+        is_recent = holder.request.request_number >= self._first_request_number and not holder.is_superseded
+        return is_recent and not holder.is_pending and not holder.has_requested_rows
+
+    def _may_request(self, satellite: int) -> bool:
+        holder = self.run.holders.get(satellite)
+        if holder and self._has_failed(holder):
+            return self._environment.now >= max(holder.contact_time, holder.failure_time) + RETRY_INTERVAL_S
+        return holder is None or not (holder.is_pending or satellite in self._mirrored)
+
+    def _count_ring_rows(self, ring: int, row_count: int) -> dict[int, int]:
+        return {key: self._count_rows(key, row_count) for key in self.run.holders if self._rings[key] == ring}
+
+    def _count_rows(self, satellite: int, row_count: int) -> int:
+        """Return the holder's rows up to row_count, or -1 if it has not confirmed the run."""
+        holder = self.run.holders[satellite]
+        if satellite in self._mirrored:
+            return row_count
+        return min(holder.row_count, row_count) if holder.row_count or holder.has_requested_rows else -1

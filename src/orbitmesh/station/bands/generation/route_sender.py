@@ -1,0 +1,94 @@
+"""A station's control of a decoding run: its first pass, its route and its credit."""
+
+import math
+from collections.abc import Sequence
+
+from msgspec.structs import replace
+
+from orbitmesh.placement.plan import LanePlan
+from orbitmesh.protocol.band_messages import ROUTE_LEAD_S, Group, GroupHandoff, Lane, Route, RouteUpdate
+from orbitmesh.protocol.environment import Environment
+from orbitmesh.routing.network import Network
+from orbitmesh.station.bands.generation.lane_holders import RELEASE_DELAY_S
+
+
+class RouteSender:
+    def __init__(self, environment: Environment, network: Network) -> None:
+        self.route: Route | None = None
+        """None while no run decodes."""
+        self.end_position = 0
+        self._environment = environment
+        self._network = network
+        self._run_id = 0
+        self._plan: LanePlan | None = None
+        self._epoch_times: dict[tuple[int, int], float] = {}
+        """By (band, epoch), the time until which a pass may use that plan."""
+
+    @property
+    def groups(self) -> tuple[Group, ...]:
+        return self.route.lane.groups if self.route else ()
+
+    def get_epochs_in_use(self) -> set[tuple[int, int]]:
+        return {key for key, time in self._epoch_times.items() if time > self._environment.now}
+
+    def start_run(self, run_id: int, token_ids: Sequence[int], end_position: int, return_trace: bool) -> None:
+        """Start the pass of the last of token_ids, on the first route."""
+        assert self.route is not None
+        self._run_id, self.end_position = run_id, end_position
+        handoff = GroupHandoff(
+            run_id,
+            self.route,
+            end_position,
+            len(token_ids) - 1,
+            token_ids[-1],
+            step=0,
+            state=b"",
+            priority=self._environment.now,
+            trace=[] if return_trace else None,
+            is_entering=True,
+        )
+        for member in self.groups[0]:
+            self._network.send(member, handoff, is_repeated=True)
+
+    def set_route(self, lane: Lane, plan: LanePlan, holders: tuple[Group, ...], end_position: int) -> None:
+        """Make a new version if anything differs, and send it unless it is the run's first."""
+        if self._plan and not plan.has_groups(lane.groups):
+            plan = self._plan  # A member has left its ring, so the lane stays in the previous epoch.
+        self._plan = plan
+        previous, now = self.route, self._environment.now
+        if previous and (previous.lane, previous.plan_digest, previous.holders) == (
+            lane,
+            plan.digest,
+            holders,
+        ):
+            return
+        version = previous.version + 1 if previous else 0
+        self.route = Route(version, 0, lane, plan.epoch, plan.digest, holders, now + ROUTE_LEAD_S)
+        self._epoch_times = {
+            key: min(time, now + RELEASE_DELAY_S) for key, time in self._epoch_times.items() if time > now
+        }
+        self._epoch_times[lane.band, plan.epoch] = math.inf
+        if previous:
+            members = {member for group in (*previous.lane.groups, *lane.groups) for member in group}
+            self._send_update(sorted(members), end_position, is_urgent=lane.groups != previous.lane.groups)
+
+    def renew_route(self, min_age_s: float) -> None:
+        """Call the passes back from their fallbacks, which the scheduler takes for idle."""
+        route, now = self.route, self._environment.now
+        if route and now > route.start_time + min_age_s:
+            self.route = replace(route, version=route.version + 1, start_time=now + ROUTE_LEAD_S)
+            self._send_update([key for group in self.groups for key in group], self.end_position, False)
+
+    def extend_credit(self, end_position: int) -> None:
+        self._send_update(self.groups[0], end_position, is_urgent=True)
+
+    def _send_update(self, members: Sequence[int], end_position: int, is_urgent: bool) -> None:
+        """A bundle takes one long route, but is lost if the satellite that unpacks it has failed."""
+        assert self.route is not None
+        self.end_position = end_position
+        update = RouteUpdate(self._run_id, self.route, end_position)
+        if is_urgent:
+            for member in members:
+                self._network.send(member, update)
+        else:
+            self._network.send_bundle(dict.fromkeys(members, update))

@@ -1,0 +1,102 @@
+"""A station's open runs: their ids, their requests, and the delivery of the satellites' replies."""
+
+from collections.abc import Callable
+from typing import Protocol, get_args
+
+from orbitmesh.protocol.band_messages import HolderAbsent, HoldRows, PrefillPlan, RowsHeld, RunIdle
+from orbitmesh.protocol.data_messages import (
+    CloseRun,
+    PrefillProgress,
+    PromptLogprobs,
+    RefusedLayers,
+    RowSource,
+    RunFailed,
+    RunRejected,
+    RunSampling,
+    TokenReport,
+)
+from orbitmesh.protocol.environment import Environment
+from orbitmesh.protocol.streams import StreamRequest
+from orbitmesh.routing.network import Network
+from orbitmesh.station.prompt_logprobs import PromptLogprobTable
+from orbitmesh.station.row_location import get_row_capacity
+
+RunReply = (
+    RowsHeld
+    | RefusedLayers
+    | HolderAbsent
+    | RunRejected
+    | RunFailed
+    | PrefillProgress
+    | PromptLogprobs
+    | TokenReport
+)
+ReplyHandler = Callable[[int, RunReply], None]
+"""Takes the satellite and its reply."""
+
+
+class RunOwner(Protocol):
+    stream_id: str
+    request: StreamRequest
+    prompt_logprobs: PromptLogprobTable
+
+    def get_sampling(self) -> RunSampling | None: ...
+
+    def handle_reply(self, satellite: int, reply: RunReply) -> None: ...
+
+
+class RunDirectory:
+    def __init__(self, environment: Environment, network: Network) -> None:
+        self.environment = environment
+        self.network = network
+        self._handlers: dict[int, ReplyHandler] = {}
+        for message_type in get_args(RunReply):
+            network.subscribe(message_type, self._handle_reply)
+        network.subscribe(RunIdle, self._handle_idle_run)
+
+    def open_run(self, handle_reply: ReplyHandler) -> int:
+        """Return the new run's id."""
+        run_id = self.environment.random.getrandbits(62)
+        self._handlers[run_id] = handle_reply
+        return run_id
+
+    def close_run(self, run_id: int) -> None:
+        del self._handlers[run_id]
+
+    def _handle_reply(self, satellite: int, reply: RunReply) -> None:
+        if handler := self._handlers.get(reply.run_id):
+            handler(satellite, reply)
+        elif isinstance(reply, PrefillProgress):
+            # The job's CloseRun was lost. Its progress renews its lease, so it would finish the prompt.
+            self.network.send(satellite, CloseRun(reply.run_id, is_handover=True))
+
+    def _handle_idle_run(self, satellite: int, report: RunIdle) -> None:
+        """The rows stay cached, as at the end of a lease, because a recovery may need them."""
+        if report.run_id not in self._handlers:
+            self.network.send(satellite, CloseRun(report.run_id, is_handover=False))
+
+
+def create_hold_request(
+    owner: RunOwner,
+    run_id: int,
+    token_ids: tuple[int, ...],
+    source: RowSource | None = None,
+    prefill: PrefillPlan | None = None,
+) -> HoldRows:
+    """Return a request without a number and without layers."""
+    stream = owner.request
+    return HoldRows(
+        run_id,
+        0,
+        owner.stream_id,
+        stream.cache_scope,
+        token_ids,
+        get_row_capacity(stream),
+        stream.ignore_eos,
+        stream.return_trace,
+        (),
+        source,
+        prefill,
+        None if prefill and owner.prompt_logprobs.is_complete else owner.get_sampling(),
+        stream.model,
+    )

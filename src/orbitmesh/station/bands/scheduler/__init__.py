@@ -1,0 +1,1 @@
+"""The scheduler, which assigns lanes and prefill workers to all stations' streams."""

@@ -1,0 +1,134 @@
+"""The scheduler's account of the KV memory that its streams pin, on their holders and their workers."""
+
+from collections import defaultdict
+from collections.abc import Iterable
+from dataclasses import dataclass, field
+
+import numpy as np
+
+from orbitmesh.orbit.link_graph import IntArray
+from orbitmesh.placement.plan import LanePlan
+from orbitmesh.protocol.band_messages import StreamRequirements, Workers
+from orbitmesh.protocol.context import NodeContext
+from orbitmesh.station.bands.generation.lane_holders import RELEASE_DELAY_S
+
+CLOSE_DELAY_S = 0.7
+"""A CloseRun visits a job's workers in turn, and reaches the last within about this time."""
+MIRROR_MEMORY_SHARE = 0.9
+"""Mirrors leave the rest of the KV memory to new members and to prefill."""
+
+
+def count_member_layers(plan: LanePlan) -> int:
+    return max(len(plan.get_attention_layers(stage)) for stage in plan.stages)
+
+
+@dataclass
+class _Reservation:
+    holders: set[int] = field(default_factory=set)
+    job_number: int = 0
+    pipelines: Workers = ()
+    workers: set[int] = field(default_factory=set)
+    """They include the replaced ones, which keep their rows until the job is closed."""
+    layers: defaultdict[int, set[int]] = field(default_factory=lambda: defaultdict(set))
+    """By satellite, every layer that it has held. Any later run of the stream pins them all again."""
+    pinned_rows: dict[int, int] = field(default_factory=dict)
+    row_count: int = 0
+    stream_digest: int | None = None
+
+
+class RowBudget:
+    def __init__(self, context: NodeContext, plan: LanePlan, satellite_count: int) -> None:
+        self._layer_count = count_member_layers(plan)
+        self._capacity = context.costs.kv_capacity_bytes // context.costs.kv_row_bytes
+        self._free_rows = np.full(satellite_count, self._capacity, np.int64)
+        """By satellite, in rows of one layer."""
+        self._reservations: defaultdict[int, _Reservation] = defaultdict(_Reservation)
+        """By StreamRequirements.key."""
+        self._release_times: dict[tuple[int, int], float] = {}
+        """By key and satellite."""
+        self._time = 0.0
+
+    def count_fitting_layers(self, requirements: StreamRequirements) -> IntArray:
+        """Return how many more of the stream's layers fit each satellite. A holder has room for any."""
+        counts: IntArray = self._free_rows // requirements.reserved_count
+        counts[list(self._reservations[requirements.key].holders)] = np.iinfo(counts.dtype).max
+        counts[list(requirements.full_satellites)] = 0
+        return counts
+
+    def find_room(self, requirements: StreamRequirements) -> np.ndarray:
+        """Return whether each satellite can be a member for the stream."""
+        return self.count_fitting_layers(requirements) >= self._layer_count
+
+    def can_mirror(self, requirements: StreamRequirements, satellite: int) -> bool:
+        if satellite in self._reservations[requirements.key].holders:
+            return bool(self._free_rows[satellite] >= 0)
+        remaining_count = self._free_rows[satellite] - self._layer_count * requirements.reserved_count
+        return bool(remaining_count >= (1 - MIRROR_MEMORY_SHARE) * self._capacity)
+
+    def record_requirements(self, requirements: StreamRequirements) -> None:
+        """Follow the stream's growth, and release the workers of a job that its station has closed."""
+        key, reservation = requirements.key, self._reservations[requirements.key]
+        if requirements.ready_holders is not None or requirements.job_number != reservation.job_number:
+            self._release_later(key, reservation.workers, CLOSE_DELAY_S)
+            reservation.pipelines, reservation.workers = (), set()
+        if requirements.reserved_count != reservation.row_count:
+            self._pin_rows(requirements, list(reservation.pinned_rows))
+
+    def set_holders(self, requirements: StreamRequirements, holders: set[int]) -> None:
+        reservation = self._reservations[requirements.key]
+        added, removed = holders - reservation.holders, reservation.holders - holders
+        reservation.holders = holders
+        for satellite in added:
+            reservation.layers[satellite].update(range(self._layer_count))
+        self._pin_rows(requirements, added)
+        self._release_later(requirements.key, removed, RELEASE_DELAY_S + CLOSE_DELAY_S)
+
+    def add_workers(self, requirements: StreamRequirements, pipelines: Workers) -> None:
+        reservation = self._reservations[requirements.key]
+        if pipelines != reservation.pipelines:
+            reservation.pipelines, reservation.job_number = pipelines, requirements.job_number
+            for pipeline in pipelines:
+                reservation.workers.update(pipeline)
+                for layer, satellite in enumerate(pipeline[::2]):
+                    reservation.layers[satellite].add(layer)
+            self._pin_rows(requirements, reservation.workers)
+
+    def remove_stream(self, key: int) -> None:
+        reservation = self._reservations[key]
+        reservation.holders, reservation.pipelines, reservation.workers = set(), (), set()
+        self._release_later(key, reservation.pinned_rows, CLOSE_DELAY_S)
+        if not reservation.pinned_rows:
+            del self._reservations[key]
+
+    def release_earlier_generations(self, requirements: StreamRequirements) -> None:
+        """Free at once the rows that the stream is releasing, which a seat on their holders would reuse."""
+        if requirements.stream_digest is None:
+            return
+        for key, satellite in self._release_times:
+            if self._reservations[key].stream_digest == requirements.stream_digest:
+                self._release_times[key, satellite] = self._time
+        self.advance_time(self._time)
+
+    def advance_time(self, now: float) -> None:
+        """Free the rows that their satellites have released by now."""
+        self._time = now
+        for key, satellite in [item for item, time in self._release_times.items() if time <= now]:
+            del self._release_times[key, satellite]
+            reservation = self._reservations[key]
+            if satellite not in reservation.holders and satellite not in reservation.workers:
+                self._free_rows[satellite] += reservation.pinned_rows.pop(satellite)
+                if not reservation.pinned_rows:
+                    del self._reservations[key]
+
+    def _release_later(self, key: int, satellites: Iterable[int], delay_s: float) -> None:
+        for satellite in satellites:
+            self._release_times[key, satellite] = self._time + delay_s
+
+    def _pin_rows(self, requirements: StreamRequirements, satellites: Iterable[int]) -> None:
+        reservation = self._reservations[requirements.key]
+        reservation.row_count = requirements.reserved_count
+        reservation.stream_digest = requirements.stream_digest
+        for satellite in satellites:
+            count = min(len(reservation.layers[satellite]), self._layer_count) * reservation.row_count
+            self._free_rows[satellite] -= count - reservation.pinned_rows.get(satellite, 0)
+            reservation.pinned_rows[satellite] = count

@@ -1,0 +1,85 @@
+"""A station's generations on fixed lanes, which it chooses by itself."""
+
+from collections import deque
+from collections.abc import Callable
+
+from orbitmesh.protocol.context import NodeContext
+from orbitmesh.protocol.environment import Environment
+from orbitmesh.routing.network import Network
+from orbitmesh.station.admission.congestion_window import CongestionWindow
+from orbitmesh.station.generation_base import GenerationBase
+from orbitmesh.station.lanes.generation import Generation, GenerationServices
+from orbitmesh.station.lanes.lane_chooser import LaneChooser
+from orbitmesh.station.lanes.lane_loads import RESERVED_ROWS, LoadTable
+from orbitmesh.station.lanes.lane_outlook import LaneOutlook
+from orbitmesh.station.lanes.lane_prober import LaneProber
+from orbitmesh.station.lanes.lane_run import RunRegistry
+from orbitmesh.station.plan_directory import PlanDirectory
+from orbitmesh.station.prefix_index import PrefixIndex
+
+MIGRATION_CHECKS_PER_TICK = 6
+
+
+class LanePlane:
+    def __init__(
+        self,
+        environment: Environment,
+        context: NodeContext,
+        network: Network,
+        directory: PlanDirectory,
+        prefixes: PrefixIndex,
+        window: CongestionWindow,
+        count_event: Callable[[str, int], None],
+    ) -> None:
+        outlook = LaneOutlook(environment, context, network, directory.lanes)
+        loads = LoadTable(environment, network, len(directory.lanes))
+        prober = LaneProber(environment, network, directory, window)
+        self._chooser = LaneChooser(environment, context, outlook, loads, directory.draining_lanes, prober)
+        self._registry = RunRegistry(environment, network)
+        self._services = GenerationServices(
+            environment, context, directory, self._chooser, prefixes, self._registry, window, count_event
+        )
+        self._running: deque[Generation] = deque()
+
+    @property
+    def max_row_count(self) -> int:
+        return int(self._chooser.outlook.row_capacity.max())
+
+    def try_start(self, generation: GenerationBase) -> bool:
+        assert isinstance(generation, Generation)
+        demand = generation.locate_rows(self._services)
+        generation.blocking_scopes = frozenset()
+        if not self._chooser.can_admit(demand, generation.has_output):
+            scopes = self._chooser.loads.get_prefill_scopes()
+            if generation.request.scope not in scopes:
+                generation.blocking_scopes = scopes
+            return False
+        if not self._chooser.can_open_run(demand):
+            return False
+        if generation not in self._running:
+            self._running.append(generation)
+        generation.start(self._services)
+        return True
+
+    def is_full(self, generation: GenerationBase) -> bool:
+        """Return whether generation waits for a slot or for KV memory, which every generation holds."""
+        assert isinstance(generation, Generation)
+        return not self._chooser.has_free_slot(generation.locate_rows(self._services), generation.has_output)
+
+    def run_tick(self, is_congested: bool) -> None:
+        """Follow the forecasts, and start at most one move."""
+        self._chooser.outlook.refresh_lanes()
+        self._running = deque(generation for generation in self._running if not generation.is_stopped)
+        moving_count = sum(generation.is_moving for generation in self._running)
+        for _ in range(0 if is_congested else min(MIGRATION_CHECKS_PER_TICK, len(self._running))):
+            self._running.rotate()
+            if self._running[0].consider_migration(moving_count / len(self._running)):
+                break
+
+    def get_epochs_in_use(self) -> set[tuple[int, int]]:
+        return {(run.plan.lane, epoch) for run in self._registry.runs.values() for epoch in run.epochs}
+
+    def get_kv_usage(self) -> float:
+        return float(
+            self._chooser.loads.total[:, RESERVED_ROWS].sum() / self._chooser.outlook.row_capacity.sum()
+        )

@@ -1,0 +1,97 @@
+"""What a launcher does for each of its etcd members while the member runs."""
+
+import asyncio
+import logging
+import time
+from contextlib import aclosing
+
+from orbitmesh.store.etcd.client import check_store_version
+from orbitmesh.store.etcd.gateway import EtcdGateway
+from orbitmesh.store.etcd.members import EtcdMember, MemberDisk, get_quota_bytes
+from orbitmesh.store.etcd.start import update_peer_url
+from orbitmesh.store.etcd.tls import TlsFiles
+from orbitmesh.store.interface import StoreUnavailableError
+from orbitmesh.store.witness import Witness
+
+MAINTENANCE_INTERVAL_S = 0.5
+RECLAIM_INTERVAL_S = 5.0
+MAX_RECLAIM_TIME_SHARE = 0.2
+"""A member serves nothing while it defragments, and the sweeps need it."""
+RECLAIM_TIMEOUT_S = 600.0
+RESUME_QUOTA_SHARE = 0.9
+"""A full store accepts writes again once its data fits in this share of the quota."""
+
+_logger = logging.getLogger(__name__)
+
+
+class MemberMaintainer:
+    def __init__(
+        self, member: EtcdMember, peers: list[EtcdMember], disk: MemberDisk, tls: TlsFiles, witness: Witness
+    ) -> None:
+        self._member = member
+        self._disk = disk
+        self._witness = witness
+        self._gateway = EtcdGateway([member.client_address], tls)
+        self._reclaim_gateway = EtcdGateway([member.client_address], tls, RECLAIM_TIMEOUT_S)
+        self._peer_gateway = EtcdGateway([peer.client_address for peer in peers], tls)
+        self.reply_time = 0.0
+        """The monotonic time at which the member last answered."""
+        self._next_reclaim_time = 0.0
+        self._is_peer_url_current = False
+
+    async def maintain_member(self) -> None:
+        """Run until cancelled."""
+        async with aclosing(self._gateway), aclosing(self._reclaim_gateway), aclosing(self._peer_gateway):
+            while True:
+                try:
+                    await self._check_member()
+                except StoreUnavailableError as error:
+                    _logger.debug("cannot maintain %s: %s", self._member.name, error)
+                await asyncio.sleep(MAINTENANCE_INTERVAL_S)
+
+    async def _check_member(self) -> None:
+        previous_inode = self._disk.get_previous_inode()
+        status = await self._gateway.call_method("maintenance/status", {}, requires_leader=False)
+        self.reply_time = time.monotonic()
+        if status.get("isLearner"):  # It has returned after its removal.
+            arguments = {"ID": status["header"]["member_id"]}
+            await self._peer_gateway.call_method("cluster/member/promote", arguments)
+        version = await check_store_version(self._gateway, self._witness.table)
+        # A generation that the host has not adopted may be that of another store.
+        is_witnessed = version.generation == self._witness.table.get_version().generation
+        # A start ends generation 0, and a disk that recorded it would count as old.
+        if is_witnessed and version.generation:
+            self._disk.record_generation(version.generation)
+        if not self._is_peer_url_current:
+            await update_peer_url(self._gateway, self._member)
+            self._is_peer_url_current = True
+        if is_witnessed and previous_inode is not None and previous_inode == self._disk.get_previous_inode():
+            await asyncio.to_thread(self._disk.delete_previous_data)
+        is_full = any("NOSPACE" in error for error in status.get("errors", ()))
+        if is_full and (start_time := time.monotonic()) >= self._next_reclaim_time:
+            await self._reclaim_space()
+            interval_s = max(RECLAIM_INTERVAL_S, (time.monotonic() - start_time) / MAX_RECLAIM_TIME_SHARE)
+            self._next_reclaim_time = start_time + interval_s
+
+    async def _reclaim_space(self) -> None:
+        """Free the history and the deleted streams. Another member that is still full raises a new alarm."""
+        call_method = self._reclaim_gateway.call_method
+        revision = (await call_method("maintenance/status", {}))["header"]["revision"]
+        try:
+            await call_method("kv/compaction", {"revision": revision, "physical": True})
+        except StoreUnavailableError as error:
+            _logger.debug("no compaction, as when the revision is already compacted: %s", error)
+        # dbSizeInUse cannot predict the result: it counts freed pages until a later commit.
+        await call_method("maintenance/defragment", {})
+        status = await call_method("maintenance/status", {})
+        limit_bytes = int(RESUME_QUOTA_SHARE * get_quota_bytes())
+        if (used_bytes := int(status["dbSize"])) > limit_bytes:
+            _logger.error(
+                "%s is full: it holds %d bytes, and accepts writes at %d; waiting for streams to expire",
+                *(self._member.name, used_bytes, limit_bytes),
+            )
+            return
+        for alarm in (await call_method("maintenance/alarm", {"action": "GET"})).get("alarms", ()):
+            if alarm["alarm"] == "NOSPACE":
+                await call_method("maintenance/alarm", {**alarm, "action": "DEACTIVATE"})
+        _logger.warning("%s was full, and accepts writes again", self._member.name)
