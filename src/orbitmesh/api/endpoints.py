@@ -24,7 +24,7 @@ from orbitmesh.api.http.fair_sharing import FairPool, FairWorker, LoopScheduler
 from orbitmesh.api.http.responses import BufferedResponse, CompletionResponse, ResponseContext, StreamReader
 from orbitmesh.api.http.result_events import ResultEventsResponse
 from orbitmesh.api.metrics import StationMetrics
-from orbitmesh.api.openai.choices import BatchResponse
+from orbitmesh.api.openai.choices import ChoicesResponse
 from orbitmesh.api.openai.formatting import ID_PREFIXES, Endpoint, ServedModel, decode_options
 from orbitmesh.api.openai.grammar_checker import GrammarChecker
 from orbitmesh.api.openai.parsing import Generation, Origin, RequestParser, compute_response_digest
@@ -73,32 +73,33 @@ class Endpoints:
         }
 
     async def create_completion(self, request: Request) -> Response:
-        origin, is_chat = _get_origin(request), _get_endpoint(request) == "chat"
+        origin = _get_origin(request)
         async with self._receive_body(request) as (body, deadline):
-            generation = await self._context.worker.run_function(
-                origin.scope, self._parser.parse_completion, body, is_chat, origin, deadline=deadline
-            )
-            await self._grammars.check_grammars(origin.scope, generation.grammars, deadline)
-        return self._add_result_events(
-            request, self._start_generation(generation, origin.scope), generation.is_streaming
-        )
-
-    async def create_response(self, request: Request) -> Response:
-        origin, context = _get_origin(request), self._context
-        async with self._receive_body(request) as (body, deadline):
-            run_function = partial(context.worker.run_function, origin.scope, deadline=deadline)
-            parsed = await run_function(_parse_responses_body, body)
-            previous_id = parsed.body.previous_response_id
-            try:
-                messages = await self._read_conversation(previous_id, origin.scope) if previous_id else []
-                generation = await run_function(self._parser.parse_response, parsed, messages, origin)
-                await self._grammars.check_grammars(origin.scope, generation.grammars, deadline)
-                slot = context.background.reserve_slot(origin.scope) if parsed.body.background else None
-            except ApiError as error:
-                generation, slot = await self._find_repeated_response(parsed, origin, error), None
+            generation, slot = await self.parse_generation(_get_endpoint(request), body, origin, deadline)
         return self._add_result_events(
             request, self._start_generation(generation, origin.scope, slot), generation.is_streaming
         )
+
+    async def parse_generation(
+        self, endpoint: Endpoint, body: bytes, origin: Origin, deadline: float
+    ) -> tuple[Generation, ExitStack | None]:
+        """Return the checked request, and the reserved slot of a new background response."""
+        context = self._context
+        run_function = partial(context.worker.run_function, origin.scope, deadline=deadline)
+        if endpoint != "responses":
+            generation = await run_function(self._parser.parse_completion, body, endpoint == "chat", origin)
+            await self._grammars.check_grammars(origin.scope, generation.grammars, deadline)
+            return generation, None
+        parsed = await run_function(_parse_responses_body, body)
+        previous_id = parsed.body.previous_response_id
+        try:
+            messages = await self._read_conversation(previous_id, origin.scope) if previous_id else []
+            generation = await run_function(self._parser.parse_response, parsed, messages, origin)
+            await self._grammars.check_grammars(origin.scope, generation.grammars, deadline)
+            slot = context.background.reserve_slot(origin.scope) if parsed.body.background else None
+        except ApiError as error:
+            return await self._find_repeated_response(parsed, origin, error), None
+        return generation, slot
 
     async def resume_completion(
         self, request: Request, stream: bool = False, starting_after: int = -1
@@ -187,7 +188,7 @@ class Endpoints:
         return {name: {"id": name, **self._model_fields} for name in names}
 
     def _add_result_events(
-        self, request: Request, response: CompletionResponse | BatchResponse, is_streaming: bool
+        self, request: Request, response: CompletionResponse | ChoicesResponse, is_streaming: bool
     ) -> Response:
         if is_streaming or request.headers.get(RESULT_EVENTS_HEADER) != "true":
             return response
@@ -195,9 +196,9 @@ class Endpoints:
 
     def _start_generation(
         self, generation: Generation, scope: str, background_slot: ExitStack | None = None
-    ) -> CompletionResponse | BatchResponse:
+    ) -> CompletionResponse | ChoicesResponse:
         if len(generation.requests) > 1:
-            return BatchResponse(self._context, scope, self._station.streams, generation)
+            return ChoicesResponse(self._context, scope, self._station.streams, generation)
         open_stream = partial(self._station.streams.create_stream, generation.requests[0])
         return CompletionResponse(
             self._context, scope, open_stream, generation.is_streaming, background_slot=background_slot

@@ -30,7 +30,7 @@ def create_app(
         app.post(path)(endpoints.create_completion)
         app.get(path + "/{completion_id}")(endpoints.resume_completion)
         app.delete(path + "/{completion_id}")(endpoints.delete_completion)
-    app.post("/v1/responses")(endpoints.create_response)
+    app.post("/v1/responses")(endpoints.create_completion)
     app.get("/v1/responses/{completion_id}")(endpoints.resume_completion)
     app.delete("/v1/responses/{completion_id}")(endpoints.delete_completion)
     app.post("/v1/responses/{completion_id}/cancel")(endpoints.cancel_response)

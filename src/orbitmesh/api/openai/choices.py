@@ -2,6 +2,7 @@
 
 import asyncio
 import time
+from collections.abc import Collection
 from contextlib import ExitStack
 from functools import partial
 from typing import Any
@@ -26,7 +27,7 @@ _CHOICE_FIELDS = ("epochs", "state_digests", "traces", "prompt_token_ids")
 _CAPACITY_ERROR_CODES = ("overloaded", "rate_limit_exceeded")
 
 
-class BatchResponse(Response):
+class ChoicesResponse(Response):
     """Choice 0 is admitted or refused for the whole request. It holds the Idempotency-Key and sets the model.
 
     The other choices start after that, and wait for capacity. Any other error is the response, and suspends
@@ -61,29 +62,32 @@ class BatchResponse(Response):
 
     async def __call__(self, scope: Scope, receive: Receive, send: Send) -> None:
         self._request_age_s = scope["state"]["measure_request_age"]()
+        reader = asyncio.create_task(self.read_body())
+        watcher = asyncio.create_task(wait_for_disconnect(receive))
+        try:
+            await asyncio.wait([reader, watcher], return_when=asyncio.FIRST_COMPLETED)
+            if not reader.done():
+                return
+            response: Response = BufferedResponse(self._context, self._client, reader.result())
+        except ApiError as error:
+            self._context.metrics.count_error(error.code)
+            response = self._create_error_response(error)
+        finally:
+            await cancel_tasks([reader, watcher])
+        await response(scope, receive, send)
+
+    async def read_body(self) -> bytes:
+        """Generate every choice, and return the JSON of the response. Raises ApiError."""
         with ExitStack() as reservations:
             tasks = [
                 asyncio.create_task(self._read_choice(index, reservations))
                 for index in range(len(self._requests))
             ]
-            results = asyncio.gather(*tasks)
-            watcher = asyncio.create_task(wait_for_disconnect(receive))
             renewer = asyncio.create_task(self._repeat_renewals())
             try:
-                futures: list[asyncio.Future[Any]] = [results, watcher]
-                await asyncio.wait(futures, return_when=asyncio.FIRST_COMPLETED)
-                if not results.done():
-                    return
-                body = msgspec.json.encode(self._merge_results(results.result()))
-                response: Response = BufferedResponse(self._context, self._client, body)
-            except ApiError as error:
-                self._context.metrics.count_error(error.code)
-                response = self._create_error_response(error)
+                return msgspec.json.encode(self._merge_results(await asyncio.gather(*tasks)))
             finally:
-                for task in (*tasks, watcher, renewer):
-                    task.cancel()
-                await asyncio.gather(results, *tasks, return_exceptions=True)
-        await response(scope, receive, send)
+                await cancel_tasks([*tasks, renewer])
 
     async def _repeat_renewals(self) -> None:
         while True:
@@ -193,3 +197,10 @@ class BatchResponse(Response):
             "choices": [result["choices"][0] for result in results],
             "usage": create_usage(prompt_count, completion_count, cached_count),
         }
+
+
+async def cancel_tasks(tasks: Collection[asyncio.Task[Any]]) -> None:
+    """Return once the tasks have ended, and discard their exceptions."""
+    for task in tasks:
+        task.cancel()
+    await asyncio.gather(*tasks, return_exceptions=True)
