@@ -6,8 +6,10 @@ from random import Random
 import pytest
 
 from orbitmesh.emulation.faults import Fault
-from orbitmesh.protocol.band_messages import LinkReport, RowsHeld, StationRequirements, StreamRequirements
-from orbitmesh.protocol.data_messages import RowsReply
+from orbitmesh.protocol.holder_messages import RowsHeld
+from orbitmesh.protocol.kv_messages import RowsReply
+from orbitmesh.protocol.link_messages import LinkReport
+from orbitmesh.protocol.scheduler_messages import StationRequirements, StreamRequirements
 from orbitmesh.satellite.kv.row_transfer import RowTransfers
 from orbitmesh.station.bands.scheduler.band_lanes import BandLanes
 from orbitmesh.station.bands.scheduler.fleet_view import FleetView

@@ -5,7 +5,8 @@ import pytest
 
 from orbitmesh.model.steps import get_preview_block_id
 from orbitmesh.placement.plan import NO_QUARTER
-from orbitmesh.protocol.band_messages import HoldRows, PrefillChunk, PrefillPlan
+from orbitmesh.protocol.holder_messages import HoldRows
+from orbitmesh.protocol.prefill_messages import PrefillChunk, PrefillPlan
 from orbitmesh.satellite.bands.prefill.worker import ATTENTION_TASK, ROWS_TASK, TASKS_PER_LAYER
 from tests.support.group_steps import BAND_SETTINGS
 from tests.support.mesh_cluster import RELIABLE_LINKS, MeshCluster

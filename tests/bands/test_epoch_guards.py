@@ -7,7 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from orbitmesh.model.sampling_options import GREEDY, SamplingOptions
-from orbitmesh.protocol.band_messages import GroupHandoff, HeadCandidate, HeadLogits, PassDeclined
+from orbitmesh.protocol.decode_messages import GroupHandoff, HeadCandidate, HeadLogits, PassDeclined
 from orbitmesh.satellite.weights.inventory import Inventory
 from tests.support.mesh_client import create_token_ids, filter_messages, open_stream
 from tests.support.mesh_cluster import BANDS, start_mesh

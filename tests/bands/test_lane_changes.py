@@ -1,6 +1,6 @@
 """Where a stream goes after the loss of its lane, and how its rows follow."""
 
-from orbitmesh.protocol.data_messages import RowsRequest
+from orbitmesh.protocol.kv_messages import RowsRequest
 from orbitmesh.satellite.kv.row_transfer import WINDOW_SIZE
 from tests.support.mesh_client import create_token_ids, filter_messages, open_stream
 from tests.support.mesh_cluster import SLICED_BANDS, start_mesh

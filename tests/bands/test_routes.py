@@ -3,7 +3,7 @@ from itertools import combinations
 import pytest
 from msgspec.structs import replace
 
-from orbitmesh.protocol.band_messages import GroupHandoff, Lane, Route
+from orbitmesh.protocol.decode_messages import GroupHandoff, Lane, Route
 from orbitmesh.satellite.bands.decode.routes import find_fallback, get_precedence, list_served, replace_group
 
 HEAD_STEP = 9

@@ -4,8 +4,8 @@ import logging
 
 import pytest
 
-from orbitmesh.protocol.band_messages import StationRequirements
-from orbitmesh.protocol.data_messages import PrefillLocation
+from orbitmesh.protocol.prefix_messages import PrefillLocation
+from orbitmesh.protocol.scheduler_messages import StationRequirements
 from orbitmesh.station.bands.scheduler import scheduler_host
 from orbitmesh.station.bands.scheduler.worker_choice import WorkerChooser
 from tests.support.cluster import SCHEDULER_ERROR_TEXT

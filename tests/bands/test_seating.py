@@ -6,8 +6,10 @@ import pytest
 from msgspec.structs import replace
 
 from orbitmesh.emulation.faults import Fault
-from orbitmesh.protocol.band_messages import LinkReport, PrefillChunk, StationRequirements, StreamRequirements
-from orbitmesh.protocol.data_messages import RunRejected
+from orbitmesh.protocol.link_messages import LinkReport
+from orbitmesh.protocol.prefill_messages import PrefillChunk
+from orbitmesh.protocol.run_messages import RunRejected
+from orbitmesh.protocol.scheduler_messages import StationRequirements, StreamRequirements
 from orbitmesh.satellite.bands.prefill.worker import PrefillWorker
 from orbitmesh.satellite.kv.kv_cache import KvCache
 from orbitmesh.satellite.kv.run_lease import RUN_LEASE_S, SWEEP_INTERVAL_S

@@ -2,7 +2,7 @@
 
 import pytest
 
-from orbitmesh.protocol.band_messages import HeadCandidate, RouteUpdate
+from orbitmesh.protocol.decode_messages import HeadCandidate, RouteUpdate
 from tests.support.mesh_client import create_token_ids, filter_messages, open_stream
 from tests.support.mesh_cluster import BANDS, PAIR_PRICE, start_mesh
 

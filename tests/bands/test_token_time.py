@@ -5,7 +5,7 @@ from statistics import median
 import pytest
 
 from orbitmesh.placement.bands.forecast import BandForecaster
-from orbitmesh.protocol.band_messages import RouteUpdate
+from orbitmesh.protocol.decode_messages import RouteUpdate
 from tests.support.mesh_client import create_token_ids, open_stream, record_messages
 from tests.support.mesh_cluster import PAIR_PRICE, STRIP_SHELL, start_mesh
 

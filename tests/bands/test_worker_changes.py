@@ -3,15 +3,11 @@
 from collections import Counter
 from random import Random
 
-from orbitmesh.protocol.band_messages import (
-    HoldRows,
-    NeighborProbe,
-    PrefillChunk,
-    StationRequirements,
-    StreamRequirements,
-    WorkerChain,
-)
-from orbitmesh.protocol.data_messages import PrefillProgress
+from orbitmesh.protocol.holder_messages import HoldRows, WorkerChain
+from orbitmesh.protocol.link_messages import NeighborProbe
+from orbitmesh.protocol.prefill_messages import PrefillChunk
+from orbitmesh.protocol.run_messages import PrefillProgress
+from orbitmesh.protocol.scheduler_messages import StationRequirements, StreamRequirements
 from orbitmesh.station.bands.scheduler.fleet_view import REPORT_LIFETIME_S
 from orbitmesh.station.bands.scheduler.scheduler import BandScheduler
 from orbitmesh.station.bands.scheduler.worker_choice import WorkerChooser

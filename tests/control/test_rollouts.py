@@ -12,8 +12,8 @@ from orbitmesh.model.checkpoint.identity import FIRST_MODEL
 from orbitmesh.model.checkpoint.loading import load_checkpoint
 from orbitmesh.model.sampling_options import SamplingOptions
 from orbitmesh.placement.plan import find_sharing_lanes
-from orbitmesh.protocol.band_messages import HoldRows
-from orbitmesh.protocol.data_messages import OpenRun
+from orbitmesh.protocol.holder_messages import HoldRows
+from orbitmesh.protocol.lane_messages import OpenRun
 from orbitmesh.station import plan_directory
 from tests.control.test_drains import set_drained_nodes
 from tests.support.mesh_client import MeshConnection, create_token_ids, open_stream, record_messages

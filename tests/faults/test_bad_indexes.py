@@ -3,7 +3,8 @@
 import pytest
 
 from orbitmesh.protocol.control_messages import BlockChunk, ChunkRequest, ReadinessQuery, ReadinessRequest
-from orbitmesh.protocol.data_messages import LaneLoads, RowRange, RowsRequest
+from orbitmesh.protocol.kv_messages import RowRange, RowsRequest
+from orbitmesh.protocol.lane_messages import LaneLoads
 from tests.support.mesh_client import create_token_ids, open_stream
 from tests.support.mesh_cluster import create_lane, start_mesh
 

@@ -12,8 +12,10 @@ from orbitmesh.errors import UsageError
 from orbitmesh.model.checkpoint.loading import load_checkpoint
 from orbitmesh.model.reference import ReferenceDecoder
 from orbitmesh.model.sampling_options import GREEDY, SamplingOptions
-from orbitmesh.protocol.band_messages import GroupHandoff, PrefillChunk
-from orbitmesh.protocol.data_messages import ExpertReply, ExpertRequest, Handoff, Mirror, Partial, RowsReply
+from orbitmesh.protocol.decode_messages import GroupHandoff
+from orbitmesh.protocol.kv_messages import Mirror, RowsReply
+from orbitmesh.protocol.lane_messages import ExpertReply, ExpertRequest, Handoff, Partial
+from orbitmesh.protocol.prefill_messages import PrefillChunk
 from orbitmesh.station.token_sequence import TokenSequence
 from tests.support.mesh_client import create_token_ids, filter_messages, open_stream
 from tests.support.mesh_cluster import SLICED_BANDS, create_lane, start_mesh

@@ -7,8 +7,10 @@ from statistics import median
 import pytest
 
 from orbitmesh.emulation.faults import Fault
-from orbitmesh.protocol.band_messages import NeighborProbe, PrefillChunk, StationRequirements
-from orbitmesh.protocol.data_messages import TokenReport
+from orbitmesh.protocol.link_messages import NeighborProbe
+from orbitmesh.protocol.prefill_messages import PrefillChunk
+from orbitmesh.protocol.run_messages import TokenReport
+from orbitmesh.protocol.scheduler_messages import StationRequirements
 from orbitmesh.station.bands.generation.lane_holders import LaneHolders
 from orbitmesh.station.bands.scheduler.fleet_view import FleetView
 from orbitmesh.station.bands.scheduler.scheduler_host import SchedulerHost

@@ -7,7 +7,9 @@ import numpy as np
 import pytest
 
 from orbitmesh.emulation.faults import Fault
-from orbitmesh.protocol.data_messages import BackupRequest, RowSource, TokenReport
+from orbitmesh.protocol.kv_messages import RowSource
+from orbitmesh.protocol.lane_messages import BackupRequest
+from orbitmesh.protocol.run_messages import TokenReport
 from tests.support.mesh_client import create_token_ids, open_stream, record_messages
 from tests.support.mesh_cluster import create_lane, split_experts, start_mesh
 

@@ -3,7 +3,7 @@
 import msgspec
 import pytest
 
-from orbitmesh.protocol.data_messages import ExpertReply, ExpertRequest, Handoff
+from orbitmesh.protocol.lane_messages import ExpertReply, ExpertRequest, Handoff
 from tests.support.mesh_client import create_token_ids, filter_messages, open_stream, record_messages
 from tests.support.mesh_cluster import create_lane, start_mesh
 

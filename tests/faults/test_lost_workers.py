@@ -2,15 +2,11 @@
 
 import pytest
 
-from orbitmesh.protocol.band_messages import (
-    HoldRows,
-    LinkReport,
-    NeighborProbe,
-    PrefillChunk,
-    RowsHeld,
-    WorkerChain,
-)
-from orbitmesh.protocol.data_messages import PrefillProgress, RowsReply
+from orbitmesh.protocol.holder_messages import HoldRows, RowsHeld, WorkerChain
+from orbitmesh.protocol.kv_messages import RowsReply
+from orbitmesh.protocol.link_messages import LinkReport, NeighborProbe
+from orbitmesh.protocol.prefill_messages import PrefillChunk
+from orbitmesh.protocol.run_messages import PrefillProgress
 from orbitmesh.station.bands.generation import prefill_job
 from orbitmesh.station.bands.scheduler.worker_choice import WorkerChooser
 from tests.support.mesh_client import (

@@ -5,8 +5,10 @@ Each test also has a case without the trigger.
 
 import pytest
 
-from orbitmesh.protocol.band_messages import StationRequirements, WorkerChain
-from orbitmesh.protocol.data_messages import PrefillProgress, RowsReply
+from orbitmesh.protocol.holder_messages import WorkerChain
+from orbitmesh.protocol.kv_messages import RowsReply
+from orbitmesh.protocol.run_messages import PrefillProgress
+from orbitmesh.protocol.scheduler_messages import StationRequirements
 from orbitmesh.satellite.kv.row_transfer import RowTransfers
 from orbitmesh.station.bands.scheduler import scheduler_host
 from orbitmesh.station.bands.scheduler.band_lanes import BandLanes

@@ -5,22 +5,17 @@ from collections import Counter
 import pytest
 
 from orbitmesh.emulation.faults import Fault
-from orbitmesh.protocol.band_messages import (
-    LINK_REPORT_INTERVAL_S,
-    HoldRows,
-    NeighborProbe,
-    Placements,
-    PrefillChunk,
-    RowsHeld,
-    WorkerChain,
-)
-from orbitmesh.protocol.data_messages import (
+from orbitmesh.protocol.holder_messages import HoldRows, RowsHeld, WorkerChain
+from orbitmesh.protocol.kv_messages import (
     MAX_PRIORITY_ROW_COUNT,
     RowSource,
     RowsRefusal,
     RowsReply,
     RowsRequest,
 )
+from orbitmesh.protocol.link_messages import LINK_REPORT_INTERVAL_S, NeighborProbe
+from orbitmesh.protocol.prefill_messages import PrefillChunk
+from orbitmesh.protocol.scheduler_messages import Placements
 from orbitmesh.routing.outages import NOTICE_LIFETIME_S
 from tests.support.mesh_client import create_token_ids, filter_messages, open_stream, record_messages
 from tests.support.mesh_cluster import BANDS, start_mesh

@@ -9,8 +9,11 @@ from orbitmesh.emulation.faults import Fault
 from orbitmesh.model.sampling_options import GREEDY, SamplingOptions
 from orbitmesh.placement.plan import Stage
 from orbitmesh.protocol.accounts import Account
-from orbitmesh.protocol.band_messages import HoldRows, NeighborProbe, Placements, WorkerChain
-from orbitmesh.protocol.data_messages import CloseRun, PrefillProgress, RowsReply, TokenReport
+from orbitmesh.protocol.holder_messages import HoldRows, WorkerChain
+from orbitmesh.protocol.kv_messages import RowsReply
+from orbitmesh.protocol.link_messages import NeighborProbe
+from orbitmesh.protocol.run_messages import CloseRun, PrefillProgress, TokenReport
+from orbitmesh.protocol.scheduler_messages import Placements
 from orbitmesh.station.lanes.lane_prober import LaneProber
 from tests.support.fault_simulation import DRAIN_TIMEOUT_S
 from tests.support.mesh_client import create_token_ids, filter_messages, open_stream, record_messages

@@ -5,8 +5,9 @@ At full size, `orbitmesh bench lumara --workload faults --store etcd` has these 
 
 import pytest
 
-from orbitmesh.protocol.band_messages import RowsHeld, StationRequirements
-from orbitmesh.protocol.data_messages import TokenReport
+from orbitmesh.protocol.holder_messages import RowsHeld
+from orbitmesh.protocol.run_messages import TokenReport
+from orbitmesh.protocol.scheduler_messages import StationRequirements
 from orbitmesh.station.admission.congestion_window import MIN_SIZE
 from tests.support.mesh_client import (
     create_token_ids,

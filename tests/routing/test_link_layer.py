@@ -3,7 +3,7 @@
 import pytest
 
 from orbitmesh.protocol.codec import encode_message
-from orbitmesh.protocol.data_messages import RowsReply
+from orbitmesh.protocol.kv_messages import RowsReply
 from orbitmesh.routing.bulk_state import MAX_QUEUED_PACKETS
 from orbitmesh.routing.channel_state import WINDOW_SIZE
 from orbitmesh.routing.frames import Packet

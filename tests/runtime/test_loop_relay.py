@@ -8,7 +8,7 @@ from random import Random
 import pytest
 
 from orbitmesh.emulation.faults import LinkFaults
-from orbitmesh.protocol.data_messages import RowsReply
+from orbitmesh.protocol.kv_messages import RowsReply
 from orbitmesh.runtime.common.deployment import create_deployment
 from orbitmesh.runtime.common.disks import MemoryDisk
 from orbitmesh.runtime.drivers.satellite_driver import SatelliteDriver, compile_wait_loop

@@ -5,7 +5,8 @@ import pytest
 
 from orbitmesh.errors import UsageError
 from orbitmesh.protocol.codec import encode_message
-from orbitmesh.protocol.data_messages import ExpertReply, ExpertRequest, Handoff, Mirror, Partial, RowsReply
+from orbitmesh.protocol.kv_messages import Mirror, RowsReply
+from orbitmesh.protocol.lane_messages import ExpertReply, ExpertRequest, Handoff, Partial
 from tests.support.mesh_client import create_token_ids, open_stream, record_messages
 from tests.support.mesh_cluster import MeshCluster, create_lane, start_mesh
 

@@ -1,6 +1,7 @@
 """The life cycle of runs, KV memory, and the sharing of a board between prefill and decoding."""
 
-from orbitmesh.protocol.data_messages import CloseRun, OpenRun
+from orbitmesh.protocol.lane_messages import OpenRun
+from orbitmesh.protocol.run_messages import CloseRun
 from orbitmesh.satellite.board import PREFILL_PRIORITY, BoardScheduler
 from orbitmesh.satellite.kv.run_lease import RUN_LEASE_S, SWEEP_INTERVAL_S
 from tests.support.mesh_client import create_token_ids, filter_messages, open_stream, record_messages

@@ -9,9 +9,9 @@ import pytest
 
 from orbitmesh.model.grammar.grammar import GrammarError, GrammarMatcher, create_json_grammar
 from orbitmesh.model.sampling_options import GREEDY, SamplingOptions
-from orbitmesh.protocol.band_messages import HeadLogits
 from orbitmesh.protocol.codec import encode_message
-from orbitmesh.protocol.data_messages import HeadResult, Partial
+from orbitmesh.protocol.decode_messages import HeadLogits
+from orbitmesh.protocol.lane_messages import HeadResult, Partial
 from orbitmesh.satellite.bands.decode.pass_memory import SHARE_TIMEOUT_HOP_COUNT
 from orbitmesh.satellite.run_sampler import MASK_POLL_INTERVAL_S
 from orbitmesh.station.lanes import generation

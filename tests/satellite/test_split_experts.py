@@ -5,7 +5,8 @@ import numpy as np
 import pytest
 
 from orbitmesh.emulation.faults import Fault
-from orbitmesh.protocol.data_messages import ExpertRequest, Mirror, OpenRun
+from orbitmesh.protocol.kv_messages import Mirror
+from orbitmesh.protocol.lane_messages import ExpertRequest, OpenRun
 from orbitmesh.routing.network import Network
 from orbitmesh.satellite.lanes import state
 from orbitmesh.satellite.lanes.executor import DECODE_CHECK_INTERVAL_S

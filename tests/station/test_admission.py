@@ -2,7 +2,8 @@
 
 import pytest
 
-from orbitmesh.protocol.data_messages import OpenRun, RowsRequest, RunOpened
+from orbitmesh.protocol.kv_messages import RowsRequest
+from orbitmesh.protocol.lane_messages import OpenRun, RunOpened
 from orbitmesh.station.lanes.lane_chooser import LaneChooser
 from tests.support.mesh_client import create_token_ids, delay_messages, open_stream, record_messages
 from tests.support.mesh_cluster import BANDS, create_lane, start_mesh

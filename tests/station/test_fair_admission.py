@@ -6,7 +6,8 @@ from copy import deepcopy
 import pytest
 
 from orbitmesh.protocol.accounts import Account
-from orbitmesh.protocol.data_messages import CloseRun, LaneLoads, OpenRun
+from orbitmesh.protocol.lane_messages import LaneLoads, OpenRun
+from orbitmesh.protocol.run_messages import CloseRun
 from orbitmesh.protocol.streams import StreamRequest
 from orbitmesh.station.admission.queue import PREEMPTED_MESSAGE
 from tests.support.mesh_client import create_token_ids, filter_messages, open_stream

@@ -4,7 +4,7 @@ import gc
 
 import pytest
 
-from orbitmesh.protocol.data_messages import Mirror, RowsReply
+from orbitmesh.protocol.kv_messages import Mirror, RowsReply
 from orbitmesh.satellite.kv.kv_cache import StreamRows
 from tests.support.mesh_client import create_token_ids, filter_messages, open_stream
 from tests.support.mesh_cluster import create_lane, start_mesh

@@ -4,7 +4,7 @@ import msgspec
 import pytest
 
 from orbitmesh.emulation.faults import Fault
-from orbitmesh.protocol.data_messages import OpenRun
+from orbitmesh.protocol.lane_messages import OpenRun
 from tests.support.mesh_client import create_token_ids, filter_messages, open_stream, record_messages
 from tests.support.mesh_cluster import create_lane, start_mesh
 

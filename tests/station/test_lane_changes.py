@@ -6,7 +6,8 @@ from statistics import median
 import msgspec
 import pytest
 
-from orbitmesh.protocol.data_messages import Credit, Handoff, OpenRun, RowsReply
+from orbitmesh.protocol.kv_messages import RowsReply
+from orbitmesh.protocol.lane_messages import Credit, Handoff, OpenRun
 from orbitmesh.station.lanes.lane_chooser import LaneChoice, LaneChooser
 from tests.support.mesh_client import (
     create_token_ids,

@@ -2,7 +2,7 @@
 
 import pytest
 
-from orbitmesh.protocol.data_messages import RESERVED_REPLY_ROW_COUNT
+from orbitmesh.protocol.kv_messages import RESERVED_REPLY_ROW_COUNT
 from tests.support.mesh_client import create_token_ids, open_stream
 from tests.support.mesh_cluster import create_lane, start_mesh
 

@@ -3,7 +3,7 @@
 import pytest
 
 from orbitmesh.model.sampling_options import SamplingOptions
-from orbitmesh.protocol.data_messages import PromptLogprobs
+from orbitmesh.protocol.run_messages import PromptLogprobs
 from tests.support.mesh_client import create_token_ids, filter_messages, open_stream
 from tests.support.mesh_cluster import start_mesh
 

@@ -2,8 +2,8 @@
 
 import pytest
 
-from orbitmesh.protocol.band_messages import WorkerChain
-from orbitmesh.protocol.data_messages import CachedPrefixes
+from orbitmesh.protocol.holder_messages import WorkerChain
+from orbitmesh.protocol.prefix_messages import CachedPrefixes
 from orbitmesh.satellite.kv.run_lease import HANDOVER_CACHE_S, SWEEP_INTERVAL_S
 from orbitmesh.station import prefix_index
 from tests.support.mesh_client import create_token_ids, delay_messages, open_stream, record_messages

@@ -1,6 +1,6 @@
 """A stream is refused only if its KV rows stay unreachable and cannot be recomputed in time."""
 
-from orbitmesh.protocol.data_messages import RowsReply
+from orbitmesh.protocol.kv_messages import RowsReply
 from orbitmesh.station.stall_detector import StallDetector
 from tests.support.mesh_client import create_token_ids, delay_messages, filter_messages, open_stream
 from tests.support.mesh_cluster import create_lane, start_mesh

@@ -2,7 +2,7 @@
 
 import pytest
 
-from orbitmesh.protocol.data_messages import Handoff
+from orbitmesh.protocol.lane_messages import Handoff
 from orbitmesh.station.prefix_index import PrefixIndex
 from tests.support.mesh_client import create_token_ids, open_stream, record_messages
 from tests.support.mesh_cluster import start_mesh

@@ -2,14 +2,10 @@
 
 from collections import Counter
 
-from orbitmesh.protocol.band_messages import (
-    GroupHandoff,
-    HoldRows,
-    Placements,
-    PrefillChunk,
-    RoutedShare,
-    WorkerChain,
-)
+from orbitmesh.protocol.decode_messages import GroupHandoff, RoutedShare
+from orbitmesh.protocol.holder_messages import HoldRows, WorkerChain
+from orbitmesh.protocol.prefill_messages import PrefillChunk
+from orbitmesh.protocol.scheduler_messages import Placements
 from orbitmesh.routing.network import Network
 from orbitmesh.satellite.bands.decode.group_repair import GroupRepair
 from orbitmesh.satellite.bands.decode.pass_output import PassOutput

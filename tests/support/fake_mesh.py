@@ -8,7 +8,7 @@ from random import Random
 from types import SimpleNamespace
 
 from orbitmesh.orbit.contact_plan import ContactPlan
-from orbitmesh.protocol.data_messages import RowsReply
+from orbitmesh.protocol.kv_messages import RowsReply
 from orbitmesh.routing.frame_format import DATA_KIND, locate_packet
 from orbitmesh.routing.frames import decode_packet, encode_packet
 from orbitmesh.routing.network import Network

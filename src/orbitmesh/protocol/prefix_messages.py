@@ -1,7 +1,42 @@
-"""The messages with which a station that has just started reads the other stations' prefix indexes."""
+"""Messages of the prefix index: where cached KV rows are, and how a new station reads the others' indexes."""
 
-from orbitmesh.protocol.data_messages import CachedPrefixes
-from orbitmesh.protocol.message import Message
+from orbitmesh.protocol.kv_messages import RowSource
+from orbitmesh.protocol.message import LazyMessage, Message
+
+
+class StreamLocation(Message):
+    """Tells other stations where a stream's KV rows are, in case its client resumes there."""
+
+    stream_id: str
+    lane: int
+    holders: tuple[tuple[int, ...], ...]
+    """By stage."""
+    stalled_lanes: tuple[int, ...] = ()
+    """The fixed lanes on which generations of the stream have stalled since its last token, latest first."""
+
+
+class PrefillLocation(Message):
+    """Replaces the StreamLocation of a stream that has stopped before its lane had the workers' rows."""
+
+    source: RowSource
+
+
+class CachedPrefixes(Message):
+    """Tells other stations which prompts can use a stream's KV rows."""
+
+    location: StreamLocation
+    digests: tuple[int, ...]
+    """Of prefixes of the stream's token ids, from the shortest to that of all its rows."""
+    is_running: bool
+    superseded_ids: tuple[str, ...]
+    """Stopped streams whose rows this one includes."""
+
+
+class ExpireRows(LazyMessage):
+    """Tells a holder that another stream includes this one's rows, so that they need not stay cached."""
+
+    stream_id: str
+
 
 PageCursor = tuple[float, str]
 """An entry's expiry time, on the clock of the station that has it, and its stream id."""
@@ -20,4 +55,6 @@ class PrefixPage(Message):
     """Each with its remaining lifetime."""
 
 
-PrefixMessage = PrefixPageRequest | PrefixPage
+PrefixMessage = (
+    StreamLocation | PrefillLocation | CachedPrefixes | ExpireRows | PrefixPageRequest | PrefixPage
+)

@@ -7,9 +7,9 @@ Without it, each packet finds the region's edge one link at a time, with a route
 from math import inf, nextafter
 from typing import Final
 
-from orbitmesh.protocol.band_messages import LINK_REPORT_INTERVAL_S, OutageNotice
 from orbitmesh.protocol.context import NodeContext
 from orbitmesh.protocol.environment import Cancellable, Environment
+from orbitmesh.protocol.link_messages import LINK_REPORT_INTERVAL_S, OutageNotice
 from orbitmesh.routing.network import Network
 
 NOTICE_LIFETIME_S: Final = 2.5 * LINK_REPORT_INTERVAL_S

@@ -4,16 +4,11 @@ from collections.abc import Sequence
 from typing import Final
 
 from orbitmesh.placement.bands.group_model import DELAY_COUNT
-from orbitmesh.protocol.band_messages import GroupHandoff, HoldRows
 from orbitmesh.protocol.context import NodeContext
-from orbitmesh.protocol.data_messages import (
-    BackupRequest,
-    ExpertRequest,
-    Handoff,
-    Mirror,
-    OpenRun,
-    RowsRequest,
-)
+from orbitmesh.protocol.decode_messages import GroupHandoff
+from orbitmesh.protocol.holder_messages import HoldRows
+from orbitmesh.protocol.kv_messages import Mirror, RowsRequest
+from orbitmesh.protocol.lane_messages import BackupRequest, ExpertRequest, Handoff, OpenRun
 from orbitmesh.satellite.kv.kv_cache import StreamRows
 
 FIXED_BYTES: Final = 8

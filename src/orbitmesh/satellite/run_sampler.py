@@ -9,8 +9,8 @@ from orbitmesh.model.kernels.model_kernels import HEAD_SHARD_COUNT
 from orbitmesh.model.sampling import Sampler, TokenChoice
 from orbitmesh.model.sampling_options import TokenLogprobs
 from orbitmesh.protocol.context import NodeContext
-from orbitmesh.protocol.data_messages import RunSampling
 from orbitmesh.protocol.environment import Cancellable, Environment
+from orbitmesh.protocol.run_messages import RunSampling
 from orbitmesh.protocol.streams import StreamError
 from orbitmesh.satellite.kv.kv_cache import StreamRows
 

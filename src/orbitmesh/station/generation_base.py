@@ -7,7 +7,8 @@ from typing import Any
 from msgspec.structs import replace
 
 from orbitmesh.model.sampling import needs_logits
-from orbitmesh.protocol.data_messages import RunSampling, count_reserved_rows
+from orbitmesh.protocol.kv_messages import count_reserved_rows
+from orbitmesh.protocol.run_messages import RunSampling
 from orbitmesh.protocol.streams import GenerationListener, StreamError, StreamRequest, Token
 from orbitmesh.station.prefill_progress import PrefillProgressFilter
 from orbitmesh.station.prompt_logprobs import PromptLogprobTable

@@ -8,8 +8,8 @@ from orbitmesh.model import steps
 from orbitmesh.placement.plan import LanePlan
 from orbitmesh.protocol.context import NodeContext
 from orbitmesh.protocol.control_messages import ReadinessQuery, ReadinessReply
-from orbitmesh.protocol.data_messages import TokenReport
 from orbitmesh.protocol.environment import Environment
+from orbitmesh.protocol.run_messages import TokenReport
 from orbitmesh.routing.network import Network
 from orbitmesh.station.plan_directory import PlanDirectory
 

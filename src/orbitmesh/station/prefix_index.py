@@ -15,15 +15,17 @@ import numpy as np
 from msgspec.structs import replace
 
 from orbitmesh.protocol.context import NodeContext
-from orbitmesh.protocol.data_messages import (
+from orbitmesh.protocol.environment import Environment
+from orbitmesh.protocol.kv_messages import RowSource
+from orbitmesh.protocol.prefix_messages import (
     CachedPrefixes,
     ExpireRows,
+    PageCursor,
     PrefillLocation,
-    RowSource,
+    PrefixPage,
+    PrefixPageRequest,
     StreamLocation,
 )
-from orbitmesh.protocol.environment import Environment
-from orbitmesh.protocol.prefix_messages import PageCursor, PrefixPage, PrefixPageRequest
 from orbitmesh.protocol.streams import StreamRequest
 from orbitmesh.routing.network import Network
 

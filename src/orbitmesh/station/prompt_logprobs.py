@@ -1,7 +1,7 @@
 """The log probabilities of a prompt's tokens, which satellites report in any order."""
 
 from orbitmesh.model.sampling_options import TokenLogprobs
-from orbitmesh.protocol.data_messages import PromptLogprobs
+from orbitmesh.protocol.run_messages import PromptLogprobs
 
 
 class PromptLogprobTable:

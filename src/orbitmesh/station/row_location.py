@@ -6,7 +6,7 @@ from dataclasses import dataclass, field
 from msgspec.structs import replace
 
 from orbitmesh.placement.plan import LanePlan
-from orbitmesh.protocol.data_messages import RowSource
+from orbitmesh.protocol.kv_messages import RowSource
 from orbitmesh.protocol.streams import StreamRequest
 from orbitmesh.station.prefix_index import PrefixMatch
 

@@ -11,8 +11,8 @@ import logging
 import msgspec
 
 from orbitmesh.protocol.checksums import DamagedValueError, add_checksum, verify_checksum
-from orbitmesh.protocol.data_messages import ClockReading
 from orbitmesh.protocol.environment import Environment
+from orbitmesh.protocol.stream_messages import ClockReading
 from orbitmesh.routing.network import Network
 from orbitmesh.scenario.settings import Scenario
 

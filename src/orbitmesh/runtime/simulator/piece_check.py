@@ -17,8 +17,8 @@ import numpy as np
 from orbitmesh.emulation.environment import EmulatedEnvironment
 from orbitmesh.model.kernels.model_kernels import specialize_operation
 from orbitmesh.pointers import get_address
-from orbitmesh.protocol.band_messages import RoutedShare
 from orbitmesh.protocol.context import NodeContext
+from orbitmesh.protocol.decode_messages import RoutedShare
 from orbitmesh.protocol.step_loan import BYTES_TYPE, compile_loan_function
 from orbitmesh.runtime.simulator import piece_bounds, piece_rules
 from orbitmesh.satellite.bands.decode.pass_memory import HEADER_BYTES

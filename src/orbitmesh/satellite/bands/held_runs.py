@@ -9,25 +9,20 @@ from msgspec.structs import replace
 
 from orbitmesh.model import steps
 from orbitmesh.model.checkpoint.blocks import BlockCatalog
-from orbitmesh.protocol.band_messages import (
+from orbitmesh.protocol.context import NodeContext
+from orbitmesh.protocol.decode_messages import PassDeclined
+from orbitmesh.protocol.environment import Environment
+from orbitmesh.protocol.holder_messages import (
     HolderAbsent,
     HoldRows,
-    PassDeclined,
-    PrefillPlan,
+    RefusedLayers,
     RowsHeld,
     RunIdle,
     WorkerChain,
 )
-from orbitmesh.protocol.context import NodeContext
-from orbitmesh.protocol.data_messages import (
-    CloseRun,
-    Mirror,
-    RefusedLayers,
-    RowSource,
-    RunFailed,
-    RunRejected,
-)
-from orbitmesh.protocol.environment import Environment
+from orbitmesh.protocol.kv_messages import Mirror, RowSource
+from orbitmesh.protocol.prefill_messages import PrefillPlan
+from orbitmesh.protocol.run_messages import CloseRun, RunFailed, RunRejected
 from orbitmesh.routing.network import Network
 from orbitmesh.satellite.kv.kv_cache import MEMORY_FULL, KvCache, StreamRows
 from orbitmesh.satellite.kv.row_transfer import RowCopy, RowTransfers

@@ -3,9 +3,9 @@
 import math
 from typing import Final
 
-from orbitmesh.protocol.band_messages import LINK_REPORT_INTERVAL_S, LinkReport, LinkReportAcknowledgement
 from orbitmesh.protocol.context import NodeContext
 from orbitmesh.protocol.environment import Cancellable, Environment
+from orbitmesh.protocol.link_messages import LINK_REPORT_INTERVAL_S, LinkReport, LinkReportAcknowledgement
 from orbitmesh.routing.network import Network
 
 _START_DELAY_S: Final = 0.1

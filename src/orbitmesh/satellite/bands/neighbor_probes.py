@@ -3,9 +3,9 @@
 from math import inf
 from typing import Final
 
-from orbitmesh.protocol.band_messages import NeighborProbe
 from orbitmesh.protocol.context import NodeContext
 from orbitmesh.protocol.environment import MAX_LATENESS_S, Environment
+from orbitmesh.protocol.link_messages import NeighborProbe
 from orbitmesh.routing.network import Network
 
 PROBE_HOP_COUNT: Final = 5

@@ -9,9 +9,10 @@ import numpy as np
 from numpy.typing import NDArray
 
 from orbitmesh.pointers import get_address
-from orbitmesh.protocol.band_messages import HoldRows
 from orbitmesh.protocol.context import NodeContext
-from orbitmesh.protocol.data_messages import OpenRun, count_reserved_rows
+from orbitmesh.protocol.holder_messages import HoldRows
+from orbitmesh.protocol.kv_messages import count_reserved_rows
+from orbitmesh.protocol.lane_messages import OpenRun
 from orbitmesh.protocol.streams import StreamError
 
 Rows = NDArray[np.float32]

@@ -8,7 +8,8 @@ from math import inf
 from typing import Final
 
 from orbitmesh.protocol.context import NodeContext
-from orbitmesh.protocol.data_messages import (
+from orbitmesh.protocol.environment import MAX_LATENESS_S, Cancellable, Environment
+from orbitmesh.protocol.kv_messages import (
     MAX_PRIORITY_ROW_COUNT,
     RowRange,
     RowSource,
@@ -16,7 +17,6 @@ from orbitmesh.protocol.data_messages import (
     RowsReply,
     RowsRequest,
 )
-from orbitmesh.protocol.environment import MAX_LATENESS_S, Cancellable, Environment
 from orbitmesh.routing.network import Network
 from orbitmesh.satellite.kv.kv_cache import KvCache, StreamRows, get_backup_id
 from orbitmesh.satellite.message_checks import MessageChecks

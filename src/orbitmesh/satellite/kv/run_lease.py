@@ -4,8 +4,9 @@ from collections.abc import Callable
 from typing import Final
 
 from orbitmesh.protocol.context import NodeContext
-from orbitmesh.protocol.data_messages import CloseRun, ExpireRows
 from orbitmesh.protocol.environment import Environment
+from orbitmesh.protocol.prefix_messages import ExpireRows
+from orbitmesh.protocol.run_messages import CloseRun
 from orbitmesh.routing.network import Network
 from orbitmesh.satellite.kv.kv_cache import KvCache, StreamRows
 

@@ -13,7 +13,7 @@ from numpy.typing import NDArray
 from orbitmesh.model import steps
 from orbitmesh.model.kernels.model_kernels import EXPERT_SLICE_COUNT, HEAD_SHARD_COUNT
 from orbitmesh.protocol.context import NodeContext
-from orbitmesh.protocol.data_messages import HeadResult
+from orbitmesh.protocol.lane_messages import HeadResult
 from orbitmesh.satellite.lanes.state import Visit
 from orbitmesh.satellite.weights.block_store import MissingBlockError
 from orbitmesh.satellite.weights.inventory import Inventory

@@ -10,15 +10,9 @@ import numpy as np
 
 from orbitmesh.placement.plan import LanePlan
 from orbitmesh.placement.step_times import StepTimes
-from orbitmesh.protocol.data_messages import (
-    Handoff,
-    Mirror,
-    Partial,
-    PassHeader,
-    Presence,
-    RunFailed,
-    RunRejected,
-)
+from orbitmesh.protocol.kv_messages import Mirror
+from orbitmesh.protocol.lane_messages import Handoff, Partial, PassHeader, Presence
+from orbitmesh.protocol.run_messages import RunFailed, RunRejected
 from orbitmesh.protocol.streams import StreamError
 from orbitmesh.satellite.board import PREFILL_PRIORITY
 from orbitmesh.satellite.kv.kv_cache import KvCache

@@ -5,8 +5,8 @@ import numpy as np
 from orbitmesh.errors import NumericRangeError
 from orbitmesh.model.kernels.model_kernels import EXPERT_SLICE_COUNT
 from orbitmesh.protocol.context import NodeContext
-from orbitmesh.protocol.data_messages import ExpertReply, ExpertRequest
 from orbitmesh.protocol.environment import Environment
+from orbitmesh.protocol.lane_messages import ExpertReply, ExpertRequest
 from orbitmesh.protocol.streams import TraceEntry
 from orbitmesh.routing.network import Network
 from orbitmesh.satellite.board import PREFILL_PRIORITY, BoardScheduler

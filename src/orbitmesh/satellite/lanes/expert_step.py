@@ -4,8 +4,8 @@ from collections.abc import Callable
 
 import numpy as np
 
-from orbitmesh.protocol.data_messages import ExpertReply
 from orbitmesh.protocol.environment import Cancellable
+from orbitmesh.protocol.lane_messages import ExpertReply
 from orbitmesh.protocol.streams import TraceEntry
 from orbitmesh.satellite.board import BoardScheduler
 from orbitmesh.satellite.lanes.compute import Array

@@ -9,14 +9,8 @@ import numpy as np
 
 from orbitmesh.model import steps
 from orbitmesh.model.sampling import TokenChoice
-from orbitmesh.protocol.data_messages import (
-    Handoff,
-    PassHeader,
-    PrefillProgress,
-    PromptLogprobs,
-    RunFailed,
-    TokenReport,
-)
+from orbitmesh.protocol.lane_messages import Handoff, PassHeader
+from orbitmesh.protocol.run_messages import PrefillProgress, PromptLogprobs, RunFailed, TokenReport
 from orbitmesh.protocol.streams import StreamError, Token
 from orbitmesh.satellite.lanes.runner import Services
 from orbitmesh.satellite.lanes.state import Run, Visit

@@ -3,7 +3,7 @@
 from collections.abc import Callable
 from typing import Final
 
-from orbitmesh.protocol.data_messages import Presence, Probe
+from orbitmesh.protocol.lane_messages import Presence, Probe
 from orbitmesh.satellite.lanes.runner import Services
 from orbitmesh.satellite.lanes.state import Role, Run, Visit
 

@@ -9,8 +9,8 @@ import numpy as np
 
 from orbitmesh.model import steps
 from orbitmesh.protocol.context import NodeContext
-from orbitmesh.protocol.data_messages import ExpertReply, ExpertRequest
 from orbitmesh.protocol.environment import Cancellable, Environment
+from orbitmesh.protocol.lane_messages import ExpertReply, ExpertRequest
 from orbitmesh.routing.network import Network
 from orbitmesh.satellite.lanes.compute import Array
 from orbitmesh.satellite.lanes.state import Visit

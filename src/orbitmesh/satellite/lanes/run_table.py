@@ -5,15 +5,8 @@ from math import inf
 
 from msgspec.structs import replace
 
-from orbitmesh.protocol.data_messages import (
-    BackupRequest,
-    CloseRun,
-    Credit,
-    OpenRun,
-    Presence,
-    RunOpened,
-    RunRejected,
-)
+from orbitmesh.protocol.lane_messages import BackupRequest, Credit, OpenRun, Presence, RunOpened
+from orbitmesh.protocol.run_messages import CloseRun, RunRejected
 from orbitmesh.satellite.kv.kv_cache import KvCache, get_backup_id
 from orbitmesh.satellite.kv.row_transfer import RowTransfers
 from orbitmesh.satellite.kv.run_lease import COPY_REPORT_INTERVAL_S, HANDOVER_CACHE_S, RUN_LEASE_S, RunLeases

@@ -6,8 +6,8 @@ from typing import Final
 
 from orbitmesh.model import steps
 from orbitmesh.model.kernels.model_kernels import EXPERT_SLICE_COUNT, HEAD_SHARD_COUNT
-from orbitmesh.protocol.data_messages import HeadResult, Partial
 from orbitmesh.protocol.environment import Cancellable
+from orbitmesh.protocol.lane_messages import HeadResult, Partial
 from orbitmesh.protocol.streams import TraceEntry
 from orbitmesh.satellite.lanes.compute import Array, ExpertJob
 from orbitmesh.satellite.lanes.expert_step import ExpertStep

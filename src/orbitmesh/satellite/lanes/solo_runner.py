@@ -5,7 +5,7 @@ from functools import partial as bind
 
 from orbitmesh.model import steps
 from orbitmesh.model.kernels.model_kernels import HEAD_SHARD_COUNT
-from orbitmesh.protocol.data_messages import Mirror
+from orbitmesh.protocol.kv_messages import Mirror
 from orbitmesh.satellite.lanes.compute import Array
 from orbitmesh.satellite.lanes.decode_queue import DecodeQueue
 from orbitmesh.satellite.lanes.expert_step import ExpertStep

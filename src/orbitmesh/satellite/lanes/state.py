@@ -8,8 +8,8 @@ from numpy.typing import NDArray
 
 from orbitmesh.model.sampling_options import TokenLogprobs
 from orbitmesh.placement.plan import LanePlan, Stage
-from orbitmesh.protocol.data_messages import Credit, HeadResult, OpenRun, Partial, PassHeader
 from orbitmesh.protocol.environment import Cancellable
+from orbitmesh.protocol.lane_messages import Credit, HeadResult, OpenRun, Partial, PassHeader
 from orbitmesh.protocol.streams import TraceEntry
 from orbitmesh.satellite.kv.kv_cache import StreamRows
 from orbitmesh.satellite.kv.row_transfer import RowCopy

@@ -3,8 +3,8 @@
 import math
 from statistics import median_low
 
-from orbitmesh.protocol.data_messages import PrefillProgress, TokenReport
 from orbitmesh.protocol.environment import MAX_LATENESS_S, Environment
+from orbitmesh.protocol.run_messages import PrefillProgress, TokenReport
 from orbitmesh.routing.network import Network
 
 UPDATE_INTERVAL_S = 1.0

@@ -12,8 +12,9 @@ from dataclasses import dataclass
 
 from orbitmesh.placement.plan import LanePlan
 from orbitmesh.protocol.context import NodeContext
-from orbitmesh.protocol.data_messages import StreamLocation, TokenReport
 from orbitmesh.protocol.environment import Environment
+from orbitmesh.protocol.prefix_messages import StreamLocation
+from orbitmesh.protocol.run_messages import TokenReport
 from orbitmesh.protocol.streams import GenerationListener, StreamError, StreamRequest
 from orbitmesh.station.admission.congestion_window import CongestionWindow
 from orbitmesh.station.generation_base import GenerationBase

@@ -9,8 +9,8 @@ from numpy.typing import NDArray
 from orbitmesh.model.checkpoint.identity import FIRST_MODEL
 from orbitmesh.placement.design_load import MAX_BOARD_SHARE
 from orbitmesh.protocol.context import NodeContext
-from orbitmesh.protocol.data_messages import count_reserved_rows
 from orbitmesh.protocol.environment import Environment
+from orbitmesh.protocol.kv_messages import count_reserved_rows
 from orbitmesh.station.lanes.lane_loads import (
     PREFILL_ONLY_STREAMS,
     PREFILL_POSITIONS,

@@ -3,8 +3,8 @@
 import numpy as np
 from numpy.typing import NDArray
 
-from orbitmesh.protocol.data_messages import LaneLoads
 from orbitmesh.protocol.environment import Environment
+from orbitmesh.protocol.lane_messages import LaneLoads
 from orbitmesh.routing.network import Network
 
 STREAMS, PREFILL_ONLY_STREAMS, PREFILL_POSITIONS, RESERVED_ROWS = range(4)

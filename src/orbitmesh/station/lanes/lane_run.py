@@ -4,22 +4,18 @@ from collections.abc import Container, Iterable, Sequence
 from typing import Protocol, get_args
 
 from orbitmesh.placement.plan import LanePlan, Stage
-from orbitmesh.protocol.data_messages import (
-    BackupRequest,
+from orbitmesh.protocol.environment import Cancellable, Environment
+from orbitmesh.protocol.kv_messages import RowSource
+from orbitmesh.protocol.lane_messages import BackupRequest, Credit, OpenRun, RunOpened, Successor
+from orbitmesh.protocol.run_messages import (
     CloseRun,
-    Credit,
-    OpenRun,
     PrefillProgress,
     PromptLogprobs,
-    RowSource,
     RunFailed,
-    RunOpened,
     RunRejected,
     RunSampling,
-    Successor,
     TokenReport,
 )
-from orbitmesh.protocol.environment import Cancellable, Environment
 from orbitmesh.protocol.streams import StreamError, StreamRequest
 from orbitmesh.routing.network import Network
 from orbitmesh.station.lanes.run_opening import RunOpening

@@ -3,7 +3,7 @@
 import math
 from dataclasses import replace
 
-from orbitmesh.protocol.data_messages import MAX_PRIORITY_ROW_COUNT
+from orbitmesh.protocol.kv_messages import MAX_PRIORITY_ROW_COUNT
 from orbitmesh.station.lanes.lane_chooser import LaneChooser
 from orbitmesh.station.lanes.lane_run import LaneRun
 from orbitmesh.station.row_location import RowLocation

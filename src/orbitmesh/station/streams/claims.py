@@ -6,8 +6,8 @@ A claim is only a hint. If one is lost, two stations generate the stream, and th
 from collections.abc import Callable, Mapping
 from typing import NamedTuple
 
-from orbitmesh.protocol.data_messages import StreamClaims, StreamRelease
 from orbitmesh.protocol.environment import Environment
+from orbitmesh.protocol.stream_messages import StreamClaims, StreamRelease
 from orbitmesh.protocol.streams import StreamError
 from orbitmesh.routing.network import Network
 

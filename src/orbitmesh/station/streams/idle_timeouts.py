@@ -7,7 +7,7 @@ one. A client that keeps returning then gets its token, however long its outages
 
 from collections import OrderedDict
 
-from orbitmesh.protocol.data_messages import IdleTimeouts
+from orbitmesh.protocol.stream_messages import IdleTimeouts
 from orbitmesh.routing.network import Network
 
 RECONNECT_TIMEOUT_S = 2.0

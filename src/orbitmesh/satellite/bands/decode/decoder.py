@@ -9,7 +9,8 @@ from typing import Final
 from orbitmesh.errors import NumericRangeError
 from orbitmesh.model import steps
 from orbitmesh.placement.plan import LanePlan
-from orbitmesh.protocol.band_messages import (
+from orbitmesh.protocol.context import NodeContext
+from orbitmesh.protocol.decode_messages import (
     GroupHandoff,
     HeadCandidate,
     HeadLogits,
@@ -18,7 +19,6 @@ from orbitmesh.protocol.band_messages import (
     RouteUpdate,
     ShareRequest,
 )
-from orbitmesh.protocol.context import NodeContext
 from orbitmesh.protocol.environment import Environment
 from orbitmesh.routing.network import Network
 from orbitmesh.satellite.bands.decode.group_pass import GroupPass

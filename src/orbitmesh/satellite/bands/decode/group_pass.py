@@ -7,7 +7,7 @@ from orbitmesh.model import steps
 from orbitmesh.placement.bands import group_model
 from orbitmesh.placement.bands.group_model import MemberSchedule
 from orbitmesh.protocol import step_loan
-from orbitmesh.protocol.band_messages import GroupHandoff
+from orbitmesh.protocol.decode_messages import GroupHandoff
 from orbitmesh.protocol.streams import TraceEntry
 from orbitmesh.satellite.bands.decode import step as step_kernel
 from orbitmesh.satellite.bands.decode.pass_memory import PassMemory, get_share_authors, get_share_key

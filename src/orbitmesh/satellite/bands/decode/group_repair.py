@@ -4,7 +4,7 @@ from collections.abc import Callable
 
 from msgspec.structs import replace
 
-from orbitmesh.protocol.band_messages import Group, GroupHandoff, Route, ShareRequest
+from orbitmesh.protocol.decode_messages import Group, GroupHandoff, Route, ShareRequest
 from orbitmesh.protocol.environment import Environment
 from orbitmesh.protocol.streams import TraceEntry
 from orbitmesh.routing.network import Network

@@ -12,7 +12,8 @@ from orbitmesh.model.sampling import TokenChoice
 from orbitmesh.model.sampling_options import TokenLogprobs
 from orbitmesh.placement.bands.group_model import FIRST_RING_SHARD_COUNT
 from orbitmesh.placement.plan import LanePlan
-from orbitmesh.protocol.band_messages import (
+from orbitmesh.protocol.context import NodeContext
+from orbitmesh.protocol.decode_messages import (
     ROUTE_LEAD_S,
     GroupHandoff,
     HeadCandidate,
@@ -20,10 +21,9 @@ from orbitmesh.protocol.band_messages import (
     Route,
     RouteUpdate,
 )
-from orbitmesh.protocol.context import NodeContext
-from orbitmesh.protocol.data_messages import RunFailed, TokenReport
 from orbitmesh.protocol.environment import Environment
 from orbitmesh.protocol.message import Message
+from orbitmesh.protocol.run_messages import RunFailed, TokenReport
 from orbitmesh.protocol.streams import StreamError, Token, TraceEntry
 from orbitmesh.routing.network import Network
 from orbitmesh.satellite.bands.decode.group_pass import GroupPass

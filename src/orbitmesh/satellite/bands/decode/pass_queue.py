@@ -5,8 +5,8 @@ from math import inf
 from typing import Final
 
 from orbitmesh.errors import NumericRangeError
-from orbitmesh.protocol.data_messages import RunFailed
 from orbitmesh.protocol.environment import Environment
+from orbitmesh.protocol.run_messages import RunFailed
 from orbitmesh.protocol.streams import StreamError
 from orbitmesh.routing.network import Network
 from orbitmesh.satellite.bands.decode.group_pass import GroupPass

@@ -4,7 +4,7 @@ from collections.abc import Callable, Container, Sequence
 
 from msgspec.structs import replace
 
-from orbitmesh.protocol.band_messages import Group, GroupHandoff, Route
+from orbitmesh.protocol.decode_messages import Group, GroupHandoff, Route
 
 Precedence = tuple[int, bool, int, int, tuple[Group, ...], int]
 

@@ -14,8 +14,8 @@ from orbitmesh.model.kernels.arithmetic import Block
 from orbitmesh.model.kernels.model_kernels import HEAD_SHARD_COUNT
 from orbitmesh.model.sampling import TokenChoice
 from orbitmesh.placement.bands.group_model import FIRST_HEAD, LAST_HEAD
-from orbitmesh.protocol.band_messages import HeadLogits
 from orbitmesh.protocol.context import NodeContext
+from orbitmesh.protocol.decode_messages import HeadLogits
 from orbitmesh.protocol.streams import StreamError, TraceEntry
 from orbitmesh.satellite.bands.decode.group_pass import GroupPass
 from orbitmesh.satellite.message_checks import FLOAT_BYTES

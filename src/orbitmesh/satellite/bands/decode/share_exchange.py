@@ -4,7 +4,7 @@ from collections import deque
 from typing import Final
 
 from orbitmesh.placement.bands.step_timing import COPY_COUNT
-from orbitmesh.protocol.band_messages import RoutedShare
+from orbitmesh.protocol.decode_messages import RoutedShare
 from orbitmesh.protocol.environment import Environment
 from orbitmesh.routing.network import Network
 from orbitmesh.satellite.bands.decode.pass_memory import (

@@ -19,17 +19,11 @@ from orbitmesh.model.kernels.arithmetic import Block, FixedArray
 from orbitmesh.model.kernels.model_kernels import EXPERT_SLICE_COUNT
 from orbitmesh.model.sampling_options import TokenLogprobs
 from orbitmesh.placement.plan import NO_QUARTER
-from orbitmesh.protocol.band_messages import HolderAbsent, PrefillChunk, PrefillPlan
 from orbitmesh.protocol.context import NodeContext
-from orbitmesh.protocol.data_messages import (
-    MissingChunks,
-    PrefillProgress,
-    PromptLogprobs,
-    RunFailed,
-    RunRejected,
-    SentChunks,
-)
 from orbitmesh.protocol.environment import Cancellable, Environment
+from orbitmesh.protocol.holder_messages import HolderAbsent
+from orbitmesh.protocol.prefill_messages import MissingChunks, PrefillChunk, PrefillPlan, SentChunks
+from orbitmesh.protocol.run_messages import PrefillProgress, PromptLogprobs, RunFailed, RunRejected
 from orbitmesh.protocol.streams import StreamError
 from orbitmesh.routing.network import Network
 from orbitmesh.satellite.bands.held_runs import HeldRun, HeldRuns

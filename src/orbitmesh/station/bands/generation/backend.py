@@ -5,9 +5,10 @@ import zlib
 from collections.abc import Callable, Sequence
 
 from orbitmesh.protocol.accounts import AccountTable
-from orbitmesh.protocol.band_messages import Group, Placements, StationRequirements
 from orbitmesh.protocol.context import NodeContext
+from orbitmesh.protocol.decode_messages import Group
 from orbitmesh.protocol.environment import Environment
+from orbitmesh.protocol.scheduler_messages import Placements, StationRequirements
 from orbitmesh.routing.network import Network
 from orbitmesh.station.admission.congestion_window import CongestionWindow
 from orbitmesh.station.bands.generation.generation import BandGeneration, BandServices

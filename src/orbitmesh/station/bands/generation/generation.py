@@ -7,26 +7,21 @@ from dataclasses import dataclass, field
 from enum import Enum
 from itertools import chain
 
-from orbitmesh.protocol.band_messages import (
-    HolderAbsent,
-    Lane,
-    Placement,
-    Route,
-    RowsHeld,
-    StreamRequirements,
-    Workers,
-)
 from orbitmesh.protocol.context import NodeContext
-from orbitmesh.protocol.data_messages import (
+from orbitmesh.protocol.decode_messages import Lane, Route
+from orbitmesh.protocol.environment import Environment
+from orbitmesh.protocol.holder_messages import HolderAbsent, RowsHeld
+from orbitmesh.protocol.kv_messages import RowSource
+from orbitmesh.protocol.prefill_messages import Workers
+from orbitmesh.protocol.prefix_messages import StreamLocation
+from orbitmesh.protocol.run_messages import (
     PrefillProgress,
     PromptLogprobs,
-    RowSource,
     RunFailed,
     RunRejected,
-    StreamLocation,
     TokenReport,
 )
-from orbitmesh.protocol.environment import Environment
+from orbitmesh.protocol.scheduler_messages import Placement, StreamRequirements
 from orbitmesh.protocol.streams import GenerationListener, StreamError, StreamRequest
 from orbitmesh.routing.network import Network
 from orbitmesh.satellite.kv.run_lease import RUN_LEASE_S

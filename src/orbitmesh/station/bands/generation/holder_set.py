@@ -6,9 +6,10 @@ from dataclasses import dataclass
 
 from msgspec.structs import replace
 
-from orbitmesh.protocol.band_messages import HoldRows, RowsHeld
-from orbitmesh.protocol.data_messages import CloseRun, RefusedLayers, RowSource, RunRejected
+from orbitmesh.protocol.holder_messages import HoldRows, RefusedLayers, RowsHeld
+from orbitmesh.protocol.kv_messages import RowSource
 from orbitmesh.protocol.message import Message
+from orbitmesh.protocol.run_messages import CloseRun, RunRejected
 from orbitmesh.station.bands.generation.run_directory import (
     RunDirectory,
     RunOwner,

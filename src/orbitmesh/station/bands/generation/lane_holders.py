@@ -3,9 +3,10 @@
 from collections.abc import Collection, Iterable, Sequence
 
 from orbitmesh.placement.plan import LanePlan
-from orbitmesh.protocol.band_messages import Group, Placement
-from orbitmesh.protocol.data_messages import RowSource
+from orbitmesh.protocol.decode_messages import Group
 from orbitmesh.protocol.environment import Environment
+from orbitmesh.protocol.kv_messages import RowSource
+from orbitmesh.protocol.scheduler_messages import Placement
 from orbitmesh.station.bands.generation.holder_set import Holder, HolderSet
 from orbitmesh.station.prefill_progress import PrefillProgressFilter
 

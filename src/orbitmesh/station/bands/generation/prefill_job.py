@@ -4,9 +4,11 @@ from collections.abc import Collection, Iterable, Sequence
 
 from msgspec.structs import replace
 
-from orbitmesh.protocol.band_messages import HoldRows, PrefillPlan, WorkerChain, Workers
 from orbitmesh.protocol.context import NodeContext
-from orbitmesh.protocol.data_messages import CloseRun, RowSource
+from orbitmesh.protocol.holder_messages import HoldRows, WorkerChain
+from orbitmesh.protocol.kv_messages import RowSource
+from orbitmesh.protocol.prefill_messages import PrefillPlan, Workers
+from orbitmesh.protocol.run_messages import CloseRun
 from orbitmesh.station.bands.generation.holder_set import LEASE_RENEWAL_S
 from orbitmesh.station.bands.generation.run_directory import (
     ReplyHandler,

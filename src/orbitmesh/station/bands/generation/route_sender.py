@@ -6,7 +6,7 @@ from collections.abc import Sequence
 from msgspec.structs import replace
 
 from orbitmesh.placement.plan import LanePlan
-from orbitmesh.protocol.band_messages import ROUTE_LEAD_S, Group, GroupHandoff, Lane, Route, RouteUpdate
+from orbitmesh.protocol.decode_messages import ROUTE_LEAD_S, Group, GroupHandoff, Lane, Route, RouteUpdate
 from orbitmesh.protocol.environment import Environment
 from orbitmesh.routing.network import Network
 from orbitmesh.station.bands.generation.lane_holders import RELEASE_DELAY_S

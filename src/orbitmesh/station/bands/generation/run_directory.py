@@ -3,19 +3,19 @@
 from collections.abc import Callable
 from typing import Protocol, get_args
 
-from orbitmesh.protocol.band_messages import HolderAbsent, HoldRows, PrefillPlan, RowsHeld, RunIdle
-from orbitmesh.protocol.data_messages import (
+from orbitmesh.protocol.environment import Environment
+from orbitmesh.protocol.holder_messages import HolderAbsent, HoldRows, RefusedLayers, RowsHeld, RunIdle
+from orbitmesh.protocol.kv_messages import RowSource
+from orbitmesh.protocol.prefill_messages import PrefillPlan
+from orbitmesh.protocol.run_messages import (
     CloseRun,
     PrefillProgress,
     PromptLogprobs,
-    RefusedLayers,
-    RowSource,
     RunFailed,
     RunRejected,
     RunSampling,
     TokenReport,
 )
-from orbitmesh.protocol.environment import Environment
 from orbitmesh.protocol.streams import StreamRequest
 from orbitmesh.routing.network import Network
 from orbitmesh.station.prompt_logprobs import PromptLogprobTable

@@ -7,7 +7,9 @@ import numpy as np
 
 from orbitmesh.orbit.geometry import FloatArray
 from orbitmesh.placement.bands.group_model import GroupModel
-from orbitmesh.protocol.band_messages import Lane, Placement, StreamRequirements, Workers
+from orbitmesh.protocol.decode_messages import Lane
+from orbitmesh.protocol.prefill_messages import Workers
+from orbitmesh.protocol.scheduler_messages import Placement, StreamRequirements
 from orbitmesh.satellite.kv.row_transfer import IDLE_TIMEOUT_S
 from orbitmesh.station.bands.scheduler import lane_search
 from orbitmesh.station.bands.scheduler.fleet_view import FleetView

@@ -9,7 +9,7 @@ from orbitmesh.orbit.geometry import FloatArray
 from orbitmesh.orbit.link_graph import search_tree
 from orbitmesh.placement.bands.planner import get_ring_links
 from orbitmesh.placement.plan import LanePlan
-from orbitmesh.protocol.band_messages import LINK_REPORT_INTERVAL_S, LinkReport
+from orbitmesh.protocol.link_messages import LINK_REPORT_INTERVAL_S, LinkReport
 
 REFRESH_INTERVAL_S = 2.0
 PLANNING_HORIZON_S = 20.0

@@ -4,7 +4,7 @@ from collections import defaultdict
 from collections.abc import Iterable, Sequence
 from statistics import median_low
 
-from orbitmesh.protocol.band_messages import StreamRequirements
+from orbitmesh.protocol.scheduler_messages import StreamRequirements
 
 DEADLINE_PER_POSITION_S = 0.02
 """A prompt's deadline is later by this for each position, so that short ones go first and none starves."""

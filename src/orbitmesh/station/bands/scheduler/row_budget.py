@@ -8,8 +8,9 @@ import numpy as np
 
 from orbitmesh.orbit.link_graph import IntArray
 from orbitmesh.placement.plan import LanePlan
-from orbitmesh.protocol.band_messages import StreamRequirements, Workers
 from orbitmesh.protocol.context import NodeContext
+from orbitmesh.protocol.prefill_messages import Workers
+from orbitmesh.protocol.scheduler_messages import StreamRequirements
 from orbitmesh.station.bands.generation.lane_holders import RELEASE_DELAY_S
 
 CLOSE_DELAY_S = 0.7

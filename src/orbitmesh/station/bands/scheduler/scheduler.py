@@ -11,14 +11,14 @@ import numpy as np
 from orbitmesh.orbit.geometry import FloatArray
 from orbitmesh.placement.plan import LanePlan
 from orbitmesh.placement.step_times import get_chunk_time
-from orbitmesh.protocol.band_messages import (
-    LinkReport,
+from orbitmesh.protocol.context import NodeContext
+from orbitmesh.protocol.link_messages import LinkReport
+from orbitmesh.protocol.scheduler_messages import (
     Placement,
     Placements,
     StationRequirements,
     StreamRequirements,
 )
-from orbitmesh.protocol.context import NodeContext
 from orbitmesh.station.bands.scheduler.band_lanes import (
     BLOCKED_SEAT_COST,
     VACANCY_TIMEOUT_S,

@@ -8,15 +8,10 @@ from functools import partial
 from msgspec.structs import replace
 
 from orbitmesh.placement.plan import Stage
-from orbitmesh.protocol.band_messages import (
-    LINK_REPORT_INTERVAL_S,
-    LinkReport,
-    LinkReportAcknowledgement,
-    Placements,
-    StationRequirements,
-)
 from orbitmesh.protocol.context import NodeContext
 from orbitmesh.protocol.environment import Environment
+from orbitmesh.protocol.link_messages import LINK_REPORT_INTERVAL_S, LinkReport, LinkReportAcknowledgement
+from orbitmesh.protocol.scheduler_messages import Placements, StationRequirements
 from orbitmesh.routing.network import Network
 from orbitmesh.routing.outages import OutageNotices
 from orbitmesh.station.bands.scheduler.fleet_view import REFRESH_INTERVAL_S

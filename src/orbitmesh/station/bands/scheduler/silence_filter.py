@@ -9,8 +9,8 @@ from collections.abc import Callable
 
 from msgspec.structs import replace
 
-from orbitmesh.protocol.band_messages import LinkReport
 from orbitmesh.protocol.environment import Environment
+from orbitmesh.protocol.link_messages import LinkReport
 from orbitmesh.routing.channel_state import EXCESS_DELAY_DECAY_S, MAX_FALSE_SILENCE_S
 from orbitmesh.station.bands.scheduler.fleet_view import REPORT_LIFETIME_S
 

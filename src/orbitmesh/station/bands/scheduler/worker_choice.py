@@ -8,8 +8,9 @@ import numpy as np
 from orbitmesh.model import steps
 from orbitmesh.orbit.geometry import FloatArray
 from orbitmesh.placement.plan import NO_QUARTER, LanePlan
-from orbitmesh.protocol.band_messages import StreamRequirements, Workers
 from orbitmesh.protocol.context import NodeContext
+from orbitmesh.protocol.prefill_messages import Workers
+from orbitmesh.protocol.scheduler_messages import StreamRequirements
 from orbitmesh.station.bands.scheduler.fleet_view import FleetView
 from orbitmesh.station.bands.scheduler.row_budget import RowBudget
 from orbitmesh.station.bands.scheduler.worker_search import (

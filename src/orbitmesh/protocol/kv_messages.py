@@ -1,0 +1,104 @@
+"""Messages that carry KV rows between satellites, in every layout."""
+
+from collections.abc import Container, Iterable
+
+import msgspec
+
+from orbitmesh.protocol.message import LazyMessage, Message
+from orbitmesh.scenario.costs import CostModel
+
+MAX_PRIORITY_ROW_COUNT = 4
+"""A RowsReply with more rows is a bulk message, and may wait behind other copies."""
+RESERVED_REPLY_ROW_COUNT = 512
+
+
+def count_reserved_rows(context_length: int, row_capacity: int) -> int:
+    """Return the KV rows that a stream reserves at context_length. row_capacity is the most it can need."""
+    return min(context_length + RESERVED_REPLY_ROW_COUNT, row_capacity)
+
+
+class RowSource(msgspec.Struct, array_like=True):
+    """The satellites that should hold a stream's first row_count KV rows, by layer."""
+
+    stream_id: str
+    row_count: int
+    holders: dict[int, tuple[int, ...]]
+    pending_count: int = 0
+    """The number of trailing rows that are not computed yet, and whose token ids are not known."""
+    pending_s: float = 0.0
+    """The time in which those rows are expected."""
+    may_wait: bool = False
+    """Whether a holder that is itself copying these rows replies once it has them."""
+
+    def select_layers(self, layers: Iterable[int]) -> "RowSource":
+        """Return the source of some layers. Each layer asks another holder first, which spreads the copy."""
+        holders = {}
+        for layer in layers:
+            first = layer % max(len(self.holders[layer]), 1)
+            holders[layer] = self.holders[layer][first:] + self.holders[layer][:first]
+        return RowSource(self.stream_id, self.row_count, holders)
+
+    def exclude_holders(self, satellites: Container[int]) -> "RowSource":
+        """Return this source without satellites. A layer may then have no holder."""
+        holders = {
+            layer: tuple(key for key in keys if key not in satellites) for layer, keys in self.holders.items()
+        }
+        return RowSource(self.stream_id, self.row_count, holders)
+
+
+class Mirror(LazyMessage):
+    """KV rows that a member computed alone, by layer."""
+
+    run_id: int
+    position: int
+    token_ids: tuple[int, ...]
+    rows: dict[int, bytes]
+    is_stage_finished: bool
+    next_turn: int
+
+    def get_extra_bytes(self, costs: CostModel) -> int:
+        full_size = len(self.token_ids) * costs.kv_row_bytes
+        return sum(full_size - len(data) for data in self.rows.values())
+
+
+class RowRange(msgspec.Struct, array_like=True, gc=False):
+    request_id: int
+    layer: int
+    first_row: int
+    end_row: int
+    digest_row_count: int
+    """If it is below end_row, the rows are pending and the holder replies once it has all of them."""
+    chain_digest: bytes
+    """Identifies the model, the scope and the first digest_row_count token ids."""
+
+
+class RowsRequest(LazyMessage):
+    """Asks for one RowsReply per range, and one RowsRefusal for all the ranges that the holder lacks."""
+
+    stream_id: str
+    ranges: list[RowRange]
+    may_wait: bool = False
+    """As in RowSource."""
+
+
+class RowsReply(Message):
+    """As many of the requested rows as the holder has."""
+
+    request_id: int
+    row_count: int
+    rows: bytes
+    token_ids: tuple[int, ...] = ()
+    """The token ids of pending rows."""
+
+    def get_extra_bytes(self, costs: CostModel) -> int:
+        return self.row_count * costs.kv_row_bytes - len(self.rows)
+
+
+class RowsRefusal(Message):
+    """The holder has no row of these ranges, and so no later row of their layers."""
+
+    request_ids: list[int]
+    has_stream: bool
+
+
+KvMessage = Mirror | RowsRequest | RowsReply | RowsRefusal

@@ -1,0 +1,37 @@
+"""Messages that report the failed links and silent satellites of bands."""
+
+from orbitmesh.protocol.message import LazyMessage, Message
+
+LINK_REPORT_INTERVAL_S = 5.0
+
+
+class LinkReport(LazyMessage):
+    """A satellite's scheduled neighbors that it cannot use. A station forwards it to the scheduler."""
+
+    satellite: int
+    time: float
+    failed_neighbors: tuple[int, ...]
+    silent_neighbors: tuple[int, ...]
+
+
+class LinkReportAcknowledgement(LazyMessage):
+    """A station's answer to a LinkReport, without which the satellite sends it to another station."""
+
+    time: float
+    """That of the report."""
+
+
+class NeighborProbe(Message):
+    """Floods the surroundings of a silent satellite, so that the link layer finds the other silent ones."""
+
+    remaining_hop_count: int
+
+
+class OutageNotice(LazyMessage):
+    """The scheduler's flood of the silent satellites, through which no new route leads."""
+
+    time: float
+    satellites: frozenset[int]
+
+
+LinkMessage = LinkReport | LinkReportAcknowledgement | NeighborProbe | OutageNotice

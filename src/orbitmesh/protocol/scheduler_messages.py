@@ -1,0 +1,80 @@
+"""Messages between the stations and the scheduler of the bands."""
+
+import msgspec
+
+from orbitmesh.model.checkpoint.identity import FIRST_MODEL
+from orbitmesh.protocol.decode_messages import Group, Lane
+from orbitmesh.protocol.kv_messages import count_reserved_rows
+from orbitmesh.protocol.message import Message
+from orbitmesh.protocol.prefill_messages import Workers
+
+
+class Placement(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """The scheduler's decision for one stream."""
+
+    lane: Lane
+    holders: tuple[Group, ...]
+    """By ring: the satellites around the lane, and around the next one if the stream is moving."""
+    workers: Workers
+    job_number: int
+    is_vacant: bool
+    """False while another lane still computes on the groups' boards."""
+    prefill_deadline: float
+    has_detour: bool = False
+    """Whether a group of the lane has working members, and no working link between them."""
+
+
+class StreamRequirements(msgspec.Struct, array_like=True, gc=False):
+    key: int
+    context_length: int
+    row_capacity: int
+    prefill_count: int
+    """The positions that still need workers."""
+    job_number: int
+    """Increases when the station needs new workers."""
+    anchor: int
+    """A satellite that holds the stream's earlier rows, or -1."""
+    is_resume: bool
+    ready_holders: tuple[int, ...] | None
+    """The holders that have all rows, or None until the stream decodes."""
+    placement: Placement | None
+    """The latest that the station has received, from which a new scheduler continues."""
+    scope: str
+    finished_counts: tuple[int, ...] = ()
+    """By layer, the positions that the present workers have finished."""
+    model: str = FIRST_MODEL
+    weight: float = 1.0
+    """That of the scope's account."""
+    full_satellites: tuple[int, ...] = ()
+    """Those that have refused the stream's rows for lack of KV memory since it last decoded."""
+    stream_digest: int | None = None
+    """Unlike key, the same in all generations of a stream, which share their rows on a satellite."""
+
+    @property
+    def reserved_count(self) -> int:
+        return count_reserved_rows(self.context_length, self.row_capacity)
+
+
+class StationRequirements(Message):
+    """From a station to the scheduler: all its streams, and the satellites that have failed them."""
+
+    streams: list[StreamRequirements]
+    suspects: tuple[int, ...]
+    lateness_s: float = 0.0
+    """The moving average of the lateness that the satellites report to the station."""
+
+
+class Placements(Message):
+    """From the scheduler to a station, by StreamRequirements.key."""
+
+    placements: dict[int, Placement]
+    free_seat_count: int
+    backlogged_scopes: tuple[str, ...]
+    """The API keys whose new prompts get none of those seats."""
+    lost_satellites: frozenset[int]
+    """Those that the scheduler believes to be silent or cut off."""
+    is_full: bool = False
+    """Whether only a lack of seats keeps new streams out, so that ending a stream would admit one."""
+
+
+SchedulerMessage = StationRequirements | Placements
