@@ -15,7 +15,7 @@ from orbitmesh.client.relay import HttpRequest, RelayClient
     [(b"response.in_progress", []), (b"response.output_text.delta", ["stalled"])],
 )
 def test_relay_waits_for_a_response_without_events(monkeypatch, event_type, expected_failures):
-    monkeypatch.setattr("orbitmesh.client.resumption.GAP_TIMEOUT_S", 0.0)
+    monkeypatch.setattr("orbitmesh.client.resumption.CLIENT_GAP_TIMEOUT_S", 0.0)
     monkeypatch.setattr("orbitmesh.client.resumption.SILENCE_TIMEOUT_S", 2.0)
     failures = []
 

@@ -16,7 +16,7 @@ from orbitmesh.client.relay import HttpRequest, RelayClient
     ids=["event", "comment"],
 )
 def test_gap_timeout_waits_only_for_the_rest_of_an_event(monkeypatch, line_start, expected_result):
-    monkeypatch.setattr("orbitmesh.client.resumption.GAP_TIMEOUT_S", 0.2)
+    monkeypatch.setattr("orbitmesh.client.resumption.CLIENT_GAP_TIMEOUT_S", 0.2)
     monkeypatch.setattr("orbitmesh.client.resumption.SILENCE_TIMEOUT_S", 2.0)
     failures = []
 

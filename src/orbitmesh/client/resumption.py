@@ -7,11 +7,9 @@ from dataclasses import dataclass
 from typing import Any, Literal, Protocol
 
 from orbitmesh.protocol.environment import Cancellable
+from orbitmesh.protocol.timeouts import CLIENT_GAP_TIMEOUT_S
 
 SILENCE_TIMEOUT_S = 5.0
-GAP_TIMEOUT_S = 9.8
-"""A station sends an error 8 s into a gap. If it is paused before that, the silence timeout alone would
-expire up to 12 s into the gap, later than the 10 s promise allows."""
 ADMISSION_TIMEOUT_S = 12.0
 """A station may queue a new request for 10 s before it sends the first byte."""
 MAX_BACKOFF_S = 2.0
@@ -130,7 +128,7 @@ class ResumingClient(ABC):
     def _record_token(self, now: float) -> None:
         self._silence_deadline_s = now + SILENCE_TIMEOUT_S
         self._failure_count = 0
-        self._has_token, self._gap_deadline_s = True, now + GAP_TIMEOUT_S
+        self._has_token, self._gap_deadline_s = True, now + CLIENT_GAP_TIMEOUT_S
 
     def _extend_gap_deadline(self) -> None:
         """Only silence ends the download of an event, which a resume would restart."""
@@ -140,7 +138,7 @@ class ResumingClient(ABC):
         timeout_s = ADMISSION_TIMEOUT_S if self.stream_id is None else SILENCE_TIMEOUT_S
         now = self._stations.get_time()
         self._silence_deadline_s = now + timeout_s
-        self._gap_deadline_s = now + GAP_TIMEOUT_S if self._has_token else math.inf
+        self._gap_deadline_s = now + CLIENT_GAP_TIMEOUT_S if self._has_token else math.inf
         self._connection = self._send_request()
         self._check_deadlines()
 
@@ -148,7 +146,7 @@ class ResumingClient(ABC):
         if expired_deadline_s == self._silence_deadline_s:
             self.handle_end(Ending("silent", message=f"station {self.station} did not respond"))
         elif expired_deadline_s == self._gap_deadline_s:
-            message = f"station {self.station} sent no token or error for {GAP_TIMEOUT_S} s"
+            message = f"station {self.station} sent no token or error for {CLIENT_GAP_TIMEOUT_S} s"
             self.handle_end(Ending("stalled", message=message))
         else:
             deadline_s = min(self._silence_deadline_s, self._gap_deadline_s)

@@ -10,10 +10,11 @@ from orbitmesh.model.sampling import needs_logits
 from orbitmesh.protocol.kv_messages import count_reserved_rows
 from orbitmesh.protocol.run_messages import RunSampling
 from orbitmesh.protocol.streams import GenerationListener, StreamError, StreamRequest, Token
+from orbitmesh.protocol.timeouts import PROGRESS_TIMEOUT_S
 from orbitmesh.station.prefill_progress import PrefillProgressFilter
 from orbitmesh.station.prompt_logprobs import PromptLogprobTable
 from orbitmesh.station.row_location import get_row_capacity
-from orbitmesh.station.stall_detector import PROGRESS_TIMEOUT_S, StallDetector
+from orbitmesh.station.stall_detector import StallDetector
 from orbitmesh.station.timeline import EventKind, TimelineRecorder
 from orbitmesh.station.token_sequence import TokenSequence
 

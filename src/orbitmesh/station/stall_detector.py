@@ -1,5 +1,13 @@
 """When a generation's run counts as stalled, and when the generation must fail."""
 
+from orbitmesh.protocol.timeouts import (
+    COPY_TIMEOUT_S,
+    PREFILL_STALL_S,
+    PROBE_DELAY_S,
+    PROGRESS_TIMEOUT_S,
+    REBUILD_TIMEOUT_S,
+)
+
 DECODE_STALL_FACTOR = 2.0
 DECODE_STALL_MARGIN_S = 0.6
 MAX_SLOWDOWN = 1.5
@@ -8,14 +16,6 @@ MAX_STALL_BACKOFF = 4.0
 STALL_BACKOFF_DECAY = 0.9
 """A restart doubles the decode timeout and each token shortens it, so a slow lane cannot livelock."""
 REORDER_TIMEOUT_S = 0.3
-PREFILL_STALL_S = 5.0
-PROGRESS_TIMEOUT_S = 8.5
-PROBE_DELAY_S = 2.0
-"""After this time without progress, two rounds of probes and a start on another lane fit that timeout."""
-REBUILD_TIMEOUT_S = 7.0
-"""Lost rows are recomputed only if the next token is then expected within this time of the last one."""
-COPY_TIMEOUT_S = 7.8
-"""Otherwise their copy is retried for this time after the last token, within the stream's gap timeout."""
 
 
 class StallDetector:

@@ -12,6 +12,8 @@ from orbitmesh.satellite.kv.kv_cache import KvCache, StreamRows
 
 RUN_LEASE_S: Final = 30.0
 """A run without traffic for this time is closed, so a lost station pins no memory."""
+LEASE_RENEWAL_S: Final = RUN_LEASE_S / 3
+"""A station repeats the requests of a run without traffic this often."""
 HANDOVER_CACHE_S: Final = 15.0
 SPARE_CACHE_S: Final = 90.0
 """How long the second member of a fixed lane's stage keeps its copy."""

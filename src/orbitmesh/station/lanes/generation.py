@@ -16,6 +16,7 @@ from orbitmesh.protocol.environment import Environment
 from orbitmesh.protocol.prefix_messages import StreamLocation
 from orbitmesh.protocol.run_messages import TokenReport
 from orbitmesh.protocol.streams import GenerationListener, StreamError, StreamRequest
+from orbitmesh.satellite.kv.run_lease import LEASE_RENEWAL_S
 from orbitmesh.station.admission.congestion_window import CongestionWindow
 from orbitmesh.station.generation_base import GenerationBase
 from orbitmesh.station.lanes.lane_chooser import Demand, LaneChooser
@@ -27,7 +28,6 @@ from orbitmesh.station.prefix_index import PrefixIndex
 from orbitmesh.station.row_location import RowLocation, get_row_capacity
 from orbitmesh.station.timeline import TimelineRecorder
 
-LEASE_RENEWAL_S = 10.0
 DEGRADED_TOKEN_COUNT = 3
 REPAIR_INTERVAL_S = 2.0
 MIGRATION_INTERVAL_S = 10.0

@@ -5,11 +5,11 @@ from dataclasses import dataclass
 from orbitmesh.placement.plan import LanePlan
 from orbitmesh.protocol.control_messages import ReadinessReply
 from orbitmesh.protocol.environment import Environment
+from orbitmesh.protocol.timeouts import MEMBER_TIMEOUT_S, RESEND_INTERVAL_S
 from orbitmesh.routing.network import Network
 from orbitmesh.station.admission.congestion_window import CongestionWindow
 from orbitmesh.station.lane_health import get_host_groups, send_queries
 from orbitmesh.station.plan_directory import PlanDirectory
-from orbitmesh.station.timeouts import MEMBER_TIMEOUT_S, RESEND_INTERVAL_S
 
 RECHECK_INTERVAL_S = 5.0
 """The time between the requests to the missing hosts of an incomplete lane."""

@@ -17,12 +17,12 @@ from orbitmesh.protocol.run_messages import (
     TokenReport,
 )
 from orbitmesh.protocol.streams import StreamError, StreamRequest
+from orbitmesh.protocol.timeouts import RESEND_INTERVAL_S
 from orbitmesh.routing.network import Network
 from orbitmesh.station.lanes.run_opening import RunOpening
 from orbitmesh.station.prefill_progress import PrefillProgressFilter, Role
 from orbitmesh.station.prompt_logprobs import PromptLogprobTable
 from orbitmesh.station.row_location import RowLocation, get_row_capacity
-from orbitmesh.station.timeouts import RESEND_INTERVAL_S
 
 RunReply = RunOpened | RunRejected | RunFailed | PrefillProgress | PromptLogprobs | TokenReport
 

@@ -4,7 +4,7 @@ import math
 
 from orbitmesh.placement.plan import LanePlan, Stage
 from orbitmesh.protocol.lane_messages import RunOpened
-from orbitmesh.station.timeouts import MEMBER_TIMEOUT_S, RESEND_INTERVAL_S
+from orbitmesh.protocol.timeouts import MEMBER_TIMEOUT_S, RESEND_INTERVAL_S
 
 
 class RunOpening:

@@ -13,8 +13,9 @@ from msgspec.structs import replace
 from orbitmesh.model.checkpoint.loading import ARITHMETIC_VERSION
 from orbitmesh.protocol.checksums import DamagedValueError
 from orbitmesh.protocol.streams import StreamError, Token
+from orbitmesh.protocol.timeouts import GAP_TIMEOUT_S
 from orbitmesh.protocol.transactions import TransactionResult
-from orbitmesh.station.streams.connection import GAP_TIMEOUT_S, StreamConnection
+from orbitmesh.station.streams.connection import StreamConnection
 from orbitmesh.station.streams.entries import StreamEntries, get_page_size
 from orbitmesh.station.streams.errors import STREAM_NOT_FOUND, fail_on_exception
 from orbitmesh.station.streams.group_commit import STORE_UNAVAILABLE

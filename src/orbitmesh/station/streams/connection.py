@@ -6,11 +6,10 @@ from functools import partial
 
 from orbitmesh.protocol.environment import Environment
 from orbitmesh.protocol.streams import StreamError, StreamListener, StreamRequest
+from orbitmesh.protocol.timeouts import GAP_TIMEOUT_S
 from orbitmesh.station.streams.errors import fail_on_exception
 from orbitmesh.station.streams.records import SavedToken
 
-GAP_TIMEOUT_S = 8.0
-"""Leaves a margin for the error to reach the client within the promised 10 s."""
 MIN_FIRST_TIMEOUT_S = 0.5
 """However long a request has waited for the station, it has this time to read its saved tokens."""
 

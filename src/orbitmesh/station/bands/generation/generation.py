@@ -23,6 +23,7 @@ from orbitmesh.protocol.run_messages import (
 )
 from orbitmesh.protocol.scheduler_messages import Placement, StreamRequirements
 from orbitmesh.protocol.streams import GenerationListener, StreamError, StreamRequest
+from orbitmesh.protocol.timeouts import DETOUR_TIMEOUT_S
 from orbitmesh.routing.network import Network
 from orbitmesh.satellite.kv.run_lease import RUN_LEASE_S
 from orbitmesh.station.admission.congestion_window import CongestionWindow
@@ -37,12 +38,9 @@ from orbitmesh.station.generation_base import GenerationBase
 from orbitmesh.station.plan_directory import PlanDirectory
 from orbitmesh.station.prefix_index import PrefixIndex
 from orbitmesh.station.row_location import RowLocation, get_row_capacity
-from orbitmesh.station.streams.connection import GAP_TIMEOUT_S
 from orbitmesh.station.streams.errors import fail_on_exception
 from orbitmesh.station.timeline import PhaseName, TimelineRecorder
 
-DETOUR_TIMEOUT_S = GAP_TIMEOUT_S / 2
-"""The forecast does not hold for a pass over a detour, so it restarts only in time to be repeated once."""
 CONGESTION_WAIT_S = RUN_LEASE_S / 2
 """Waiting adds no load, and keeps the holders. A resume would copy every row to those of another seat."""
 CACHED_COPY_COUNT = 2

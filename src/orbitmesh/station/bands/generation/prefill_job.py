@@ -9,7 +9,7 @@ from orbitmesh.protocol.holder_messages import HoldRows, WorkerChain
 from orbitmesh.protocol.kv_messages import RowSource
 from orbitmesh.protocol.prefill_messages import PrefillPlan, Workers
 from orbitmesh.protocol.run_messages import CloseRun
-from orbitmesh.station.bands.generation.holder_set import LEASE_RENEWAL_S
+from orbitmesh.satellite.kv.run_lease import LEASE_RENEWAL_S
 from orbitmesh.station.bands.generation.run_directory import (
     ReplyHandler,
     RunDirectory,

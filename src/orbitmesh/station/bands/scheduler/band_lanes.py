@@ -10,12 +10,12 @@ from orbitmesh.placement.bands.group_model import GroupModel
 from orbitmesh.protocol.decode_messages import Lane
 from orbitmesh.protocol.prefill_messages import Workers
 from orbitmesh.protocol.scheduler_messages import Placement, StreamRequirements
+from orbitmesh.protocol.timeouts import GAP_TIMEOUT_S
 from orbitmesh.satellite.kv.row_transfer import IDLE_TIMEOUT_S
 from orbitmesh.station.bands.scheduler import lane_search
 from orbitmesh.station.bands.scheduler.fleet_view import FleetView
 from orbitmesh.station.bands.scheduler.lane_search import ANY_HOME, LANE_DTYPE, Records
 from orbitmesh.station.bands.scheduler.row_budget import RowBudget
-from orbitmesh.station.streams.connection import GAP_TIMEOUT_S
 
 LOOKAHEAD_TOKEN_COUNT = 50
 """A lane is arranged for the context that it will have after this many tokens."""
