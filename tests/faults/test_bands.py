@@ -117,7 +117,7 @@ def test_one_message_reveals_a_whole_lost_region(tiny_model):
     neighbor = min(region) - PLANE_SIZE
     cluster.call_node(neighbor, cluster.get_node(neighbor).network.send, min(region), NeighborProbe(0))
     cluster.run_for(1.5)
-    assert cluster.get_node(cluster.nodes.stations[0])._generator._plane._services.lost_satellites == region
+    assert cluster.get_node(cluster.nodes.stations[0])._generator._backend._services.lost_satellites == region
 
 
 def test_restarted_mirror_is_refilled(tiny_model):

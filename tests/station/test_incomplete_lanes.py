@@ -32,7 +32,7 @@ def test_dead_lanes_are_found_in_parallel_and_avoided_until_they_return(tiny_mod
         for lane in range(8)
     )
     cluster = start_mesh(tiny_model, plan)
-    chooser = cluster.get_node(cluster.nodes.stations[0])._generator._plane._chooser
+    chooser = cluster.get_node(cluster.nodes.stations[0])._generator._backend._chooser
     get_costs = chooser._get_entry_costs
     monkeypatch.setattr(chooser, "_get_entry_costs", lambda demand: get_costs(demand) * ([1] * 7 + [10]))
     dead_satellites = [member for lane in plan[:7] for member in lane.stages[0].members]

@@ -11,7 +11,7 @@ def start_chooser(checkpoint, lane_count):
     plan = tuple(create_lane(lane, "alternate", chunk_size=32) for lane in range(lane_count))
     allowance = ("service.on_time_base_s=0.1", "service.on_time_per_prompt_token_s=0.002")
     cluster = start_mesh(checkpoint, plan, *MEMORY_BOUND_BOARD, *allowance)
-    return cluster, cluster.get_node(cluster.nodes.stations[0])._generator._plane._chooser
+    return cluster, cluster.get_node(cluster.nodes.stations[0])._generator._backend._chooser
 
 
 def test_prefill_estimate_includes_the_reads_of_a_long_context(tiny_model):

@@ -1,5 +1,5 @@
 from orbitmesh.runtime.host.shared_memory import SharedSlots
-from orbitmesh.station.lanes.generation import Generation
+from orbitmesh.station.lanes.generation import LaneGeneration
 from tests.support.mesh_client import create_token_ids, open_stream
 from tests.support.mesh_cluster import create_lane, start_mesh
 
@@ -10,7 +10,7 @@ def test_status_of_many_streams_with_many_holders_fits_its_slot(tiny_model, monk
     stream.wait_for_tokens(1)
     station = cluster.get_node(stream.station)
     station._generator._running *= 1000
-    monkeypatch.setattr(Generation, "list_satellites", lambda _generation: list(range(900, 1000)))
+    monkeypatch.setattr(LaneGeneration, "list_satellites", lambda _generation: list(range(900, 1000)))
     slots = SharedSlots(1, dict)
     slots.write_value(0, station.get_status())
     status = slots.read_value(0)

@@ -1,5 +1,6 @@
 """What a generation does in every layout: the order of its tokens, its credit, and how it ends."""
 
+import math
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Collection, Sequence
 from typing import Any
@@ -42,6 +43,10 @@ class GenerationBase(ABC):
         """The prompt's rows that other streams have cached. Any further reused rows are the stream's own."""
         self.blocking_scopes: frozenset[str] = frozenset()
         """The scopes that used prefill time at its last failed admission, unless its own was among them."""
+        self.needs_admission = False
+        """The capacity with which it was admitted is gone before its first token."""
+        self.requeue_time = math.inf
+        """When that first happened."""
         self._is_finished = False
         needs_logprobs = request.sampling.returns_prompt_logprobs and not generated_token_ids
         self.prompt_logprobs = PromptLogprobTable(len(request.prompt_token_ids) - 1 if needs_logprobs else 0)

@@ -2,7 +2,6 @@
 
 from collections import Counter, deque
 from collections.abc import Iterator, Sequence
-from functools import partial
 from typing import Any
 
 import msgspec
@@ -16,13 +15,11 @@ from orbitmesh.routing.network import Network
 from orbitmesh.station.admission.congestion_window import CongestionWindow
 from orbitmesh.station.admission.model_chooser import ModelChooser
 from orbitmesh.station.admission.queue import AdmissionQueue
-from orbitmesh.station.bands.generation.backend import BandPlane
-from orbitmesh.station.bands.generation.generation import BandGeneration
-from orbitmesh.station.bands.scheduler.band_lanes import get_stream_limit
+from orbitmesh.station.backend import GenerationBackend, StationServices
+from orbitmesh.station.bands.generation.backend import BandBackend
 from orbitmesh.station.generation_base import GenerationBase
 from orbitmesh.station.lane_health import LaneHealth
-from orbitmesh.station.lanes.backend import LanePlane
-from orbitmesh.station.lanes.generation import Generation
+from orbitmesh.station.lanes.backend import LaneBackend
 from orbitmesh.station.plan_directory import PlanDirectory
 from orbitmesh.station.prefix_index import PrefixIndex
 from orbitmesh.station.timeline import TimelineRecorder
@@ -33,11 +30,6 @@ MAX_LISTED_RUNNING_BYTES = 160 * 1024
 """A process publishes at most 256 KiB of status, and a stream's entry grows with its holders."""
 MAX_LISTED_STOPPED_COUNT = 32
 HOST_OVERLOAD_MESSAGE = "The satellites' hosts are short of CPU. Retry later."
-SLOW_LINKS_ERROR = StreamError(
-    "overloaded",
-    "The links are too slow for bands: one token's link time exceeds the gap timeout. "
-    'The operator must raise links.rate_mbit_s or set service.layout = "lanes".',
-)
 DRAIN_GRACE_PERIOD_S = 30.0
 """A drained station's streams may finish within this time, because not every client resumes."""
 DRAINED_ERROR = StreamError("no_lane_available", "This station is drained. Retry or resume at another one.")
@@ -54,9 +46,7 @@ class Generator:
         deployment: str,
     ) -> None:
         self._environment = environment
-        self._context = context
         self._network = network
-        self._accounts = accounts
         self._window = CongestionWindow(environment, network)
         self._prefixes = PrefixIndex(environment, context, network)
         self._directory = PlanDirectory(environment, context, network, self, deployment)
@@ -64,7 +54,18 @@ class Generator:
             environment, context, network, self._directory, self._prefixes, self._count_model_streams
         )
         self.health = LaneHealth(environment, context, network, self._directory)
-        self._plane: BandPlane | LanePlane | None = None
+        self._services = StationServices(
+            environment,
+            context,
+            network,
+            accounts,
+            self._directory,
+            self._prefixes,
+            self._window,
+            self._count_event,
+        )
+        self._backend_type: type[GenerationBackend] = BandBackend if context.group_model else LaneBackend
+        self._backend: GenerationBackend | None = None
         self.changed_recorders: deque[TimelineRecorder] = deque(maxlen=MAX_CHANGED_RECORDER_COUNT)
         self._admission = AdmissionQueue(
             environment, network, accounts, self._try_start, self._refuse_generation, self._lacks_capacity
@@ -77,7 +78,7 @@ class Generator:
 
     @property
     def is_ready(self) -> bool:
-        return self._plane is not None and self._network.has_usable_link
+        return self._backend is not None and self._network.has_usable_link
 
     @property
     def is_drained(self) -> bool:
@@ -97,7 +98,7 @@ class Generator:
         listener: GenerationListener,
     ) -> GenerationBase:
         self.models.record_request(request.model)
-        generation_type = BandGeneration if self._context.group_model else Generation
+        generation_type = self._backend_type.generation_type
         prompt_length = len(request.prompt_token_ids)
         recorder = TimelineRecorder(self._environment, stream_id, prompt_length, self.changed_recorders)
         generation = generation_type(stream_id, request, generated_token_ids, listener, recorder)
@@ -105,7 +106,7 @@ class Generator:
         return generation
 
     def get_epochs_in_use(self) -> set[tuple[int, int]]:
-        epochs = self._plane.get_epochs_in_use() if self._plane else set()
+        epochs = self._backend.get_epochs_in_use() if self._backend else set()
         lanes = (self._directory.lanes[lane] for lane in self._directory.rollout_phases)
         return epochs.union((plan.lane, plan.epoch) for plan in lanes if self._is_lane_needed(plan))
 
@@ -114,8 +115,8 @@ class Generator:
             "running_count": sum(not generation.is_stopped for generation in self._running),
             "waiting_count": self._admission.waiting_count,
             "draining_stream_count": self._count_draining_streams(),
-            "kv_usage": self._plane.get_kv_usage() if self._plane else 0.0,
-            "lane_groups": self._plane.get_lane_groups() if isinstance(self._plane, BandPlane) else {},
+            "kv_usage": self._backend.get_kv_usage() if self._backend else 0.0,
+            "lane_groups": self._backend.get_lane_groups() if self._backend else {},
             "streams": [*self._stopped_statuses, *self._iterate_running_statuses()],
             "is_host_congested": self._window.is_congested,
             **self._counters,
@@ -155,23 +156,23 @@ class Generator:
         self._counters[name] += count
 
     def _try_start(self, generation: GenerationBase) -> bool:
-        plane = self._plane
+        backend = self._backend
         if self.is_drained:
             generation.fail(DRAINED_ERROR)
             return True
-        if plane and not self.models.has_open_lane(generation.request.model):
+        if backend and not self.models.has_open_lane(generation.request.model):
             generation.fail(NO_MODEL_ERROR)
             return True
-        if plane and generation.refuse_if_oversized(plane.max_row_count):
+        if backend and generation.refuse_if_oversized(backend.max_row_count):
             return True
-        if (group_model := self._context.group_model) and get_stream_limit(group_model) == 0:
-            generation.fail(SLOW_LINKS_ERROR)
+        if error := self._backend_type.find_scenario_error(self._services.context):
+            generation.fail(error)
             return True
         if not (
-            plane
+            backend
             and self.is_ready
             and self._window.has_room(len(self._running))
-            and plane.try_start(generation)
+            and backend.try_start(generation)
         ):
             return False
         if not generation.has_output:
@@ -182,7 +183,7 @@ class Generator:
         return True
 
     def _lacks_capacity(self, generation: GenerationBase) -> bool:
-        if self._plane and self._plane.is_full(generation):
+        if self._backend and self._backend.is_full(generation):
             return True
         is_window_full = not (self._window.is_congested or self._window.has_room(len(self._running)))
         return is_window_full and generation not in self._running
@@ -199,17 +200,8 @@ class Generator:
 
     def _run_tick(self) -> None:
         self._environment.call_at(self._environment.now + TICK_INTERVAL_S, self._run_tick)
-        if self._plane is None and self._directory.lanes:
-            plane_type = partial(BandPlane, self._accounts) if self._context.group_model else LanePlane
-            self._plane = plane_type(
-                self._environment,
-                self._context,
-                self._network,
-                self._directory,
-                self._prefixes,
-                self._window,
-                self._count_event,
-            )
+        if self._backend is None and self._directory.lanes:
+            self._backend = self._backend_type(self._services)
         if not self.is_drained:
             self._last_service_time = self._environment.now
         running_count = sum(not generation.is_stopped for generation in self._running)
@@ -227,7 +219,7 @@ class Generator:
                 generation.fail(StreamError("overloaded", HOST_OVERLOAD_MESSAGE))
             else:
                 generation.check_deadlines(may_restart=not should_shed)
-            if isinstance(generation, Generation) and generation.needs_admission:
+            if generation.needs_admission:
                 self._running.remove(generation)
                 self._admission.resubmit_generation(generation, generation.requeue_time)
             # A generation that waits sends no report, so only the others can show that congestion has ended.
@@ -242,5 +234,5 @@ class Generator:
         self._running = [generation for generation in self._running if not generation.is_stopped]
         self._window.update_size(len(self._running))
         self._admission.serve_queue(may_preempt=self.is_ready)
-        if self._plane:
-            self._plane.run_tick(self._window.is_congested)
+        if self._backend:
+            self._backend.run_tick(self._window.is_congested)

@@ -1,52 +1,55 @@
 """A station's generations on fixed lanes, which it chooses by itself."""
 
 from collections import deque
-from collections.abc import Callable
+from typing import ClassVar
 
 from orbitmesh.protocol.context import NodeContext
-from orbitmesh.protocol.environment import Environment
-from orbitmesh.routing.network import Network
-from orbitmesh.station.admission.congestion_window import CongestionWindow
+from orbitmesh.protocol.streams import StreamError
+from orbitmesh.station.backend import StationServices
 from orbitmesh.station.generation_base import GenerationBase
-from orbitmesh.station.lanes.generation import Generation, GenerationServices
+from orbitmesh.station.lanes.generation import LaneGeneration, LaneServices
 from orbitmesh.station.lanes.lane_chooser import LaneChooser
 from orbitmesh.station.lanes.lane_loads import RESERVED_ROWS, LoadTable
 from orbitmesh.station.lanes.lane_outlook import LaneOutlook
 from orbitmesh.station.lanes.lane_prober import LaneProber
 from orbitmesh.station.lanes.lane_run import RunRegistry
-from orbitmesh.station.plan_directory import PlanDirectory
-from orbitmesh.station.prefix_index import PrefixIndex
 
 MIGRATION_CHECKS_PER_TICK = 6
 
 
-class LanePlane:
-    def __init__(
-        self,
-        environment: Environment,
-        context: NodeContext,
-        network: Network,
-        directory: PlanDirectory,
-        prefixes: PrefixIndex,
-        window: CongestionWindow,
-        count_event: Callable[[str, int], None],
-    ) -> None:
+class LaneBackend:
+    generation_type: ClassVar[type[GenerationBase]] = LaneGeneration
+
+    def __init__(self, services: StationServices) -> None:
+        environment, context, network = services.environment, services.context, services.network
+        directory, prefixes, window = services.directory, services.prefixes, services.window
         outlook = LaneOutlook(environment, context, network, directory.lanes)
         loads = LoadTable(environment, network, len(directory.lanes))
         prober = LaneProber(environment, network, directory, window)
         self._chooser = LaneChooser(environment, context, outlook, loads, directory.draining_lanes, prober)
         self._registry = RunRegistry(environment, network)
-        self._services = GenerationServices(
-            environment, context, directory, self._chooser, prefixes, self._registry, window, count_event
+        self._services = LaneServices(
+            environment,
+            context,
+            directory,
+            self._chooser,
+            prefixes,
+            self._registry,
+            window,
+            services.count_event,
         )
-        self._running: deque[Generation] = deque()
+        self._running: deque[LaneGeneration] = deque()
+
+    @staticmethod
+    def find_scenario_error(context: NodeContext) -> StreamError | None:
+        return None
 
     @property
     def max_row_count(self) -> int:
         return int(self._chooser.outlook.row_capacity.max())
 
     def try_start(self, generation: GenerationBase) -> bool:
-        assert isinstance(generation, Generation)
+        assert isinstance(generation, LaneGeneration)
         demand = generation.locate_rows(self._services)
         generation.blocking_scopes = frozenset()
         if not self._chooser.can_admit(demand, generation.has_output):
@@ -63,7 +66,7 @@ class LanePlane:
 
     def is_full(self, generation: GenerationBase) -> bool:
         """Return whether generation waits for a slot or for KV memory, which every generation holds."""
-        assert isinstance(generation, Generation)
+        assert isinstance(generation, LaneGeneration)
         return not self._chooser.has_free_slot(generation.locate_rows(self._services), generation.has_output)
 
     def run_tick(self, is_congested: bool) -> None:
@@ -83,3 +86,6 @@ class LanePlane:
         return float(
             self._chooser.loads.total[:, RESERVED_ROWS].sum() / self._chooser.outlook.row_capacity.sum()
         )
+
+    def get_lane_groups(self) -> dict[str, tuple[tuple[int, ...], ...]]:
+        return {}

@@ -6,7 +6,6 @@ that the old lane's head stage starts the new run.
 """
 
 import logging
-import math
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 
@@ -38,7 +37,7 @@ _logger = logging.getLogger(__name__)
 
 
 @dataclass(frozen=True)
-class GenerationServices:
+class LaneServices:
     """What the generations of one station share."""
 
     environment: Environment
@@ -51,7 +50,7 @@ class GenerationServices:
     count_event: Callable[[str, int], None]
 
 
-class Generation(GenerationBase):
+class LaneGeneration(GenerationBase):
     def __init__(
         self,
         stream_id: str,
@@ -77,10 +76,6 @@ class Generation(GenerationBase):
         """The time that the finished positions took, or 0 if their copy has been repeated."""
         self._timed_out_lane: int | None = None
         """The lane of the last probe, unless the generation has made progress since."""
-        self.needs_admission = False
-        """The capacity with which it was admitted is gone before its first token."""
-        self.requeue_time = math.inf
-        """When that first happened."""
         self._repair_time = self._migration_time = self._open_time = 0.0
 
     @property
@@ -90,7 +85,7 @@ class Generation(GenerationBase):
     def get_lane_id(self) -> int | None:
         return self._run.plan.lane if self._run else None
 
-    def locate_rows(self, services: GenerationServices) -> Demand:
+    def locate_rows(self, services: LaneServices) -> Demand:
         """Look up the stream's own rows, or else the longest cached prefix."""
         match = services.prefixes.find_rows(self.stream_id, self.request, self.token_ids)
         if match and match.location.stream_id == self.stream_id:
@@ -99,7 +94,7 @@ class Generation(GenerationBase):
             self._location = RowLocation.from_match(match, services.directory.lanes)
         return self._get_demand()
 
-    def start(self, services: GenerationServices) -> None:
+    def start(self, services: LaneServices) -> None:
         self._services = services
         self._environment = services.environment
         self._migration_time = services.environment.now

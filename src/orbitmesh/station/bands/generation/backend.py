@@ -2,51 +2,47 @@
 
 import math
 import zlib
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
+from typing import ClassVar
 
-from orbitmesh.protocol.accounts import AccountTable
 from orbitmesh.protocol.context import NodeContext
 from orbitmesh.protocol.decode_messages import Group
-from orbitmesh.protocol.environment import Environment
 from orbitmesh.protocol.scheduler_messages import Placements, StationRequirements
-from orbitmesh.routing.network import Network
-from orbitmesh.station.admission.congestion_window import CongestionWindow
-from orbitmesh.station.bands.generation.generation import BandGeneration, BandServices
+from orbitmesh.protocol.streams import StreamError
+from orbitmesh.station.backend import StationServices
+from orbitmesh.station.bands.generation.generation import BandGeneration
 from orbitmesh.station.bands.generation.run_directory import RunDirectory
+from orbitmesh.station.bands.scheduler.band_lanes import get_stream_limit
 from orbitmesh.station.bands.scheduler.scheduler import get_row_limit
 from orbitmesh.station.bands.scheduler.scheduler_host import (
     HEARTBEAT_INTERVAL_S,
     SchedulerHost,
     get_batch_delay,
 )
+from orbitmesh.station.bands.services import BandServices
 from orbitmesh.station.generation_base import GenerationBase
-from orbitmesh.station.plan_directory import PlanDirectory
-from orbitmesh.station.prefix_index import PrefixIndex
+
+SLOW_LINKS_ERROR = StreamError(
+    "overloaded",
+    "The links are too slow for bands: one token's link time exceeds the gap timeout. "
+    'The operator must raise links.rate_mbit_s or set service.layout = "lanes".',
+)
 
 
-class BandPlane:
-    def __init__(
-        self,
-        accounts: AccountTable,
-        environment: Environment,
-        context: NodeContext,
-        network: Network,
-        directory: PlanDirectory,
-        prefixes: PrefixIndex,
-        window: CongestionWindow,
-        count_event: Callable[[str, int], None],
-    ) -> None:
+class BandBackend:
+    generation_type: ClassVar[type[GenerationBase]] = BandGeneration
+
+    def __init__(self, services: StationServices) -> None:
+        environment, context, network = services.environment, services.context, services.network
+        directory = services.directory
         plan = directory.lanes[0]
         self.max_row_count = get_row_limit(context, plan)
-        self._accounts = accounts
         self._environment = environment
         self._network = network
         self._row_count_limit = self.max_row_count * len(directory.lanes) * len(plan.stages[0].members)
         self._host = SchedulerHost(environment, context, network, directory)
         runs = RunDirectory(environment, network)
-        self._services = BandServices(
-            environment, context, network, directory, runs, prefixes, window, self._report_change, count_event
-        )
+        self._services = BandServices(**vars(services), runs=runs, report_change=self._report_change)
         self._generations: dict[int, BandGeneration] = {}
         self._suspects: set[int] = set()
         self._is_report_due = False
@@ -55,6 +51,11 @@ class BandPlane:
         """A scheduler's report that no seat is free is valid until this time."""
         self._backlogged_scopes: tuple[str, ...] = ()
         network.subscribe(Placements, self._handle_placements)
+
+    @staticmethod
+    def find_scenario_error(context: NodeContext) -> StreamError | None:
+        assert context.group_model is not None
+        return None if get_stream_limit(context.group_model) else SLOW_LINKS_ERROR
 
     def try_start(self, generation: GenerationBase) -> bool:
         assert isinstance(generation, BandGeneration)
@@ -130,7 +131,7 @@ class BandPlane:
         self._generations = {generation.key: generation for generation in self._list_running()}
         streams = [generation.get_requirements() for generation in self._generations.values()]
         for stream in streams:
-            stream.weight = self._accounts.get_limits(stream.scope).weight
+            stream.weight = self._services.accounts.get_limits(stream.scope).weight
             stream.stream_digest = zlib.crc32(self._generations[stream.key].stream_id.encode())
         suspects, lateness_s = tuple(sorted(self._suspects)), self._services.window.average_lateness_s
         self._network.send(self._host.leader, StationRequirements(streams, suspects, lateness_s))

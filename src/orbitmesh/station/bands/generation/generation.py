@@ -2,14 +2,11 @@
 
 import logging
 import math
-from collections.abc import Callable, Collection, Hashable, Sequence
-from dataclasses import dataclass, field
+from collections.abc import Collection, Hashable, Sequence
 from enum import Enum
 from itertools import chain
 
-from orbitmesh.protocol.context import NodeContext
 from orbitmesh.protocol.decode_messages import Lane, Route
-from orbitmesh.protocol.environment import Environment
 from orbitmesh.protocol.holder_messages import HolderAbsent, RowsHeld
 from orbitmesh.protocol.kv_messages import RowSource
 from orbitmesh.protocol.prefill_messages import Workers
@@ -24,19 +21,16 @@ from orbitmesh.protocol.run_messages import (
 from orbitmesh.protocol.scheduler_messages import Placement, StreamRequirements
 from orbitmesh.protocol.streams import GenerationListener, StreamError, StreamRequest
 from orbitmesh.protocol.timeouts import DETOUR_TIMEOUT_S
-from orbitmesh.routing.network import Network
 from orbitmesh.satellite.kv.run_lease import RUN_LEASE_S
-from orbitmesh.station.admission.congestion_window import CongestionWindow
 from orbitmesh.station.admission.queue import MAX_QUEUE_TIME_S
 from orbitmesh.station.bands.generation.holder_set import HolderSet
 from orbitmesh.station.bands.generation.lane_holders import LaneHolders
 from orbitmesh.station.bands.generation.prefill_job import PrefillJob
 from orbitmesh.station.bands.generation.route_sender import RouteSender
-from orbitmesh.station.bands.generation.run_directory import RunDirectory, RunReply
+from orbitmesh.station.bands.generation.run_directory import RunReply
 from orbitmesh.station.bands.scheduler.band_lanes import VACANCY_TIMEOUT_S
+from orbitmesh.station.bands.services import BandServices
 from orbitmesh.station.generation_base import GenerationBase
-from orbitmesh.station.plan_directory import PlanDirectory
-from orbitmesh.station.prefix_index import PrefixIndex
 from orbitmesh.station.row_location import RowLocation, get_row_capacity
 from orbitmesh.station.streams.errors import fail_on_exception
 from orbitmesh.station.timeline import PhaseName, TimelineRecorder
@@ -66,24 +60,6 @@ TRANSITIONS = {
     Phase.COPYING: {Phase.PREFILLING, Phase.COPYING, Phase.DECODING},
     Phase.DECODING: {Phase.PREFILLING, Phase.COPYING},
 }
-
-
-@dataclass(frozen=True)
-class BandServices:
-    """What the generations of one station share."""
-
-    environment: Environment
-    context: NodeContext
-    network: Network
-    directory: PlanDirectory
-    runs: RunDirectory
-    prefixes: PrefixIndex
-    window: CongestionWindow
-    report_change: Callable[[Sequence[int]], None]
-    """Has the requirements sent to the scheduler soon. Takes satellites that have failed."""
-    count_event: Callable[[str, int], None]
-    lost_satellites: set[int] = field(default_factory=set)
-    """As the scheduler last reported them."""
 
 
 class BandGeneration(GenerationBase):

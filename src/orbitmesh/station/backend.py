@@ -1,0 +1,62 @@
+"""The interface between a station's generator and its layout: fixed lanes or bands."""
+
+from collections.abc import Callable
+from dataclasses import dataclass
+from typing import ClassVar, Protocol
+
+from orbitmesh.protocol.accounts import AccountTable
+from orbitmesh.protocol.context import NodeContext
+from orbitmesh.protocol.environment import Environment
+from orbitmesh.protocol.streams import StreamError
+from orbitmesh.routing.network import Network
+from orbitmesh.station.admission.congestion_window import CongestionWindow
+from orbitmesh.station.generation_base import GenerationBase
+from orbitmesh.station.plan_directory import PlanDirectory
+from orbitmesh.station.prefix_index import PrefixIndex
+
+
+@dataclass(frozen=True)
+class StationServices:
+    """What the generations of one station share in every layout."""
+
+    environment: Environment
+    context: NodeContext
+    network: Network
+    accounts: AccountTable
+    directory: PlanDirectory
+    prefixes: PrefixIndex
+    window: CongestionWindow
+    count_event: Callable[[str, int], None]
+
+
+class GenerationBackend(Protocol):
+    """Created once services.directory has a plan. The class-level members are also used before that."""
+
+    generation_type: ClassVar[type[GenerationBase]]
+
+    def __init__(self, services: StationServices) -> None: ...
+
+    @staticmethod
+    def find_scenario_error(context: NodeContext) -> StreamError | None:
+        """Return the error for every generation, if the layout cannot serve any in context.scenario."""
+
+    @property
+    def max_row_count(self) -> int:
+        """The most KV rows that one stream can have."""
+
+    def try_start(self, generation: GenerationBase) -> bool:
+        """Start generation if there is capacity, and return whether it has started."""
+
+    def is_full(self, generation: GenerationBase) -> bool:
+        """Return whether generation waits for capacity that the end of another one would free."""
+
+    def run_tick(self, is_congested: bool) -> None: ...
+
+    def get_epochs_in_use(self) -> set[tuple[int, int]]:
+        """Return each (lane or band, epoch) that a pass of this station may use."""
+
+    def get_kv_usage(self) -> float:
+        """Return the reserved share of the KV memory."""
+
+    def get_lane_groups(self) -> dict[str, tuple[tuple[int, ...], ...]]:
+        """Return, by lane id, the groups of this station's lanes, unless the plan determines them."""
