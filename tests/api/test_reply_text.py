@@ -91,6 +91,34 @@ def test_skip_special_tokens(station, fields, expected_text):
     assert "".join(decode_reply(station, "▁red <s> ▁green </s> ▁blue", **fields)) == expected_text
 
 
+@pytest.mark.parametrize(
+    ("fields", "expected_texts"),
+    [
+        ({"stop": "<s>"}, [" red", ""]),
+        ({"stop": "d<s> g"}, [" re", "", ""]),
+        ({"stop": "<s> blue"}, [" red", "", " green", ""]),
+        ({"stop": "<s> blue", "skip_special_tokens": False}, [" red", "", "<s> green", ""]),
+        ({"stop": "n</s>"}, [" red", "", " gree", ""]),
+        ({"stop": "</s>", "ignore_eos": True}, [" red", "<s>", " green", ""]),
+        ({"stop": "</s>", "ignore_eos": True, "skip_special_tokens": True}, [" red", "", " green", ""]),
+        ({"stop": ["<", "red gr"]}, [" ", "", ""]),
+    ],
+)
+def test_a_stop_string_can_spell_a_special_token(station, fields, expected_texts):
+    assert decode_reply(station, "▁red <s> ▁green </s> ▁blue", **fields) == expected_texts
+
+
+def test_held_text_omits_a_skipped_token_and_survives_a_resume(station):
+    decode_reply(station, "a a a", stop="d<s> g")
+    decoder = ReplyDecoder(station.get_last_request(), station.tokenizer, ())
+    *saved_ids, last_id = get_token_ids(station.checkpoint.directory, "▁red <s> ▁green")
+    for token_id in saved_ids:
+        decoder.add_token(token_id)
+        assert decoder.held_text == "d"
+        decoder.held_text = "d"
+    assert decoder.add_token(last_id) == ("", "stop")
+
+
 def test_padding_id_has_no_text_and_can_be_sent_back(station):
     red, green = get_token_ids(station.checkpoint.directory, "▁red ▁green")
     assert decode_reply(station, [PADDING_ID, green], prompt=[red, PADDING_ID]) == ["", " green"]

@@ -150,7 +150,7 @@ def test_typed_result_and_options(station, strict_client):
         ("input", "x" * 300_000, 400, "context_length_exceeded"),
         ("tools", [{"type": "web_search"}], 400, "invalid_value"),
         ("text", {"format": {"type": "json_schema", "schema": {"type": "text"}}}, 400, "invalid_value"),
-        ("reasoning", {"effort": "high"}, 400, "invalid_value"),
+        ("reasoning", {"effort": "high"}, 400, "unsupported_value"),
         ("truncation", "auto", 400, "unsupported_value"),
         ("previous_response_id", "resp_missing", 404, "stream_not_found"),
     ],

@@ -25,6 +25,7 @@ OPTIONS |= {"frequency_penalty": -1.0, "repetition_penalty": 1.2}
         ),
         ({"top_p": 0.5, "top_k": 3, "seed": 4, "logit_bias": {}, "logprobs": False}, GREEDY),
         ({"temperature": 1, "top_k": -1, "seed": 2**64 - 1}, SamplingOptions(temperature=1, seed=-1)),
+        ({"temperature": 1, "seed": -1}, SamplingOptions(temperature=1, seed=None)),
     ],
 )
 @pytest.mark.parametrize("path", [CHAT_PATH, PATH])

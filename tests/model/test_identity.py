@@ -9,6 +9,8 @@ from safetensors.numpy import load_file, save_file
 
 from orbitmesh.model.checkpoint import loading as checkpoint
 from orbitmesh.model.checkpoint.loading import load_checkpoint
+from orbitmesh.model.reference import ReferenceDecoder
+from orbitmesh.model.sampling_options import SamplingOptions
 from tests.support.released_streams import MODEL_DIRECTORY
 
 
@@ -76,6 +78,18 @@ def test_identity_ignores_the_arithmetic_version_and_unused_settings(directory, 
     changed = load_checkpoint(directory)
     assert changed.digest != original.digest
     assert changed.identity == original.identity
+
+
+def test_the_tokenizers_eos_token_ends_a_reply_and_keeps_the_identity_of_6d5362c(directory):
+    (directory / "generation_config.json").write_text('{"eos_token_id": 1}')
+    model = load_checkpoint(directory)
+    assert (model.identity.get_fingerprint(), model.digest[:16]) == (
+        "fp_04f14dbfcc6db34d",
+        "43fb281dd6e787c6",
+    )
+    for token_id in (1, 2):
+        options = SamplingOptions(logit_bias=((token_id, 100),))
+        assert ReferenceDecoder(model).decode([5], 3, False, options).token_ids == [token_id]
 
 
 def test_identity_covers_the_weights_the_settings_and_the_template(directory):

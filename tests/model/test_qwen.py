@@ -48,7 +48,7 @@ def test_fused_and_sharded_tensors_give_the_same_model(load_model, name, tmp_pat
 def test_absent_keys_have_the_defaults_of_transformers(load_model, name, tmp_path):
     keys = ("rope_parameters", "norm_topk_prob", "qkv_bias", "eos_token_id", "sliding_window", "layer_types")
     checkpoint = load_checkpoint(copy_model(load_model(name), tmp_path, *keys))
-    assert checkpoint.config.eos_token_ids == set()
+    assert checkpoint.config.configured_eos_token_ids == set()
     assert_equal_to_transformers(checkpoint, [PROMPT], 5)
 
 

@@ -72,6 +72,17 @@ def test_interrupted_and_racing_migrations_give_the_same_text(cluster, model, in
         assert (client.texts, client.ending) == (get_texts(STREAMS["long"]["chunks"]), ("length", 140))
 
 
+def test_migration_does_not_end_a_stream_at_the_tokenizers_own_eos_token(cluster, model):
+    chunks = STREAMS["eos"]["chunks"]
+    own_eos_id = chunks[0]["choices"][0]["token_ids"][0]
+    station = FakeStation(
+        cluster, identity=model.identity, tokenizer=model.tokenizer, eos_token_id=2, own_eos_ids=[own_eos_id]
+    )
+    client = station.resume_stream(get_stream_id("eos"))
+    cluster.run_for(1)
+    assert (client.texts, client.ending) == (get_texts(chunks), ("stop", 3))
+
+
 def test_stream_of_another_model_is_refused_and_not_rewritten(cluster):
     client = FakeStation(cluster, identity=ModelIdentity("other", "other")).resume_stream(
         get_stream_id("eos")

@@ -82,7 +82,9 @@ class StreamCluster:
 class FakeStation:
     """The Environment, Network and generator of one StreamManager. Its tokens have the epoch node_id."""
 
-    def __init__(self, cluster, node_id=1, identity=IDENTITY, tokenizer=None, eos_token_id=EOS_TOKEN_ID):
+    def __init__(
+        self, cluster, node_id=1, identity=IDENTITY, tokenizer=None, eos_token_id=EOS_TOKEN_ID, own_eos_ids=()
+    ):
         self.cluster = cluster
         self.node_id = node_id
         self.random = Random(cluster.random.random())
@@ -104,7 +106,9 @@ class FakeStation:
         cluster.stations[node_id] = self
         context = SimpleNamespace(
             model_identity=identity,
-            model=SimpleNamespace(eos_token_ids=(eos_token_id,)),
+            model=SimpleNamespace(
+                eos_token_ids=(eos_token_id, *own_eos_ids), configured_eos_token_ids=(eos_token_id,)
+            ),
             scenario=SimpleNamespace(
                 service=SimpleNamespace(retention_s=cluster.retention_s),
                 emulation=SimpleNamespace(time_scale=cluster.time_scale),

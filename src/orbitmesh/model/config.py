@@ -18,6 +18,9 @@ class ModelConfig:
     architecture: Architecture
     shape: ModelShape
     eos_token_ids: frozenset[int]
+    """The tokens that end a reply. load_checkpoint adds the tokenizer's own to configured_eos_token_ids."""
+    configured_eos_token_ids: frozenset[int]
+    """Those of config.json or generation_config.json. Only they are part of the model's identity."""
     max_position_count: int
     head_size: int
     rope_theta: float
@@ -62,6 +65,7 @@ def read_model_config(directory: Path, name: str, block_dtype: np.dtype[Any]) ->
         architecture=file.model_type,
         shape=file.create_shape(),
         eos_token_ids=frozenset(eos_token_ids),
+        configured_eos_token_ids=frozenset(eos_token_ids),
         # Within its window, sliding-window attention equals full attention.
         max_position_count=min(position_count, file.window_length or position_count),
         head_size=file.head_size,

@@ -42,6 +42,8 @@ class StreamRequest(msgspec.Struct, frozen=True, kw_only=True):
     """At least 1, and at most the context limit minus the prompt length, unless omits_reply."""
     ignore_eos: bool = False
     stop: tuple[str, ...] = ()
+    stop_special_ids: tuple[int, ...] = ()
+    """The special tokens that a string in stop spells. They match it even if they have no text."""
     return_trace: bool = False
     scope: str = ""
     """A digest of the API key. Streams, idempotency keys and cached prefixes belong to one scope."""

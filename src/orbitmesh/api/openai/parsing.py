@@ -15,6 +15,7 @@ from orbitmesh.api.openai.constraints import choose_constraints
 from orbitmesh.api.openai.formatting import ResponseOptions
 from orbitmesh.api.openai.responses_request import PARAMETER_BY_CHAT_PARAMETER, InputItem, ResponsesRequest
 from orbitmesh.api.openai.sampling_fields import create_sampling_options, offset_seed
+from orbitmesh.api.openai.template_fields import create_template_variables
 from orbitmesh.errors import UsageError
 from orbitmesh.model.sampling_options import MAX_PROMPT_LOGPROB_COUNT, SamplingOptions
 from orbitmesh.model.text.tokenizer import Tokenizer
@@ -155,11 +156,13 @@ class RequestParser:
         skips_special_tokens = body.skip_special_tokens
         if skips_special_tokens is None:  # After a grammar's end, ignore_eos gives only EOS tokens.
             skips_special_tokens = not body.ignore_eos or bool(sampling.grammar)
+        stop_strings = tuple(filter(None, [body.stop] if isinstance(body.stop, str) else body.stop))
         return StreamRequest(
             prompt_token_ids=tuple(token_ids),
             max_tokens=max_tokens,
             ignore_eos=body.ignore_eos,
-            stop=tuple(filter(None, [body.stop] if isinstance(body.stop, str) else body.stop)),
+            stop=stop_strings,
+            stop_special_ids=self._tokenizer.find_spelled_special_ids(stop_strings),
             return_trace=body.return_trace,
             options=msgspec.json.encode(options),
             skip_special_tokens=skips_special_tokens,
@@ -174,6 +177,7 @@ class RequestParser:
         if body.messages is not None and body.prompt is None:
             token_ids = self._encode_messages(body, fields)
         elif body.prompt is not None and body.messages is None:
+            schemas.reject_unsupported_values(fields, schemas.TEXT_PROMPT_NEUTRAL_VALUES)
             token_ids = self._encode_text(body.prompt, body)
         else:
             raise ApiError("invalid_value", "The body needs exactly one of prompt and messages.", "prompt")
@@ -199,9 +203,11 @@ class RequestParser:
             sum(len(call.function.arguments) for call in calls), "messages"
         )  # Before decoding.
         turns = [message.create_template_input() for message in messages]
+        variables = create_template_variables(options, self._tokenizer)
         # The template gets the tools as the client wrote them.
         tools = fields.get("tools", []) if options.tool_choice != "none" else []
-        values = [value for turn in turns for key, value in turn.items() if key != "role"] + tools
+        values = [value for turn in turns for key, value in turn.items() if key != "role"]
+        values += [*tools, *variables.values()]
         texts = [value if isinstance(value, str) else msgspec.json.encode(value).decode() for value in values]
         self._check_length(sum(map(len, texts)), "messages")
         # Each one is encoded by a separate call, and gives at least one token.
@@ -212,6 +218,7 @@ class RequestParser:
             return self._tokenizer.encode_chat(
                 turns,
                 tools=tools,
+                variables=variables,
                 add_generation_prompt=(
                     options.add_generation_prompt is not False and not options.continue_final_message
                 ),

@@ -79,10 +79,6 @@ class TextOptions(msgspec.Struct):
     verbosity: Literal["medium"] | None = None
 
 
-class Reasoning(msgspec.Struct):
-    effort: Literal["none"] | None = None
-
-
 class ResponsesBody(msgspec.Struct, kw_only=True):
     input: str | Annotated[list[InputItem], Meta(max_length=limits.MAX_MESSAGE_COUNT)]
     instructions: str | None = None
@@ -93,7 +89,7 @@ class ResponsesBody(msgspec.Struct, kw_only=True):
     tool_choice: Literal["none", "auto", "required"] | NamedToolChoice = "auto"
     parallel_tool_calls: bool = True
     text: TextOptions = msgspec.field(default_factory=TextOptions)
-    reasoning: Reasoning | None = None
+    reasoning: schemas.ReasoningOptions = schemas.ReasoningOptions()
     include: list[str] = []
     metadata: Annotated[Metadata, Meta(max_length=16)] = {}
     temperature: float = 0.0

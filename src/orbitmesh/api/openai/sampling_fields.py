@@ -7,6 +7,9 @@ from orbitmesh.api.http.bodies import convert_fields
 from orbitmesh.api.openai import schemas
 from orbitmesh.model.sampling_options import SamplingOptions
 
+RANDOM_SEED = -1
+"""As in vLLM and llama.cpp, this value of seed is the same as none."""
+
 
 def create_sampling_options(body: schemas.GenerationBody, vocabulary_size: int) -> SamplingOptions:
     """SamplingOptions declares the ranges. Its fields have the request's names, which errors report."""
@@ -19,7 +22,8 @@ def create_sampling_options(body: schemas.GenerationBody, vocabulary_size: int) 
         "top_logprob_count": body.get_top_logprob_count(),
     }
     if body.temperature > 0:  # Otherwise these have no effect.
-        fields |= {"top_p": body.top_p, "min_p": body.min_p, "seed": offset_seed(body.seed, 0)}
+        seed = None if body.seed == RANDOM_SEED else offset_seed(body.seed, 0)
+        fields |= {"top_p": body.top_p, "min_p": body.min_p, "seed": seed}
         fields["top_k"] = body.top_k if 0 < body.top_k < vocabulary_size else 0
     return convert_fields(fields, SamplingOptions)
 

@@ -15,6 +15,7 @@ PositiveInteger = Annotated[int, Meta(ge=1)]
 Probability = Annotated[float, Meta(ge=0, le=1)]
 TopLogprobCount = Annotated[int, Meta(ge=0, le=MAX_TOP_LOGPROB_COUNT)]
 FunctionName = Annotated[str, Meta(pattern=r"^[A-Za-z0-9_.:/-]{1,128}\Z")]
+ReasoningEffort = Literal["none", "minimal", "low", "medium", "high", "xhigh", "max"]
 StopString = Annotated[str, Meta(max_length=limits.MAX_STOP_LENGTH)]
 
 NeutralValues = dict[str, tuple[Any, ...]]
@@ -22,13 +23,19 @@ NeutralValues = dict[str, tuple[Any, ...]]
 
 PROMPT_NEUTRAL_VALUES: NeutralValues = {
     "chat_template": (),
-    "chat_template_kwargs": ({},),
     "documents": ([],),
     "functions": ([],),
     "prompt_embeds": (),
-    "reasoning_effort": ("none",),
     "truncate_prompt_tokens": (),
 }
+TEXT_PROMPT_NEUTRAL_VALUES: NeutralValues = {
+    "chat_template_kwargs": ({},),
+    "reasoning": ({}, {"effort": "none"}),
+    "reasoning_effort": ("none",),
+    "tool_choice": ("none", "auto"),
+    "tools": ([],),
+}
+"""The options that need a chat template."""
 GENERATION_NEUTRAL_VALUES: NeutralValues = PROMPT_NEUTRAL_VALUES | {
     "allowed_token_ids": (),
     "audio": (),
@@ -65,11 +72,9 @@ GENERATION_NEUTRAL_VALUES: NeutralValues = PROMPT_NEUTRAL_VALUES | {
     "web_search_options": (),
 }
 CHAT_NEUTRAL_VALUES: NeutralValues = GENERATION_NEUTRAL_VALUES | {"echo": (False,)}
-COMPLETION_NEUTRAL_VALUES: NeutralValues = GENERATION_NEUTRAL_VALUES | {
-    "tool_choice": ("none", "auto"),
-    "tools": ([],),
-    "top_logprobs": (0,),
-}
+COMPLETION_NEUTRAL_VALUES: NeutralValues = (
+    GENERATION_NEUTRAL_VALUES | TEXT_PROMPT_NEUTRAL_VALUES | {"top_logprobs": (0,)}
+)
 
 
 def reject_unsupported_values(fields: dict[str, Any], neutral_values_by_name: NeutralValues) -> None:
@@ -179,12 +184,23 @@ Tools = Annotated[list[Tool], Meta(max_length=limits.MAX_TOOL_COUNT)]
 ToolChoice = Literal["none", "auto", "required"] | NamedToolChoice
 
 
+class ReasoningOptions(msgspec.Struct, frozen=True):
+    effort: ReasoningEffort | None = None
+    # Not implemented, so only their defaults are valid.
+    context: Literal["auto"] | None = None
+    mode: Literal["standard"] | None = None
+
+
 class PromptOptions(msgspec.Struct, kw_only=True):
     add_special_tokens: bool | None = None
     """The default is true for a text prompt, and false for messages, whose template adds them."""
     add_generation_prompt: bool | None = None
     """The default is true, unless continue_final_message is set."""
     continue_final_message: bool = False
+    chat_template_kwargs: dict[str, Any] = {}
+    reasoning_effort: ReasoningEffort | None = None
+    reasoning: ReasoningOptions = ReasoningOptions()
+    """The spelling of /v1/responses. Its effort takes precedence over reasoning_effort."""
 
 
 class GenerationBody(PromptOptions, kw_only=True):

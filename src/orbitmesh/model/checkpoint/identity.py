@@ -114,7 +114,7 @@ def get_settings(config: ModelConfig) -> dict[str, object]:
             "query_size": shape.query_size,
             "kv_size": shape.kv_size,
         },
-        "eos_token_ids": sorted(config.eos_token_ids),
+        "eos_token_ids": sorted(config.configured_eos_token_ids),
         "max_position_count": config.max_position_count,
         "head_size": config.head_size,
         "rope_theta": config.rope_theta,

@@ -2,7 +2,7 @@
 
 import hashlib
 import json
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 
 import platformdirs
@@ -76,7 +76,8 @@ def load_checkpoint(directory_or_hub_id: str | Path | None) -> Checkpoint:
 def _read_checkpoint(directory: Path, name: str) -> Checkpoint:
     reader = TensorReader(directory)
     config = read_model_config(directory, name, reader.block_dtype)
-    tokenizer = Tokenizer(directory, config.eos_token_ids)
+    tokenizer = Tokenizer(directory, config.configured_eos_token_ids, config.shape.vocabulary_size)
+    config = replace(config, eos_token_ids=tokenizer.eos_token_ids)
     if tokenizer.base_vocabulary_size > config.shape.vocabulary_size:
         raise UsageError(
             f"model {directory}: tokenizer.json has {tokenizer.base_vocabulary_size} tokens, but "

@@ -1,20 +1,25 @@
 """A checkpoint's tokenizer and chat template, as `transformers` loads and renders them."""
 
+import inspect
 import json
 import os
 import re
+import sys
 from collections import Counter
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from contextlib import suppress
-from functools import partial
+from functools import cached_property, partial
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
 from jinja2 import TemplateError
 from tokenizers import AddedToken
 
 from orbitmesh.errors import UsageError
 from orbitmesh.model.checkpoint.files import report_file_errors
+from orbitmesh.model.text.alternation import render_with_alternation
+from orbitmesh.model.text.call_formats import REASONING_START
+from orbitmesh.model.text.reasoning_prompt import SWITCH_NAMES, close_reasoning, create_switch_variables
 from orbitmesh.model.text.token_text import IncrementalDecoder, TokenBytes
 from orbitmesh.model.text.tool_prompt import ToolPrompt
 
@@ -35,14 +40,20 @@ _INERT_CHARACTER = "\U000f0002"
 class Tokenizer:
     """An EOS token that ends a reply has no text. Elsewhere it keeps its text, so that the ids re-encode."""
 
-    def __init__(self, directory: Path, eos_token_ids: frozenset[int]) -> None:
-        self.eos_token_ids = eos_token_ids
+    def __init__(
+        self, directory: Path, configured_eos_ids: frozenset[int], vocabulary_size: int = sys.maxsize
+    ) -> None:
+        """configured_eos_ids and vocabulary_size are the model's."""
         self._tokenizer = _load_tokenizer(directory)
+        self._configured_eos_ids = self.eos_token_ids = configured_eos_ids
+        if (own_eos_id := self._tokenizer.eos_token_id) is not None and own_eos_id < vocabulary_size:
+            self.eos_token_ids |= {own_eos_id}
         self._backend = self._tokenizer.backend_tokenizer
         self._backend.no_truncation()
         self._backend.no_padding()
         self._token_bytes = TokenBytes(self._tokenizer)
         self.special_ids = self._token_bytes.special_ids
+        self._special_spellings = {item: self.get_token_bytes(item).decode() for item in self.special_ids}
         control_tokens = _find_control_tokens(self._tokenizer)
         self._control_spellings = {token_id: token.content for token_id, token in control_tokens.items()}
         spellings = sorted(self._control_spellings.values(), key=len, reverse=True)
@@ -63,8 +74,30 @@ class Tokenizer:
         if isinstance(template, dict):
             template = template.get("tool_use") or template.get("default", "")
         self.tool_prompt = ToolPrompt(template)
+        self.has_reasoning = (
+            REASONING_START in template or REASONING_START in self._tokenizer.get_added_vocab()
+        )
+        """Whether a reply can start with a block of reasoning."""
+        self.reserved_variable_names = {
+            "messages",
+            *inspect.signature(self._tokenizer.apply_chat_template).parameters,
+            *self._tokenizer.special_tokens_map,
+        }
+        """The names that encode_chat's variables must not have."""
         self.base_vocabulary_size: int = self._tokenizer.vocab_size
         """Excludes the added tokens, of which an unused one may have no embedding."""
+
+    @cached_property
+    def has_reasoning_switch(self) -> bool:
+        """Whether the chat template renders another prompt when reasoning is turned off."""
+        messages = [{"role": "user", "content": "Hello"}]
+        with suppress(Exception):  # encode_chat reports a template's failure.
+            enabled_prompt, disabled_prompt = (
+                self._render_template({"add_generation_prompt": True} | variables, messages, ())
+                for variables in map(create_switch_variables, ("high", "none"))
+            )
+            return enabled_prompt != disabled_prompt
+        return False
 
     def get_settings(self) -> dict[str, object]:
         """Return all that decides a prompt's tokens or a reply's text, from whichever file it was loaded."""
@@ -91,21 +124,28 @@ class Tokenizer:
         continue_final_message: bool = False,
         add_special_tokens: bool = False,
         tools: Sequence[Any] = (),
+        variables: Mapping[str, Any] | None = None,
     ) -> list[int]:
-        """Only the template and an assistant's content can write control tokens. Other text stays text."""
+        """Only the template and an assistant's content can write control tokens. Other text stays text.
+
+        variables go to the template. A false one of SWITCH_NAMES turns reasoning off, whatever the template.
+        """
         from transformers.utils.chat_template_utils import encode_marked_chat
 
         if not self._tokenizer.chat_template:
             raise UsageError("the model has no chat template; use /v1/completions")
 
+        variables = variables or {}
         options = {
             "add_generation_prompt": add_generation_prompt,
             "continue_final_message": continue_final_message,
         }
         try:
-            messages, tools = _map_user_text(self._mark_text, messages, tools)
-            text = self.tool_prompt.render_prompt(partial(self._render_template, options), messages, tools)
-            self._check_control_tokens(options, messages, tools)
+            marked_input = _map_user_text(self._mark_text, _ChatInput(messages, tools, variables))
+            text = self._render_prompt(options, marked_input)
+            self._check_control_tokens(options, marked_input)
+            if add_generation_prompt and any(variables.get(name) is False for name in SWITCH_NAMES):
+                text = close_reasoning(text, self.has_reasoning and not self.has_reasoning_switch)
             text, marked_count = self._marked_pattern.subn(r"\1".join(MARKER_CHARACTERS), text)
             if not marked_count:
                 return self.encode_text(text, add_special_tokens)
@@ -148,11 +188,13 @@ class Tokenizer:
         return [*texts[:-1], texts[-1] + decoder.flush()]
 
     def create_decoder(
-        self, skip_special_tokens: bool = False, context_ids: Sequence[int] = (), kept_ids: Iterable[int] = ()
+        self, skip_special_tokens: bool = False, context_ids: Sequence[int] = (), kept_ids: Sequence[int] = ()
     ) -> IncrementalDecoder:
-        """context_ids are the tokens whose text the decoded text continues. kept_ids are never skipped."""
+        """context_ids are the tokens whose text the decoded text continues. kept_ids always have text."""
         skipped_ids = self.special_ids.difference(kept_ids) if skip_special_tokens else frozenset()
-        return IncrementalDecoder(self._token_bytes, self.eos_token_ids, skipped_ids, context_ids)
+        # Saved streams have the text of the tokenizer's own EOS token on that token, and not on the next.
+        deferred_ids = self._configured_eos_ids.difference(kept_ids)
+        return IncrementalDecoder(self._token_bytes, deferred_ids, skipped_ids, context_ids)
 
     def get_token_strings(self, token_ids: Iterable[int]) -> list[str | None]:
         """Return each token as the vocabulary spells it."""
@@ -166,6 +208,19 @@ class Tokenizer:
         token_id: int | None = self._backend.token_to_id(spelling)
         return token_id if token_id in self.special_ids else None
 
+    def find_spelled_special_ids(self, texts: Sequence[str]) -> tuple[int, ...]:
+        """Return the special tokens whose whole spelling is in one of texts."""
+        spellings = self._special_spellings
+        return tuple(sorted({item for text in texts for item in spellings if spellings[item] in text}))
+
+    def _render_prompt(
+        self, options: Mapping[str, Any], chat_input: "_ChatInput", marks_literals: bool = False
+    ) -> str:
+        render = partial(
+            self._render_template, {**options, **chat_input.variables}, marks_literals=marks_literals
+        )
+        return self.tool_prompt.render_prompt(render, chat_input.messages, chat_input.tools)
+
     def _render_template(
         self,
         options: Mapping[str, Any],
@@ -176,34 +231,33 @@ class Tokenizer:
         """marks_literals also marks the control tokens in the template's source and in its variables."""
         template = self._tokenizer.get_chat_template(tools=list(tools) or None)
         variables = {"chat_template": template, **self._tokenizer.special_tokens_map}
-        text: str = self._tokenizer.apply_chat_template(
-            list(messages),
+        apply_template = partial(
+            self._tokenizer.apply_chat_template,
             tools=list(tools) or None,
             tokenize=False,
             **options,
             **(self._mark_literals(variables) if marks_literals else variables),
         )
-        return text
+        return render_with_alternation(apply_template, list(messages))
 
-    def _check_control_tokens(
-        self, options: Mapping[str, Any], messages: Sequence[Mapping[str, Any]], tools: Sequence[Any]
-    ) -> None:
-        """Refuse a control token that the template assembles from the marked messages or tools.
+    def _check_control_tokens(self, options: Mapping[str, Any], chat_input: "_ChatInput") -> None:
+        """Refuse a control token that the template assembles from the marked chat_input.
 
         In a trial that marks every whole token, the unmarked ones are assembled. Those that are also
         assembled from inert text, such as "<|" + role + "|>", are the template's own.
         """
-        render = partial(self._render_template, options, marks_literals=True)
+        render = partial(self._render_prompt, options, marks_literals=True)
         messages = [
             {**message, "content": self._mark_literals(message.get("content"))}
             if message["role"] == "assistant"
             else message
-            for message in messages
+            for message in chat_input.messages
         ]
-        if counts := self._count_unmarked_tokens(self.tool_prompt.render_prompt(render, messages, tools)):
-            inert_input = _map_user_text(_create_inert_text, messages, tools)
+        chat_input = chat_input._replace(messages=messages)
+        if counts := self._count_unmarked_tokens(render(chat_input)):
+            inert_input = _map_user_text(_create_inert_text, chat_input)
             with suppress(TemplateError):  # A template that rejects inert text excuses no token.
-                counts -= self._count_unmarked_tokens(self.tool_prompt.render_prompt(render, *inert_input))
+                counts -= self._count_unmarked_tokens(render(inert_input))
         if counts:
             raise UsageError(
                 f"the chat template turns messages into the control token {min(counts)}; remove it"
@@ -242,6 +296,12 @@ class Tokenizer:
         return [*sample.ids[: indices[0]], *token_ids, *sample.ids[indices[-1] + 1 :]]
 
 
+class _ChatInput(NamedTuple):
+    messages: Sequence[Mapping[str, Any]]
+    tools: Sequence[Any]
+    variables: Mapping[str, Any]
+
+
 class _InertText(str):
     """Renders as a character of no control token, but equals its original, so keys and types still work."""
 
@@ -263,9 +323,7 @@ def _create_inert_text(text: str) -> str:
     return inert_text
 
 
-def _map_user_text(
-    convert_text: Callable[[str], str], messages: Sequence[Mapping[str, Any]], tools: Sequence[Any]
-) -> tuple[list[Any], list[Any]]:
+def _map_user_text(convert_text: Callable[[str], str], chat_input: _ChatInput) -> _ChatInput:
     """Convert all strings but roles and an assistant's content, which must re-encode unchanged.
 
     That includes keys, which users choose in schemas and arguments.
@@ -285,9 +343,10 @@ def _map_user_text(
             else convert_value(value)
             for key, value in message.items()
         }
-        for message in messages
+        for message in chat_input.messages
     ]
-    return converted_messages, convert_value(list(tools))
+    variables = {name: convert_value(value) for name, value in chat_input.variables.items()}
+    return _ChatInput(converted_messages, convert_value(list(chat_input.tools)), variables)
 
 
 def _load_tokenizer(directory: Path) -> Any:

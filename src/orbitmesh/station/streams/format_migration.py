@@ -42,7 +42,7 @@ class FormatMigration:
         self._entries = entries
         self._conditions: dict[str, bytes | None] = {entries.request_key: saved_request}
         self._record = replace(record, format_version=FORMAT_VERSION, has_format_1_text=True)
-        self._decoder = services.create_decoder(self._record)
+        self._decoder = services.create_format_1_decoder(record.request)
         self._handle_end = handle_end
         self._token_count = 0
         self._write_and_read_batch({})

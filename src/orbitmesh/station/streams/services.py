@@ -102,10 +102,16 @@ class StreamServices:
         return get_lease_end(max(self._clocks.list_wall_times()), self._context.scenario.emulation.time_scale)
 
     def create_decoder(self, record: StreamRecord) -> TextDecoder:
-        eos_token_ids = self._context.model.eos_token_ids
-        if record.has_format_1_text:
-            return Format1Decoder(record.request, self._format_1_tokenizer, eos_token_ids)
-        return ReplyDecoder(record.request, self._tokenizer, eos_token_ids)
+        request, eos_token_ids = record.request, self._context.model.eos_token_ids
+        if not record.has_format_1_text:
+            return ReplyDecoder(request, self._tokenizer, eos_token_ids)
+        if request.ignore_eos:
+            return self.create_format_1_decoder(request)
+        return Format1Decoder(request, self._format_1_tokenizer, eos_token_ids)
+
+    def create_format_1_decoder(self, request: StreamRequest) -> TextDecoder:
+        """Decode exactly as format 1 did, in which the tokenizer's own EOS token ended no reply."""
+        return Format1Decoder(request, self._format_1_tokenizer, self._context.model.configured_eos_token_ids)
 
     @cached_property
     def _format_1_tokenizer(self) -> tokenizers.Tokenizer:
