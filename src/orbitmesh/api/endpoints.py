@@ -72,9 +72,13 @@ class Endpoints:
             "max_model_len": context_limit,
         }
 
+    @property
+    def context(self) -> ResponseContext:
+        return self._context
+
     async def create_completion(self, request: Request) -> Response:
-        origin = _get_origin(request)
-        async with self._receive_body(request) as (body, deadline):
+        origin = get_origin(request)
+        async with self.receive_body(request) as (body, deadline):
             generation, slot = await self.parse_generation(_get_endpoint(request), body, origin, deadline)
         return self._add_result_events(
             request, self._start_generation(generation, origin.scope, slot), generation.is_streaming
@@ -256,17 +260,17 @@ class Endpoints:
 
     async def _convert_body(self, request: Request, convert: Callable[[bytes], Any]) -> Response:
         client = authenticate_request(request)
-        async with self._receive_body(request) as (body, deadline):
+        async with self.receive_body(request) as (body, deadline):
             result = await self._context.worker.run_function(
                 client, lambda: msgspec.json.encode(convert(body)), deadline=deadline
             )
         return BufferedResponse(self._context, client, result)
 
     @asynccontextmanager
-    async def _receive_body(self, request: Request) -> AsyncIterator[tuple[bytes, float]]:
+    async def receive_body(self, request: Request) -> AsyncIterator[tuple[bytes, float]]:
         """Yield the body, and the deadline for the workers that parse it off the event loop."""
         scope = authenticate_request(request)
-        with self._context.buffers.reserve_amount(scope, get_max_body_size(request)):
+        with self._context.buffers.reserve_amount(scope, get_max_body_size(request, limits.MAX_BODY_BYTES)):
             body = await read_body(request)
             if self._station.accounts.find_account(scope) is None:
                 raise ApiError("invalid_api_key", "The API key was removed; send a configured key.")
@@ -281,7 +285,7 @@ def _is_background(request: StreamRequest) -> bool:
     return decode_options(request).is_background
 
 
-def _get_origin(request: Request) -> Origin:
+def get_origin(request: Request) -> Origin:
     key = request.headers.get("idempotency-key")
     if key and request.headers.get(KEY_ENCODING_HEADER) == "percent":
         key = unquote(key, encoding="latin-1")  # Starlette's encoding of headers.

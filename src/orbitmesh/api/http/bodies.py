@@ -2,6 +2,7 @@
 
 import codecs
 import re
+from collections.abc import AsyncIterator
 from typing import Any, TypeVar
 
 import msgspec
@@ -19,36 +20,43 @@ _DEPTH_CHANGES[list(b"[{")] = 1
 _DEPTH_CHANGES[list(b"]}")] = -1
 
 
-def get_max_body_size(request: Request) -> int:
-    """Return the most bytes that read_body can return, or refuse the body by its headers."""
+def get_max_body_size(request: Request, max_bytes: int) -> int:
+    """Return the most bytes that iterate_body can yield, or refuse the body by its headers."""
     encoding = request.headers.get("content-encoding", "identity")
     if encoding.lower() not in ("identity", ""):
         message = f"Content-Encoding is {encoding!r}; send the body uncompressed."
         raise ApiError("unsupported_encoding", message, "Content-Encoding")
     if "transfer-encoding" in request.headers:
-        return limits.MAX_BODY_BYTES
+        return max_bytes
     byte_count = int(request.headers.get("content-length", 0))
-    _check_body_size(byte_count)
+    _check_body_size(byte_count, max_bytes)
     return byte_count
 
 
-async def read_body(request: Request) -> bytes:
-    get_max_body_size(request)
-    body = bytearray()
+async def iterate_body(request: Request, max_bytes: int) -> AsyncIterator[bytes]:
+    get_max_body_size(request, max_bytes)
+    byte_count = 0
     try:
         async for data in request.stream():
-            body += data
-            _check_body_size(len(body))
+            byte_count += len(data)
+            _check_body_size(byte_count, max_bytes)
+            yield data
     except ClientDisconnect:
         raise ApiError("invalid_json", "The connection closed before the end of the body.") from None
+
+
+async def read_body(request: Request) -> bytes:
+    body = bytearray()
+    async for data in iterate_body(request, limits.MAX_BODY_BYTES):
+        body += data
     if body.startswith((codecs.BOM_UTF16_LE, codecs.BOM_UTF16_BE)):
         raise ApiError("invalid_json", "The body is encoded in UTF-16; send UTF-8.")
     return bytes(body).removeprefix(codecs.BOM_UTF8)
 
 
-def _check_body_size(byte_count: int) -> None:
-    if byte_count > limits.MAX_BODY_BYTES:
-        raise ApiError("body_too_large", f"The body exceeds the limit of {limits.MAX_BODY_BYTES} bytes.")
+def _check_body_size(byte_count: int, max_bytes: int) -> None:
+    if byte_count > max_bytes:
+        raise ApiError("body_too_large", f"The body exceeds the limit of {max_bytes} bytes.")
 
 
 def measure_containers(body: bytes) -> tuple[int, int]:

@@ -127,11 +127,16 @@ class FairWorker:
             start_job()
 
 
-class FairPool:
+def exceeds_fair_share(held_amount: int, added_amount: int, free_amount: int) -> bool:
     """A client may grow only while it holds less than remains free, so there is always room for another.
 
     One client gets half of the capacity, and each of n greedy clients converges to 1 / (n + 1) of it.
     """
+    return held_amount + added_amount > free_amount
+
+
+class FairPool:
+    """A resource of one station, of which each client may reserve its fair share."""
 
     def __init__(self, capacity: int, unit: str) -> None:
         self.used_amount = 0
@@ -141,7 +146,7 @@ class FairPool:
 
     @contextlib.contextmanager
     def reserve_amount(self, client: str, amount: int) -> Iterator[None]:
-        if amount and self._amounts[client] + amount > self._capacity - self.used_amount:
+        if amount and exceeds_fair_share(self._amounts[client], amount, self._capacity - self.used_amount):
             message = (
                 f"This client holds {self._amounts[client]} {self._unit} at this station, and {amount} more "
                 "would exceed its share; retry later or use another station."
