@@ -25,7 +25,7 @@ its request is served instead of refused, which takes 87 s, and the script waits
 | Two choices | 429, then 422, which is the bug | 200, then 422 |
 | None | 429, then 200 | 429, then 200 |
 
-**Still open, and no complete fix is possible.** If the store applies a claim and its reply is lost, the station answers 503. If it then dies before the store returns, the key stays with that body.
+**Left open then, and since moved to a harmless step** ([pending claims](refused-key-outlasts-station.md), which also replaced the marks below). If the store applies a claim and its reply is lost, the station answers 503. If it then dies before the store returns, the key stays with that body.
 
 In any protocol, some write is the first after which a surviving station gives another body a 422. Let the store fail at that write, and the station die after its answer, with its messages to other stations lost. The station
 cannot know whether the write was applied, and must answer within 10 s, so it gives one answer in both cases:

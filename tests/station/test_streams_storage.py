@@ -5,8 +5,8 @@ import logging
 import msgspec
 import pytest
 
+from orbitmesh.model.sampling_options import SamplingOptions
 from orbitmesh.protocol.transactions import Transaction
-from orbitmesh.station.streams.entries import StreamEntries
 from tests.support.stream_cluster import REPLY, ByteTokenizer, FakeStation, StreamCluster, create_request
 
 KEYED_REQUEST = create_request(max_tokens=3, idempotency_key="key", body_digest="body")
@@ -181,7 +181,7 @@ def test_refused_repeat_does_not_prevent_the_release_of_a_refused_key(cluster, s
 def test_key_is_released_only_if_all_overlapping_repeats_are_refused(
     cluster, station, repeat_time_s, is_one_admitted
 ):
-    """The owner's release begins between 20 and 21 s, and an admission takes 2 s."""
+    """The owner reaches the store again between 20 and 21 s, and an admission takes 2 s."""
     lose_reply_to_claim(cluster, station)
     station.create_stream(KEYED_REQUEST)
     cluster.run_for(repeat_time_s)
@@ -219,17 +219,58 @@ def test_refused_repeat_does_not_release_the_key_of_an_accepted_request(cluster,
     assert repeat.stream_id == accepted.stream_id
 
 
-def test_late_duplicate_of_a_refused_share_does_not_release_a_stream_in_use(cluster, station):
-    station.prefill_s = 1000
-    client = station.create_stream(KEYED_REQUEST)
+@pytest.mark.parametrize("delay_s", [0, 1, 2.4, 2.8, 2.9, 3, 3.1, 3.4, 6])
+@pytest.mark.parametrize("admission_delay_s", [0, 2, 5])
+@pytest.mark.parametrize("is_repeat_first", [False, True])
+def test_only_one_body_gets_the_key_of_a_refused_request(
+    cluster, station, delay_s, admission_delay_s, is_repeat_first
+):
+    """Every write also arrives a second time, 7 s late."""
+    lose_reply_to_claim(cluster, station)
+    station.create_stream(KEYED_REQUEST)
+    cluster.run_for(9)
+    station.is_running, execute = False, cluster.store.execute
+
+    def execute_twice(transactions):
+        cluster.call_later(7, execute, transactions)
+        return execute(transactions)
+
+    cluster.store.execute = execute_twice
+    requests, clients = [OTHER_BODY_REQUEST, KEYED_REQUEST][:: -1 if is_repeat_first else 1], []
+    for node_id, request in enumerate(requests, 2):
+        other = FakeStation(cluster, node_id)
+        other.prefill_s, other.admission_delay_s = 30, admission_delay_s * (node_id == 2)
+        clients.append(other.create_stream(request))
+        cluster.run_for(delay_s)
+    cluster.run_for(50)
+    assert {client.ending for client in clients} == {("length", 3), "idempotency_conflict"}
+
+
+def test_repeat_continues_the_stream_whose_confirmation_was_lost(cluster, station):
+    request = msgspec.structs.replace(KEYED_REQUEST, sampling=SamplingOptions(temperature=1.0))
+    cluster.draw_store_behavior = lambda: (None, None) if 0.09 < cluster.now < 1 else (0.025, 0.05)
+    first = station.create_stream(request)
+    cluster.run_for(0.15)
+    station.is_running, cluster.message_delay_s = False, None
     cluster.run_for(1)
-    entries, ((key, value),) = StreamEntries(client.stream_id), cluster.read_values("idempotency/").items()
-    refused_share = entries.build_share(key, value, "body", "refused")
-    refusals = [entries.build_refusal(key, "body", repeat_id) for repeat_id in ("refused", None)]
-    cluster.store.execute([refused_share, *refusals])
-    release = entries.build_release_if_refused(key, "body", cluster.read_values(entries.prefix + "shared/"))
-    transactions = [entries.build_share(key, value, "body", "admitted"), refused_share, release]
-    assert [result.succeeded for result in cluster.store.execute(transactions)] == [True, False, False]
+    assert cluster.read_keys(f"streams/{first.stream_id}/claim")
+    repeat = FakeStation(cluster, 2).create_stream(request)
+    cluster.run_for(3)
+    assert (repeat.stream_id, repeat.request, repeat.ending) == (
+        first.stream_id,
+        first.request,
+        ("length", 3),
+    )
+
+
+def test_another_body_is_refused_at_once_after_the_confirmation(cluster, station):
+    station.prefill_s = 1000
+    station.create_stream(KEYED_REQUEST)
+    cluster.run_for(0.2)
+    station.is_running = False
+    other = FakeStation(cluster, 2).create_stream(OTHER_BODY_REQUEST)
+    cluster.run_for(0.2)
+    assert other.ending == "idempotency_conflict"
 
 
 @pytest.mark.parametrize("resumed_index", [0, 1, 2])
@@ -252,8 +293,8 @@ def test_all_choices_expire_with_the_one_that_generated_last(cluster, station, r
     assert cluster.read_stream_keys() == []
 
 
-@pytest.mark.parametrize("retry_time_s", [12, 19.5], ids=["long before the release", "just before it"])
-def test_another_body_does_not_prevent_the_release_of_a_refused_key(cluster, station, retry_time_s):
+@pytest.mark.parametrize("retry_time_s", [12, 19.5])
+def test_another_body_takes_a_refused_key_while_its_station_is_cut_off(cluster, station, retry_time_s):
     lose_reply_to_claim(cluster, station)
     refused, other_station = station.create_stream(KEYED_REQUEST), FakeStation(cluster)
     cluster.run_for(retry_time_s)
@@ -262,7 +303,7 @@ def test_another_body_does_not_prevent_the_release_of_a_refused_key(cluster, sta
     late = other_station.create_stream(OTHER_BODY_REQUEST)
     cluster.run_for(6)
     assert (refused.ending, late.ending) == ("store_unavailable", ("length", 3))
-    assert early.ending == ("idempotency_conflict" if retry_time_s == 12 else late.ending)
+    assert (early.stream_id, early.ending) == (late.stream_id, late.ending)
 
 
 def test_idempotency_key_is_free_if_the_station_dies_after_the_refusal(cluster, station):
@@ -344,9 +385,6 @@ def test_exception_ends_only_its_own_stream(cluster, source, caplog):
     assert "ValueError" in caplog.text and prompt not in caplog.text
 
 
-@pytest.mark.xfail(
-    strict=True, reason="the store cannot tell a refused claim from one whose client got a 200"
-)
 def test_idempotency_key_is_free_if_the_station_dies_after_an_unconfirmed_claim(cluster, station):
     healthy_behavior = cluster.draw_store_behavior
     behaviors = {0: (0.025, 0.05), 1: (0.025, None)}
@@ -360,7 +398,7 @@ def test_idempotency_key_is_free_if_the_station_dies_after_an_unconfirmed_claim(
 
 
 def test_refused_and_accepted_claims_leave_equal_entries_if_the_station_dies():
-    """So no later station can free the first key and keep the second."""
+    """So a later station that frees the first key must free the second too."""
     results = []
     for claim_reply_delay_s, lifetime_s in [(None, 9), (0.05, 0.15)]:
         cluster = StreamCluster()

@@ -33,8 +33,6 @@ class StreamConnection:
         self.live_deadline = self.deadline
         """The deadline after the replay, whose tokens the listener may discard as already received."""
         self.handle_close: Callable[[StreamConnection], None] | None = None
-        self.handle_refusal: Callable[[], None] | None = None
-        """Called if the connection closes before its listener has received the stream's id."""
 
     def cancel(self) -> None:
         """Disconnect. The listener may call this from any of its methods."""
@@ -43,9 +41,6 @@ class StreamConnection:
             handle_close, self.handle_close = self.handle_close, None
             if handle_close is not None:
                 handle_close(self)
-            handle_refusal, self.handle_refusal = self.handle_refusal, None
-            if handle_refusal is not None:
-                handle_refusal()
 
     def reset_deadline(self) -> None:
         self.deadline = self._environment.now + GAP_TIMEOUT_S
@@ -53,7 +48,7 @@ class StreamConnection:
     @fail_on_exception
     def send_start(self, stream_id: str, request: StreamRequest) -> None:
         if not self._is_started and not self.is_closed:
-            self._is_started, self.handle_refusal = True, None
+            self._is_started = True
             self._listener.handle_start(stream_id, request)
 
     @fail_on_exception

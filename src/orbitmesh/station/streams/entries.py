@@ -24,7 +24,8 @@ PAGE_TOKEN_COUNT = 512
 """The most tokens that one transaction reads. A trace makes a token about 20 times larger."""
 _OPEN = b"open"
 _CANCELLED = b"cancelled"
-_REFUSED = b"refused"
+
+Conditions = dict[str, bytes | None]
 
 
 @dataclass(frozen=True)
@@ -48,25 +49,24 @@ class StreamEntries:
         self.prefix = f"streams/{stream_id}/"
         self.activity_key = self.prefix + "active"
         self.first_choice_key = self.prefix + "first-choice"
+        self.claim_key = self.prefix + "claim"
         self.request_key = self.prefix + "request"
         self.pending_usage_key = PENDING_PREFIX + stream_id
         self.counted_usage_key = self.prefix + "counted"
         self._status_key = self.prefix + "status"
-        self._shared_prefix = self.prefix + "shared/"
         self._token_prefix = self.prefix + "tokens/"
 
     def get_token_key(self, sequence_number: int) -> str:
         return f"{self._token_prefix}{sequence_number:08d}"
 
     def build_create(
-        self, record: StreamRecord, idempotency_key: str | None, active_until: int
+        self, record: StreamRecord, key_conditions: Conditions, active_until: int
     ) -> Transaction:
-        """Save the request, unless idempotency_key is taken. Reads that key, and does not claim it."""
+        """Save the request if its Idempotency-Key can be claimed. Reads the keys of key_conditions."""
         retention_key = get_retention_key(self.stream_id, active_until)
-        idempotency_keys = (idempotency_key,) if idempotency_key else ()
         first_choice_id, key = record.request.first_choice_id, self.first_choice_key
         return Transaction(
-            conditions=dict.fromkeys((self._status_key, *idempotency_keys)),
+            conditions={self._status_key: None, **key_conditions},
             writes={
                 self.request_key: encode_struct(self.request_key, record),
                 self._status_key: _OPEN,
@@ -74,86 +74,48 @@ class StreamEntries:
                 **self._encode_activity(active_until),
                 **({key: encode_text(key, first_choice_id)} if first_choice_id else {}),
             },
-            read_prefixes=idempotency_keys,
+            read_prefixes=tuple(key_conditions),
         )
 
-    def build_claim(self, idempotency_key: str, active_until: int) -> Transaction:
-        """Bind idempotency_key to the created stream, unless it is taken. Reads that key."""
+    def build_claim(
+        self, idempotency_key: str, key_conditions: Conditions, attempt_id: bytes, active_until: int
+    ) -> Transaction:
+        """Bind idempotency_key to the saved stream, pending its confirmation. Reads the key and the claim."""
         retention_key = get_retention_key(self.stream_id, active_until)
         return Transaction(
-            conditions={self._status_key: _OPEN, idempotency_key: None},
+            conditions={self._status_key: _OPEN, **key_conditions},
             writes={
                 idempotency_key: encode_text(idempotency_key, self.stream_id),
+                self.claim_key: attempt_id,
                 retention_key: encode_text(retention_key, idempotency_key),
+                **self._encode_activity(active_until),
             },
-            read_prefixes=(idempotency_key,),
+            read_prefixes=(idempotency_key, self.claim_key),
         )
 
-    def build_rollback(self, active_until: int, unclaimed_key: str | None = None) -> Transaction:
-        """Remove a refused request, unless unclaimed_key is taken. A later claim then fails."""
+    def build_confirmation(self) -> Transaction:
+        return Transaction(delete_prefixes=(self.claim_key,))
+
+    def build_rollback(self, active_until: int) -> Transaction:
+        """Remove a refused request, unless a claim has ever named it. A later claim then fails."""
+        retention_key = get_retention_key(self.stream_id, active_until)
         return Transaction(
-            conditions={unclaimed_key: None} if unclaimed_key else {},
-            delete_prefixes=(self.prefix, get_retention_key(self.stream_id, active_until)),
+            conditions={retention_key: encode_text(retention_key, "")},
+            delete_prefixes=(self.prefix, retention_key),
         )
 
-    def build_release(
-        self, idempotency_key: str, body_digest: str, last_repeat_id: bytes | None
-    ) -> Transaction:
-        """Remove a refused request that holds idempotency_key, unless a repeat followed last_repeat_id.
+    def build_read_claim(self, idempotency_key: str) -> Transaction:
+        keys = (idempotency_key, self.request_key, self._status_key, self.claim_key, self.get_token_key(0))
+        return Transaction(read_prefixes=keys)
 
-        Reads that key. The sweep deletes the retention entry.
+    def find_pending_claim(self, idempotency_key: str, values: Mapping[str, bytes]) -> Conditions | None:
+        """Return the conditions that the claim in the result of build_read_claim is still pending.
+
+        Return None if it is confirmed. A token or a DELETE confirms it too.
         """
-        return Transaction(
-            conditions={
-                idempotency_key: encode_text(idempotency_key, self.stream_id),
-                self.get_token_key(0): None,
-                self._get_shared_key(body_digest, "last"): last_repeat_id,
-            },
-            delete_prefixes=(self.prefix, idempotency_key),
-            read_prefixes=(idempotency_key,),
-        )
-
-    def build_share(
-        self, idempotency_key: str, saved_value: bytes, body_digest: str, repeat_id: str
-    ) -> Transaction:
-        """Prevent the stream's release if its request has body_digest and no token. Reads idempotency_key.
-
-        It applies at most once, so a late duplicate cannot restore an earlier value of "last".
-        """
-        repeat_key = self._get_shared_key(body_digest, f"repeats/{repeat_id}")
-        return Transaction(
-            conditions={idempotency_key: saved_value, self.get_token_key(0): None, repeat_key: None},
-            writes={repeat_key: b"true", self._get_shared_key(body_digest, "last"): repeat_id.encode()},
-            read_prefixes=(idempotency_key, self.request_key, self._status_key, self.get_token_key(0)),
-        )
-
-    def build_refusal(self, idempotency_key: str, body_digest: str, repeat_id: str | None) -> Transaction:
-        """Record the refusal of a repeat, or with repeat_id None of the key's owner. Reads the others'."""
-        name = "owner" if repeat_id is None else f"repeats/{repeat_id}"
-        return Transaction(
-            conditions={
-                idempotency_key: encode_text(idempotency_key, self.stream_id),
-                self.get_token_key(0): None,
-            },
-            writes={self._get_shared_key(body_digest, name): _REFUSED},
-            read_prefixes=(self._get_shared_key(body_digest, ""),),
-        )
-
-    def build_release_if_refused(
-        self, idempotency_key: str, body_digest: str, shared_values: Mapping[str, bytes]
-    ) -> Transaction | None:
-        """Return None unless shared_values has the refusals of the owner and of every repeat."""
-        values = dict(shared_values)
-        last_repeat_id = values.pop(self._get_shared_key(body_digest, "last"), None)
-        if self._get_shared_key(body_digest, "owner") not in values or set(values.values()) != {_REFUSED}:
+        if self.claim_key not in values or self.get_token_key(0) in values:
             return None
-        return self.build_release(idempotency_key, body_digest, last_repeat_id)
-
-    def build_free_key(self, idempotency_key: str, saved_value: bytes) -> Transaction:
-        """Undo a share that found no stream, and delete the idempotency entry that still names it."""
-        return Transaction(
-            conditions={idempotency_key: saved_value}, delete_prefixes=(idempotency_key, self._shared_prefix)
-        )
+        return {key: values.get(key) for key in (idempotency_key, self.claim_key, self.get_token_key(0))}
 
     def build_read_request(self) -> Transaction:
         return Transaction(read_prefixes=(self.request_key, self._status_key))
@@ -197,7 +159,11 @@ class StreamEntries:
         ]
 
     def build_cancel(self) -> Transaction:
-        return Transaction(conditions={self._status_key: _OPEN}, writes={self._status_key: _CANCELLED})
+        return Transaction(
+            conditions={self._status_key: _OPEN},
+            writes={self._status_key: _CANCELLED},
+            delete_prefixes=(self.claim_key,),
+        )
 
     def encode_tokens(self, tokens: Sequence[SavedToken]) -> dict[str, bytes]:
         keys = (self.get_token_key(saved.token.sequence_number) for saved in tokens)
@@ -245,9 +211,6 @@ class StreamEntries:
             if (key := self.counted_usage_key) in values:
                 return decode_struct(key, values[key], TokenUsage).completion_tokens
         return 0
-
-    def _get_shared_key(self, body_digest: str, name: str) -> str:
-        return f"{self._shared_prefix}{body_digest}/{name}"
 
     def _encode_activity(self, active_until: int | None) -> dict[str, bytes]:
         if active_until is None:

@@ -5,17 +5,14 @@ streams/ID/status       "open", or "cancelled" after a DELETE
 streams/ID/tokens/N     SavedToken number N, written once, and only while token N - 1 is present
 streams/ID/active       the wall time until which the stream may be in use, for retention
 streams/ID/first-choice in a later choice, the stream id of choice 0, whose lease retains this stream too
-streams/ID/shared/BODY/ the requests with the body digest BODY that used the Idempotency-Key before token 0:
-    repeats/ID          "true", or "refused" if that repeat ended before it received the stream's id
-    last                the ID of the latest repeat
-    owner               "refused" if the request that claimed the key was refused
+streams/ID/claim        the attempt that claimed the Idempotency-Key, until a client has the stream's id
 idempotency/DIGEST      the stream id of a scope's Idempotency-Key
 retention/TIME/ID       the streams in order of activity; the value is the idempotency entry's key
 
 usage_records.py lists the keys of usage.
 
-A value has a checksum, unless it can only be a constant. The structs are MessagePack, and can gain fields
-with defaults without a new version: sampling options in StreamRequest, log probabilities at the end of Token.
+A value has a checksum, unless it is a constant or is never decoded. The structs are MessagePack, and can gain
+fields with defaults without a new version: anywhere in StreamRequest, and at the end of Token.
 """
 
 import hashlib

@@ -1,6 +1,6 @@
 """Sends a connection the saved tokens from the store, a page at a time and no faster than it reads."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from typing import Protocol
 
 from msgspec.structs import replace
@@ -32,6 +32,16 @@ class StreamRegistry(Protocol):
         record: StreamRecord,
         callback: Callable[[StreamError | None], None],
     ) -> None: ...
+
+
+def decode_record(
+    services: StreamServices, entries: StreamEntries, values: Mapping[str, bytes]
+) -> StreamRecord | None:
+    """Replace the saved model id, which is that of the deployment that created the stream."""
+    if (record := entries.decode_record(values)) is None:
+        return None
+    model = services.identity.get_model_id(record.model_digest)
+    return replace(record, request=replace(record.request, model=model))
 
 
 class Replay:
@@ -81,7 +91,7 @@ class Replay:
     def _handle_page(self, result: TransactionResult) -> None:
         if self._connection.is_closed:
             return
-        record = self._record or self._decode_record(result.values)
+        record = self._record or decode_record(self._services, self._entries, result.values)
         if record is None or record.request.scope != self._scope:
             self.fail(STREAM_NOT_FOUND)
         elif error := self._check_record(record):
@@ -96,13 +106,6 @@ class Replay:
             self._send_page(record, page)
         else:
             self.fail(STREAM_NOT_FOUND)
-
-    def _decode_record(self, values: dict[str, bytes]) -> StreamRecord | None:
-        """The saved model id is that of the deployment that created the stream."""
-        if (record := self._entries.decode_record(values)) is None:
-            return None
-        model = self._services.identity.get_model_id(record.model_digest)
-        return replace(record, request=replace(record.request, model=model))
 
     def _check_record(self, record: StreamRecord) -> StreamError | None:
         if self._body_digest is not None and not record.request.has_body(self._body_digest):
