@@ -9,9 +9,6 @@ from typer.testing import CliRunner
 
 from orbitmesh.cli.commands.plan import register_commands
 from orbitmesh.errors import UsageError
-from orbitmesh.placement.capacity import estimate_session_capacity
-from orbitmesh.placement.summary import summarize_plan
-from tests.support.planning import create_inputs
 
 
 def run_command(model_directory: Path, *arguments: str) -> str:
@@ -79,11 +76,37 @@ def test_bands_are_explained_with_their_rings_and_times(tiny_model_directory: Pa
 
 
 @pytest.mark.parametrize("layout", ["lanes", "bands"])
-def test_session_capacity_of_lumara_is_in_the_measured_range(layout: str) -> None:
-    inputs = create_inputs("lumara", f"service.layout={layout}")
-    arguments = (inputs.contact_plan, inputs.costs)
-    summary = summarize_plan(inputs.create_plan(), "mesh", inputs.scenario, *arguments, inputs.activations)
-    service, turn = inputs.scenario.service, (70, 215, 25)
-    assert 400 <= estimate_session_capacity(summary, service, *arguments, turn) < 475
-    strict_service = service.model_copy(update={"on_time_budget_s": 0.4})
-    assert estimate_session_capacity(summary, strict_service, *arguments, turn) == 0
+def test_suggested_shell_serves_the_sessions(tiny_model_directory: Path, layout: str) -> None:
+    arguments = (f"--set=service.layout={layout}", "--sessions=600")
+    report = json.loads(run_command(tiny_model_directory, "--json", *arguments))
+    fleet = report["sessions"]["required_fleet"]
+    assert not report["sessions"]["is_served"] and report["session_capacity"] < 600
+    assert report["session_capacity"] == report["capacity_by_limit"][report["capacity_limit"]]
+    output = run_command(tiny_model_directory, *arguments)
+    assert f"600, not served on time\nSatellites: about {fleet['satellite_count']} would" in output
+    suggested_options = output.splitlines()[-1].split()
+    larger = json.loads(run_command(tiny_model_directory, "--json", *arguments, *suggested_options))
+    assert larger["sessions"]["is_served"] and larger["satellite_count"] == fleet["satellite_count"]
+    assert larger["session_capacity"] == fleet["session_capacity"] < 1.3 * 600
+
+
+def test_roofline_omits_dead_satellites(tiny_model_directory: Path) -> None:
+    report = json.loads(
+        run_command(tiny_model_directory, "--json", "--set=constellation.dead_satellites=0.25")
+    )
+    assert report["roofline_tokens_per_s"] == pytest.approx(96 / report["board_time_s"])
+
+
+@pytest.mark.parametrize("layout", ["lanes", "bands"])
+def test_token_time_beyond_the_promise_is_a_warning(tiny_model_directory: Path, layout: str) -> None:
+    arguments = (f"--set=service.layout={layout}", "--set=service.on_time_budget_s=60", "--sessions=1")
+    assert "Warning:" not in run_command(tiny_model_directory, *arguments, "--set=board.gflops=0.5")
+    output = run_command(tiny_model_directory, *arguments, "--set=board.gflops=0.05")
+    assert "the 10 s promise cannot cover" in output and "1, not served" in output
+
+
+def test_settings_without_effect_are_listed_for_bands_only(tiny_model_directory: Path) -> None:
+    output = run_command(tiny_model_directory, "--set=service.layout=bands")
+    for key in ("frequency_placement", "replacement"):
+        assert f"No effect:  service.{key}, because" in output
+    assert "No effect" not in run_command(tiny_model_directory, "--set=service.layout=lanes")

@@ -1,4 +1,4 @@
-"""The planner's entry points. Both are pure functions of their arguments."""
+"""The planner's entry points. They are pure functions of their arguments."""
 
 import msgspec
 
@@ -14,14 +14,14 @@ from orbitmesh.placement.lanes.mesh import LanePlanner
 from orbitmesh.placement.lanes.rebalance import ExpertMover, can_move_experts, is_returning_home
 from orbitmesh.placement.lanes.repair import LaneRepair, find_cut_off_satellites, needs_repair
 from orbitmesh.placement.lanes.single_lane import SingleLanePlanner
-from orbitmesh.placement.layout_choice import choose_layout
+from orbitmesh.placement.layout_choice import LayoutChoice, choose_layout
 from orbitmesh.placement.memory import check_blocks_fit, fits_during_move
 from orbitmesh.placement.plan import LanePlan, Plan
 from orbitmesh.scenario.costs import CostModel
 from orbitmesh.scenario.nodes import NodeDirectory
 from orbitmesh.scenario.settings import Scenario
 
-__all__ = ["PLACEMENTS", "create_plan", "fits_during_move", "revise_lane"]
+__all__ = ["PLACEMENTS", "create_plan", "create_plan_with_choice", "fits_during_move", "revise_lane"]
 
 PLACEMENTS = ("mesh", "pipeline", "spacemoe", "random")
 
@@ -30,6 +30,12 @@ def create_plan(
     placement: str, scenario: Scenario, contact_plan: ContactPlan, costs: CostModel, activations: IntArray
 ) -> Plan:
     """Plan all lanes in epoch 1. activations is co-activation counts [layer, expert, expert]."""
+    return create_plan_with_choice(placement, scenario, contact_plan, costs, activations)[0]
+
+
+def create_plan_with_choice(
+    placement: str, scenario: Scenario, contact_plan: ContactPlan, costs: CostModel, activations: IntArray
+) -> tuple[Plan, LayoutChoice]:
     if placement not in PLACEMENTS:
         raise UsageError(f"--placement {placement!r} is unknown; use one of {', '.join(PLACEMENTS)}")
     if not len(contact_plan.links):
@@ -40,13 +46,15 @@ def create_plan(
         )
     check_blocks_fit(scenario, costs)
     check_messages_fit(scenario, costs)
-    if placement == "mesh" and (bands := choose_layout(scenario, contact_plan, costs).bands):
-        return bands
+    choice = LayoutChoice(None, f"the {placement} placement has no other layout")
+    if placement == "mesh":
+        choice = choose_layout(scenario, contact_plan, costs)
+    if choice.bands:
+        return choice.bands, choice
     plan = _create_lanes(placement, scenario, contact_plan, costs, activations)
-    dead_satellites = NodeDirectory(scenario).dead_satellites
-    if dead_satellites:
-        return _replace_satellites(plan, dead_satellites, scenario, contact_plan, costs)
-    return plan
+    if dead_satellites := NodeDirectory(scenario).dead_satellites:
+        plan = _replace_satellites(plan, dead_satellites, scenario, contact_plan, costs)
+    return plan, choice
 
 
 def _replace_satellites(

@@ -2,31 +2,25 @@
 
 from dataclasses import dataclass
 from itertools import groupby
+from math import inf
+from operator import itemgetter
 
-import numpy as np
-
-from orbitmesh.orbit.contact_plan import ContactPlan
-from orbitmesh.orbit.link_graph import IntArray
+from orbitmesh.orbit.topology import has_sliding_planes
 from orbitmesh.placement.activations import get_probabilities
 from orbitmesh.placement.bands.forecast import BandForecaster
 from orbitmesh.placement.bands.group_model import GROUP_SIZES
 from orbitmesh.placement.bands.shapes import BandShape
 from orbitmesh.placement.design_load import STREAMS_PER_SATELLITE
 from orbitmesh.placement.estimate import LaneEstimate
-from orbitmesh.placement.failure_forecast import FailureForecast, forecast_failures
-from orbitmesh.placement.lanes.forecast import LaneForecaster
-from orbitmesh.placement.layout_choice import LayoutChoice, choose_layout
-from orbitmesh.placement.memory import MemoryLedger, get_total_bytes
-from orbitmesh.placement.plan import LanePlan, Plan
+from orbitmesh.placement.failure_forecast import FailureForecast
+from orbitmesh.placement.memory import get_total_bytes
+from orbitmesh.placement.plan import LanePlan
+from orbitmesh.placement.plan_forecast import PlanForecast
 from orbitmesh.placement.step_times import TYPICAL_CONTEXT_LENGTH, StepTimes
-from orbitmesh.scenario.costs import BYTES_PER_MB, CostModel
-from orbitmesh.scenario.nodes import NodeDirectory
-from orbitmesh.scenario.settings import Scenario
+from orbitmesh.scenario.costs import BYTES_PER_MB
 
 DRAIN_HORIZON_S = 900
 _DRAIN_INTERVAL_S = 15
-_DRAIN_SLOWDOWN = 1.05
-"""A lane is listed as draining while its forecast exceeds the median lane's by this factor."""
 
 
 @dataclass(frozen=True)
@@ -71,10 +65,12 @@ class PlanSummary:
     """Without link failures."""
     with_failures: FailureForecast
     """On the lanes that are not draining."""
+    longest_token_time_s: float | None
+    """The p99 at service.context_limit."""
     board_time_s: float
     design_stream_count: int
     roofline_token_time_s: float
-    """The token time of design_stream_count streams with every board always decoding."""
+    """The token time of design_stream_count streams with every live board always decoding."""
     roofline_tokens_per_s: float
     activation_shares: list[list[float]]
     """[layer][expert], the share of the layer's activations."""
@@ -83,93 +79,83 @@ class PlanSummary:
     group_forecasts: list[GroupForecast]
     """Empty for fixed lanes."""
     drains: list[PolarDrain]
+    ineffective_settings: dict[str, str]
+    """By key, why a setting changes nothing in this plan."""
 
 
-def summarize_plan(
-    plan: Plan,
-    placement: str,
-    scenario: Scenario,
-    contact_plan: ContactPlan,
-    costs: CostModel,
-    activations: IntArray,
-) -> PlanSummary:
-    """Describe plan at emulation.start_time_s."""
-    start_s = scenario.emulation.start_time_s
+def summarize_plan(forecast: PlanForecast) -> PlanSummary:
+    scenario, costs, nodes = forecast.scenario, forecast.costs, forecast.nodes
     satellite_count = scenario.constellation.satellite_count
-    forecaster: BandForecaster | LaneForecaster
-    if plan[0].decode_mode == "band":
-        forecaster = BandForecaster(plan, scenario, contact_plan, costs)
-        layout, group_forecasts = "bands", _forecast_groups(forecaster, scenario)
-    else:
-        forecaster = LaneForecaster(contact_plan, costs, activations, scenario.service.overlap)
-        layout, group_forecasts = "lanes", []
-    used_bytes = MemoryLedger(costs, satellite_count, plan).used_bytes
-    nodes = NodeDirectory(scenario)
-    used_bytes[list(nodes.dead_satellites)] = 0
     lanes = [
         LaneSummary(
             lane,
-            forecaster.estimate_lane(lane, start_s),
+            estimate,
             {
                 satellite: get_total_bytes(block_ids, costs) / BYTES_PER_MB
                 for satellite, block_ids in lane.satellite_blocks.items()
             },
         )
-        for lane in plan
+        for lane, estimate in zip(forecast.plan, forecast.estimates, strict=True)
     ]
-    board_time_s = StepTimes(costs).pass_s
-    loads = get_probabilities(costs.shape, activations).diagonal(axis1=1, axis2=2)
-    drains = _find_drains(plan, forecaster, start_s)
-    draining_lanes = {drain.lane for drain in drains if drain.start_s == start_s}
-    open_lanes = tuple(lane for lane in plan if lane.lane not in draining_lanes) or plan
-    choice = LayoutChoice(None, f"the {placement} placement has no other layout")
-    if placement == "mesh":
-        choice = choose_layout(scenario, contact_plan, costs)
+    board_time_s, design_stream_count = StepTimes(costs).pass_s, STREAMS_PER_SATELLITE * satellite_count
+    roofline_tokens_per_s = (satellite_count - len(nodes.dead_satellites)) / board_time_s
+    loads = get_probabilities(costs.shape, forecast.activations).diagonal(axis1=1, axis2=2)
     return PlanSummary(
         version=1,
-        layout=layout,
-        layout_reason=choice.reason,
-        band_shapes=list(choice.shapes),
-        time_s=start_s,
+        layout=forecast.layout,
+        layout_reason=forecast.layout_choice.reason,
+        band_shapes=list(forecast.layout_choice.shapes),
+        time_s=scenario.emulation.start_time_s,
         satellite_count=satellite_count,
         dead_satellites=[nodes.get_name(node) for node in sorted(nodes.dead_satellites)],
-        used_satellite_count=int(np.count_nonzero(used_bytes)),
+        used_satellite_count=forecast.used_satellite_count,
         weight_capacity_mb=scenario.board.weight_memory_mb,
-        max_weight_mb=float(used_bytes.max()) / BYTES_PER_MB,
-        median_token_time_s=float(np.median([lane.estimate.token_time_s for lane in lanes])),
-        with_failures=forecast_failures(open_lanes, scenario, contact_plan, forecaster),
+        max_weight_mb=float(forecast.used_bytes.max()) / BYTES_PER_MB,
+        median_token_time_s=forecast.median_token_time_s,
+        with_failures=forecast.with_failures,
+        longest_token_time_s=forecast.estimate_longest_token_time(),
         board_time_s=board_time_s,
-        design_stream_count=round(STREAMS_PER_SATELLITE * satellite_count),
-        roofline_token_time_s=STREAMS_PER_SATELLITE * board_time_s,
-        roofline_tokens_per_s=satellite_count / board_time_s,
+        design_stream_count=round(design_stream_count),
+        roofline_token_time_s=design_stream_count / roofline_tokens_per_s if roofline_tokens_per_s else inf,
+        roofline_tokens_per_s=roofline_tokens_per_s,
         activation_shares=(loads / costs.shape.top_k).round(4).tolist(),
         lanes=lanes,
-        group_forecasts=group_forecasts,
-        drains=drains,
+        group_forecasts=_forecast_groups(forecast),
+        drains=_find_drains(forecast),
+        ineffective_settings=_find_ineffective_settings(forecast),
     )
 
 
-def _forecast_groups(forecaster: BandForecaster, scenario: Scenario) -> list[GroupForecast]:
-    limit = scenario.service.context_limit
+def _forecast_groups(forecast: PlanForecast) -> list[GroupForecast]:
+    if not isinstance(forecast.forecaster, BandForecaster):
+        return []
+    limit = forecast.scenario.service.context_limit
     return [
-        GroupForecast(length, size, forecaster.get_typical_token_time(size, length))
+        GroupForecast(length, size, forecast.forecaster.get_typical_token_time(size, length))
         for length in sorted({min(TYPICAL_CONTEXT_LENGTH, limit), limit // 2, limit})
         for size in GROUP_SIZES
     ]
 
 
-def _find_drains(plan: Plan, forecaster: BandForecaster | LaneForecaster, start_s: float) -> list[PolarDrain]:
+def _find_drains(forecast: PlanForecast) -> list[PolarDrain]:
+    start_s = forecast.scenario.emulation.start_time_s
     times = [start_s + offset for offset in range(0, DRAIN_HORIZON_S, _DRAIN_INTERVAL_S)]
-    token_times = np.array(
-        [[forecaster.estimate_lane(lane, time).token_time_s for lane in plan] for time in times]
-    )
-    # A band's lanes slide away from the poles, so it drains only when it has no pair left.
-    is_band = plan[0].decode_mode == "band"
-    is_slow = np.isinf(token_times) if is_band else token_times > np.median(token_times) * _DRAIN_SLOWDOWN
+    draining_lanes = {time: forecast.find_draining_lanes(forecast.estimate_lanes(time)) for time in times}
     drains = []
-    for lane in range(len(plan)):
-        for is_draining, samples in groupby(zip(is_slow[:, lane], times, strict=True), lambda item: item[0]):
+    for lane in range(len(forecast.plan)):
+        for is_draining, samples in groupby(
+            ((lane in draining_lanes[time], time) for time in times), itemgetter(0)
+        ):
             window = [time for _, time in samples]
-            if is_draining and len(plan) > 1:
+            if is_draining:
                 drains.append(PolarDrain(lane, window[0], window[-1] + _DRAIN_INTERVAL_S))
     return sorted(drains, key=lambda drain: (drain.start_s, drain.lane))
+
+
+def _find_ineffective_settings(forecast: PlanForecast) -> dict[str, str]:
+    if not forecast.has_bands:
+        return {}
+    reasons = {"service.frequency_placement": "any pair of a band computes any expert"}
+    if not has_sliding_planes(forecast.scenario.constellation):
+        reasons["service.replacement"] = "pairs slide along their rings, and no weights move"
+    return reasons

@@ -17,6 +17,7 @@ from pydantic import (
 )
 
 MAX_SATELLITE_COUNT = 10_000
+MAX_SHELL_DIMENSION = 200
 
 Probability = Annotated[float, Field(ge=0, le=1)]
 RingDirection = Literal["across_planes", "along_planes"]
@@ -73,8 +74,8 @@ class ContactFile(Section):
 
 
 class ConstellationSettings(Section):
-    plane_count: int = Field(ge=1, le=200)
-    satellites_per_plane: int = Field(ge=1, le=200)
+    plane_count: int = Field(ge=1, le=MAX_SHELL_DIMENSION)
+    satellites_per_plane: int = Field(ge=1, le=MAX_SHELL_DIMENSION)
     altitude_km: float = Field(ge=100, le=40_000)
     inclination_deg: float = Field(ge=0, le=180)
     raan_spread_deg: float = Field(gt=0, le=360)

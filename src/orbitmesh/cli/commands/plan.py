@@ -19,6 +19,7 @@ if TYPE_CHECKING:
     from orbitmesh.scenario.settings import Ephemeris
 
 _LISTED_DRAIN_COUNT = 12
+_MAX_SESSION_COUNT = 10**9
 
 
 def register_commands(app: typer.Typer) -> None:
@@ -31,49 +32,52 @@ def explain_plan(
     model: options.ModelOption = None,
     overrides: options.SetOption = None,
     lane: Annotated[
-        int, typer.Option("--lane", "--band", help="The lane or band that is listed in detail.")
-    ] = 0,
+        int | None,
+        typer.Option(
+            "--lane", "--band", help="The lane or band to list. Default: 0, or none with --sessions."
+        ),
+    ] = None,
+    session_count: Annotated[
+        int | None,
+        typer.Option(
+            "--sessions",
+            min=1,
+            max=_MAX_SESSION_COUNT,
+            help="Say whether this many chat sessions are served on time, and how many satellites they need.",
+        ),
+    ] = None,
     as_json: options.JsonOption = False,
 ) -> None:
-    """Show a placement's layout and its reason, memory, predicted token times, roofline and polar drains."""
+    """Show a placement's layout and its reason, memory, token times, capacity and polar drains."""
     import msgspec
 
-    from orbitmesh.bench.workload import load_workload
+    from orbitmesh.cli.capacity_report import create_capacity_report, describe_capacity
     from orbitmesh.model.profile import profile_model
-    from orbitmesh.orbit.contact_plan import ContactPlan
-    from orbitmesh.placement.capacity import estimate_session_capacity
-    from orbitmesh.placement.planner import create_plan
+    from orbitmesh.placement.plan_forecast import PlanForecast
     from orbitmesh.placement.summary import summarize_plan
-    from orbitmesh.scenario.costs import CostModel
     from orbitmesh.scenario.loading import load_scenario
-    from orbitmesh.scenario.nodes import NodeDirectory
 
     scenario = load_scenario(choose_scenario(scenario_name, model), overrides or ())
     shape, activations = profile_model(model)
-    costs, routing = CostModel(scenario, shape), "measured" if activations.any() else "uniform"
-    contact_plan = ContactPlan(scenario)
-    inputs = (scenario, contact_plan, costs, activations)
-    plan = create_plan(placement, *inputs)
-    if not 0 <= lane < len(plan):
-        raise UsageError(f"--lane {lane} does not exist; use a value from 0 to {len(plan) - 1}")
-    summary = summarize_plan(plan, placement, *inputs)
+    forecast = PlanForecast(placement, scenario, shape, activations)
+    costs, routing = forecast.costs, "measured" if activations.any() else "uniform"
+    if lane and not 0 <= lane < len(forecast.plan):
+        raise UsageError(f"--lane {lane} does not exist; use a value from 0 to {len(forecast.plan) - 1}")
+    summary, capacity = summarize_plan(forecast), create_capacity_report(forecast, session_count)
     ephemeris = scenario.constellation.ephemeris
-    turns = load_workload("chat").turns
-    mean_turn = (turns.prompt_tokens.mean, turns.output_tokens.mean, turns.pause_s.mean)
-    capacity = estimate_session_capacity(summary, scenario.service, contact_plan, costs, mean_turn)
     if as_json:
         report = {"scenario": scenario.name, "placement": placement, "routing": routing}
         charges = {"dimension_source": costs.dimension_source, "charged_shape": costs.charged_shape}
         fleet = {"ephemeris": ephemeris.model_dump(mode="json")} if ephemeris else {}
-        typer.echo(
-            msgspec.json.encode(report | fleet | charges | {"session_capacity": capacity} | vars(summary))
-        )
+        typer.echo(msgspec.json.encode(report | fleet | charges | vars(capacity) | vars(summary)))
         return
     typer.echo(f"{scenario.name}, placement {placement}, at {summary.time_s:g} s. All times are calculated.")
     _print_model(costs, scenario.cost_model.weight_bytes, routing)
     _print_overview(summary)
-    typer.echo(f"Capacity:   about {capacity} sessions of the chat workload on time")
-    (_print_band if summary.layout == "bands" else _print_lane)(summary, lane, NodeDirectory(scenario))
+    typer.echo(describe_capacity(capacity, forecast))
+    if session_count and lane is None:
+        return
+    (_print_band if forecast.has_bands else _print_lane)(summary, lane or 0, forecast.nodes)
     _print_drains(summary)
     if ephemeris:
         _print_fleet(ephemeris)
@@ -117,10 +121,13 @@ def _print_overview(summary: "PlanSummary") -> None:
         shape = f"Lanes:      {len(summary.lanes)} of {len(plan.stages)} stages"
         execution = f"{plan.decode_mode} decoding, prefill chunk size {plan.prefill_chunk_size}"
     dead = f", without {len(summary.dead_satellites)} dead ones" if summary.dead_satellites else ""
+    ineffective = "".join(
+        f"No effect:  {key}, because {reason}\n" for key, reason in summary.ineffective_settings.items()
+    )
     typer.echo(
         f"Layout:     {summary.layout}, because {summary.layout_reason}\n"
         f"{shape}, on {summary.used_satellite_count} of {summary.satellite_count} satellites{dead}\n"
-        f"Execution:  {execution}\n"
+        f"Execution:  {execution}\n{ineffective}"
         f"Weights:    up to {summary.max_weight_mb:.0f} of {summary.weight_capacity_mb:g} MB per satellite\n"
         f"Token time: {_describe_failures(summary.with_failures)}\n"
         f"            {summary.median_token_time_s * 1e3:.0f} ms on the median lane with no link down\n"

@@ -11,6 +11,7 @@ from orbitmesh.orbit.link_graph import IntArray
 from orbitmesh.placement.bands.group_model import GroupModel
 from orbitmesh.placement.design_load import STREAMS_PER_SATELLITE
 from orbitmesh.placement.memory import get_kv_layer_limit, get_total_bytes
+from orbitmesh.placement.paths import find_dead_links
 from orbitmesh.placement.plan import FIRST_EPOCH, NO_QUARTER, LanePlan, Plan, Stage
 from orbitmesh.scenario.costs import CostModel
 from orbitmesh.scenario.settings import Scenario
@@ -57,14 +58,27 @@ def create_group_model(
 
 def count_spares(plan: Plan, contact_plan: ContactPlan) -> float:
     """Return the idle satellites that the design load leaves in a ring, outside the polar zones."""
-    return len(plan[0].stages[0].members) * (get_paired_share(plan, contact_plan) - 2 * STREAMS_PER_SATELLITE)
+    return len(plan[0].stages[0].members) * (
+        _get_paired_share(plan, contact_plan) - 2 * STREAMS_PER_SATELLITE
+    )
 
 
-def get_paired_share(plan: Plan, contact_plan: ContactPlan) -> float:
+def _get_paired_share(plan: Plan, contact_plan: ContactPlan) -> float:
     """Return the share of adjacent columns whose link is scheduled in every ring, over an orbit."""
     links = get_ring_links(plan, contact_plan)
     has_links = np.isfinite(_sample_link_delays(contact_plan)[:, links]).all(axis=2)
     return float(has_links.mean())
+
+
+def count_band_lanes(plan: Plan, scenario: Scenario, contact_plan: ContactPlan) -> float:
+    """Return the mean number of lanes, over an orbit, that disjoint pairs of live satellites can form."""
+    has_link = np.isfinite(_sample_link_delays(contact_plan))
+    has_link[:, :-1] &= ~find_dead_links(scenario, contact_plan)
+    pair_counts = is_paired = np.zeros((_TIME_COUNT, len(plan), len(plan[0].stages)), np.int64)
+    for links in np.moveaxis(get_ring_links(plan, contact_plan), -1, 0):
+        is_paired = has_link[:, links] * (1 - is_paired)
+        pair_counts = pair_counts + is_paired
+    return float(pair_counts.min(axis=2).sum(axis=1).mean())
 
 
 def get_ring_links(plan: Plan, contact_plan: ContactPlan) -> IntArray:
