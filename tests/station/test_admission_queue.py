@@ -58,14 +58,25 @@ class SlotMesh:
         self.networks = [FakeNetwork(self, node_id) for node_id in range(3)]
         self.queues = [
             AdmissionQueue(
-                environment, network, self.accounts, self.try_start, self.refuse_generation, lambda _: True
+                environment,
+                network,
+                self.accounts,
+                self.try_start,
+                self.refuse_generation,
+                lambda _: True,
+                self.get_load,
             )
             for environment, network in zip(self.environments, self.networks, strict=True)
         ]
 
+    def count_used_slots(self):
+        return sum(other.slot_count for other in self.generations if other.state == "running")
+
+    def get_load(self):
+        return self.count_used_slots() / self.slot_count
+
     def try_start(self, generation):
-        used_count = sum(other.slot_count for other in self.generations if other.state == "running")
-        if used_count + generation.slot_count <= self.slot_count:
+        if self.count_used_slots() + generation.slot_count <= self.slot_count:
             generation.state = "running"
         return generation.state == "running"
 
@@ -73,8 +84,8 @@ class SlotMesh:
         assert generation.state == "waiting"
         generation.state = "refused"
 
-    def submit_requests(self, scope, count, station=0, is_resume=False, slot_count=1):
-        request = StreamRequest(prompt_token_ids=(1,), max_tokens=1, scope=scope)
+    def submit_requests(self, scope, count, station=0, is_resume=False, slot_count=1, tier="default"):
+        request = StreamRequest(prompt_token_ids=(1,), max_tokens=1, scope=scope, service_tier=tier)
         generations = [FakeGeneration(request, is_resume, slot_count) for _ in range(count)]
         for generation in generations:
             self.generations.append(generation)
@@ -255,3 +266,43 @@ def test_preempted_slot_does_not_go_to_a_heavier_key_at_another_station():
     mesh.submit_requests("light", 1, station=2)
     mesh.run_for(1)
     assert mesh.count_scopes("running")["light"] == mesh.count_scopes("preempted").total() == 1
+
+
+def test_flex_requests_leave_headroom_and_neither_preempt_nor_report_a_shortage():
+    mesh = SlotMesh(20)
+    mesh.submit_requests("a", 30, tier="flex")
+    assert mesh.count_scopes("running") == {"a": 10}
+    mesh.submit_requests("b", 10, station=1)
+    mesh.submit_requests("c", 5, station=2, tier="flex")
+    mesh.run_for(MAX_QUEUE_TIME_S + 0.2)
+    assert mesh.count_scopes("running") == {"a": 10, "b": 10}
+    assert mesh.count_scopes("refused") == {"a": 20, "c": 5}
+    assert not any(isinstance(message, CapacityShortage) for _, message in mesh.messages)
+
+
+@pytest.mark.parametrize("station", [0, 1])
+def test_flex_request_waits_while_another_request_waits_at_any_station(station):
+    mesh = SlotMesh(20)
+    (oversized,) = mesh.submit_requests("a", 1, station, slot_count=21)
+    mesh.run_for(SHORTAGE_DELAY_S + ROUND_INTERVAL_S + 0.1)
+    (flex,) = mesh.submit_requests("b", 1, tier="flex")
+    mesh.run_for(1)
+    assert (oversized.state, flex.state) == ("waiting", "waiting")
+    mesh.run_for(1.8)
+    assert (oversized.state, flex.state) == ("refused", "running")
+
+
+def test_full_queue_refuses_flex_requests_first():
+    mesh = SlotMesh(1)
+    mesh.submit_requests("a", 1)
+    mesh.submit_requests("b", 5, tier="flex")
+    mesh.submit_requests("a", MAX_QUEUE_LENGTH)
+    assert mesh.count_scopes("refused") == {"b": 5}
+
+
+def test_flex_requests_leave_their_key_half_of_its_max_streams():
+    mesh = SlotMesh(100, Account("a", max_streams=4))
+    mesh.submit_requests("a", 10, tier="flex")
+    assert mesh.count_scopes("running") == {"a": 2}
+    assert [each.state for each in mesh.submit_requests("a", 2)] == ["running"] * 2
+    assert not mesh.queues[0].has_limited_request("a")

@@ -122,6 +122,7 @@ def open_stream(
     cache_salt: str = "",
     sampling: SamplingOptions = GREEDY,
     return_trace: bool = True,
+    service_tier: str = "default",
 ) -> MeshConnection:
     request = StreamRequest(
         prompt_token_ids=tuple(prompt),
@@ -130,6 +131,7 @@ def open_stream(
         return_trace=return_trace,
         scope=scope,
         cache_salt=cache_salt,
+        service_tier=service_tier,
         sampling=sampling,
     )
     connection = MeshConnection(cluster, request, station_index)

@@ -75,6 +75,8 @@ class Placements(Message):
     """Those that the scheduler believes to be silent or cut off."""
     is_full: bool = False
     """Whether only a lack of seats keeps new streams out, so that ending a stream would admit one."""
+    load: float = 0.0
+    """The used share of the seats, or of the limit on the prefill backlog if that is higher."""
 
 
 SchedulerMessage = StationRequirements | Placements

@@ -9,6 +9,7 @@ from orbitmesh.model.checkpoint.identity import FIRST_MODEL
 from orbitmesh.model.sampling_options import GREEDY, SamplingOptions, TokenLogprobs
 
 FinishReason = Literal["stop", "length", "cancelled"]
+ServiceTier = Literal["default", "flex"]
 
 
 class TraceEntry(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -72,6 +73,8 @@ class StreamRequest(msgspec.Struct, frozen=True, kw_only=True):
     """The client asked for no reply, so the stream's one token does not count in the usage."""
     was_admitted: bool = False
     """Set for each generation that continues a saved stream."""
+    service_tier: ServiceTier = "default"
+    """A flex stream starts or continues only on capacity that no other request needs."""
 
     def has_body(self, body_digest: str) -> bool:
         """Earlier releases saved only the part of a digest before the colon."""

@@ -55,6 +55,9 @@ class GenerationBackend(Protocol):
     def get_epochs_in_use(self) -> set[tuple[int, int]]:
         """Return each (lane or band, epoch) that a pass of this station may use."""
 
+    def get_load(self) -> float:
+        """Return the higher of the shares of the decode and prefill capacity that all stations use."""
+
     def get_kv_usage(self) -> float:
         """Return the reserved share of the KV memory."""
 

@@ -68,7 +68,13 @@ class Generator:
         self._backend: GenerationBackend | None = None
         self.changed_recorders: deque[TimelineRecorder] = deque(maxlen=MAX_CHANGED_RECORDER_COUNT)
         self._admission = AdmissionQueue(
-            environment, network, accounts, self._try_start, self._refuse_generation, self._lacks_capacity
+            environment,
+            network,
+            accounts,
+            self._try_start,
+            self._refuse_generation,
+            self._lacks_capacity,
+            self._get_load,
         )
         self._running: list[GenerationBase] = []
         self._stopped_statuses: deque[dict[str, Any]] = deque(maxlen=MAX_LISTED_STOPPED_COUNT)
@@ -187,6 +193,10 @@ class Generator:
             return True
         is_window_full = not (self._window.is_congested or self._window.has_room(len(self._running)))
         return is_window_full and generation not in self._running
+
+    def _get_load(self) -> float:
+        backend = self._backend
+        return max(backend.get_load(), backend.get_kv_usage(), self._window.get_load()) if backend else 0.0
 
     def _refuse_generation(self, generation: GenerationBase) -> None:
         if not self.is_ready:

@@ -60,6 +60,10 @@ class CongestionWindow:
         """Stays true for about as long as the congestion lasted, because it often returns."""
         return self.is_congested or self._congested_count > 0
 
+    def get_load(self) -> float:
+        """Return the hosts' lateness as a share of that at which they are congested."""
+        return max(self._lateness_s, self.average_lateness_s) / MAX_LATENESS_S
+
     def has_room(self, running_count: int) -> bool:
         return running_count < MIN_SIZE or (running_count < self._size and not self.is_congested)
 

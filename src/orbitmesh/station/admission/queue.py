@@ -3,6 +3,7 @@
 A key may use all capacity that no other key needs. Free capacity goes to the waiting key that runs the fewest
 generations on all stations together. If none becomes free, the key that runs the most loses its newest one.
 Each count is divided by the weight of the key's account.
+A flex request gets only capacity that no other request needs, and leaves headroom for the next ones.
 """
 
 import math
@@ -28,6 +29,8 @@ USAGE_TIMEOUT_S = 5.0
 PREEMPTION_RATIO = 1.2
 """A key is preempted only for one that would still run fewer by this factor, so equal keys are stable."""
 CLAIM_TIMEOUT_S = 10.0
+MAX_FLEX_LOAD = 0.5
+"""A flex request starts only below this share of the mesh's capacity, and of its key's max_streams."""
 PREEMPTED_MESSAGE = "This API key exceeded its fair share while another key was waiting. Resume later."
 USAGE_UNKNOWN = StreamError("store_unavailable", "The store has not returned this API key's usage. Retry.")
 
@@ -74,6 +77,10 @@ class _QueueEntry(Generic[Generation]):
     def scope(self) -> str:
         return self.generation.request.scope
 
+    @property
+    def is_flex(self) -> bool:
+        return self.generation.request.service_tier == "flex"
+
 
 @dataclass(frozen=True)
 class _PeerUsage:
@@ -91,10 +98,12 @@ class AdmissionQueue(Generic[Generation]):
         try_start: Callable[[Generation], bool],
         refuse: Callable[[Generation], None],
         lacks_capacity: Callable[[Generation], bool],
+        get_load: Callable[[], float],
     ) -> None:
         """try_start starts a generation if it has capacity now. refuse fails one that can wait no longer.
 
         lacks_capacity returns whether a generation waits for capacity that any preemption would free.
+        get_load returns the used share of the mesh's scarcest resource.
         """
         self._environment = environment
         self._network = network
@@ -102,6 +111,7 @@ class AdmissionQueue(Generic[Generation]):
         self._try_start = try_start
         self._refuse = refuse
         self._lacks_capacity = lacks_capacity
+        self._get_load = get_load
         self._entries: list[_QueueEntry[Generation]] = []
         self._unplaced_entries: list[_QueueEntry[Generation]] = []
         self._running: list[Generation] = []
@@ -130,7 +140,7 @@ class AdmissionQueue(Generic[Generation]):
 
     def has_limited_request(self, scope: str) -> bool:
         """Return whether a request of scope waits at any station because of max_streams."""
-        is_waiting = scope in self._limited_until or any(entry.scope == scope for entry in self._entries)
+        is_waiting = scope in self._limited_until or scope in self._list_waiting_scopes()
         return is_waiting and self._is_at_stream_limit(scope)
 
     def has_capacity_shortage(self) -> bool:
@@ -151,7 +161,7 @@ class AdmissionQueue(Generic[Generation]):
             lengths = Counter(entry.scope for entry in self._entries)
             excess = max(
                 reversed(self._entries),
-                key=lambda entry: (lengths[entry.scope], not entry.generation.has_output),
+                key=lambda entry: (entry.is_flex, lengths[entry.scope], not entry.generation.has_output),
             )
             self._entries.remove(excess)
             if not excess.generation.is_stopped:
@@ -197,6 +207,24 @@ class AdmissionQueue(Generic[Generation]):
         max_streams = self._accounts.get_limits(scope).max_streams
         return max_streams is not None and self._count_usage()[scope] >= max_streams
 
+    def _list_waiting_scopes(self) -> set[str]:
+        return {entry.scope for entry in self._entries if not entry.is_flex}
+
+    def _needs_capacity(self, entry: _QueueEntry[Generation]) -> bool:
+        """A queued request that its key's own limits hold back would gain nothing from free capacity."""
+        is_limited = self._is_at_stream_limit(entry.scope) or self._find_quota_error(entry.generation)
+        return not (entry.is_flex or is_limited)
+
+    def _has_spare_capacity(self, scope: str) -> bool:
+        """An unplaced generation is not yet part of the load, so the next flex request waits for it."""
+        max_streams = self._accounts.get_limits(scope).max_streams or math.inf
+        return not (
+            self._unplaced_entries
+            or self.has_capacity_shortage()
+            or max(self._get_load(), self._count_usage()[scope] / max_streams) >= MAX_FLEX_LOAD
+            or any(map(self._needs_capacity, self._entries))
+        )
+
     def _refuse_entry(self, entry: _QueueEntry[Generation]) -> None:
         if error := self._find_quota_error(entry.generation):
             entry.generation.fail(error)
@@ -210,10 +238,12 @@ class AdmissionQueue(Generic[Generation]):
     def _get_share(self, scope: str, generation_count: float) -> float:
         return generation_count / self._accounts.get_limits(scope).weight
 
-    def _get_rank(self, entry: _QueueEntry[Generation], usage: Counter[str]) -> tuple[float, bool, float]:
+    def _get_rank(
+        self, entry: _QueueEntry[Generation], usage: Counter[str]
+    ) -> tuple[bool, float, bool, float]:
         """The entry with the lowest rank is admitted first."""
         share = self._get_share(entry.scope, usage[entry.scope])
-        return share, not entry.generation.has_output, entry.arrival_time
+        return entry.is_flex, share, not entry.generation.has_output, entry.arrival_time
 
     def _is_next(self, entry: _QueueEntry[Generation]) -> bool:
         if not self._entries:
@@ -226,6 +256,8 @@ class AdmissionQueue(Generic[Generation]):
         """Return whether entry has left the queue, by starting or by being refused."""
         if self._find_quota_error(entry.generation):
             return self._refuse_if_over_quota(entry.generation)
+        if entry.is_flex and not self._has_spare_capacity(entry.scope):
+            return False
         is_deferred = self._environment.now < self._deferred_until.get(entry.scope, -math.inf)
         if is_deferred or self._is_at_stream_limit(entry.scope) or not self._try_start(entry.generation):
             return False
@@ -272,7 +304,7 @@ class AdmissionQueue(Generic[Generation]):
         ):
             if now < entry.preemption_time or not usage.keys() - {entry.scope}:
                 continue
-            if self._find_quota_error(entry.generation):
+            if entry.is_flex or self._find_quota_error(entry.generation):
                 continue
             is_full = self._lacks_capacity(entry.generation)
             scopes = [scope for scope in usage if is_full or scope in entry.generation.blocking_scopes]
@@ -354,12 +386,11 @@ class AdmissionQueue(Generic[Generation]):
         self._shortage_until = self._environment.now + 2 * ROUND_INTERVAL_S
 
     def _report_shortage(self) -> None:
-        """A queued request that its key's own limits hold back would gain nothing from free capacity."""
         cutoff_time = self._environment.now - SHORTAGE_DELAY_S
-        if any(entry.arrival_time <= cutoff_time for entry in self._unplaced_entries) or any(
-            entry.arrival_time <= cutoff_time
-            and not (self._is_at_stream_limit(entry.scope) or self._find_quota_error(entry.generation))
-            for entry in self._entries
+        if any(
+            entry.arrival_time <= cutoff_time and not entry.is_flex for entry in self._unplaced_entries
+        ) or any(
+            entry.arrival_time <= cutoff_time and self._needs_capacity(entry) for entry in self._entries
         ):
             self._record_shortage(self._environment.node_id, CapacityShortage())
             self._network.send_to_stations(CapacityShortage())
@@ -373,7 +404,7 @@ class AdmissionQueue(Generic[Generation]):
         if counts or self._has_reported_usage:
             self._network.send_to_stations(KeyUsage(dict(counts), dict(self._count_placed_generations())))
         self._has_reported_usage = bool(counts)
-        if scopes := sorted(filter(self._is_at_stream_limit, {entry.scope for entry in self._entries})):
+        if scopes := sorted(filter(self._is_at_stream_limit, self._list_waiting_scopes())):
             self._network.send_to_stations(LimitedScopes(scopes))
         self._report_shortage()
 

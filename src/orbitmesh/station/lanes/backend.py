@@ -82,6 +82,9 @@ class LaneBackend:
     def get_epochs_in_use(self) -> set[tuple[int, int]]:
         return {(run.plan.lane, epoch) for run in self._registry.runs.values() for epoch in run.epochs}
 
+    def get_load(self) -> float:
+        return self._chooser.get_load()
+
     def get_kv_usage(self) -> float:
         return float(
             self._chooser.loads.total[:, RESERVED_ROWS].sum() / self._chooser.outlook.row_capacity.sum()

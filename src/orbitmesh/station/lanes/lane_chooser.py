@@ -163,6 +163,12 @@ class LaneChooser:
         times: Costs = board_time * (position_count + competing_count + fill_count) / spare_boards
         return times
 
+    def get_load(self) -> float:
+        """Return the used share of the stream slots, or the share of lanes that prefill if it is higher."""
+        loads = self.loads.total
+        slot_share = loads[:, [STREAMS, PREFILL_ONLY_STREAMS]].sum() / self._get_stream_limits().sum()
+        return float(max(slot_share, (loads[:, PREFILL_POSITIONS] > 0).mean()))
+
     def has_free_slot(self, demand: Demand, is_resume: bool) -> bool:
         is_usable = self._get_usable_lanes(demand)
         stream_limits = self._get_stream_limits()

@@ -47,6 +47,7 @@ class BandBackend:
         self._suspects: set[int] = set()
         self._is_report_due = False
         self._free_seat_count = 1
+        self._load = 0.0
         self._full_until = -math.inf
         """A scheduler's report that no seat is free is valid until this time."""
         self._backlogged_scopes: tuple[str, ...] = ()
@@ -78,6 +79,9 @@ class BandBackend:
     def get_epochs_in_use(self) -> set[tuple[int, int]]:
         return {key for item in self._list_running() for key in item.routes.get_epochs_in_use()}
 
+    def get_load(self) -> float:
+        return self._load
+
     def get_kv_usage(self) -> float:
         """Return the share of the fleet's KV memory that this station's streams have reserved."""
         holder_count = 2 + 2 * self._services.context.scenario.service.mirror_count
@@ -106,6 +110,7 @@ class BandBackend:
         if station != self._host.leader:
             return
         self._free_seat_count = message.free_seat_count
+        self._load = message.load
         self._full_until = self._environment.now + 2 * HEARTBEAT_INTERVAL_S if message.is_full else -math.inf
         self._backlogged_scopes = message.backlogged_scopes
         lost = self._services.lost_satellites

@@ -29,6 +29,7 @@ from orbitmesh.station.bands.scheduler.band_lanes import (
 from orbitmesh.station.bands.scheduler.fleet_view import PLANNING_HORIZON_S, FleetView
 from orbitmesh.station.bands.scheduler.lane_search import ANY_HOME, PRICING_DTYPE
 from orbitmesh.station.bands.scheduler.prefill_sharing import (
+    MAX_BACKLOG_S,
     PrefillQueue,
     find_backlogged_scopes,
     get_host_slowdown,
@@ -114,6 +115,7 @@ class BandScheduler:
         self._position_copy_s = context.costs.get_transmission_time(ring_bytes) / COPY_LINK_SHARE
         self._price_time = self._schedule_time = now
         self.free_seat_count = 0
+        self._load = 0.0
         self._is_full = False
         self._resuming_scopes: set[str] = set()
         """The API keys with a resume that waits for the recovery limit, and precedes their new prompts."""
@@ -210,22 +212,25 @@ class BandScheduler:
         streams = [stream for stream in streams if stream.lane]
         yield from self._update_workers(streams, now)
         position_s = self._position_s / max(self._workers.idle_board_count, 1.0)
-        self._update_price(position_s * sum(stream.requirements.prefill_count for stream in streams), now)
+        backlog_s = position_s * sum(stream.requirements.prefill_count for stream in streams)
+        self._update_price(backlog_s, now)
         slowdown = get_host_slowdown([self._lateness_by_station[stream.station] for stream in streams])
         prompt_limit = max(self.view.members.size / BOARDS_PER_PROMPT, MIN_PROMPT_LIMIT) / slowdown
         prompts = [stream.requirements for stream in streams if stream.requirements.prefill_count]
         self._backlogged_scopes = find_backlogged_scopes(prompts, position_s * slowdown, prompt_limit)
         # Every station may take all the seats that it is offered, before the next call sees its prompts.
         share = math.ceil((prompt_limit - len(prompts)) / len(self._context.nodes.stations))
-        seat_count = min(self._count_free_seats(len(streams)), max(share, 1))
-        self.free_seat_count = 0 if self._is_full else seat_count
+        free_count = 0 if self._is_full else self._count_free_seats(len(streams))
+        self.free_seat_count = min(free_count, max(share, 1))
+        seat_share = 1 - free_count / max(free_count + len(streams), 1)
+        self._load = max(seat_share, backlog_s * slowdown / MAX_BACKLOG_S, len(prompts) / prompt_limit)
 
     def create_message(self, station: int, placements: dict[int, Placement]) -> Placements:
         scopes = self._backlogged_scopes
         seat_count = 0 if scopes is None or station in self._full_stations else self.free_seat_count
         is_full = self._is_full and scopes is not None
         scopes = tuple(sorted(self._resuming_scopes.union(scopes or ())))
-        return Placements(placements, seat_count, scopes, self.view.get_lost(), is_full)
+        return Placements(placements, seat_count, scopes, self.view.get_lost(), is_full, self._load)
 
     def get_placements(self, station: int) -> dict[int, Placement]:
         """Return those that differ from what the station last said that it has."""
