@@ -75,6 +75,8 @@ class StreamRequest(msgspec.Struct, frozen=True, kw_only=True):
     """Set for each generation that continues a saved stream."""
     service_tier: ServiceTier = "default"
     """A flex stream starts or continues only on capacity that no other request needs."""
+    retained_until: int = 0
+    """The stream's retention period starts no earlier than this wall time, until it is released."""
 
     def has_body(self, body_digest: str) -> bool:
         """Earlier releases saved only the part of a digest before the colon."""

@@ -46,7 +46,7 @@ class StreamCreation:
         )
         self._idempotency_key = key = get_idempotency_key(request)
         self._key_conditions = key_conditions or ({key: None} if key else {})
-        self._active_until = services.get_lease_end()
+        self._active_until = max(services.get_lease_end(), request.retained_until)
         self._generation: GenerationHandle | None = None
         self._stream: GenerationListener | None = None
         self._tokens: list[Token] = []

@@ -15,6 +15,7 @@ from orbitmesh.station.streams.records import (
     decode_token,
     encode_struct,
     encode_text,
+    get_idempotency_key,
     get_retention_key,
 )
 from orbitmesh.station.streams.usage_records import PENDING_PREFIX, PendingUsage, TokenUsage
@@ -157,6 +158,18 @@ class StreamEntries:
         return [
             Transaction(conditions={self._status_key: each}, writes=writes) for each in (_OPEN, _CANCELLED)
         ]
+
+    def build_release(self, request: StreamRequest, active_until: int) -> Transaction:
+        """Move the retention entry from request.retained_until to active_until."""
+        old_key, new_key = (
+            get_retention_key(self.stream_id, time) for time in (request.retained_until, active_until)
+        )
+        idempotency_key = get_idempotency_key(request) or ""
+        return Transaction(
+            conditions={old_key: encode_text(old_key, idempotency_key)},
+            delete_prefixes=(old_key,),
+            writes={new_key: encode_text(new_key, idempotency_key), **self._encode_activity(active_until)},
+        )
 
     def build_cancel(self) -> Transaction:
         return Transaction(

@@ -140,6 +140,11 @@ class StreamManager:
         for transaction in StreamEntries(stream_id).build_renewals(self._services.get_lease_end()):
             self._committer.submit_transaction(transaction)
 
+    def release_stream(self, stream_id: str, request: StreamRequest) -> None:
+        """Start the retention period of a stream before its request.retained_until."""
+        release = StreamEntries(stream_id).build_release(request, self._services.get_lease_end())
+        self._committer.submit_transaction(release)
+
     def find_request(self, scope: str, idempotency_key: str, callback: RequestCallback) -> None:
         """Call back with the saved request that holds idempotency_key, or with None if the key is free."""
         key = get_idempotency_entry_key(scope, idempotency_key)
