@@ -177,6 +177,16 @@ def test_a_stream_with_options_of_version_2_keeps_its_calls(station, client):
     assert list_calls(client.get(f"{CHAT_PATH}/{completion_id}").json()["choices"][0]) == EXPECTED_CALLS
 
 
+def test_only_a_stream_with_options_of_version_3_omits_the_call_after_an_unclosed_one(station, client):
+    station.reply_text = render_calls([CALLS[0][:-1], CALLS[1]])
+    result = client.post(CHAT_PATH, json=BODY).json()
+    assert list_calls(result["choices"][0]) == EXPECTED_CALLS
+    stream = station.saved_streams["s0"]
+    options = VERSION_2_OPTIONS.replace(b'"version":2', b'"version":3,"reasoning":"optional"')
+    stream.request = replace(stream.request, options=options)
+    assert list_calls(client.get(f"{CHAT_PATH}/{result['id']}").json()["choices"][0]) == EXPECTED_CALLS[:1]
+
+
 STRICT_FIELDS = {"tools": [create_tool(strict=True)]}
 TWO_TOOL_FIELDS = {"tools": [create_tool(), create_tool(name="get_time")], "tool_choice": "required"}
 JSON_FIELDS = {"response_format": JSON_FORMAT, "tools": []}

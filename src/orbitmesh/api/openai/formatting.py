@@ -9,6 +9,7 @@ import msgspec
 
 from orbitmesh.api.errors import ApiError
 from orbitmesh.api.openai.call_parser import CallParser
+from orbitmesh.api.openai.legacy_call_parser import LegacyCallParser
 from orbitmesh.model.text.call_formats import Reasoning
 from orbitmesh.model.text.tokenizer import Tokenizer
 from orbitmesh.protocol.streams import FinishReason, StreamRequest, Token
@@ -30,7 +31,7 @@ DONE_EVENT = b"data: [DONE]\n\n"
 class ResponseOptions(msgspec.Struct, frozen=True, kw_only=True):
     """Saved with the request, so that a resume at any station gives the same chunks."""
 
-    version: int = 3
+    version: int = 4
     is_chat: bool = True
     created: int = 0
     include_usage: bool = False
@@ -99,13 +100,14 @@ class Formatter(ABC):
         self._options = options
         self._model = model
 
-    def _create_call_parser(self) -> CallParser:
+    def _create_call_parser(self) -> CallParser | LegacyCallParser:
         tokenizer, options = self._model.tokenizer, self._options
         markers = [tokenizer.get_token_bytes(token_id).decode() for token_id in self._request.kept_token_ids]
-        return CallParser(options.call_format, options.reasoning, markers)
+        parser_class = CallParser if options.version >= 4 else LegacyCallParser
+        return parser_class(options.call_format, options.reasoning, markers)
 
     def _check_ending(
-        self, parser: CallParser | None, token: Token, finish_reason: FinishReason | None
+        self, parser: CallParser | LegacyCallParser | None, token: Token, finish_reason: FinishReason | None
     ) -> None:
         """Set error if a stop string has cut enforced JSON. parser has read the token's text."""
         if (

@@ -7,6 +7,9 @@ REASONING_START, REASONING_END = "<think>", "</think>"
 """A call between these is only a draft, and stays text."""
 REASONING_PREFIX_CHARACTERS = " \n"
 """Only these can precede REASONING_START in a reply."""
+JSON_WHITESPACE = " \t\r\n"
+CALL_SEPARATORS = JSON_WHITESPACE + "[,"
+"""Only these can lie between a marker or a call and the next call."""
 
 Reasoning = Literal["none", "optional", "open"]
 """A reply cannot start with reasoning, can start with it, or continues reasoning that its prompt opens."""
