@@ -14,6 +14,7 @@ from orbitmesh.satellite.kv.row_transfer import RowTransfers
 from orbitmesh.station.bands.scheduler.band_lanes import BandLanes
 from orbitmesh.station.bands.scheduler.fleet_view import FleetView
 from orbitmesh.station.bands.scheduler.scheduler import BandScheduler
+from orbitmesh.station.bands.scheduler.stream_mover import StreamMover
 from tests.support.mesh_client import create_token_ids, filter_messages, open_stream, record_messages
 from tests.support.mesh_cluster import BANDS, start_mesh
 
@@ -109,7 +110,7 @@ def test_members_first_copy_is_progress_after_a_complete_mirror_leaves(tiny_mode
         return list_window(band, lane)[: sum(end - first for first, end in lane.spans)]
 
     send = filter_messages(monkeypatch, delay_rows)
-    monkeypatch.setattr(BandScheduler, "_try_move", lambda *_: False)
+    monkeypatch.setattr(StreamMover, "_try_move", lambda *_: False)
     cluster.wait_until(lambda: any(not item.prefill_count for item in messages[-1].streams), 30)
     cluster.run_for(1)
     monkeypatch.setattr(BandLanes, "list_window", list_members)
@@ -137,14 +138,14 @@ def test_long_copy_to_a_new_seat_is_progress(tiny_model, monkeypatch):
     open_stream(cluster, token_ids, 1, return_trace=False).check_reply()
     cluster.run_for(20)
 
-    def has_unusable_seat(scheduler, stream, _route_delays):
+    def has_unusable_slot(mover, stream, _route_delays):
         if lost_bands or not any(item.is_copying and item.total_row_count > 900 for item in replies):
             return False
         lost_bands.add(stream.lane.band)
-        monkeypatch.setattr(scheduler, "_closed_bands", lost_bands)
+        monkeypatch.setattr(mover._cell, "closed_bands", lost_bands)
         return True
 
     replies = record_messages(monkeypatch, RowsHeld)
-    monkeypatch.setattr(BandScheduler, "_has_unusable_seat", has_unusable_seat)
+    monkeypatch.setattr(StreamMover, "_has_unusable_slot", has_unusable_slot)
     open_stream(cluster, token_ids, 1, return_trace=False).check_reply()
     assert lost_bands

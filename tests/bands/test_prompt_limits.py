@@ -3,7 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
-from orbitmesh.station.bands.scheduler.scheduler import MIN_PROMPT_LIMIT
+from orbitmesh.station.bands.scheduler.admission import MIN_PROMPT_LIMIT
 from tests.bands.test_seating import SchedulerDriver, create_requirements
 
 WIDE_SHELL = ("constellation.plane_count=33", "constellation.raan_spread_deg=165")
@@ -21,13 +21,13 @@ def get_seat_offer(driver, prompt_count, prompt_length):
 def test_stations_together_are_offered_the_rest_of_the_prompt_limit(tiny_model):
     driver = SchedulerDriver(tiny_model, *WIDE_SHELL)
     message = get_seat_offer(driver, MIN_PROMPT_LIMIT - 6, 5)
-    assert message.free_seat_count * len(driver.cluster.nodes.stations) == 6
+    assert message.free_slot_count * len(driver.cluster.nodes.stations) == 6
     assert not message.backlogged_scopes
 
 
 def test_many_short_prompts_fill_the_backlog_of_their_key(tiny_model):
     message = get_seat_offer(SchedulerDriver(tiny_model, *WIDE_SHELL), MIN_PROMPT_LIMIT + 1, 5)
-    assert (message.backlogged_scopes, message.free_seat_count) == (("key",), 1)
+    assert (message.backlogged_scopes, message.free_slot_count) == (("key",), 1)
 
 
 @pytest.mark.parametrize(("prompt_count", "backlogged_scopes"), [(12, ()), (17, ("key",))])

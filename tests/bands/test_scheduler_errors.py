@@ -6,8 +6,8 @@ import pytest
 
 from orbitmesh.protocol.prefix_messages import PrefillLocation
 from orbitmesh.protocol.scheduler_messages import StationRequirements
+from orbitmesh.station.bands.prefill.worker_choice import WorkerChooser
 from orbitmesh.station.bands.scheduler import scheduler_host
-from orbitmesh.station.bands.scheduler.worker_choice import WorkerChooser
 from tests.support.cluster import SCHEDULER_ERROR_TEXT
 from tests.support.mesh_client import create_token_ids, open_stream, record_messages
 from tests.support.mesh_cluster import BANDS, start_mesh

@@ -13,9 +13,9 @@ from orbitmesh.protocol.scheduler_messages import StationRequirements, StreamReq
 from orbitmesh.satellite.bands.prefill.worker import PrefillWorker
 from orbitmesh.satellite.kv.kv_cache import KvCache
 from orbitmesh.satellite.kv.run_lease import RUN_LEASE_S, SWEEP_INTERVAL_S
+from orbitmesh.station.bands.prefill.worker_choice import WorkerChooser
 from orbitmesh.station.bands.scheduler.row_budget import RowBudget
 from orbitmesh.station.bands.scheduler.scheduler import BandScheduler
-from orbitmesh.station.bands.scheduler.worker_choice import WorkerChooser
 from tests.support.mesh_client import create_token_ids, filter_messages, open_stream, record_messages
 from tests.support.mesh_cluster import BANDS, start_mesh
 
@@ -52,7 +52,7 @@ def test_no_stream_is_seated_beyond_a_lost_plane(tiny_model):
     members = {key for item in placements.values() for group in item.lane.groups for key in group}
     assert placements and min(members) >= 24
     first, second = (driver.scheduler.create_message(key, {}) for key in driver.cluster.nodes.stations[:2])
-    assert first.free_seat_count == 0 < second.free_seat_count
+    assert first.free_slot_count == 0 < second.free_slot_count
 
 
 def test_station_makes_no_suspect_of_a_satellite_beyond_a_lost_plane(tiny_model):
@@ -74,7 +74,7 @@ def test_resumes_are_seated_in_turn_and_before_new_prompts(tiny_model):
     placements = driver.place_streams(resumes)
     assert sorted(placements) == list(range(16))
     message = driver.scheduler.create_message(driver.cluster.nodes.stations[1], {})
-    assert message.backlogged_scopes == ("key",) and message.free_seat_count > 0
+    assert message.backlogged_scopes == ("key",) and message.free_slot_count > 0
     resumes[0] = replace(resumes[0], ready_holders=sum(placements[0].holders, ()))
     assert sorted(driver.place_streams(resumes)) == list(range(17))
 

@@ -8,9 +8,9 @@ from orbitmesh.protocol.link_messages import NeighborProbe
 from orbitmesh.protocol.prefill_messages import PrefillChunk
 from orbitmesh.protocol.run_messages import PrefillProgress
 from orbitmesh.protocol.scheduler_messages import StationRequirements, StreamRequirements
+from orbitmesh.station.bands.prefill.worker_choice import WorkerChooser
 from orbitmesh.station.bands.scheduler.fleet_view import REPORT_LIFETIME_S
 from orbitmesh.station.bands.scheduler.scheduler import BandScheduler
-from orbitmesh.station.bands.scheduler.worker_choice import WorkerChooser
 from tests.support.mesh_client import create_token_ids, open_stream, record_messages
 from tests.support.mesh_cluster import BANDS, start_mesh
 
@@ -101,8 +101,8 @@ class DisplacedPrompt:
 
     def review_workers(self, finished_count, full_satellites=()):
         """Return the (pipeline, index) of each worker that the review has replaced."""
-        chooser, previous = self.scheduler._workers, self.workers
-        chooser.reset_timetable(2 * list(full_satellites), 2 * len(full_satellites) * [0.0])
+        chooser, previous = self.scheduler._prefill._chooser, self.workers
+        chooser.reset_reservation_table(2 * list(full_satellites), 2 * len(full_satellites) * [0.0])
         for key in range(1, 4):
             short = StreamRequirements(key, 501, 512, 500, 0, -1, False, None, None, "")
             chooser.place_job(short, self.random.choice(self.satellites), (), True)

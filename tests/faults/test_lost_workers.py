@@ -7,8 +7,8 @@ from orbitmesh.protocol.kv_messages import RowsReply
 from orbitmesh.protocol.link_messages import LinkReport, NeighborProbe
 from orbitmesh.protocol.prefill_messages import PrefillChunk
 from orbitmesh.protocol.run_messages import PrefillProgress
-from orbitmesh.station.bands.generation import prefill_job
-from orbitmesh.station.bands.scheduler.worker_choice import WorkerChooser
+from orbitmesh.station.bands.prefill import job as prefill_job
+from orbitmesh.station.bands.prefill.worker_choice import WorkerChooser
 from tests.support.mesh_client import (
     create_token_ids,
     delay_messages,

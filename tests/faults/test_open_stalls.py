@@ -12,8 +12,8 @@ from orbitmesh.protocol.scheduler_messages import StationRequirements
 from orbitmesh.satellite.kv.row_transfer import RowTransfers
 from orbitmesh.station.bands.scheduler import scheduler_host
 from orbitmesh.station.bands.scheduler.band_lanes import BandLanes
-from orbitmesh.station.bands.scheduler.scheduler import BandScheduler
 from orbitmesh.station.bands.scheduler.scheduler_host import REVIEW_INTERVAL_S
+from orbitmesh.station.bands.scheduler.stream_mover import StreamMover
 from tests.bands.test_blocked_seats import cut_links
 from tests.faults.test_lost_workers import SNAPSHOT_S, isolate_worker, list_plans
 from tests.support.mesh_client import create_token_ids, filter_messages, open_stream, record_messages
@@ -75,7 +75,7 @@ def test_lane_shifts_during_a_long_copy(tiny_model, monkeypatch, shift_count):
     cluster = start_mesh(tiny_model, None, *BANDS, f"service.spare_price={PAIR_PRICE}")
     messages = record_messages(monkeypatch, StationRequirements)
     monkeypatch.setattr(RowTransfers, "get_window_size", lambda *_: 1)
-    monkeypatch.setattr(BandScheduler, "_try_move", lambda *_: False)
+    monkeypatch.setattr(StreamMover, "_try_move", lambda *_: False)
 
     def get_requirements():
         return next((item for message in reversed(messages) for item in message.streams), None)
@@ -88,26 +88,26 @@ def test_lane_shifts_during_a_long_copy(tiny_model, monkeypatch, shift_count):
             )
         return not is_delayed
 
-    def is_lane_at_home():
-        return get_requirements().placement.lane.groups[0][0] == rings[0][home]
+    def is_lane_at_base_index():
+        return get_requirements().placement.lane.groups[0][0] == rings[0][base_index]
 
-    def update_homes(band):
+    def update_base_indexes(band):
         for lane in band.lanes:
-            lane.home, lane.spans = home, [(home, home + 2)] * len(rings)
+            lane.base_index, lane.spans = base_index, [(base_index, base_index + 2)] * len(rings)
 
     stream = open_stream(cluster, create_token_ids(361), 1)
     cluster.wait_until(lambda: get_requirements() and get_requirements().placement, 5)
     lane = get_requirements().placement.lane
     rings = [stage.members for stage in cluster.get_current_plan()[lane.band].stages]
-    home = rings[0].index(lane.groups[0][0])
-    slow_holders = [rings[1][home + 1], rings[0][home + 3]]
+    base_index = rings[0].index(lane.groups[0][0])
+    slow_holders = [rings[1][base_index + 1], rings[0][base_index + 3]]
     send = filter_messages(monkeypatch, delay_rows)
-    monkeypatch.setattr(BandLanes, "update_homes", update_homes)
+    monkeypatch.setattr(BandLanes, "update_base_indexes", update_base_indexes)
     cluster.wait_until(lambda: not get_requirements().prefill_count, 30)
     cluster.run_for(1)
     for _ in range(shift_count):
         assert not stream.tokens
-        home += 1
-        cluster.wait_until(is_lane_at_home, 10)
+        base_index += 1
+        cluster.wait_until(is_lane_at_base_index, 10)
     del slow_holders[0]
     stream.check_reply()

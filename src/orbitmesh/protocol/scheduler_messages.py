@@ -68,15 +68,15 @@ class Placements(Message):
     """From the scheduler to a station, by StreamRequirements.key."""
 
     placements: dict[int, Placement]
-    free_seat_count: int
+    free_slot_count: int
     backlogged_scopes: tuple[str, ...]
-    """The API keys whose new prompts get none of those seats."""
+    """The API keys whose new prompts get none of those slots."""
     lost_satellites: frozenset[int]
     """Those that the scheduler believes to be silent or cut off."""
     is_full: bool = False
-    """Whether only a lack of seats keeps new streams out, so that ending a stream would admit one."""
+    """Whether only a lack of slots keeps new streams out, so that ending a stream would admit one."""
     load: float = 0.0
-    """The used share of the seats, or of the limit on the prefill backlog if that is higher."""
+    """The used share of the slots, or of the limit on the prefill backlog if that is higher."""
 
 
 SchedulerMessage = StationRequirements | Placements

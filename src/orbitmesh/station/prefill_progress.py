@@ -7,7 +7,7 @@ Role = tuple[int, int]
 
 
 class PrefillProgressFilter:
-    """Progress is a new maximum since the last token, over all runs, jobs and seats.
+    """Progress is a new maximum since the last token, over all runs, jobs and slots.
 
     No key names a replacement or a run, so work that those repeat does not count. The stages before a
     lost block keep computing, so each role counts only one pass's steps until the next position finishes.

@@ -31,8 +31,8 @@ from orbitmesh.satellite.weights.inventory import get_preload_digest, preload_di
 from orbitmesh.scenario.costs import CostModel
 from orbitmesh.scenario.nodes import NodeDirectory
 from orbitmesh.scenario.settings import Scenario
+from orbitmesh.station.bands.prefill.worker_search import compile_worker_search
 from orbitmesh.station.bands.scheduler.band_lanes import compile_searches
-from orbitmesh.station.bands.scheduler.worker_search import compile_worker_search
 from orbitmesh.station.node import Station
 
 

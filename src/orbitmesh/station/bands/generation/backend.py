@@ -13,7 +13,7 @@ from orbitmesh.station.backend import StationServices
 from orbitmesh.station.bands.generation.generation import BandGeneration
 from orbitmesh.station.bands.generation.run_directory import RunDirectory
 from orbitmesh.station.bands.scheduler.band_lanes import get_stream_limit
-from orbitmesh.station.bands.scheduler.scheduler import get_row_limit
+from orbitmesh.station.bands.scheduler.row_budget import get_row_limit
 from orbitmesh.station.bands.scheduler.scheduler_host import (
     HEARTBEAT_INTERVAL_S,
     SchedulerHost,
@@ -46,10 +46,10 @@ class BandBackend:
         self._generations: dict[int, BandGeneration] = {}
         self._suspects: set[int] = set()
         self._is_report_due = False
-        self._free_seat_count = 1
+        self._free_slot_count = 1
         self._load = 0.0
         self._full_until = -math.inf
-        """A scheduler's report that no seat is free is valid until this time."""
+        """A scheduler's report that no slot is free is valid until this time."""
         self._backlogged_scopes: tuple[str, ...] = ()
         network.subscribe(Placements, self._handle_placements)
 
@@ -60,16 +60,16 @@ class BandBackend:
 
     def try_start(self, generation: GenerationBase) -> bool:
         assert isinstance(generation, BandGeneration)
-        if not (generation.has_output or self._may_request_seat(generation)):
+        if not (generation.has_output or self._may_request_slot(generation)):
             return False
-        self._free_seat_count -= 1
+        self._free_slot_count -= 1
         generation.start(self._services)
         self._generations[generation.key] = generation
         self._report_change(())
         return True
 
     def is_full(self, generation: GenerationBase) -> bool:
-        """Return whether generation waits for a seat, and not for a scheduler or its key's backlog."""
+        """Return whether generation waits for a slot, and not for a scheduler or its key's backlog."""
         is_backlogged = generation.request.scope in self._backlogged_scopes
         return self._environment.now < self._full_until and not is_backlogged
 
@@ -96,12 +96,12 @@ class BandBackend:
         lanes = (generation.get_decoding_lane() for generation in self._list_running())
         return {str(lane.lane_id): lane.groups for lane in lanes if lane}
 
-    def _may_request_seat(self, generation: BandGeneration) -> bool:
-        """Without a free seat, one request per key waits at the scheduler, and competes with the resumes."""
+    def _may_request_slot(self, generation: BandGeneration) -> bool:
+        """Without a free slot, one request per key waits at the scheduler, and competes with the resumes."""
         scope = generation.request.scope
         if self.is_full(generation):
             return not any(item.is_unplaced and item.request.scope == scope for item in self._list_running())
-        return self._free_seat_count > 0 and scope not in self._backlogged_scopes
+        return self._free_slot_count > 0 and scope not in self._backlogged_scopes
 
     def _list_running(self) -> list[BandGeneration]:
         return [generation for generation in self._generations.values() if not generation.is_stopped]
@@ -109,7 +109,7 @@ class BandBackend:
     def _handle_placements(self, station: int, message: Placements) -> None:
         if station != self._host.leader:
             return
-        self._free_seat_count = message.free_seat_count
+        self._free_slot_count = message.free_slot_count
         self._load = message.load
         self._full_until = self._environment.now + 2 * HEARTBEAT_INTERVAL_S if message.is_full else -math.inf
         self._backlogged_scopes = message.backlogged_scopes

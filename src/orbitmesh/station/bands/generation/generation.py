@@ -25,9 +25,9 @@ from orbitmesh.satellite.kv.run_lease import RUN_LEASE_S
 from orbitmesh.station.admission.queue import MAX_QUEUE_TIME_S
 from orbitmesh.station.bands.generation.holder_set import HolderSet
 from orbitmesh.station.bands.generation.lane_holders import LaneHolders
-from orbitmesh.station.bands.generation.prefill_job import PrefillJob
 from orbitmesh.station.bands.generation.route_sender import RouteSender
 from orbitmesh.station.bands.generation.run_directory import RunReply
+from orbitmesh.station.bands.prefill.job import PrefillJob
 from orbitmesh.station.bands.scheduler.band_lanes import VACANCY_TIMEOUT_S
 from orbitmesh.station.bands.services import BandServices
 from orbitmesh.station.generation_base import GenerationBase
@@ -36,7 +36,7 @@ from orbitmesh.station.streams.errors import fail_on_exception
 from orbitmesh.station.timeline import PhaseName, TimelineRecorder
 
 CONGESTION_WAIT_S = RUN_LEASE_S / 2
-"""Waiting adds no load, and keeps the holders. A resume would copy every row to those of another seat."""
+"""Waiting adds no load, and keeps the holders. A resume would copy every row to those of another slot."""
 CACHED_COPY_COUNT = 2
 
 _logger = logging.getLogger(__name__)
@@ -276,7 +276,7 @@ class BandGeneration(GenerationBase):
     def _record_lane_copy(self, satellite: int, row_count: int) -> None:
         if self._holders.progress.record_count(satellite, row_count):
             self._record_activity()
-        # A long copy to a new seat outlasts the progress timeout. Each satellite's rows count only once.
+        # A long copy to a new slot outlasts the progress timeout. Each satellite's rows count only once.
         self._record_progress(("holder", satellite), row_count)
 
     def _record_worker_copy(self, job: PrefillJob, satellite: int, row_count: int) -> None:

@@ -1,6 +1,5 @@
-"""The lanes of one band: their order, their homes, and their groups under the present failures."""
+"""The lanes of one band: their order, their base indexes, and their groups under the present failures."""
 
-from dataclasses import dataclass, field
 from itertools import islice, pairwise, takewhile
 
 import numpy as np
@@ -8,75 +7,20 @@ import numpy as np
 from orbitmesh.orbit.geometry import FloatArray
 from orbitmesh.placement.bands.group_model import GroupModel
 from orbitmesh.protocol.decode_messages import Lane
-from orbitmesh.protocol.prefill_messages import Workers
-from orbitmesh.protocol.scheduler_messages import Placement, StreamRequirements
 from orbitmesh.protocol.timeouts import GAP_TIMEOUT_S
 from orbitmesh.satellite.kv.row_transfer import IDLE_TIMEOUT_S
 from orbitmesh.station.bands.scheduler import lane_search
 from orbitmesh.station.bands.scheduler.fleet_view import FleetView
-from orbitmesh.station.bands.scheduler.lane_search import ANY_HOME, LANE_DTYPE, Records
+from orbitmesh.station.bands.scheduler.lane_search import ANY_BASE_INDEX, LANE_DTYPE, Records
 from orbitmesh.station.bands.scheduler.row_budget import RowBudget
+from orbitmesh.station.bands.scheduler.scheduled_stream import ScheduledLane, ScheduledStream
 
-LOOKAHEAD_TOKEN_COUNT = 50
-"""A lane is arranged for the context that it will have after this many tokens."""
-MAX_LOOKAHEAD_S = 200.0
-"""A request's max_tokens may be far above its reply's length."""
-BLOCKED_SEAT_COST = 100.0
-"""For a stream that has its rows, the cost of a seat with a failed link or on the boards of another lane."""
+BLOCKED_SLOT_COST = 100.0
+"""For a stream that has its rows, the cost of a slot with a failed link or on the boards of another lane."""
 VACANCY_TIMEOUT_S = 3.0
 """After this time, a stream shares its lane's boards with the lane that has not vacated them."""
 LINK_TIME_BUDGET_S = 2 / 3 * IDLE_TIMEOUT_S
 """A copy of rows yields to tokens, and may wait for one layer of each stream in its band."""
-
-Span = tuple[int, int]
-"""A group's first and end column."""
-
-
-@dataclass(eq=False)
-class ScheduledStream:
-    station: int
-    requirements: StreamRequirements
-    lane: "ScheduledLane | None" = None
-    next_lane: "ScheduledLane | None" = None
-    """The lane to which the stream is copying its rows. It has a seat in both."""
-    is_reseated: bool = False
-    """Whether it has changed its seat since it last decoded."""
-    holders: set[int] = field(default_factory=set)
-    workers: Workers = ()
-    job_number: int = 0
-    prefill_deadline: float = 0.0
-    prefill_start_time: float = 0.0
-    prefill_end_time: float = np.inf
-    """As last predicted."""
-    placement: Placement | None = None
-
-    def describe_load(self, token_time_s: float) -> tuple[float, float]:
-        """Return the context length to plan for, and the time until the stream ends."""
-        length = self.requirements.context_length
-        remaining_count = max(self.requirements.row_capacity - length, 1)
-        return length + min(remaining_count, LOOKAHEAD_TOKEN_COUNT), min(
-            remaining_count * token_time_s, MAX_LOOKAHEAD_S
-        )
-
-
-@dataclass(eq=False)
-class ScheduledLane:
-    lane_id: int
-    band: int
-    home: int
-    spans: list[Span]
-    """By ring."""
-    streams: list[ScheduledStream] = field(default_factory=list)
-    is_vacant: bool = True
-    has_detour: bool = False
-    saving: float = 0.0
-    """By how much the band's cost would fall without this lane."""
-    message: Lane | None = None
-
-    def list_decoding_streams(self) -> list[ScheduledStream]:
-        return [
-            item for item in self.streams if item.lane is self and item.requirements.ready_holders is not None
-        ]
 
 
 class BandLanes:
@@ -85,7 +29,7 @@ class BandLanes:
     ) -> None:
         self.lanes: list[ScheduledLane] = []
         """In the order of their columns."""
-        self._band = band
+        self.index = band
         self._view = view
         self._model = model
         self._budget = budget
@@ -94,34 +38,34 @@ class BandLanes:
         self._mirror_count = int(pricings["mirror_count"][0])
         self._stream_limit = get_stream_limit(model)
 
-    def find_seat(
+    def find_slot(
         self, stream: ScheduledStream, column_costs: FloatArray, may_detour: bool
     ) -> tuple[float, int, int]:
-        """Return the least added cost, the lane's index, and a new lane's home or else ANY_HOME.
+        """Return the least added cost, the lane's index, and a new lane's base index or else ANY_BASE_INDEX.
 
-        With may_detour, a home needs no scheduled link.
+        With may_detour, a base index needs no scheduled link.
         """
         if len({other for lane in self.lanes for other in lane.streams} - {stream}) >= self._stream_limit:
-            return np.inf, 0, ANY_HOME
+            return np.inf, 0, ANY_BASE_INDEX
         context, remaining_s = stream.describe_load(self._pricings["reference_s"][0])
-        streams = np.array([(context, 1, remaining_s, ANY_HOME)], LANE_DTYPE)
+        streams = np.array([(context, 1, remaining_s, ANY_BASE_INDEX)], LANE_DTYPE)
         ring_count = len(self._members)
-        seat_counts = [0 if stream in lane.streams else ring_count - len(lane.streams) for lane in self.lanes]
+        slot_counts = [0 if stream in lane.streams else ring_count - len(lane.streams) for lane in self.lanes]
         if not stream.requirements.prefill_count:
-            column_costs = column_costs + BLOCKED_SEAT_COST * self._find_blocked_homes(seat_counts)
+            column_costs = column_costs + BLOCKED_SLOT_COST * self._find_blocked_base_indexes(slot_counts)
         if stream.lane and stream.lane.has_detour:
             # A move restarts a pass on a detour, so moves from one detour to another would never finish it.
-            has_failed_link = self._view.get_live_delays(self._band).max(axis=0) == np.inf
+            has_failed_link = self._view.get_live_delays(self.index).max(axis=0) == np.inf
             for lane in self.lanes:
-                has_failed_link[lane.home] = lane.has_detour
+                has_failed_link[lane.base_index] = lane.has_detour
             column_costs = np.where(has_failed_link, np.inf, column_costs)
         arguments = self._get_planning_arguments(self._model.delays[-1] if may_detour else np.inf)
-        return lane_search.find_seat(*arguments, streams, np.array(seat_counts, np.int64), column_costs)
+        return lane_search.find_slot(*arguments, streams, np.array(slot_counts, np.int64), column_costs)
 
-    def update_homes(self) -> None:
-        homes, savings = lane_search.choose_homes(*self._get_planning_arguments())
-        for lane, home, saving in zip(self.lanes, homes.tolist(), savings.tolist(), strict=True):
-            lane.home, lane.saving = home, saving
+    def update_base_indexes(self) -> None:
+        base_indexes, savings = lane_search.choose_base_indexes(*self._get_planning_arguments())
+        for lane, base_index, saving in zip(self.lanes, base_indexes.tolist(), savings.tolist(), strict=True):
+            lane.base_index, lane.saving = base_index, saving
 
     def update_groups(self) -> None:
         """A lane that does not decode yet gives way to those that do."""
@@ -134,19 +78,19 @@ class BandLanes:
             self._choose_groups(lanes)
         has_rows = {lane: self._find_rows(lane) for lane in self.lanes}
         fallbacks = [self._list_fallbacks(ring, has_rows) for ring in range(len(self._members))]
-        delays, lost = self._view.get_live_delays(self._band).tolist(), self._view.get_lost()
+        delays, lost = self._view.get_live_delays(self.index).tolist(), self._view.get_lost()
         for lane in self.lanes:
             lane.message = self._describe_lane(lane, [starts[lane] for starts in fallbacks])
             lane.has_detour = _has_detour(lane, delays) and all(map(lost.isdisjoint, lane.message.groups))
 
     def list_detoured_lanes(self) -> list[ScheduledLane]:
         """Return the decoding lanes for which update_groups has found no working link in some ring."""
-        delays = self._view.get_live_delays(self._band).tolist()
+        delays = self._view.get_live_delays(self.index).tolist()
         return [lane for lane in self.lanes if _has_detour(lane, delays) and lane.list_decoding_streams()]
 
     def list_blocked_streams(self) -> list[ScheduledStream]:
         """Return the streams that have their rows, and cannot start on the lane that they wait for."""
-        delays = self._view.get_live_delays(self._band).tolist()
+        delays = self._view.get_live_delays(self.index).tolist()
         return [
             stream
             for lane in self.lanes
@@ -163,46 +107,54 @@ class BandLanes:
         return [
             lane
             for lane in self.lanes
-            if not has_pair[:, max(lane.home - reach, 0) : lane.home + reach + 1].any(axis=1).all()
+            if not has_pair[:, max(lane.base_index - reach, 0) : lane.base_index + reach + 1]
+            .any(axis=1)
+            .all()
         ]
 
     def has_linked_pairs(self, lane: ScheduledLane) -> bool:
         """Return whether each ring has a working link in the lane's window."""
-        first, end = max(lane.home - self._mirror_count, 0), lane.home + self._mirror_count + 1
-        return bool((self._view.get_live_delays(self._band)[:, first:end] < np.inf).any(axis=1).all())
+        first, end = max(lane.base_index - self._mirror_count, 0), lane.base_index + self._mirror_count + 1
+        return bool((self._view.get_live_delays(self.index)[:, first:end] < np.inf).any(axis=1).all())
 
     def list_window(self, lane: ScheduledLane) -> list[int]:
-        """Return the lane's members, then its home and the nearest usable satellites on each side of that.
+        """Return the lane's members, then its base pair and the nearest usable satellites on each side.
 
         A column that is lost in all rings may partition the network, so no mirror is beyond one.
         """
-        rings, is_usable, home = self._members.tolist(), self._view.get_usable()[self._members], lane.home
+        rings, is_usable, base_index = (
+            self._members.tolist(),
+            self._view.get_usable()[self._members],
+            lane.base_index,
+        )
         satellites = [key for ring, span in zip(rings, lane.spans, strict=True) for key in ring[slice(*span)]]
         is_connected = is_usable.any(axis=0)
         for ring, flags in zip(rings, is_usable, strict=True):
-            satellites += ring[home : home + 2]
-            for side in (range(home - 1, -1, -1), range(home + 2, len(ring))):
+            satellites += ring[base_index : base_index + 2]
+            for side in (range(base_index - 1, -1, -1), range(base_index + 2, len(ring))):
                 columns = filter(flags.item, takewhile(is_connected.item, side))
                 satellites += [ring[column] for column in islice(columns, self._mirror_count)]
         return list(dict.fromkeys(satellites))
 
-    def _find_blocked_homes(self, seat_counts: list[int]) -> np.ndarray:
-        """Return whether a stream would have to wait at each home. seat_counts has each lane's free seats."""
-        delays = self._view.get_live_delays(self._band)
+    def _find_blocked_base_indexes(self, slot_counts: list[int]) -> np.ndarray:
+        """Return whether a stream would wait at each base index. slot_counts has each lane's free slots."""
+        delays = self._view.get_live_delays(self.index)
         is_blocked: np.ndarray = delays.max(axis=0) == np.inf
         for lane in self.lanes:
             for first, end in lane.spans:
                 is_blocked[max(first - 1, 0) : end] = True
-        for lane, seat_count in zip(self.lanes, seat_counts, strict=True):
-            is_blocked[lane.home] = not (seat_count and lane.is_vacant) or _has_detour(lane, delays.tolist())
+        for lane, slot_count in zip(self.lanes, slot_counts, strict=True):
+            is_blocked[lane.base_index] = not (slot_count and lane.is_vacant) or _has_detour(
+                lane, delays.tolist()
+            )
         return is_blocked
 
     def _get_planning_arguments(
         self, ending_delay_s: float = np.inf
     ) -> tuple[Records, FloatArray, FloatArray, FloatArray, Records]:
-        delays = self._view.get_planning_delays(self._band, ending_delay_s)
+        delays = self._view.get_planning_delays(self.index, ending_delay_s)
         is_connected = self._view.get_usable()[self._members].any(axis=0)
-        link_ends_s = self._view.link_ends_s[self._band].copy()
+        link_ends_s = self._view.link_ends_s[self.index].copy()
         link_ends_s[~(is_connected[:-1] & is_connected[1:])] = lane_search.LOST_COLUMN_END_S
         return self._pricings, self._model.layer_times, delays, link_ends_s, self._describe_loads(self.lanes)
 
@@ -212,7 +164,7 @@ class BandLanes:
             contexts, remaining_times = zip(
                 *(stream.describe_load(token_time_s) for stream in lane.streams), strict=True
             )
-            rows.append((max(contexts), len(lane.streams), max(remaining_times), lane.home))
+            rows.append((max(contexts), len(lane.streams), max(remaining_times), lane.base_index))
         return np.array(rows, LANE_DTYPE)
 
     def _find_rows(self, lane: ScheduledLane) -> np.ndarray:
@@ -234,7 +186,7 @@ class BandLanes:
             return
         groups = np.array([lane.spans for lane in lanes], np.int64)
         delays, has_rows = (
-            self._view.get_live_delays(self._band),
+            self._view.get_live_delays(self.index),
             np.array([self._find_rows(lane) for lane in lanes]),
         )
         lane_search.choose_groups(
@@ -247,7 +199,7 @@ class BandLanes:
         self, ring: int, has_rows: dict[ScheduledLane, np.ndarray]
     ) -> dict[ScheduledLane, list[int]]:
         """Return the first columns of each lane's fallbacks, those that displace the fewest lanes first."""
-        is_linked = (self._view.get_scheduled_delays(self._band)[ring] < np.inf).tolist()
+        is_linked = (self._view.get_scheduled_delays(self.index)[ring] < np.inf).tolist()
         options: dict[ScheduledLane, list[tuple[float, int]]] = {lane: [] for lane in self.lanes}
         for direction in (-1, 1):
             counts: dict[int, float] = {}
@@ -268,14 +220,14 @@ class BandLanes:
         }
 
     def _describe_lane(self, lane: ScheduledLane, fallback_starts: list[list[int]]) -> Lane:
-        delays, rings = self._view.get_scheduled_delays(self._band), self._members.tolist()
+        delays, rings = self._view.get_scheduled_delays(self.index), self._members.tolist()
         groups = tuple(tuple(ring[first:end]) for ring, (first, end) in zip(rings, lane.spans, strict=True))
         fallbacks = tuple(
             tuple((ring[start], ring[start + 1]) for start in starts)
             for ring, starts in zip(rings, fallback_starts, strict=True)
         )
         delay_s = max(delays[ring, first : end - 1].max() for ring, (first, end) in enumerate(lane.spans))
-        return Lane(lane.lane_id, self._band, groups, fallbacks, self._model.get_delay_index(delay_s))
+        return Lane(lane.lane_id, self.index, groups, fallbacks, self._model.get_delay_index(delay_s))
 
 
 def get_stream_limit(model: GroupModel) -> int:
@@ -289,8 +241,8 @@ def compile_searches(model: GroupModel) -> None:
     """Run each search once, so that a station that becomes the scheduler does not wait for the compiler."""
     pricings, lanes = np.ones(1, lane_search.PRICING_DTYPE), np.array([(1, 1, 1, 0)], LANE_DTYPE)
     arguments = (pricings, model.layer_times, np.ones(1), np.ones(1), lanes)
-    lane_search.choose_homes(*arguments)
-    lane_search.find_seat(*arguments, lanes, np.ones(1, np.int64), np.ones(1))
+    lane_search.choose_base_indexes(*arguments)
+    lane_search.find_slot(*arguments, lanes, np.ones(1, np.int64), np.ones(1))
     lane_search.choose_groups(
         *arguments[:2], np.ones((1, 1)), lanes, np.ones((1, 1, 2), bool), np.array([[[0, 2]]])
     )

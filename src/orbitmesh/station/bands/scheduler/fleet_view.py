@@ -13,7 +13,7 @@ from orbitmesh.protocol.link_messages import LINK_REPORT_INTERVAL_S, LinkReport
 
 REFRESH_INTERVAL_S = 2.0
 PLANNING_HORIZON_S = 20.0
-"""A lane's home needs links for this long, which leaves time to move its streams."""
+"""A lane's base index needs links for this long, which leaves time to move its streams."""
 REPORT_LIFETIME_S = 2.5 * LINK_REPORT_INTERVAL_S
 
 

@@ -1,8 +1,8 @@
 """The searches that arrange one band's lanes, as compiled pure functions.
 
-A column is one member of each ring, and link c joins the columns c and c + 1. A lane's home is the first
-column of the pair that it would use without failures. All costs share one unit: a stream whose tokens take
-the reference time costs 1. The cost grows exponentially with the token time, so its sum follows the tail.
+A column is one member of each ring, and link c joins the columns c and c + 1. A lane's base index is the
+first column of the pair that it would use without failures. All costs share one unit: a stream whose tokens
+take the reference time costs 1. A cost grows exponentially with the token time, so the sum follows the tail.
 """
 
 from typing import Any, Final
@@ -29,9 +29,14 @@ PRICING_DTYPE: Final = np.dtype(
     ]
 )
 LANE_DTYPE: Final = np.dtype(
-    [("context", np.float64), ("stream_count", np.float64), ("remaining_s", np.float64), ("home", np.int64)]
+    [
+        ("context", np.float64),
+        ("stream_count", np.float64),
+        ("remaining_s", np.float64),
+        ("base_index", np.int64),
+    ]
 )
-ANY_HOME: Final = -1
+ANY_BASE_INDEX: Final = -1
 LOST_COLUMN_END_S: Final = -np.inf
 """In link_ends_s, marks a link to a column that is lost in every ring, and so may partition the network."""
 
@@ -41,7 +46,7 @@ MAX_EXPONENT: Final = 5.0
 """Above it the cost is linear, so that every working group costs less than FORBIDDEN_COST."""
 FORBIDDEN_COST: Final = 1e6
 CHANGE_COST: Final = 0.2
-"""The hysteresis: the cost of moving a home or a group by one column."""
+"""The hysteresis: the cost of moving a base index or a group by one column."""
 NO_FALLBACK_COST: Final = 1.5
 """For each stream of a pair without an idle neighbor, whose failed link must wait for the scheduler."""
 POLE_COST: Final = 2.0
@@ -50,7 +55,7 @@ THIRD_AVAILABILITY: Final = 0.8
 """The share of the time in which all links of a planned group of three work."""
 MAX_OPTION_COUNT: Final = 256
 
-# A home's options, in half columns. Two lanes can share the idle column between them.
+# A base index's options, in half columns. Two lanes can share the idle column between them.
 PAIR, GUARDED_BEFORE, GUARDED_AFTER, TRIPLE = range(4)
 _BEGIN_OFFSETS: Final = (0, -1, 0, 0)
 _END_OFFSETS: Final = (4, 4, 5, 6)
@@ -77,21 +82,21 @@ def _price_token(pricing: Any, layers_s: float) -> float:
 
 
 @compile_cached
-def _price_homes(
+def _price_base_indexes(
     pricing: Any, layer_times: FloatArray, delays: FloatArray, link_ends_s: FloatArray, lane: Any
 ) -> FloatArray:
     """Return [first column, option]. delays is inf for a link that no plan should use."""
     costs = np.full((len(delays), len(_END_OFFSETS)), np.inf)
     for start in range(len(delays)):
-        if lane.home != ANY_HOME and abs(start - lane.home) > max(pricing.mirror_count, 1):
+        if lane.base_index != ANY_BASE_INDEX and abs(start - lane.base_index) > max(pricing.mirror_count, 1):
             continue
-        if start != lane.home and link_ends_s[start] == LOST_COLUMN_END_S:
+        if start != lane.base_index and link_ends_s[start] == LOST_COLUMN_END_S:
             continue  # Later lanes would otherwise push this one across a lost plane, column by column.
         layer_s = predict_layer_time(pricing, layer_times, 2, delays[start], lane.context)
         pair_cost = lane.stream_count * _price_token(pricing, pricing.layer_count * layer_s)
         end_s = max(link_ends_s[start], 0.0)
         extra_cost = lane.stream_count * POLE_COST * max(1 - end_s / lane.remaining_s, 0.0)
-        distance = 0 if lane.home == ANY_HOME else abs(start - lane.home)
+        distance = 0 if lane.base_index == ANY_BASE_INDEX else abs(start - lane.base_index)
         cost = pair_cost + extra_cost + CHANGE_COST * distance
         costs[start, PAIR] = cost + NO_FALLBACK_COST * lane.stream_count
         if start > 0 and delays[start - 1] < np.inf:
@@ -102,15 +107,15 @@ def _price_homes(
                 pricing, layer_times, 3, max(delays[start], delays[start + 1]), lane.context
             )
             gain = pair_cost - lane.stream_count * _price_token(pricing, pricing.layer_count * layer_s)
-            # The home may be either pair of the three.
-            saved_cost = CHANGE_COST if start < lane.home else 0.0
+            # The base index may be either pair of the three.
+            saved_cost = CHANGE_COST if start < lane.base_index else 0.0
             if delays[start] < np.inf and pricing.mirror_count:
                 costs[start, TRIPLE] = cost - saved_cost - THIRD_AVAILABILITY * gain + pricing.board_price
     return costs
 
 
 @compile_cached
-def _solve_homes(
+def _solve_base_indexes(
     pricing: Any, layer_times: FloatArray, delays: FloatArray, link_ends_s: FloatArray, lanes: Records
 ) -> tuple[FloatArray, FloatArray, FloatArray]:
     """Return each lane's costs, and the least costs of the lanes before and from an index, by half column."""
@@ -119,7 +124,7 @@ def _solve_homes(
     before, after = np.full((len(lanes) + 1, width), np.inf), np.full((len(lanes) + 1, width), np.inf)
     before[0], after[-1] = 0.0, 0.0
     for index in range(len(lanes)):
-        costs[index] = _price_homes(pricing, layer_times, delays, link_ends_s, lanes[index])
+        costs[index] = _price_base_indexes(pricing, layer_times, delays, link_ends_s, lanes[index])
     for index in range(len(lanes)):
         last = len(lanes) - 1 - index
         for start in range(len(delays)):
@@ -151,59 +156,66 @@ def _find_best_option(costs: FloatArray, before: FloatArray, after: FloatArray) 
 
 
 @compile_cached
-def choose_homes(
+def choose_base_indexes(
     pricings: Records, layer_times: FloatArray, delays: FloatArray, link_ends_s: FloatArray, lanes: Records
 ) -> tuple[IntArray, FloatArray]:
-    """Return the best home of each lane, in order, and what the band would save without that lane."""
-    costs, before, after = _solve_homes(pricings[0], layer_times, delays, link_ends_s, lanes)
-    homes, savings, limit = np.empty(len(lanes), np.int64), np.empty(len(lanes)), np.zeros(before.shape[1])
+    """Return the best base index of each lane, in order, and what the band would save without that lane."""
+    costs, before, after = _solve_base_indexes(pricings[0], layer_times, delays, link_ends_s, lanes)
+    base_indexes, savings, limit = (
+        np.empty(len(lanes), np.int64),
+        np.empty(len(lanes)),
+        np.zeros(before.shape[1]),
+    )
     for index in range(len(lanes)):
         savings[index] = before[-1, -1] - (before[index] + after[index + 1]).min()
         _, start, option = _find_best_option(costs[index], limit, after[index + 1])
         if start < 0:
-            homes[index], savings[index] = lanes[index].home, np.inf
+            base_indexes[index], savings[index] = lanes[index].base_index, np.inf
         else:
-            homes[index] = start + (option == TRIPLE and start < lanes[index].home)
+            base_indexes[index] = start + (option == TRIPLE and start < lanes[index].base_index)
             limit[: 2 * start + _END_OFFSETS[option]] = np.inf
-    return homes, savings
+    return base_indexes, savings
 
 
 @compile_cached
-def find_seat(
+def find_slot(
     pricings: Records,
     layer_times: FloatArray,
     delays: FloatArray,
     link_ends_s: FloatArray,
     lanes: Records,
     streams: Records,
-    seat_counts: IntArray,
+    slot_counts: IntArray,
     column_costs: FloatArray,
 ) -> tuple[float, int, int]:
-    """Return the least cost that streams[0] adds to the band, the lane's index, and a new lane's home.
+    """Return the least cost that streams[0] adds to the band, the lane's index, and a new lane's base index.
 
-    seat_counts has each lane's free seats. column_costs adds to the cost of each home.
+    slot_counts has each lane's free slots. column_costs adds to the cost of each base index.
     """
     pricing, stream = pricings[0], streams[0]
-    _, before, after = _solve_homes(pricing, layer_times, delays, link_ends_s, lanes)
-    new_costs = _price_homes(pricing, layer_times, delays, link_ends_s, stream)
+    _, before, after = _solve_base_indexes(pricing, layer_times, delays, link_ends_s, lanes)
+    new_costs = _price_base_indexes(pricing, layer_times, delays, link_ends_s, stream)
     for start in range(len(delays)):
         new_costs[start] += (
             column_costs[start] + 2 * pricing.board_price if delays[start] < np.inf else np.inf
         )
-    best = (np.inf, -1, ANY_HOME)
+    best = (np.inf, -1, ANY_BASE_INDEX)
     for index in range(len(lanes) + 1):
         cost, start, _ = _find_best_option(new_costs, before[index], after[index])
         if cost < best[0]:
             best = (cost, index, start)
-        if index < len(lanes) and seat_counts[index] > 0 and delays[lanes[index].home] < np.inf:
+        if index < len(lanes) and slot_counts[index] > 0 and delays[lanes[index].base_index] < np.inf:
             joined = lanes[index : index + 1].copy()  # A record alone would not keep this array alive.
             joined[0].context = max(joined[0].context, stream.context)
             joined[0].remaining_s = max(joined[0].remaining_s, stream.remaining_s)
             joined[0].stream_count += 1
-            costs = _price_homes(pricing, layer_times, delays, link_ends_s, joined[0])
-            cost = _find_best_option(costs, before[index], after[index + 1])[0] + column_costs[joined[0].home]
+            costs = _price_base_indexes(pricing, layer_times, delays, link_ends_s, joined[0])
+            cost = (
+                _find_best_option(costs, before[index], after[index + 1])[0]
+                + column_costs[joined[0].base_index]
+            )
             if cost < best[0]:
-                best = (cost, index, ANY_HOME)
+                best = (cost, index, ANY_BASE_INDEX)
     return best[0] - before[-1, -1] if best[1] >= 0 else np.inf, best[1], best[2]
 
 
@@ -218,8 +230,8 @@ def _list_options(
 ) -> tuple[IntArray, FloatArray]:
     """Return the lane's cheapest choices of one group per ring, as [option, ring, first and end column]."""
     ring_count, column_count = has_rows.shape
-    first = max(min(lane.home - pricing.mirror_count, groups[:, 0].min()), 0)
-    end = min(max(lane.home + 2 + pricing.mirror_count, groups[:, 1].max()), column_count)
+    first = max(min(lane.base_index - pricing.mirror_count, groups[:, 0].min()), 0)
+    end = min(max(lane.base_index + 2 + pricing.mirror_count, groups[:, 1].max()), column_count)
     spans = [(start, start + size) for size in (2, 3) for start in range(first, end - size + 1)]
     times_s, penalties = np.empty((ring_count, len(spans))), np.zeros((ring_count, len(spans)))
     for ring in range(ring_count):
@@ -229,12 +241,12 @@ def _list_options(
             times_s[ring, index] = pricing.layer_count / ring_count * layer_s
             is_forbidden = not has_rows[ring, start:stop].all() or (stop - start > 2 and delay_s == np.inf)
             is_current = start == groups[ring, 0] and stop == groups[ring, 1]
-            home_distance = max(start - lane.home, lane.home + 2 - stop, 0)
+            base_index_distance = max(start - lane.base_index, lane.base_index + 2 - stop, 0)
             penalties[ring, index] = (
                 is_forbidden * FORBIDDEN_COST
                 + (
                     (stop - start - 2) * pricing.board_price
-                    + CHANGE_COST * (home_distance + (not is_current) / 2)
+                    + CHANGE_COST * (base_index_distance + (not is_current) / 2)
                 )
                 / ring_count
             )

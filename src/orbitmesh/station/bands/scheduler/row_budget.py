@@ -23,6 +23,11 @@ def count_member_layers(plan: LanePlan) -> int:
     return max(len(plan.get_attention_layers(stage)) for stage in plan.stages)
 
 
+def get_row_limit(context: NodeContext, plan: LanePlan) -> int:
+    """Return the number of positions whose rows fit a member's KV memory."""
+    return context.costs.kv_capacity_bytes // (count_member_layers(plan) * context.costs.kv_row_bytes)
+
+
 @dataclass
 class _Reservation:
     holders: set[int] = field(default_factory=set)
@@ -102,7 +107,7 @@ class RowBudget:
             del self._reservations[key]
 
     def release_earlier_generations(self, requirements: StreamRequirements) -> None:
-        """Free at once the rows that the stream is releasing, which a seat on their holders would reuse."""
+        """Free at once the rows that the stream is releasing, which a slot on their holders would reuse."""
         if requirements.stream_digest is None:
             return
         for key, satellite in self._release_times:

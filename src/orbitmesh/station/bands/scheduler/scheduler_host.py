@@ -23,7 +23,7 @@ HEARTBEAT_INTERVAL_S = 0.5
 """The scheduler sends Placements to every station this often, and each station answers."""
 LEADER_TIMEOUT_S = 3 * HEARTBEAT_INTERVAL_S
 STATION_TIMEOUT_S = 10.0
-"""A station that is silent for this long loses its seats."""
+"""A station that is silent for this long loses its slots."""
 BATCH_DELAY_S = 0.02
 """The link reports of one snapshot arrive over several times this, and those within it share one search."""
 LATENESS_FACTOR = 4.0

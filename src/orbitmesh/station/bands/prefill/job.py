@@ -16,7 +16,7 @@ from orbitmesh.station.bands.generation.run_directory import (
     RunOwner,
     create_hold_request,
 )
-from orbitmesh.station.bands.scheduler.worker_choice import choose_chunk_size
+from orbitmesh.station.bands.prefill.worker_choice import choose_chunk_size
 from orbitmesh.station.prefill_progress import PrefillProgressFilter
 
 SILENCE_TIMEOUT_S = 2.0

@@ -11,15 +11,15 @@ from orbitmesh.placement.plan import NO_QUARTER, LanePlan
 from orbitmesh.protocol.context import NodeContext
 from orbitmesh.protocol.prefill_messages import Workers
 from orbitmesh.protocol.scheduler_messages import StreamRequirements
-from orbitmesh.station.bands.scheduler.fleet_view import FleetView
-from orbitmesh.station.bands.scheduler.row_budget import RowBudget
-from orbitmesh.station.bands.scheduler.worker_search import (
+from orbitmesh.station.bands.prefill.worker_search import (
     NO_ROUTE_COST,
     NO_WORKER,
     STOP_DTYPE,
     WEIGHTS_DTYPE,
     place_stops,
 )
+from orbitmesh.station.bands.scheduler.fleet_view import FleetView
+from orbitmesh.station.bands.scheduler.row_budget import RowBudget
 
 POSITIONS_PER_PIPELINE = 150
 """p pipelines compute up to p * p times this many positions. Each one sends its rows to all the others."""
@@ -101,9 +101,9 @@ class WorkerChooser:
         """By satellite, the board time of the jobs in the timetable."""
         self._copied_counts: dict[tuple[int, int], FloatArray] = {}
         """By stream key and pipeline count, [pipeline, stop]: the rows that preceded the present worker."""
-        self.reset_timetable((), ())
+        self.reset_reservation_table((), ())
 
-    def reset_timetable(self, satellites: Sequence[int], start_times: Sequence[float]) -> None:
+    def reset_reservation_table(self, satellites: Sequence[int], start_times: Sequence[float]) -> None:
         """Each of satellites gives one seat's share of its time to a stream, from that many seconds on."""
         self._previous_backlogs, self._backlogs = self._backlogs, np.zeros_like(self._backlogs)
         self._previous_copied_counts, self._copied_counts = self._copied_counts, {}

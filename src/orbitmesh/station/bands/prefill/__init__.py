@@ -1,0 +1,1 @@
+"""Prefill on bands. Other packages use only PrefillScheduler and StreamPrefill."""

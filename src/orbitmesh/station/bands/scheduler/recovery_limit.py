@@ -1,0 +1,26 @@
+"""Limits the streams that rebuild their KV rows at the same time."""
+
+from collections import Counter
+from collections.abc import Iterable
+
+from orbitmesh.protocol.scheduler_messages import StreamRequirements
+
+RECOVERING_SHARE = 0.04
+MIN_RECOVERY_LIMIT = 16
+"""A stream with output gets a slot, or workers, only while fewer than that share of the streams, or this
+many, rebuild their rows. More would congest the links and hosts until the rebuilds time out and start again.
+An API key without a rebuild has twice the limit, so that another key cannot take every turn."""
+
+
+class RecoveryLimit:
+    def __init__(self, rebuilding: Iterable[StreamRequirements], stream_count: int) -> None:
+        """Only the resumes in rebuilding count. stream_count is that of the streams with a lane."""
+        self._rebuild_counts = Counter(item.scope for item in rebuilding if item.is_resume)
+        self._limit = max(MIN_RECOVERY_LIMIT, RECOVERING_SHARE * stream_count)
+
+    def may_start(self, requirements: StreamRequirements) -> bool:
+        limit = self._limit * (1 if self._rebuild_counts[requirements.scope] else 2)
+        return not requirements.is_resume or self._rebuild_counts.total() < limit
+
+    def record_start(self, requirements: StreamRequirements) -> None:
+        self._rebuild_counts[requirements.scope] += requirements.is_resume

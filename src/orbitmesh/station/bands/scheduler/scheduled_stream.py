@@ -1,0 +1,89 @@
+"""The scheduler's records of a stream and of a lane. A lane has one stream slot for each ring."""
+
+import math
+from dataclasses import dataclass, field
+
+from orbitmesh.protocol.decode_messages import Lane
+from orbitmesh.protocol.prefill_messages import Workers
+from orbitmesh.protocol.scheduler_messages import Placement, StreamRequirements
+from orbitmesh.station.bands.scheduler.fleet_view import FleetView
+
+LOOKAHEAD_TOKEN_COUNT = 50
+"""A lane is arranged for the context that it will have after this many tokens."""
+MAX_LOOKAHEAD_S = 200.0
+"""A request's max_tokens may be far above its reply's length."""
+
+Span = tuple[int, int]
+"""A group's first and end column."""
+
+
+@dataclass
+class PrefillAssignment:
+    """Only PrefillScheduler writes it."""
+
+    workers: Workers = ()
+    job_number: int = 0
+    deadline: float = 0.0
+    start_time: float = 0.0
+    end_time: float = math.inf
+    """As last predicted."""
+
+
+@dataclass(eq=False)
+class ScheduledStream:
+    """Only LaneAllocator writes lane, next_lane and holders."""
+
+    station: int
+    requirements: StreamRequirements
+    lane: "ScheduledLane | None" = None
+    next_lane: "ScheduledLane | None" = None
+    """The lane to which the stream is copying its rows. It has a slot in both."""
+    is_reassigned: bool = False
+    """Whether it has changed its slot since it last decoded."""
+    holders: set[int] = field(default_factory=set)
+    prefill: PrefillAssignment = field(default_factory=PrefillAssignment)
+    placement: Placement | None = None
+
+    def update_placement(self, view: FleetView) -> None:
+        """Call after a change of holders, prefill or the lane's groups."""
+        if self.lane and self.lane.message:
+            holders: list[list[int]] = [[] for _ in self.lane.spans]
+            for satellite in sorted(self.holders):
+                holders[view.coordinates[satellite][1]].append(satellite)
+            self.placement = Placement(
+                self.lane.message,
+                tuple(map(tuple, holders)),
+                self.prefill.workers,
+                self.prefill.job_number,
+                self.lane.is_vacant,
+                self.prefill.deadline,
+                has_detour=self.lane.has_detour,
+            )
+
+    def describe_load(self, token_time_s: float) -> tuple[float, float]:
+        """Return the context length to plan for, and the time until the stream ends."""
+        length = self.requirements.context_length
+        remaining_count = max(self.requirements.row_capacity - length, 1)
+        return length + min(remaining_count, LOOKAHEAD_TOKEN_COUNT), min(
+            remaining_count * token_time_s, MAX_LOOKAHEAD_S
+        )
+
+
+@dataclass(eq=False)
+class ScheduledLane:
+    lane_id: int
+    band: int
+    base_index: int
+    spans: list[Span]
+    """By ring."""
+    streams: list[ScheduledStream] = field(default_factory=list)
+    is_vacant: bool = True
+    has_detour: bool = False
+    saving: float = 0.0
+    """By how much the band's cost would fall without this lane."""
+    message: Lane | None = None
+
+    def list_decoding_streams(self) -> list[ScheduledStream]:
+        return [
+            item for item in self.streams if item.lane is self and item.requirements.ready_holders is not None
+        ]

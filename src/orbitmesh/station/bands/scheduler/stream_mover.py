@@ -1,0 +1,151 @@
+"""Decides when a stream changes its lane: after a failure, or by choice within the move limit."""
+
+from collections.abc import Callable, Iterator
+from itertools import chain
+
+import numpy as np
+
+from orbitmesh.orbit.geometry import FloatArray
+from orbitmesh.station.bands.scheduler.band_lanes import BLOCKED_SLOT_COST, VACANCY_TIMEOUT_S, BandLanes
+from orbitmesh.station.bands.scheduler.cell import Cell
+from orbitmesh.station.bands.scheduler.lane_allocator import LaneAllocator
+from orbitmesh.station.bands.scheduler.row_budget import count_member_layers
+from orbitmesh.station.bands.scheduler.scheduled_stream import ScheduledLane, ScheduledStream
+
+RECOVERY_COST_PER_S = 200.0
+"""The cost of the route delay from a lost lane, whose streams have no token until their rows are copied."""
+MOVE_GAIN = 12.0
+"""A stream moves to another lane, which costs it one long gap, only to save this cost."""
+MOVING_SHARE = 0.02
+MIN_MOVE_LIMIT = 4
+"""At most that share of the streams, or this many, move by choice at once. A move copies all rows to every
+holder, so unlimited moves overload the links and hosts, which causes more (journal/overload.md)."""
+COPY_LINK_SHARE = 1 / 3
+"""The share of a link's rate that a pair leaves for a copy of rows."""
+
+
+class StreamMover:
+    def __init__(self, cell: Cell, allocator: LaneAllocator, now: float) -> None:
+        self._cell = cell
+        self._allocator = allocator
+        self._time = now
+        """Of the last call of move_streams."""
+        self._next_band = 0
+        self._detoured_lanes: set[ScheduledLane] = set()
+        """The lanes that the last update of their band left on a failed link."""
+        self._blocked_streams: set[ScheduledStream] = set()
+        """The streams that it left without a lane to start on."""
+        self._move_quota = MIN_MOVE_LIMIT
+        """The searches for a better slot that remain until the next call of move_streams."""
+        costs = cell.context.costs
+        ring_bytes = count_member_layers(cell.plans[0]) * costs.kv_row_bytes
+        self._position_copy_s = costs.get_transmission_time(ring_bytes) / COPY_LINK_SHARE
+
+    def review_band(self, is_move_delayed: Callable[[int], bool]) -> Iterator[None]:
+        """Rearrange the next band in turn, and move streams off a closed or costly lane."""
+        self._next_band = (self._next_band + 1) % len(self._allocator.bands)
+        band = self._allocator.bands[self._next_band]
+        band.update_base_indexes()
+        self._allocator.invalidate_groups([self._next_band])
+        for lane in sorted(band.lanes, key=lambda lane: -lane.saving / len(lane.streams)):
+            models = (stream.requirements.model for stream in lane.streams)
+            is_closed = not all(self._cell.can_serve(lane.band, model) for model in models)
+            is_closed = is_closed and not is_move_delayed(lane.band)
+            saving = np.inf if is_closed else lane.saving / len(lane.streams)
+            leaving = [stream for stream in lane.streams if stream.next_lane is None and saving > MOVE_GAIN]
+            move_stream = self._allocator.assign_lane if is_closed else self._try_move
+            if sum(move_stream(stream, saving - MOVE_GAIN) for stream in leaving) and not is_closed:
+                break
+            if leaving:
+                yield
+        yield
+
+    def move_streams(
+        self, streams: list[ScheduledStream], stale_bands: set[int], now: float
+    ) -> Iterator[None]:
+        """Start and finish the moves that failures require. Only stale_bands can have newly lost lanes."""
+        self._time = now
+        lost_lanes = [
+            lane for index in sorted(stale_bands) for lane in self._allocator.bands[index].list_lost_lanes()
+        ]
+        for lane in lost_lanes:
+            for stream in [item for item in lane.streams if item.next_lane is None]:
+                self._allocator.assign_lane(stream, np.inf, RECOVERY_COST_PER_S)
+                yield
+        yield from self._move_delayed_streams(streams)
+        stations = {stream.station for stream in streams}
+        route_delays = {station: self._cell.view.get_route_delays(station) for station in stations}
+        for stream in streams:
+            if stream.next_lane:
+                self._finish_move(stream)
+            elif self._has_unusable_slot(stream, route_delays[stream.station]):
+                self._allocator.assign_lane(stream, np.inf)
+                yield
+
+    def record_delays(self, band: BandLanes) -> None:
+        """Call after an update of the band's groups. The next call of move_streams may move its streams."""
+        self._detoured_lanes.update(band.list_detoured_lanes())
+        self._blocked_streams.update(band.list_blocked_streams())
+
+    def _move_delayed_streams(self, streams: list[ScheduledStream]) -> Iterator[None]:
+        """Move streams off detours and blocked slots, those with the fewest rows first."""
+        moving_count = sum(bool(stream.next_lane) or stream.is_reassigned for stream in streams)
+        self._move_quota = max(MIN_MOVE_LIMIT, int(MOVING_SHARE * len(streams))) - moving_count
+        for stream in sorted(streams, key=lambda item: item.requirements.context_length):
+            if self._move_quota <= 0:
+                break
+            if stream.lane in self._detoured_lanes and stream.next_lane is None:
+                self._try_move(stream, np.inf)
+                yield
+            elif stream in self._blocked_streams and (
+                stream.next_lane or stream.requirements.ready_holders is None
+            ):
+                self._try_move(stream, BLOCKED_SLOT_COST)
+                yield
+        self._detoured_lanes.clear()
+        self._blocked_streams.clear()
+
+    def _try_move(self, stream: ScheduledStream, max_cost: float) -> bool:
+        if not self._has_time_to_move(stream):
+            return False
+        self._move_quota -= 1
+        has_moved = self._move_quota >= 0 and self._allocator.assign_lane(stream, max_cost)
+        stream.is_reassigned |= has_moved and not stream.requirements.prefill_count
+        return has_moved
+
+    def _has_time_to_move(self, stream: ScheduledStream) -> bool:
+        """A stream that does not decode loses its slot's rows, and makes no progress by copying them again.
+
+        That copy must not outlast its prefill by more than a wait for vacancy would. Otherwise it starts on
+        its slot, and then moves as it decodes.
+        """
+        requirements = stream.requirements
+        if requirements.ready_holders is not None:
+            return True
+        prefill_s = stream.prefill.end_time - self._time if requirements.prefill_count else 0.0
+        copy_s = self._position_copy_s * (requirements.context_length - requirements.prefill_count)
+        return not stream.is_reassigned and copy_s <= prefill_s + VACANCY_TIMEOUT_S
+
+    def _has_unusable_slot(self, stream: ScheduledStream, route_delays: FloatArray) -> bool:
+        """A lost plane parts the shell, and a station's links pass from one part to the other."""
+        if not (stream.lane and stream.lane.message) or stream.requirements.ready_holders is not None:
+            return False
+        members = list(chain(*stream.lane.message.groups))
+        is_unreachable = route_delays[members].min() == np.inf
+        return bool(is_unreachable) or not set(members).isdisjoint(stream.requirements.full_satellites)
+
+    def _finish_move(self, stream: ScheduledStream) -> None:
+        lane, ready_holders = stream.next_lane, stream.requirements.ready_holders
+        assert lane is not None and stream.lane is not None
+        band = stream.lane.band
+        if (
+            ready_holders is None
+            and band not in self._cell.closed_bands
+            and self._allocator.bands[band].has_linked_pairs(stream.lane)
+        ):
+            # The run has restarted, and its rows are nearer to the present lane.
+            self._allocator.cancel_move(stream)
+            return
+        members = {member for group in lane.message.groups for member in group} if lane.message else None
+        if ready_holders is None or (members and lane.is_vacant and members.issubset(ready_holders)):
+            self._allocator.complete_move(stream)
