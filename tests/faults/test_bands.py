@@ -11,7 +11,7 @@ from orbitmesh.protocol.link_messages import NeighborProbe
 from orbitmesh.protocol.prefill_messages import PrefillChunk
 from orbitmesh.protocol.run_messages import TokenReport
 from orbitmesh.protocol.scheduler_messages import StationRequirements
-from orbitmesh.station.bands.generation.lane_holders import LaneHolders
+from orbitmesh.station.bands.kv.lane_holders import LaneHolders
 from orbitmesh.station.bands.scheduler.fleet_view import FleetView
 from orbitmesh.station.bands.scheduler.scheduler_host import SchedulerHost
 from tests.support.mesh_client import create_token_ids, filter_messages, open_stream, record_messages

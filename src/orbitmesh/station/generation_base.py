@@ -53,7 +53,7 @@ class GenerationBase(ABC):
         self.progress = PrefillProgressFilter()
         self._listener = listener
         self._recorder = recorder
-        self._record_event("queue")
+        self.record_event("queue")
         self._stalls = StallDetector()
 
     @property
@@ -128,11 +128,11 @@ class GenerationBase(ABC):
     def stop(self) -> None:
         if not self.is_stopped:
             self.is_stopped = True
-            self._record_event("end", "a stop string, a cancellation or a disconnect")
+            self.record_event("end", "a stop string, a cancellation or a disconnect")
             self._release_rows()
 
     def fail(self, error: StreamError) -> None:
-        self._record_event("end", f"{error.code}: {error.message}")
+        self.record_event("end", f"{error.code}: {error.message}")
         self.stop()
         self._listener.handle_failed(error)
 
@@ -149,7 +149,7 @@ class GenerationBase(ABC):
             )
         return row_count > max_row_count
 
-    def _record_event(self, kind: EventKind, detail: str = "") -> None:
+    def record_event(self, kind: EventKind, detail: str = "") -> None:
         self._recorder.record_event(kind, len(self.token_ids) - len(self.request.prompt_token_ids), detail)
 
     def _record_prefix_hit(self, row_count: int, count_event: Callable[[str, int], None]) -> None:
@@ -188,9 +188,9 @@ class GenerationBase(ABC):
         self.progress = PrefillProgressFilter()
         while not self.is_stopped and (next_token := self._sequence.append_next_token()):
             if self._recorder.timeline.phase != "decode":
-                self._record_event("decode")
+                self.record_event("decode")
             if self._sequence.is_last_token(next_token, eos_token_ids):
-                self._record_event("end", "the last token")
+                self.record_event("end", "the last token")
                 self._is_finished = True
                 self.stop()
             if next_token.sequence_number == 0 and self.request.sampling.returns_prompt_logprobs:

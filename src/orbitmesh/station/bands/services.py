@@ -4,7 +4,7 @@ from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 
 from orbitmesh.station.backend import StationServices
-from orbitmesh.station.bands.generation.run_directory import RunDirectory
+from orbitmesh.station.bands.run_directory import RunDirectory
 
 
 @dataclass(frozen=True)

@@ -162,7 +162,7 @@ class LaneGeneration(GenerationBase):
             self.handle_run_failure(run)
         elif may_restart and self.needs_recovery(self.get_timeout_extension()):
             self._services.count_event("restart_total", 1)
-            self._record_event("restart", f"timeout on lane {run.plan.lane}")
+            self.record_event("restart", f"timeout on lane {run.plan.lane}")
             self._log_run(run, "restarts after a timeout")
             self._stalls.record_restart()
             self._probe_lane(run.plan.lane)
@@ -187,7 +187,7 @@ class LaneGeneration(GenerationBase):
                 run.plan.model,
             ):
                 run.switch_epoch(plan)
-                self._record_event("epoch", f"epoch {plan.epoch}")
+                self.record_event("epoch", f"epoch {plan.epoch}")
 
     def consider_migration(self, moving_share: float) -> bool:
         """Begin a move to a better lane, or to the lane's new members. Return whether a move began."""
@@ -262,7 +262,7 @@ class LaneGeneration(GenerationBase):
         elif not self._has_started:
             self._services.chooser.start_backoff(run.plan.lane)
         if run is self._run:
-            self._record_event("failover", f"lane {run.plan.lane} lost a stage")
+            self.record_event("failover", f"lane {run.plan.lane} lost a stage")
             self._close_runs()
             if self._has_started and not (self.has_token or self.progress.row_count):
                 self._location = None  # No position has finished, and a copy would wait for the lost stage.
@@ -328,8 +328,8 @@ class LaneGeneration(GenerationBase):
                 return
             lane, self._is_prefill_only = choice.lane, choice.is_prefill_only
         self._run = self._create_run(self._services.directory.lanes[lane], demand.prefill_count)
-        self._record_event("lane", f"lane {lane}{', for the prefill' if self._is_prefill_only else ''}")
-        self._record_event("copy")
+        self.record_event("lane", f"lane {lane}{', for the prefill' if self._is_prefill_only else ''}")
+        self.record_event("copy")
         self._run.open(self._location)
 
     def _create_run(self, plan: LanePlan, prefill_count: int) -> LaneRun:
@@ -366,7 +366,7 @@ class LaneGeneration(GenerationBase):
         if position >= run.credit.end_position and self._is_prefill_only:
             self.handle_progress(run, position, is_new=False)
             return
-        self._record_event("prefill" if prefill_count > 1 else "first_pass")
+        self.record_event("prefill" if prefill_count > 1 else "first_pass")
         self._set_load(run, prefill_count)
         self._stalls.expect_progress(now)
         if is_urgent or prefill_count == 1:
@@ -395,7 +395,7 @@ class LaneGeneration(GenerationBase):
             return
         if reporting_run is migration.next_run:
             self._services.count_event("stream_migration_total", 1)
-            self._record_event("move", f"lane {reporting_run.plan.lane}")
+            self.record_event("move", f"lane {reporting_run.plan.lane}")
             self._services.prefixes.announce_location(self._describe_location(reporting_run.plan))
             self._close_run(run, is_handover=True)
             self._run, self._migration = reporting_run, None
@@ -411,7 +411,7 @@ class LaneGeneration(GenerationBase):
             return
         self._degraded_count += 1
         if self._degraded_count == 1:
-            self._record_event(
+            self.record_event(
                 "failover", f"without {self._services.context.nodes.join_names(absent_members)}"
             )
         now = self._environment.now

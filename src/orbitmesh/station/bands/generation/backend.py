@@ -11,7 +11,7 @@ from orbitmesh.protocol.scheduler_messages import Placements, StationRequirement
 from orbitmesh.protocol.streams import StreamError
 from orbitmesh.station.backend import StationServices
 from orbitmesh.station.bands.generation.generation import BandGeneration
-from orbitmesh.station.bands.generation.run_directory import RunDirectory
+from orbitmesh.station.bands.run_directory import RunDirectory
 from orbitmesh.station.bands.scheduler.band_lanes import get_stream_limit
 from orbitmesh.station.bands.scheduler.row_budget import get_row_limit
 from orbitmesh.station.bands.scheduler.scheduler_host import (

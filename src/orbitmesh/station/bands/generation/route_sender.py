@@ -9,7 +9,7 @@ from orbitmesh.placement.plan import LanePlan
 from orbitmesh.protocol.decode_messages import ROUTE_LEAD_S, Group, GroupHandoff, Lane, Route, RouteUpdate
 from orbitmesh.protocol.environment import Environment
 from orbitmesh.routing.network import Network
-from orbitmesh.station.bands.generation.lane_holders import RELEASE_DELAY_S
+from orbitmesh.station.bands.kv.lane_holders import RELEASE_DELAY_S
 
 
 class RouteSender:

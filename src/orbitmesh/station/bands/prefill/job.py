@@ -10,13 +10,8 @@ from orbitmesh.protocol.kv_messages import RowSource
 from orbitmesh.protocol.prefill_messages import PrefillPlan, Workers
 from orbitmesh.protocol.run_messages import CloseRun
 from orbitmesh.satellite.kv.run_lease import LEASE_RENEWAL_S
-from orbitmesh.station.bands.generation.run_directory import (
-    ReplyHandler,
-    RunDirectory,
-    RunOwner,
-    create_hold_request,
-)
 from orbitmesh.station.bands.prefill.worker_choice import choose_chunk_size
+from orbitmesh.station.bands.run_directory import ReplyHandler, RunDirectory, RunOwner, create_hold_request
 from orbitmesh.station.prefill_progress import PrefillProgressFilter
 
 SILENCE_TIMEOUT_S = 2.0

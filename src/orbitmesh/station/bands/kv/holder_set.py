@@ -12,12 +12,7 @@ from orbitmesh.protocol.message import Message
 from orbitmesh.protocol.run_messages import CloseRun, RunRejected
 from orbitmesh.protocol.timeouts import MEMBER_TIMEOUT_S, RESEND_INTERVAL_S
 from orbitmesh.satellite.kv.run_lease import LEASE_RENEWAL_S
-from orbitmesh.station.bands.generation.run_directory import (
-    RunDirectory,
-    RunOwner,
-    RunReply,
-    create_hold_request,
-)
+from orbitmesh.station.bands.run_directory import RunDirectory, RunOwner, RunReply, create_hold_request
 
 
 @dataclass

@@ -7,7 +7,7 @@ from orbitmesh.protocol.decode_messages import Group
 from orbitmesh.protocol.environment import Environment
 from orbitmesh.protocol.kv_messages import RowSource
 from orbitmesh.protocol.scheduler_messages import Placement
-from orbitmesh.station.bands.generation.holder_set import Holder, HolderSet
+from orbitmesh.station.bands.kv.holder_set import Holder, HolderSet
 from orbitmesh.station.prefill_progress import PrefillProgressFilter
 
 MIN_EARLY_COPY_COUNT = 128

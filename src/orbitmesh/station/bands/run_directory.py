@@ -1,6 +1,6 @@
 """A station's open runs: their ids, their requests, and the delivery of the satellites' replies."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Hashable
 from typing import Protocol, get_args
 
 from orbitmesh.protocol.environment import Environment
@@ -20,6 +20,7 @@ from orbitmesh.protocol.streams import StreamRequest
 from orbitmesh.routing.network import Network
 from orbitmesh.station.prompt_logprobs import PromptLogprobTable
 from orbitmesh.station.row_location import get_row_capacity
+from orbitmesh.station.timeline import EventKind
 
 RunReply = (
     RowsHeld
@@ -36,13 +37,26 @@ ReplyHandler = Callable[[int, RunReply], None]
 
 
 class RunOwner(Protocol):
+    """The generation, as its KV replicas and its prefill see it."""
+
     stream_id: str
     request: StreamRequest
+    token_ids: list[int]
     prompt_logprobs: PromptLogprobTable
 
     def get_sampling(self) -> RunSampling | None: ...
 
-    def handle_reply(self, satellite: int, reply: RunReply) -> None: ...
+    def handle_reply(self, satellite: int, reply: RunReply) -> None:
+        """Take a reply from one of the lane's holders."""
+
+    def record_progress(self, key: Hashable, count: int) -> None:
+        """Postpone the progress timeout, if count is the maximum of key since the last token."""
+
+    def record_activity(self) -> None:
+        """Postpone the restart of a job or a copy that advances, even if it repeats earlier work."""
+
+    def record_event(self, kind: EventKind, detail: str = "") -> None:
+        """Add an event to the stream's timeline."""
 
 
 class RunDirectory:

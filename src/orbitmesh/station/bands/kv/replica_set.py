@@ -1,0 +1,214 @@
+"""The one owner of where a stream's KV rows are: in a source, and on the holders around its lane."""
+
+from collections.abc import Collection, Sequence
+from itertools import chain
+
+from orbitmesh.protocol.decode_messages import Group, Route
+from orbitmesh.protocol.holder_messages import HolderAbsent, RowsHeld
+from orbitmesh.protocol.kv_messages import RowSource
+from orbitmesh.protocol.prefix_messages import StreamLocation
+from orbitmesh.protocol.run_messages import RunRejected
+from orbitmesh.protocol.scheduler_messages import Placement
+from orbitmesh.station.bands.kv.holder_set import HolderSet
+from orbitmesh.station.bands.kv.lane_holders import LaneHolders
+from orbitmesh.station.bands.run_directory import RunOwner
+from orbitmesh.station.bands.services import BandServices
+from orbitmesh.station.row_location import RowLocation
+
+CACHED_COPY_COUNT = 2
+
+
+class KvReplicaSet:
+    """Until open_run, only source, full_satellites, count_missing_rows and list_satellites may be used."""
+
+    def __init__(self, services: BandServices, owner: RunOwner) -> None:
+        """Start with the stream's cached rows, or else with the longest cached prefix."""
+        self._services = services
+        self._owner = owner
+        self._source: RowSource | None = None
+        self._failed_source: RowSource | None = None
+        """The rows that are being recomputed. The lane tries one more copy meanwhile, as they may return."""
+        self.full_satellites: set[int] = set()
+        """Those that have refused the rows for lack of KV memory since the stream last decoded."""
+        self._has_run = False
+        self._lane: LaneHolders
+        match = services.prefixes.find_rows(owner.stream_id, owner.request, owner.token_ids)
+        if location := RowLocation.from_match(match, services.directory.lanes):
+            self._set_source(location.get_source(range(services.context.model.shape.layer_count), 0))
+        if source := services.prefixes.find_prefill(owner.stream_id):
+            if not self.count_missing_rows():
+                self._failed_source = self._source
+            self._set_source(source)
+
+    @property
+    def source(self) -> RowSource | None:
+        """The rows outside the lane's holders: a cached prefix, an earlier run's, or a prefill's output."""
+        return self._source
+
+    @property
+    def run_id(self) -> int:
+        return self._lane.run.run_id
+
+    @property
+    def _row_count(self) -> int:
+        """The rows that the next pass needs."""
+        return len(self._owner.token_ids) - 1
+
+    def count_missing_rows(self) -> int:
+        """Return the rows that source lacks. A decoding stream has no source."""
+        return self._row_count - (self._source.row_count if self._source else 0)
+
+    def list_satellites(self) -> list[int]:
+        sources = self._source.holders.values() if self._source else ()
+        return [*(self._lane.run.holders if self._has_run else ()), *chain(*sources)]
+
+    def list_holders(self) -> tuple[Group, ...]:
+        """Return the lane's holders by ring."""
+        return self._lane.list_by_ring(self._lane.run.holders)
+
+    def list_ready_holders(self) -> tuple[int, ...]:
+        return self._lane.list_ready(self._row_count)
+
+    def have_members_rows(self, placement: Placement, row_count: int) -> bool:
+        return set(self._lane.list_ready(row_count)).issuperset(chain(*placement.lane.groups))
+
+    def is_settled(self, placement: Placement) -> bool:
+        """Return whether update_holders has nothing to do for a decoding stream."""
+        return self._lane.is_settled(placement)
+
+    def find_refused_layers(self, placement: Placement, row_count: int) -> set[int]:
+        """Return the layers that source lacked in a member's copy of at least row_count rows."""
+        return self._lane.find_refused_layers(placement, row_count)
+
+    def open_run(self) -> None:
+        services = self._services
+        run = HolderSet(services.runs, self._owner, is_bundled=not self._has_run)
+        plan, lost = services.directory.lanes[0], services.lost_satellites
+        self._lane = LaneHolders(services.environment, run, self._owner.stream_id, plan, lost)
+        self._has_run = True
+
+    def reopen_run(self, was_decoding: bool) -> None:
+        """Replace a stalled run. The holders of one that was decoding become the source."""
+        if was_decoding:
+            self._set_source(self._lane.get_source(self._row_count))
+        self._lane.run.close()
+        self.open_run()
+
+    def close_run(self, route: Route | None) -> None:
+        """Keep the rows cached on the members of route, or on all holders if the stream does not decode."""
+        members = [key for group in route.lane.groups for key in group[:CACHED_COPY_COUNT]] if route else []
+        self._lane.run.close(members or list(self._lane.run.holders))
+        if route:
+            self.announce_prefixes(route, is_running=False)
+
+    def update_holders(self, placement: Placement, decoding_groups: Sequence[Group]) -> None:
+        """Start the copies that the placement's holders need, and release the other holders."""
+        source = self._failed_source or self._source
+        self._lane.update_holders(placement, decoding_groups, self._owner.token_ids, source)
+
+    def start_mirroring(self) -> None:
+        """Call when the first pass starts. From then on, the lane's holders have the only rows."""
+        self._lane.start_mirroring(self._row_count)
+        self.full_satellites.clear()
+        self._source = None
+
+    def restart_copies(self, lost: Collection[int]) -> None:
+        """Have update_holders request again each copy that would wait for one of lost."""
+        self._lane.restart_copies(lost)
+
+    def reset_failures(self, keeps_failed_source: bool) -> None:
+        """Call when the stream's phase changes. Earlier failed copies say nothing about the new source."""
+        if not keeps_failed_source:
+            self._drop_failed_source()
+        self._lane.forget_failures()
+
+    def check_replies(self, is_decoding: bool, may_time_out: bool) -> None:
+        """Repeat overdue requests, and report the holders that have become unresponsive."""
+        services, window = self._services, self._services.window
+        if failed := self._lane.run.check_replies(window.host_delay_s, not is_decoding, may_time_out):
+            # Other streams would leave a suspect, so it must have had a fair chance to reply.
+            has_evidence = services.network.has_usable_link and not window.is_recently_congested
+            services.report_change(failed if has_evidence else ())
+
+    def handle_reply(self, satellite: int, reply: RowsHeld | HolderAbsent) -> None:
+        if isinstance(reply, HolderAbsent):
+            self._lane.record_absence(reply.satellite)
+            return
+        if self._lane.progress.record_count(satellite, reply.total_row_count):
+            self._owner.record_activity()
+        # A long copy to a new slot outlasts the progress timeout. Each satellite's rows count only once.
+        self._owner.record_progress(("holder", satellite), reply.total_row_count)
+
+    def report_rejection(self, satellite: int, reply: RunRejected) -> None:
+        """A satellite without memory for this stream still serves the others."""
+        if reply.is_memory_full:
+            self.full_satellites.add(satellite)
+        self._services.report_change(() if reply.is_memory_full else [satellite])
+
+    def record_computed_rows(self, source: RowSource) -> None:
+        """Take the output of a prefill, which includes the rows of the present source."""
+        self._source = source
+
+    def truncate_source(self, row_count: int) -> None:
+        assert self._source is not None
+        self._source.row_count = row_count
+
+    def merge_sources(self, failed_satellites: Collection[int]) -> None:
+        """Add the lane's holders to source, and remove failed_satellites. A new prefill starts from that."""
+        copied = self._lane.get_source(self._row_count)
+        source = self._source or copied
+        holders = {}
+        for layer, satellites in source.holders.items():
+            others = copied.holders[layer] if source.stream_id == self._owner.stream_id else ()
+            holders[layer] = tuple(dict.fromkeys(satellites + others))
+        merged = RowSource(source.stream_id, source.row_count, holders)
+        self._set_source(merged.exclude_holders(failed_satellites))
+
+    def drop_unobtainable_rows(self, placement: Placement) -> bool:
+        """Shorten source to the rows that the lane can get, and return whether any must be recomputed."""
+        if (source := self._source) is None:
+            return False
+        row_count = self._lane.count_obtainable_rows(placement, source, self._services.lost_satellites)
+        if row_count < source.row_count:
+            self._source, self._failed_source = RowSource(source.stream_id, row_count, source.holders), source
+        return row_count < source.row_count
+
+    def recover_failed_source(self, placement: Placement) -> bool:
+        """Return whether the members have copied the dropped rows after all. They then replace source."""
+        if (source := self._failed_source) is None:
+            return False
+        if self.have_members_rows(placement, source.row_count):
+            self._source = None
+            return True
+        if self._lane.count_obtainable_rows(placement, source, ()) < source.row_count:
+            self._drop_failed_source()
+        return False
+
+    def announce_holders(self, band: int) -> None:
+        location = StreamLocation(self._owner.stream_id, band, self.list_holders())
+        self._services.prefixes.announce_location(location)
+
+    def announce_prefixes(self, route: Route, is_running: bool) -> None:
+        owner = self._owner
+        location = StreamLocation(owner.stream_id, route.lane.band, route.lane.groups)
+        self._services.prefixes.announce_prefixes(location, owner.request, owner.token_ids, is_running)
+
+    def announce_source(self) -> bool:
+        """Announce source if it has the stream's own rows, and return whether it has."""
+        if self._source is None or self._source.stream_id != self._owner.stream_id:
+            return False
+        self._services.prefixes.announce_prefill(self._source)
+        return True
+
+    def _set_source(self, source: RowSource) -> None:
+        # An earlier generation may have announced the rows of tokens that it never saved.
+        row_count = min(source.row_count, self._row_count)
+        source.row_count = self._owner.prompt_logprobs.limit_row_count(row_count)
+        if source.row_count < self._row_count:
+            source = source.exclude_holders(self._services.lost_satellites)
+        self._source = source if source.row_count > 0 and all(source.holders.values()) else None
+
+    def _drop_failed_source(self) -> None:
+        if self._failed_source:
+            self._failed_source = None
+            self._lane.restart_copies()
