@@ -7,6 +7,9 @@ from orbitmesh.protocol.message import LazyMessage
 from orbitmesh.protocol.prefill_messages import PrefillPlan
 from orbitmesh.protocol.run_messages import CloseRun, RunSampling
 
+RELEASE_DELAY_S = 3.0
+"""A holder that the placement no longer names is kept until the passes in flight have left it."""
+
 
 class HoldRows(LazyMessage):
     """Asks a satellite to reserve KV memory, copy the rows that it lacks, and reply. May be repeated.

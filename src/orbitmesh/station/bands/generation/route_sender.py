@@ -8,8 +8,8 @@ from msgspec.structs import replace
 from orbitmesh.placement.plan import LanePlan
 from orbitmesh.protocol.decode_messages import ROUTE_LEAD_S, Group, GroupHandoff, Lane, Route, RouteUpdate
 from orbitmesh.protocol.environment import Environment
+from orbitmesh.protocol.holder_messages import RELEASE_DELAY_S
 from orbitmesh.routing.network import Network
-from orbitmesh.station.bands.kv.lane_holders import RELEASE_DELAY_S
 
 
 class RouteSender:

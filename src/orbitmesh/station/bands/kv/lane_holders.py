@@ -5,6 +5,7 @@ from collections.abc import Collection, Iterable, Sequence
 from orbitmesh.placement.plan import LanePlan
 from orbitmesh.protocol.decode_messages import Group
 from orbitmesh.protocol.environment import Environment
+from orbitmesh.protocol.holder_messages import RELEASE_DELAY_S
 from orbitmesh.protocol.kv_messages import RowSource
 from orbitmesh.protocol.scheduler_messages import Placement
 from orbitmesh.station.bands.kv.holder_set import Holder, HolderSet
@@ -13,8 +14,6 @@ from orbitmesh.station.prefill_progress import PrefillProgressFilter
 MIN_EARLY_COPY_COUNT = 128
 """While the prompt is being computed, a holder copies at least this many rows at a time."""
 RETRY_INTERVAL_S = 1.0
-RELEASE_DELAY_S = 3.0
-"""A holder that the placement no longer names is kept until the passes in flight have left it."""
 
 
 class LaneHolders:

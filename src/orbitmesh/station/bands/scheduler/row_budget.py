@@ -9,9 +9,9 @@ import numpy as np
 from orbitmesh.orbit.link_graph import IntArray
 from orbitmesh.placement.plan import LanePlan
 from orbitmesh.protocol.context import NodeContext
+from orbitmesh.protocol.holder_messages import RELEASE_DELAY_S
 from orbitmesh.protocol.prefill_messages import Workers
 from orbitmesh.protocol.scheduler_messages import StreamRequirements
-from orbitmesh.station.bands.kv.lane_holders import RELEASE_DELAY_S
 
 CLOSE_DELAY_S = 0.7
 """A CloseRun visits a job's workers in turn, and reaches the last within about this time."""
