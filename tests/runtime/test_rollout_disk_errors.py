@@ -20,7 +20,6 @@ def test_unwritable_directory_is_reported_and_the_snapshot_is_saved_later(
     error, digest = OSError(error_number, "write failed"), next_model.identity.weights_digest
     cluster, state, layout = MagicMock(), MagicMock(), MagicMock(hosts=())
     cluster.deployment.context.models = ModelFiles(tiny_model.catalog, tmp_path)
-    cluster.get_store_version.return_value = (5, 10)
     cluster.plans.rollout = Rollout(
         "d", digest, models={digest: ModelEntry("next", str(next_model.directory))}
     )

@@ -36,6 +36,10 @@ def wait_for_replay(cluster, stream):
     return reply.raise_for_status().json()["choices"]
 
 
+def get_store_directory(cluster, name):
+    return cluster.state_directory / name / cluster.get_status()["store_id"]
+
+
 def get_start_error(directory, model_directory, *arguments):
     with RunningCluster(directory, model_directory, arguments) as cluster:
         return cluster.wait_for_start_error()
@@ -74,8 +78,8 @@ def test_stale_embedded_store_is_refused_until_it_is_accepted(tmp_path, tiny_mod
 def test_truncated_database_gives_one_error_and_an_intact_copy_restores_service(
     tmp_path, tiny_model_directory
 ):
-    store_directory, copy = tmp_path / "state/store-0", tmp_path / "copy"
     with start_cluster(tmp_path, tiny_model_directory) as cluster:
+        store_directory, copy = get_store_directory(cluster, "store-0"), tmp_path / "copy"
         stream = create_stream(cluster)
         cluster.kill_nodes(["store-0"])
         shutil.copytree(store_directory, copy)
@@ -138,7 +142,7 @@ def test_stale_etcd_members_do_not_outvote_the_intact_one(etcd_cluster):
     cluster.kill_nodes(["store-0"])
     stream = create_stream(cluster)
     cluster.kill_nodes(["store-1", "store-2"])
-    shutil.rmtree(cluster.state_directory / "store-2/etcd/member")
+    shutil.rmtree(get_store_directory(cluster, "store-2") / "etcd/member")
     names = ["store-2", "store-0"]
     cluster.clear_faults(nodes=names)
     wait_until(
@@ -153,7 +157,7 @@ def test_etcd_survives_a_wipe_while_another_member_rejoins(etcd_cluster):
     stream = create_stream(cluster)
     cluster.kill_nodes(["store-1"])
     create_stream(cluster)  # Its log is now behind, so it restarts without its data directory.
-    (marker := cluster.state_directory / "store-1/etcd/marker").touch()
+    (marker := get_store_directory(cluster, "store-1") / "etcd/marker").touch()
     cluster.clear_faults()
     wait_until(lambda: not marker.exists(), interval_s=0.001)
     cluster.inject_fault("wipe", 1, nodes=["store-2"])

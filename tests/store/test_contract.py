@@ -6,9 +6,7 @@ from random import Random
 
 import pytest
 
-from orbitmesh.errors import UsageError
 from orbitmesh.protocol.transactions import Transaction, TransactionResult
-from orbitmesh.store.backup import load_backup, write_backup
 from orbitmesh.store.client import create_store_client
 from orbitmesh.store.etcd import client as etcd_client
 from orbitmesh.store.etcd import gateway as etcd_gateway
@@ -155,37 +153,3 @@ def test_snapshot_is_of_one_moment_while_writes_continue(client, runner, execute
     pages = runner.run(read_pages())
     assert len(pages) > 2
     assert sorted(entry for page in pages for entry in page.items()) == sorted(entries.items())
-
-
-def test_restore_replaces_the_streams_and_keeps_the_plans(client, runner, execute, tmp_path):
-    path = tmp_path / "backup"
-    execute(Transaction(writes={"control/v1/plan": b"old", "streams/a": b"1", "streams/empty": b""}))
-    with path.open("wb") as file:
-        assert runner.run(write_backup(client, file)) == 2
-    later_entries = {"a": b"1", "control/v1/plan": b"new", "retention/b": b"", "streams/b": b"2"}
-    execute(Transaction(delete_prefixes=("",), writes=later_entries))
-
-    data = path.read_bytes()
-    for damaged_data in (b"", data[:-1], data[:-5] + bytes([data[-5] ^ 1]) + data[-4:], b"SQLite format 3"):
-        (tmp_path / "damaged").write_bytes(damaged_data)
-        with pytest.raises(UsageError, match="is unreadable"):
-            runner.run(load_backup(client, tmp_path / "damaged"))
-    assert read_prefix(execute) == later_entries
-
-    runner.run(load_backup(client, path))
-    assert read_prefix(execute) == {"control/v1/plan": b"new", "streams/a": b"1", "streams/empty": b""}
-
-
-def test_backup_above_the_quota_is_refused_before_any_deletion(client, runner, execute, tmp_path):
-    execute(Transaction(writes={"streams/a": bytes(1000)}))
-    with (tmp_path / "backup").open("wb") as file:
-        runner.run(write_backup(client, file))
-    with pytest.raises(UsageError, match="raise the quota"):
-        runner.run(load_backup(client, tmp_path / "backup", quota_bytes=1000))
-    assert list(read_prefix(execute)) == ["streams/a"]
-
-
-def test_partly_restored_store_is_not_backed_up(client, runner, execute, tmp_path):
-    execute(Transaction(writes={"control/restore": b"step", "streams/a": b"1"}))
-    with (tmp_path / "backup").open("wb") as file, pytest.raises(UsageError, match="restore is unfinished"):
-        runner.run(write_backup(client, file))

@@ -222,22 +222,6 @@ def test_value_whose_type_is_damaged_keeps_its_bytes(database_path):
         assert store.execute([READ_ALL])[0].values["b/2"] == b"\xc1\xff"
 
 
-def test_longer_history_of_an_earlier_store_is_stale(store, client, run, tmp_path):
-    for index in range(3):
-        run(client.execute([Transaction(writes={f"old/{index}": b"1"})]))
-    witness = Witness()
-    with closing(EmbeddedStoreProcess(tmp_path / "new")) as new_store:
-        new_client = create_store_client(new_store.url, None, witness=witness)
-        run(execute_with_retries(new_client, READ_ALL))
-        run(new_client.accept_stale_store())
-        run(new_client.execute([Transaction(writes={"new": b"1"})]))
-        run(new_client.close())
-    old_client = create_store_client(store.url, b"secret", witness=witness)
-    with pytest.raises(StoreUnavailableError, match="rolled back"):
-        run(old_client.execute([READ_ALL]))
-    run(old_client.close())
-
-
 def test_stale_server_stops_when_the_current_directory_is_back(store, client, run, tmp_path, monkeypatch):
     monkeypatch.setattr(server, "REPLACEMENT_DELAY_S", 0.05, raising=False)
     stop_process(store.process)  # The saved entry is then only in the write-ahead log.

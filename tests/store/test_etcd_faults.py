@@ -12,18 +12,16 @@ from random import Random
 import pytest
 
 from orbitmesh.errors import UsageError
-from orbitmesh.protocol.lane_records import DEPLOYMENT_KEY, LAST_EPOCH_KEY
 from orbitmesh.protocol.transactions import Transaction
 from orbitmesh.runtime.host.ports import find_free_ports
-from orbitmesh.store import backup
 from orbitmesh.store.client import create_store_client
 from orbitmesh.store.etcd import client as etcd_client
 from orbitmesh.store.etcd import gateway as etcd_gateway
 from orbitmesh.store.etcd import maintenance as etcd_maintenance
 from orbitmesh.store.etcd.log import LogPosition, read_log_position
 from orbitmesh.store.etcd.members import QUOTA_VARIABLE, MemberDisk, MemberReport, create_command
-from orbitmesh.store.etcd.start import UnprovenStartError, choose_source
-from orbitmesh.store.interface import StaleStoreError, StoreFullError, StoreUnavailableError
+from orbitmesh.store.etcd.start import StaleLogsError, choose_source
+from orbitmesh.store.interface import StoreFullError, StoreUnavailableError
 from orbitmesh.store.retries import retry_store_call
 from orbitmesh.store.witness import Evidence, Witness
 from tests.support.store_processes import EtcdCluster, execute_with_retries, pause_process, stop_process
@@ -262,7 +260,7 @@ def test_one_member_restarts_while_another_stays_down(cluster, client, run):
     assert read_keys(run, client) == {"saved"}
 
 
-def test_rollback_of_every_disk_is_refused_until_it_is_accepted(cluster, client, run):
+def test_rollback_of_every_disk_is_refused(cluster, client, run):
     write_key(run, client, "first")
     for member in cluster.members:
         copy_disk(cluster, member)
@@ -273,19 +271,8 @@ def test_rollback_of_every_disk_is_refused_until_it_is_accepted(cluster, client,
     for member in cluster.members:
         change_disk(cluster, member, "old")
     for member in cluster.members:
-        assert "every member's disk is old or empty" in run(get_waiting_reason(cluster, member))
-
-    cluster.is_loss_accepted = True
-    ranking = sorted(cluster.members, key=lambda member: cluster.get_disk(member).read_report().position)
-    run(start_members(cluster, ranking[1:]))
-    for transaction in (READ_ALL, Transaction(writes={"refused": b"1"})):
-        with pytest.raises(StaleStoreError, match="rolled back or emptied"):
-            run(client.execute([transaction]))
-    run(retry_store_call(client.accept_stale_store))
-    cluster.is_loss_accepted = False
-    run(cluster.start_member(ranking[0]))
-    write_key(run, client, "third")
-    assert read_keys(run, client) == {"first", "third"}
+        with pytest.raises(StaleLogsError, match="every member's disk is old or empty"):
+            run(cluster.wait_for_proof(member))
 
 
 @pytest.mark.parametrize("seed", SEEDS)
@@ -322,40 +309,6 @@ def test_random_disks_and_orders_of_return_lose_nothing(cluster, client, run, se
     for round_index in range(3):
         run(run_round(round_index))
         assert confirmed_keys <= read_keys(run, client)
-
-
-@pytest.mark.parametrize("is_learner", [False, True])
-def test_member_that_release_0_1_0_left_removed_or_as_a_learner_votes_again(cluster, client, run, is_learner):
-    member, other, third = cluster.members
-    write_key(run, client, "saved")
-    member_id = run(cluster.call_member(member, "maintenance/status", {}))["header"]["member_id"]
-    stop_process(cluster.processes[member])
-
-    async def change_membership(method, arguments):
-        async with asyncio.timeout(60):
-            while True:  # etcd refuses changes during the first 5 s of its connections.
-                try:
-                    return await cluster.call_member(other, f"cluster/member/{method}", arguments)
-                except StoreUnavailableError:
-                    await asyncio.sleep(0.2)
-
-    async def wait_for_three_voters():
-        while True:
-            entries = (await change_membership("list", {}))["members"]
-            if [entry.get("isLearner") for entry in entries] == [None] * 3:
-                return
-            await asyncio.sleep(0.1)
-
-    write_key(run, client, "saved")
-    run(change_membership("remove", {"ID": member_id}))
-    if is_learner:
-        run(change_membership("add", {"peerURLs": [member.peer_url], "isLearner": True}))
-    cluster.close()
-    change_disk(cluster, third, "wiped")
-    run(cluster.start_all_members())
-    run(asyncio.wait_for(wait_for_three_voters(), 60))
-    stop_process(cluster.processes[other])
-    assert read_keys(run, client) == {"saved"}
 
 
 def test_log_position_ends_before_a_damaged_record(cluster, client, run):
@@ -440,7 +393,8 @@ def test_member_without_the_last_confirmed_change_does_not_start(tmp_path, run, 
         cluster.close()
         for member in current_members:
             (tmp_path / member.name).rename(tmp_path / f"{member.name}-unmounted")
-        assert "every member's disk is old or empty" in run(get_waiting_reason(cluster, lagging))
+        with pytest.raises(StaleLogsError, match="every member's disk is old or empty"):
+            run(cluster.wait_for_proof(lagging))
 
         for member in current_members:
             (tmp_path / f"{member.name}-unmounted").rename(tmp_path / member.name)
@@ -451,7 +405,7 @@ def test_member_without_the_last_confirmed_change_does_not_start(tmp_path, run, 
 
 def test_long_log_of_a_deposed_leader_is_not_current():
     reports = {"store-0": MemberReport(False, LogPosition(term=2, entry_index=90), LogPosition())}
-    with pytest.raises(UnprovenStartError, match="old or empty"):
+    with pytest.raises(StaleLogsError, match="old or empty"):
         choose_source("store-0", reports, Evidence(revision=40, log_index=50, log_term=3))
 
 
@@ -529,80 +483,12 @@ def test_snapshot_survives_the_loss_of_the_member_that_it_reads(cluster, client,
     assert run(read_snapshot_keys()) == ["a", "b", "c"]
 
 
-@pytest.mark.parametrize("cluster", [2_000_000], indirect=True)
-def test_restore_frees_a_full_store_and_marks_it_meanwhile(cluster, client, run, monkeypatch, tmp_path):
-    control_entries = {DEPLOYMENT_KEY: b"deployment", LAST_EPOCH_KEY: b"1"}
-    run(execute_with_retries(client, Transaction(writes={**control_entries, "streams/saved": b"1"})))
-    with (tmp_path / "backup").open("wb") as file:
-        run(backup.write_backup(client, file))
-
-    async def restore_with_retries():
-        while True:
-            with suppress(StoreUnavailableError):
-                return await backup.load_backup(client, tmp_path / "backup")
-
-    async def interrupt_restore():
-        task = asyncio.create_task(restore_with_retries())
-        while (await execute_with_retries(client, Transaction(read_prefixes=("streams/",)))).values:
-            await asyncio.sleep(0.01)
-        task.cancel()
-
-    monkeypatch.setattr(etcd_maintenance, "RECLAIM_INTERVAL_S", 0.0)
-    with monkeypatch.context() as patch:
-        patch.setattr(etcd_maintenance.MemberMaintainer, "_reclaim_space", lambda _: asyncio.sleep(0))
-        with pytest.raises(StoreFullError):
-            for index in range(200):
-                write_large_value(run, client, f"large/{index}")
-        run(asyncio.wait_for(interrupt_restore(), 20))
-        assert run(backup.is_restore_unfinished(client))
-    run(asyncio.wait_for(restore_with_retries(), 60))
-    assert read_keys(run, client) == {*control_entries, "streams/saved"}
-
-
-@pytest.mark.parametrize("old_generation", [0, 1])
-def test_longer_log_of_an_earlier_store_does_not_replace_the_current_one(cluster, run, old_generation):
-    old_client = create_store_client(cluster.url, None, cluster.tls)
-    for index in range(20):
-        write_key(run, old_client, f"old/{index}")
-    run(old_client.close())
-    returning = cluster.members[2]
-    for _ in range(3):  # Each restart starts a term.
-        stop_process(cluster.processes[returning])
-        run(cluster.start_member(returning))
-    (cluster.get_disk(returning).data_directory / f"generation-{old_generation}").touch()
-    copy_disk(cluster, returning)
-    for member in cluster.members:
-        change_disk(cluster, member, "wiped")
-
-    run(cluster.start_all_members())
-    client = create_store_client(cluster.url, None, cluster.tls, cluster.witness)
-    read_keys(run, client)
-    run(retry_store_call(client.accept_stale_store))
-    write_key(run, client, "new")
-    pattern = f"store-?/etcd/generation-{cluster.witness.table.get_version().generation}"
-    run(wait_for_condition(lambda: len(list(cluster.directory.glob(pattern))) == 3))
-    cluster.close()
-    change_disk(cluster, returning, "old")
-    run(cluster.start_all_members())
-    assert read_keys(run, client) == {"new"}
-    run(client.close())
-
-
-def test_one_disk_of_a_later_store_does_not_replace_two_of_an_earlier_one():
-    reports = {
-        f"store-{index}": MemberReport(False, LogPosition(2, 10), LogPosition(), generation)
-        for index, generation in enumerate([0, 0, 7])
-    }
-    with pytest.raises(UnprovenStartError, match="store-0 and store-1 have the data of an earlier store"):
-        choose_source("store-2", reports, Evidence(7, 3, 10, 2))
-
-
 def test_member_without_a_leader_counts_as_responsive(cluster, run):
     member, *peers = cluster.members
     for peer in peers:
         stop_process(cluster.processes[peer])
     maintainer = etcd_maintenance.MemberMaintainer(
-        member, peers, cluster.get_disk(member), cluster.tls, cluster.witness
+        member, cluster.get_disk(member), cluster.tls, cluster.witness
     )
 
     async def wait_for_reply():

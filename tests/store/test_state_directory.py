@@ -57,23 +57,18 @@ def test_schema_1_database_keeps_its_entries_and_gains_a_revision(tmp_path):
         store.execute([Transaction(writes={"b": b"2"})])
     with closing(SqliteStore(path)) as store:
         assert store.execute([Transaction(read_prefixes=("",))])[0].values == {"a": b"1", "b": b"2"}
-        assert store.version == (0, 1)
+        assert store.revision == 1
 
 
 def test_old_empty_and_damaged_witness_files_do_not_hide_a_current_one(tmp_path):
-    evidences = {
-        "earlier": (0, 900, 999),
-        "old": (1, 5, 80),
-        "current": (1, 70, 0),
-        "damaged": (1, 6, 0),
-        "empty": (),
-    }
+    evidences = {"old": (5, 80), "current": (70, 0), "damaged": (6, 0), "empty": ()}
     for name, evidence in evidences.items():
         (tmp_path / name).mkdir()
-        Witness(path=tmp_path / name / "store-witness").record_evidence(Evidence(*evidence))
-    damaged_path = tmp_path / "damaged/store-witness"
+        Witness(path=tmp_path / name / "store-witness-own").record_evidence(Evidence(*evidence))
+    Witness(path=tmp_path / "old/store-witness-other").record_evidence(Evidence(900, 999))
+    damaged_path = tmp_path / "damaged/store-witness-own"
     damaged_path.write_bytes(damaged_path.read_bytes().replace(b"\x06", b"\xf6", 1))
-    assert read_host_evidence(tmp_path) == Evidence(1, 70, 80)
+    assert read_host_evidence(tmp_path, "own") == Evidence(70, 80)
 
 
 @pytest.mark.parametrize("is_shared", [False, True])

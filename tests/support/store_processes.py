@@ -10,8 +10,6 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import aclosing
 from pathlib import Path
 
-from msgspec.structs import replace
-
 from orbitmesh.protocol.transactions import Transaction, TransactionResult
 from orbitmesh.runtime.host.ports import find_free_ports
 from orbitmesh.store.etcd.client import check_store_version
@@ -80,8 +78,6 @@ class EtcdCluster:
         self.tls = write_host_credentials(CLUSTER_KEY, "127.0.0.1", directory / "tls")
         self.witness = Witness()
         self.unreachable_hosts: set[EtcdMember] = set()
-        self.omitted_names: dict[EtcdMember, frozenset[str]] = {}
-        self.is_loss_accepted = False
         self.waiting_reasons: dict[EtcdMember, str] = {}
         port = find_free_ports(6)  # They stay reserved, so no other test takes those of a stopped member.
         self.members = [EtcdMember(f"store-{i}", "127.0.0.1", port + i, port + i + 3) for i in range(3)]
@@ -93,10 +89,7 @@ class EtcdCluster:
         return MemberDisk(self.directory / member.name)
 
     async def request_report(self, member: EtcdMember) -> MemberReport | None:
-        if member in self.unreachable_hosts:
-            return None
-        report = self.get_disk(member).read_report()
-        return replace(report, omitted_names=self.omitted_names.get(member, frozenset()))
+        return None if member in self.unreachable_hosts else self.get_disk(member).read_report()
 
     async def call_member(self, member: EtcdMember, method: str, arguments: dict) -> dict:
         async with aclosing(EtcdGateway([member.client_address], self.tls, 30)) as gateway:
@@ -104,9 +97,7 @@ class EtcdCluster:
 
     async def wait_for_proof(self, member: EtcdMember) -> tuple[list[str], int]:
         starter = MemberStarter(
-            *(member, self.members, self.get_disk(member), self.tls, self.witness.table),
-            *(self.request_report, lambda: self.is_loss_accepted, lambda: self.is_loss_accepted),
-            lambda omitted: self.omitted_names.update({member: frozenset([omitted.name])}),
+            member, self.members, self.get_disk(member), self.tls, self.witness.table, self.request_report
         )
         return await starter.wait_for_proof(lambda reason: self.waiting_reasons.update({member: reason}))
 
@@ -135,8 +126,7 @@ class EtcdCluster:
         asyncio.get_running_loop().set_default_executor(self._executor)
         async with asyncio.TaskGroup() as group:
             for member in self.members:
-                peers = [each for each in self.members if each != member]
-                maintainer = MemberMaintainer(member, peers, self.get_disk(member), self.tls, self.witness)
+                maintainer = MemberMaintainer(member, self.get_disk(member), self.tls, self.witness)
                 group.create_task(maintainer.maintain_member())
 
     async def start_all_members(self) -> None:

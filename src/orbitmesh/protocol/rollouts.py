@@ -53,8 +53,6 @@ class RolloutSnapshot(msgspec.Struct, frozen=True):
 
     rollout: Rollout
     lane_models: dict[int, str]
-    store_version: tuple[int, int] = (0, 0)
-    """The generation and revision that the host had witnessed, which order the hosts' snapshots."""
 
     def assign_models(self, plan: Plan) -> Plan:
         return tuple(

@@ -1,9 +1,10 @@
 """Chooses a back end from a store URL."""
 
 import re
-from collections.abc import Callable
+from collections.abc import AsyncIterator, Callable
 
 from orbitmesh.errors import UsageError
+from orbitmesh.protocol.transactions import Transaction, TransactionResult
 from orbitmesh.store.embedded.client import EmbeddedStoreClient
 from orbitmesh.store.etcd.client import EtcdStoreClient
 from orbitmesh.store.etcd.tls import TlsFiles
@@ -20,14 +21,11 @@ def create_store_client(
     key: bytes | None,
     tls: TlsFiles | None = None,
     witness: Witness | None = None,
-    is_external: bool = False,
-    get_store_id: Callable[[], str] = str,
+    external_store_id: str = "",
 ) -> StoreClient:
     """Return a client, which connects at its first request. embedded:// uses key; etcds:// uses tls.
 
-    is_external marks an etcd cluster whose members no launcher starts, so that its log needs no witness.
-    get_store_id returns the id that etcd must have in a later generation, or "" for any. The embedded store's
-    process checks its own.
+    external_store_id selects the store in an etcd cluster whose members no launcher starts.
     """
     scheme, _, address_list = url.partition("://")
     addresses = address_list.split(",")
@@ -38,8 +36,30 @@ def create_store_client(
             raise UsageError(f"--store is {url!r}; add --store-ca, --store-certificate and --store-key")
         if scheme in ("etcd", "etcds"):
             return EtcdStoreClient(
-                addresses, tls if scheme == "etcds" else None, witness or Witness(), is_external, get_store_id
+                addresses, tls if scheme == "etcds" else None, witness or Witness(), external_store_id
             )
         if scheme == "embedded" and len(endpoints) == 1:
             return EmbeddedStoreClient(*endpoints[0], key, witness or Witness())
     raise UsageError(f"--store is {url!r}; use etcds://HOST:PORT,HOST:PORT,... or the same with etcd://")
+
+
+class DeferredStoreClient:
+    """Calls create_client at each request, until that no longer raises StoreUnavailableError."""
+
+    def __init__(self, create_client: Callable[[], StoreClient]) -> None:
+        self._create_client = create_client
+        self._client: StoreClient | None = None
+
+    async def execute(self, transactions: list[Transaction]) -> list[TransactionResult]:
+        return await self._get_client().execute(transactions)
+
+    def read_snapshot(self) -> AsyncIterator[dict[str, bytes]]:
+        return self._get_client().read_snapshot()
+
+    async def close(self) -> None:
+        if self._client is not None:
+            await self._client.close()
+
+    def _get_client(self) -> StoreClient:
+        self._client = self._client or self._create_client()
+        return self._client

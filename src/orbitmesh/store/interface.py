@@ -1,26 +1,19 @@
 """What the store's back ends have in common."""
 
-import time
 from collections.abc import AsyncIterator
-from typing import NamedTuple, Protocol
+from typing import Protocol
 
 from orbitmesh.protocol.transactions import Transaction, TransactionResult
 
 ACCEPT_OPTION = "--accept-stale-store"
-
-
-class StoreVersion(NamedTuple):
-    generation: int = 0
-    """Names a history, which supersedes all earlier ones. A new or accepted stale store starts one."""
-    revision: int = 0
-    """Increases with every write."""
-
-    def choose_next_generation(self) -> int:
-        """Use the Unix time, which also orders histories that have no witness in common."""
-        return max(self.generation + 1, int(time.time()))
-
-    def __str__(self) -> str:
-        return f"{self.revision} of generation {self.generation}"
+RECOVERY_ADVICE = (
+    "put a current disk back, or accept the loss of the later writes: stop every host, and run `orbitmesh "
+    f"backup --offline` and `orbitmesh restore`, or on a single host start with {ACCEPT_OPTION}"
+)
+MIGRATED_ID_PREFIX = "v1-"
+"""A store of an earlier release has the id v1-NAME-GENERATION. Its generation never changes again."""
+STORE_NAME_PATTERN = "[a-z0-9-]{1,40}"
+STORE_ID_PATTERN = f"[0-9a-f]{{8,32}}|{MIGRATED_ID_PREFIX}{STORE_NAME_PATTERN}-[0-9]{{1,19}}"
 
 
 class StoreUnavailableError(Exception):
@@ -38,11 +31,10 @@ class StoreFullError(StoreRefusedError):
 class StaleStoreError(StoreRefusedError):
     """The store lacks writes that it has confirmed, and did not run the request."""
 
-    def __init__(self, version: StoreVersion, witnessed_version: StoreVersion) -> None:
+    def __init__(self, revision: int, witnessed_revision: int) -> None:
         super().__init__(
-            f"the store was rolled back or emptied: it is at revision {version}, and has confirmed "
-            f"{witnessed_version}; put its current disk back, or stop every host and start with "
-            f"{ACCEPT_OPTION} to accept the loss of the later writes"
+            f"the store was rolled back or emptied: it is at revision {revision}, and has confirmed "
+            f"{witnessed_revision}; {RECOVERY_ADVICE}"
         )
 
 
@@ -56,9 +48,6 @@ class StoreClient(Protocol):
     def read_snapshot(self) -> AsyncIterator[dict[str, bytes]]:
         """Yield all entries as of one moment, in pages. Raises StoreUnavailableError."""
 
-    async def accept_stale_store(self) -> None:
-        """Start a new generation with the store's present data, if it is new or behind the witnesses."""
-
     async def close(self) -> None: ...
 
 
@@ -66,3 +55,8 @@ def get_key_range(prefix: str) -> tuple[bytes, bytes]:
     """Return the half-open range of the UTF-8 keys that start with prefix."""
     start = prefix.encode()
     return start, start + b"\xff"  # The byte 0xff never occurs in UTF-8.
+
+
+def get_migrated_generation(store_id: str) -> int | None:
+    """Return None for a store that was created with its id."""
+    return int(store_id.rpartition("-")[2]) if store_id.startswith(MIGRATED_ID_PREFIX) else None

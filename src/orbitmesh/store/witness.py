@@ -1,7 +1,7 @@
 """Evidence, outside the store, of how far the store has advanced. A store that is behind it serves nothing.
 
-Every client syncs the version of each reply to disk before it returns the reply. Every request requires the
-highest version that its host has recorded. So a store with an old or empty disk neither answers nor advances.
+Every client syncs the revision of each reply to disk before it returns the reply. Every request requires the
+highest revision that its host knows. So a store with an old or empty disk neither answers nor advances.
 """
 
 import asyncio
@@ -15,18 +15,18 @@ from typing import NamedTuple
 
 from orbitmesh.protocol.transactions import STORE_TIMEOUT_S
 from orbitmesh.store.etcd.log import LogPosition
-from orbitmesh.store.interface import StoreUnavailableError, StoreVersion
+from orbitmesh.store.interface import StoreUnavailableError
 
 _FILE_MAGIC = b"witness2"
 _FILE_FORMATS = {b"witness1": struct.Struct("<8s3q"), _FILE_MAGIC: struct.Struct("<8s4q")}
-"""Version 1 has no log_term."""
+"""A generation, which only earlier releases set, and then the Evidence. Version 1 has no log_term."""
 _CHECKSUM_BYTES = 4
-_FIELD_COUNT = 4
+_FIELD_COUNT = 3
 
 
 class Evidence(NamedTuple):
-    generation: int = 0
     revision: int = 0
+    """Increases with every write to the store."""
     log_index: int = 0
     """An index that the launched etcd members have committed in their Raft log, at or after revision."""
     log_term: int = 0
@@ -40,8 +40,6 @@ class Evidence(NamedTuple):
         return position.term >= self.log_term and position.entry_index >= self.log_index
 
     def merge_with(self, other: "Evidence") -> "Evidence":
-        if self.generation != other.generation:
-            return max(self, other)
         return Evidence(*map(max, self, other))
 
 
@@ -52,17 +50,14 @@ class EvidenceTable:
         values = memoryview(mmap.mmap(-1, slot_count * _FIELD_COUNT * 8)).cast("q")
         self._columns = [values[index::_FIELD_COUNT] for index in range(_FIELD_COUNT)]
 
-    def get_version(self) -> StoreVersion:
-        return StoreVersion(*max(zip(self._columns[0], self._columns[1], strict=True)))
+    def get_revision(self) -> int:
+        return max(self._columns[0])
 
     def get_evidence(self) -> Evidence:
-        evidence = Evidence()
-        for values in zip(*self._columns, strict=True):
-            evidence = evidence.merge_with(Evidence(*values))
-        return evidence
+        return Evidence(*map(max, self._columns))
 
     def write_slot(self, slot: int, evidence: Evidence) -> None:
-        # The generation is read first and written last, so it never labels an earlier generation's revision.
+        # The revision is read first and written last, so the log position always covers it.
         for index in reversed(range(_FIELD_COUNT)):
             self._columns[index][slot] = evidence[index]
 
@@ -85,7 +80,7 @@ class Witness:
     async def save_evidence(self, evidence: Evidence) -> None:
         """Return once evidence survives a power loss. Raises StoreUnavailableError.
 
-        It enters the table only then, so a reply whose version the table has needs no further sync.
+        It enters the table only then, so a reply whose revision the table has needs no further sync.
         """
         if self._descriptor is not None:
             self._write_file(evidence)
@@ -105,18 +100,23 @@ class Witness:
         evidence = self._file_evidence.merge_with(evidence)
         if self._descriptor is not None and evidence != self._file_evidence:
             with suppress(OSError):  # With a full disk, the table and the other files still hold it.
-                os.pwrite(self._descriptor, _encode_evidence(_FILE_MAGIC, *evidence), 0)
+                os.pwrite(self._descriptor, _encode_evidence(_FILE_MAGIC, 0, *evidence), 0)
                 self._file_evidence = evidence
 
 
 def read_evidence(path: Path) -> Evidence:
     """Return what a Witness wrote to path. A missing or damaged file proves nothing."""
+    return read_witness_file(path)[1]
+
+
+def read_witness_file(path: Path) -> tuple[int, Evidence]:
+    """Return the generation too."""
     with suppress(OSError, KeyError, struct.error):
         data = path.read_bytes()
         magic, *fields = _FILE_FORMATS[data[: len(_FILE_MAGIC)]].unpack_from(data)
         if data.startswith(_encode_evidence(magic, *fields)):
-            return Evidence(*fields)
-    return Evidence()
+            return fields[0], Evidence(*fields[1:])
+    return 0, Evidence()
 
 
 def _encode_evidence(magic: bytes, *fields: int) -> bytes:

@@ -36,11 +36,20 @@ def start_cluster(
             "Default: that of the state directory, or embedded in a new one."
         ),
     ] = None,
+    store_id: Annotated[
+        str | None,
+        typer.Option(
+            metavar="ID",
+            envvar="ORBITMESH_STORE_ID",
+            help="Serve this store, and treat a directory with any other as empty. "
+            "Default: the id that the state directories have.",
+        ),
+    ] = None,
     accept_stale_store: Annotated[
         bool,
         typer.Option(
             "--accept-stale-store",
-            help="Start although the store may lack confirmed writes, such as after restoring a copy. "
+            help="On a single host: if the store lacks confirmed writes, copy it into a new store. "
             "Those writes are lost.",
         ),
     ] = False,
@@ -89,6 +98,7 @@ def start_cluster(
     from orbitmesh.runtime.launcher.launcher import run_launcher
     from orbitmesh.scenario.loading import load_scenario
     from orbitmesh.store.etcd.tls import TlsFiles
+    from orbitmesh.store.interface import STORE_ID_PATTERN
 
     if any(not key.strip() for key in api_keys or ()):
         raise UsageError("--api-key is empty; give a secret, or omit the option")
@@ -97,6 +107,8 @@ def start_cluster(
             raise UsageError(
                 f"--allow-origin {origin}: use lower case and no path, as in https://app.example, or *"
             )
+    if store_id is not None and not re.fullmatch(STORE_ID_PATTERN, store_id):
+        raise UsageError(f"--store-id is {store_id!r}; use the id from `orbitmesh status` or `restore`")
     store_tls = None
     if store_ca and store_certificate and store_key:
         store_tls = TlsFiles(store_ca, store_certificate, store_key)
@@ -109,6 +121,7 @@ def start_cluster(
         admin_port=admin_port,
         state_directory=state_directory,
         store=store,
+        store_id=store_id,
         accept_stale_store=accept_stale_store,
         store_tls=store_tls,
         bind_address=bind,

@@ -19,6 +19,8 @@ class LaunchOptions:
     state_directory: Path
     store: str | None
     """None means the state directory's store."""
+    store_id: str | None
+    """None means the id that the state directories have."""
     accept_stale_store: bool
     store_tls: TlsFiles | None
     """The operator's files for an etcds:// store."""

@@ -1,10 +1,8 @@
 """Binds every port of a host before any node starts, so that a conflict is one clear error."""
 
 import contextlib
-import hmac
 import random
 import resource
-import secrets
 import socket
 from collections import deque
 
@@ -18,9 +16,7 @@ from orbitmesh.runtime.transport.inbox import DESCRIPTORS_PER_INBOX, SOCKET_BUFF
 from orbitmesh.scenario.nodes import NodeDirectory
 from orbitmesh.store.client import create_store_client
 from orbitmesh.store.etcd.members import EtcdMember, find_etcd_program, get_etcd_url, get_quota_bytes
-from orbitmesh.store.etcd.tls import write_host_credentials
 
-STORE_KEY_BYTES = 16
 SPARE_DESCRIPTOR_COUNT = 128
 NON_EPHEMERAL_PORTS = range(20_000, 32_000)
 PORT_ATTEMPT_COUNT = 100
@@ -61,14 +57,6 @@ class HostPorts:
         self.store_url = self._reserve_store_ports(options, state)
         self.udp_sockets: dict[int, socket.socket] = {}
         self.address_book = self._bind_node_sockets()
-        secret = layout.cluster_key or secrets.token_bytes(STORE_KEY_BYTES)
-        self.store_key = hmac.digest(secret, b"orbitmesh embedded store", "sha256")
-        """Derived, because it is written to the state directory."""
-        self.store_tls = options.store_tls
-        if self.etcd_members:
-            self.store_tls = write_host_credentials(
-                secret, layout.local_host.address, state.get_tls_directory()
-            )
         if layout.cluster_key:
             self._reserve_port("hosts.base_port", (layout.local_host.address, layout.local_host.base_port))
 
@@ -112,10 +100,7 @@ class HostPorts:
             if host == layout.local_host:
                 for port in ports:
                     self._reserve_port("--store etcd", (host.address, port))
-        members = list(self.etcd_members.values())
-        if layout.cluster_key:
-            check_member_addresses(members, state.find_single_host_etcd_port())
-        return get_etcd_url(members)
+        return get_etcd_url(list(self.etcd_members.values()))
 
     def _bind_node_sockets(self) -> AddressBook:
         layout = self._layout
@@ -138,8 +123,7 @@ def check_member_addresses(members: list[EtcdMember], recorded_port: int) -> Non
     ):
         raise UsageError(
             f"--cluster moves all three etcd members from {LOOPBACK_ADDRESS}:{recorded_port}, so they could "
-            "not reach each other; start with the previous options, make a backup, delete every store-N "
-            "directory and restore it"
+            "not reach each other; start with the previous options, make a backup and restore it"
         )
 
 

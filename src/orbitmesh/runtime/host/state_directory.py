@@ -12,21 +12,19 @@ from functools import reduce
 from pathlib import Path
 
 import msgspec
-from msgspec.structs import replace
 
 from orbitmesh.errors import UsageError
 from orbitmesh.protocol.rollouts import RolloutSnapshot
-from orbitmesh.runtime.common.disks import replace_file, sync_directory
-from orbitmesh.runtime.host.disk_errors import convert_full_disk_error
+from orbitmesh.runtime.common.disks import replace_file
 from orbitmesh.runtime.host.options import EMBEDDED_STORE, MANAGED_ETCD_STORE
 from orbitmesh.scenario.nodes import STORE_COUNT
 from orbitmesh.store.etcd.members import DATA_DIRECTORY_NAME
-from orbitmesh.store.identity import StoreIdentity
+from orbitmesh.store.interface import STORE_ID_PATTERN
 from orbitmesh.store.witness import Evidence, read_evidence
 
 logger = logging.getLogger(__name__)
 
-STATE_VERSION = 3
+STATE_VERSION = 4
 MANIFEST_NAME = "state.json"
 LOCK_NAME = "lock"
 DATABASE_NAME = "store.sqlite"
@@ -34,10 +32,14 @@ WITNESS_NAME = "store-witness"
 STORE_ACCESS_NAME = "store-access.json"
 PENDING_RESTORE_NAME = "pending-restore"
 _STORE_DATA_PATTERNS = {
-    EMBEDDED_STORE: f"store-*/{DATABASE_NAME}",
-    MANAGED_ETCD_STORE: f"store-*/{DATA_DIRECTORY_NAME}*",
+    EMBEDDED_STORE: f"store-*/**/{DATABASE_NAME}",
+    MANAGED_ETCD_STORE: f"store-*/**/{DATA_DIRECTORY_NAME}*",
 }
 _ETCD_MEMBER_PATTERN = re.compile(rb'"peerURLs":\["https://127\.0\.0\.1:(\d+)"\],"name":"store-(\d)"')
+
+
+class ReleasedIdentity(msgspec.Struct, frozen=True):
+    store_id: str = ""
 
 
 class Manifest(msgspec.Struct):
@@ -50,11 +52,13 @@ class Manifest(msgspec.Struct):
     """The --store of the last start that reached its store. Version 1 did not record it."""
     rollout_deployment: str = ""
     """The deployment in which a rollout may have replaced the preloaded blocks."""
-    # Version 2 lacks the following fields. The first start that reaches its store sets them.
     rollout_snapshot: RolloutSnapshot | None = None
-    was_single_host: bool = False
-    """Whether the last start that reached its store had no other host."""
-    store_identity: StoreIdentity = StoreIdentity()
+    store_id: str = ""
+    """The store that the last start found initialized, and whose plans the satellites' disks have."""
+    migrated_store_id: str = ""
+    """The id that store_migration gave the store of an earlier version."""
+    store_identity: ReleasedIdentity = ReleasedIdentity()
+    """Only version 3 set it."""
 
 
 class StoreAccess(msgspec.Struct):
@@ -63,6 +67,8 @@ class StoreAccess(msgspec.Struct):
     url: str
     key: bytes
     tls_paths: list[str]
+    store_id: str
+    is_external: bool
 
 
 def read_store_access(path: Path) -> StoreAccess:
@@ -78,16 +84,10 @@ def read_store_access(path: Path) -> StoreAccess:
         ) from error
 
 
-def read_host_store_id(path: Path) -> str:
-    """Return the store's id that the state directory at path has saved, or "" if it is unknown."""
-    with suppress(OSError, msgspec.DecodeError, UnicodeDecodeError):
-        return msgspec.json.decode((path / MANIFEST_NAME).read_bytes(), type=Manifest).store_identity.store_id
-    return ""
-
-
-def read_host_evidence(path: Path) -> Evidence:
+def read_host_evidence(path: Path, store_id: str) -> Evidence:
     """Merge the witness files of the launcher and of every node in the state directory at path."""
-    witness_paths = [path / WITNESS_NAME, *path.glob(f"*/{WITNESS_NAME}")]
+    name = f"{WITNESS_NAME}-{store_id}"
+    witness_paths = [path / name, *path.glob(f"*/{name}")]
     return reduce(Evidence.merge_with, map(read_evidence, witness_paths))
 
 
@@ -95,7 +95,7 @@ class StateDirectory:
     """Private to its owner, and locked for as long as any process of the cluster lives."""
 
     def __init__(self, path: Path) -> None:
-        self._path = path.absolute()
+        self.path = path.absolute()
         try:
             path.mkdir(parents=True, exist_ok=True)
             if not (path / LOCK_NAME).exists() and any(path.iterdir()):
@@ -120,7 +120,7 @@ class StateDirectory:
                 raise self._create_error("it does not record which store has its streams; give --store")
             return known_stores[0] if known_stores else EMBEDDED_STORE
         if "://" in store and not self.manifest.store:
-            return store  # Local data may be left over. HostStore refuses that store if it is empty.
+            return store  # Local data may be left over. A start refuses that store if it is empty.
         # The addresses of an operator's cluster may change. The witnesses refuse one that lacks the data.
         if known_stores and not any(
             each == store or ("://" in each and "://" in store) for each in known_stores
@@ -132,50 +132,43 @@ class StateDirectory:
         return store
 
     def get_node_directory(self, name: str) -> Path:
-        return self._path / name
+        return self.path / name
 
-    def get_database_path(self, name: str) -> Path:
-        return self._path / name / DATABASE_NAME
+    def get_store_directory(self, name: str, store_id: str) -> Path:
+        return self.path / name / store_id
 
-    def get_witness_path(self, name: str = "") -> Path:
+    def get_witness_path(self, store_id: str, name: str = "") -> Path:
         """Return the witness file of the node name, or else the launcher's."""
-        return self._path / name / WITNESS_NAME
-
-    def read_evidence(self) -> Evidence:
-        return read_host_evidence(self._path)
+        return self.path / name / f"{WITNESS_NAME}-{store_id}"
 
     def get_pending_restore_path(self) -> Path:
-        return self._path / PENDING_RESTORE_NAME
+        return self.path / PENDING_RESTORE_NAME
 
-    def get_restore_id_path(self) -> Path:
-        """Return the file with the random id of the pending restore, which the store records with it."""
-        return self._path / f"{PENDING_RESTORE_NAME}-id"
+    def list_store_ids(self) -> set[str]:
+        """Return the ids of the stores that have data or a launcher's witness here."""
+        paths = [*self.path.glob("store-[0-9]/*"), *self.path.glob(f"{WITNESS_NAME}-*")]
+        names = {path.name.removeprefix(f"{WITNESS_NAME}-") for path in paths}
+        return {name for name in names if re.fullmatch(STORE_ID_PATTERN, name)}
 
-    def read_restore_id(self) -> str:
-        """Return "" without a pending restore, or for one that 022d613 staged."""
-        path = self.get_restore_id_path()
-        return path.read_bytes().hex() if path.exists() else ""
-
-    def finish_restore(self) -> None:
-        """Record that the restore was applied, cancelled or replaced, so that no old disk brings it back."""
-        if restore_id := self.read_restore_id():
-            identity = self.manifest.store_identity
-            self.save_store_identity(replace(identity, restore_ids=identity.restore_ids | {restore_id}))
-        for path in (self.get_pending_restore_path(), self.get_restore_id_path()):
-            path.unlink(missing_ok=True)
-        sync_directory(self._path)
+    def find_store_id(self) -> str:
+        """Return the id of the store that the directory has last served, or "". Raises UsageError."""
+        store_ids = [self.manifest.store_id] if self.manifest.store_id else sorted(self.list_store_ids())
+        if len(store_ids) > 1:
+            raise self._create_error(f"it does not record which of {store_ids} it serves; give --store-id")
+        return store_ids[0] if store_ids else ""
 
     def get_shared_block_directory(self) -> Path:
-        return self._path / "blocks"
+        return self.path / "blocks"
 
     def get_model_directory(self) -> Path:
-        return self._path / "models"
+        return self.path / "models"
 
     def get_tls_directory(self) -> Path:
-        return self._path / "tls"
+        return self.path / "tls"
 
-    def wipe_node_directory(self, name: str) -> None:
-        directory = self.get_node_directory(name)
+    def wipe_node_directory(self, name: str, store_id: str = "") -> None:
+        """With store_id, keep the files of other stores."""
+        directory = self.get_store_directory(name, store_id)
         for path in directory.glob("*"):
             try:
                 if path.is_dir() and not path.is_symlink():
@@ -188,28 +181,17 @@ class StateDirectory:
             directory.rmdir()
 
     def save_manifest(self) -> None:
-        self._write_json(MANIFEST_NAME, self.manifest)
-
-    def read_store_id(self) -> str:
-        """For a forked process, whose manifest is that of the fork."""
-        return read_host_store_id(self._path)
-
-    def save_store_identity(self, identity: StoreIdentity) -> None:
-        """Raises UsageError if the disk is full."""
-        if identity != self.manifest.store_identity:
-            self.manifest.store_identity = identity
-            with convert_full_disk_error(self._path):
-                self.save_manifest()
+        self.write_json(MANIFEST_NAME, self.manifest)
 
     def save_store_access(self, access: StoreAccess) -> None:
-        self._write_json(STORE_ACCESS_NAME, access)
+        self.write_json(STORE_ACCESS_NAME, access)
 
-    def _write_json(self, name: str, value: msgspec.Struct) -> None:
-        replace_file(self._path / name, msgspec.json.encode(value), self._path / f"{name}.partial")
+    def write_json(self, name: str, value: object) -> None:
+        replace_file(self.path / name, msgspec.json.encode(value), self.path / f"{name}.partial")
 
     def _read_manifest(self) -> Manifest:
         try:
-            manifest = msgspec.json.decode((self._path / MANIFEST_NAME).read_bytes(), type=Manifest)
+            manifest = msgspec.json.decode((self.path / MANIFEST_NAME).read_bytes(), type=Manifest)
         except FileNotFoundError:
             return Manifest()
         except (msgspec.DecodeError, UnicodeDecodeError) as error:
@@ -223,18 +205,19 @@ class StateDirectory:
         return manifest
 
     def find_stores_with_data(self) -> list[str]:
-        stores = [store for store, pattern in _STORE_DATA_PATTERNS.items() if any(self._path.glob(pattern))]
+        stores = [store for store, pattern in _STORE_DATA_PATTERNS.items() if any(self.path.glob(pattern))]
         return stores or ([MANAGED_ETCD_STORE] if self.manifest.etcd_port else [])
 
-    def find_single_host_etcd_port(self) -> int:
+    def find_single_host_etcd_port(self, store_id: str) -> int:
         """Return the first port on loopback if the directory has most etcd members' data, or else 0."""
-        paths = self._path.glob(_STORE_DATA_PATTERNS[MANAGED_ETCD_STORE])
-        return self._recover_etcd_port() if 2 * len({path.parent for path in paths}) > STORE_COUNT else 0
+        paths = self.path.glob(f"store-*/{store_id}/{DATA_DIRECTORY_NAME}*")
+        member_count = len({path.parent for path in paths})
+        return self._recover_etcd_port(store_id) if 2 * member_count > STORE_COUNT else 0
 
-    def _recover_etcd_port(self) -> int:
+    def _recover_etcd_port(self, store_pattern: str = "**") -> int:
         """Return the first port according to the member lists in the etcd databases, or 0 without any."""
         first_ports: Counter[int] = Counter()
-        for path in self._path.glob(f"{_STORE_DATA_PATTERNS[MANAGED_ETCD_STORE]}/member/snap/db"):
+        for path in self.path.glob(f"store-*/{store_pattern}/{DATA_DIRECTORY_NAME}*/member/snap/db"):
             with (
                 suppress(ValueError),  # An empty file cannot be mapped.
                 path.open("rb") as file,
@@ -245,4 +228,4 @@ class StateDirectory:
         return max(first_ports, key=first_ports.__getitem__, default=0)
 
     def _create_error(self, reason: str) -> UsageError:
-        return UsageError(f"--state-directory is {self._path}: {reason}")
+        return UsageError(f"--state-directory is {self.path}: {reason}")

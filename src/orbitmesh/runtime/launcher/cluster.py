@@ -10,10 +10,8 @@ from typing import Any
 import numpy as np
 from msgspec.structs import replace
 
-from orbitmesh.controller.bootstrap import create_snapshot_read, create_snapshot_transactions
 from orbitmesh.emulation.faults import Fault, FaultSelection, create_fault_record, split_fault_records
 from orbitmesh.errors import UsageError
-from orbitmesh.protocol.rollouts import RolloutSnapshot
 from orbitmesh.runtime.common.plan_history import PlanHistory
 from orbitmesh.runtime.common.status import NodeStatus, StatusBuilder
 from orbitmesh.runtime.host.api_keys import HostKeys
@@ -24,14 +22,12 @@ from orbitmesh.runtime.launcher.cpu_meter import CpuUsage, summarize_usages
 from orbitmesh.runtime.launcher.local_host import HostReport, LocalHost
 from orbitmesh.runtime.launcher.node_programs import NodePrograms
 from orbitmesh.runtime.launcher.peers import PeerExchange, PeerState
-from orbitmesh.store.interface import StoreClient
 
 
 class Cluster:
     def __init__(self, programs: NodePrograms, layout: Layout, local_host: LocalHost, keys: HostKeys) -> None:
         self.keys = keys
         self.create_store_client = programs.store.create_client
-        self.get_store_version = programs.store.witness.table.get_version
         self.deployment = programs.deployment
         self.local_host = local_host
         self.clock = programs.shared.clock
@@ -69,22 +65,6 @@ class Cluster:
         self._lateness.update_host(self._launch_id, self._programs.shared.get_lateness_histogram())
         self._lateness.add_sample(self.get_time())
 
-    def find_rollout_snapshot(self) -> RolloutSnapshot | None:
-        """Return the newest snapshot of any host, if it has a rollout of this deployment."""
-        snapshots = [self._programs.state.manifest.rollout_snapshot]
-        snapshots += [state.rollout_snapshot for state in self.peer_states.values()]
-        newest = max(filter(None, snapshots), key=lambda each: each.store_version, default=None)
-        return newest if newest and newest.rollout.deployment == self.plans.keys.deployment else None
-
-    async def apply_rollout_snapshot(self, store: StoreClient) -> None:
-        """A host that rejoins writes nothing, since its disk may be old. Raises StoreUnavailableError."""
-        keys = self.plans.keys
-        (result,) = await store.execute([create_snapshot_read(keys)])
-        if not self.clock.is_started:
-            snapshot, generation = self.find_rollout_snapshot(), self.get_store_version().generation
-            plan = self.deployment.initial_plan
-            await store.execute(create_snapshot_transactions(plan, keys, snapshot, generation, result.values))
-
     def get_node_statuses(self) -> dict[int, NodeStatus]:
         return self._merge_statuses(self._get_host_reports())
 
@@ -106,6 +86,7 @@ class Cluster:
             "lateness_p99_ms": get_percentile_ms(histogram, 0.99),
             "lateness_p50_ms": get_percentile_ms(histogram, 0.5),
             "event_count": int(histogram.sum()),
+            "store_id": self._programs.store.get_store_id() or None,
             "store_error": self.store_error,
             "api_keys_error": self.keys.error or self._find_key_mismatch(),
             "model_errors": [report.model_error for report in reports.values() if report.model_error],
@@ -170,12 +151,8 @@ class Cluster:
             [record for key, record in self.local_host.recent_faults.items() if key not in cleared_ids],
             list(cleared_ids),
             self.local_host.get_report() if is_report_requested else None,
-            self._programs.store.witness.table.get_evidence(),
-            self._programs.state.manifest.store_identity,
-            self._programs.store.pending_decision,
-            None if self.clock.is_started else self._programs.state.manifest.rollout_snapshot,
+            self._programs.store.get_claim(),
             self.clock.get_time(),
-            self._programs.store.fences.get_required_names(),
         )
 
     def _refuse_host(self, host: Host, reason: str) -> None:
@@ -201,15 +178,11 @@ class Cluster:
                 host, "has other API keys; set the same ORBITMESH_API_KEY and --api-keys on every host"
             )
             return
-        identity, evidence = state.store_identity, state.store_evidence
-        if self._programs.store.skip_outdated_peer(host, identity, evidence, state.is_prepared):
+        if conflict := self._programs.store.record_peer_claim(host, state.store_claim):
+            self._refuse_host(host, conflict)
             return
         # The peer's reading is already in the past, so following it never overtakes the fastest clock.
-        self.clock.advance_time(state.time)
-        self._programs.store.record_peer_identity(host, identity)
-        self._programs.store.record_peer_decision(host, state.store_decision, self.clock.is_started)
-        self._programs.store.record_peer_evidence(host, evidence, state.is_prepared)
-        self._programs.store.admit_members(state.required_certificate_names, self.local_host.kill_process)
+        self.local_host.advance_time(state.time)
         self.peer_states[host.name] = state
         if state.report:
             self._peer_reports[host.name] = state.report

@@ -56,7 +56,6 @@ class HostRollouts:
         self._saved_models: dict[str, ModelEntry] = {}
         self._saved_snapshot: RolloutSnapshot | None = None
         self._unsaved_snapshot: RolloutSnapshot | None = None
-        self._get_store_version = cluster.get_store_version
         self._lock = asyncio.Lock()
         """Held while the model files may differ from the record."""
 
@@ -117,8 +116,7 @@ class HostRollouts:
         if snapshot != self._saved_snapshot:
             manifest = self._state.manifest
             manifest.rollout_deployment = rollout.deployment or manifest.rollout_deployment
-            generation, revision = self._get_store_version()
-            manifest.rollout_snapshot = replace(snapshot, store_version=(generation, revision))
+            manifest.rollout_snapshot = snapshot
             try:
                 self._state.save_manifest()
                 self._saved_snapshot = snapshot

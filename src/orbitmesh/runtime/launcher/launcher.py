@@ -39,13 +39,12 @@ from orbitmesh.runtime.launcher.host_rollouts import HostRollouts
 from orbitmesh.runtime.launcher.local_host import LocalHost
 from orbitmesh.runtime.launcher.node_programs import START_POLL_INTERVAL_S, NodePrograms
 from orbitmesh.runtime.launcher.priorities import SatellitePriority
-from orbitmesh.runtime.launcher.store.host_store import HostStore
+from orbitmesh.runtime.launcher.store.host_store import REPLACEMENT_ADVICE, HostStore, prepare_store_files
 from orbitmesh.scenario.settings import Scenario
 from orbitmesh.store.interface import (
-    ACCEPT_OPTION,
-    StaleStoreError,
     StoreClient,
     StoreFullError,
+    StoreRefusedError,
     StoreUnavailableError,
 )
 
@@ -56,8 +55,6 @@ SAMPLE_INTERVAL_S = 1.0
 WAIT_WARNING_INTERVAL_S = 15.0
 INCOMPLETE_PRELOAD = "incomplete"
 """A Manifest.preloaded_digest that matches no deployment."""
-MISSING_HOST_TIMEOUT_S = 20.0
-"""How long a start with --accept-stale-store waits for the hosts that do not answer."""
 CLEANUP_TIMEOUT_S = 5.0
 """How long a stopping launcher waits for its tasks and threads. A model's download cannot be canceled."""
 
@@ -79,8 +76,9 @@ def run_launcher(scenario: Scenario, options: LaunchOptions) -> None:
     nodes = deployment.context.nodes
     layout = create_layout(scenario, deployment.initial_plan, options, store)
     with convert_full_disk_error(options.state_directory):
+        prepare_store_files(layout, options, state)
         ports = HostPorts(nodes, layout, options, state)
-        host_store = HostStore(nodes, layout, ports, state, options.accept_stale_store)
+        host_store = HostStore(nodes, layout, ports, state, options)
     check_memory(deployment, layout.local_nodes)
     if state.manifest.preloaded_digest != layout.get_preload_digest(deployment.get_digest()):
         check_disk(deployment, options.state_directory)
@@ -134,12 +132,11 @@ class Launcher:
         self._layout = layout
         self._local_host = local_host
         self._cluster = Cluster(programs, layout, local_host, keys)
+        self._is_store_initialized = False
         self._is_store_bootstrapped = False
         self._is_store_usable = False
         self._drained_nodes: frozenset[int] = frozenset()
         """As of the start, which does not wait for them."""
-        self._omitted_hosts: set[str] = set()
-        """The hosts that answered during the start, and were lost before it."""
 
     async def run_until_signal(self) -> None:
         signals: asyncio.Queue[int] = asyncio.Queue()
@@ -160,14 +157,12 @@ class Launcher:
                 self._cluster, drains, rollouts, socket.create_server(ports.admin_address), api_key
             ),
             self._start_cluster(drains),
-            self._omit_lost_hosts(),
             self._follow_store(store),
             rollouts.follow_record(),
             self._cluster.keys.watch_file(),
             self._sample_counters(),
             self._adjust_priorities(),
             self._programs.store.maintain_store(),
-            self._programs.store.watch_generation(),
             self._programs.disk_errors.watch_errors(lambda: self._cluster.ready_time is not None),
         ]
         usage_errors: list[Exception] = []
@@ -205,60 +200,18 @@ class Launcher:
             for task in tasks:
                 task.cancel()
 
-    async def _wait_for_hosts(self) -> None:
-        """A missing host may have the only current witness, or still run, so only an operator can omit it."""
-        cluster, deadline = self._cluster, time.monotonic() + MISSING_HOST_TIMEOUT_S
-
-        def list_missing_hosts() -> list[str]:
-            return [host.name for host in cluster.exchange.peers if host.name not in cluster.peer_states]
-
-        await wait_until(
-            lambda: (
-                cluster.clock.is_started
-                or not list_missing_hosts()
-                or any(peer.is_prepared for peer in cluster.peer_states.values())
-                or (self._programs.store.has_any_accept_option() and time.monotonic() > deadline)
-            ),
-            "the other hosts",
-            lambda: f" {list_missing_hosts()}; if they are lost, {ACCEPT_OPTION} starts without them",
-        )
-
-    async def _omit_lost_hosts(self) -> None:
-        """With the operator's consent, a start omits a host that falls silent, as one that never answered.
-
-        A host with a pending restore stays awaited, because it could resume that while the others serve.
-        """
-        cluster, store = self._cluster, self._programs.store
-        reply_times: dict[str, float] = {}
-        has_accept_option = False
-        while not cluster.clock.is_started:
-            has_accept_option |= store.has_any_accept_option()  # It is reset once the store has the decision.
-            for host in cluster.exchange.peers:
-                if cluster.exchange.is_reachable(host):
-                    reply_times[host.name] = time.monotonic()
-                    self._omitted_hosts.discard(host.name)
-                elif has_accept_option and (state := cluster.peer_states.get(host.name)):
-                    silence_s = time.monotonic() - reply_times.setdefault(host.name, time.monotonic())
-                    is_restoring = state.store_decision and state.store_decision.backup_digest
-                    if silence_s > MISSING_HOST_TIMEOUT_S and not is_restoring:
-                        self._omitted_hosts.add(host.name)
-                        store.record_peer_decision(host, None, is_cluster_running=False)
-            await asyncio.sleep(POLL_INTERVAL_S)
-
     async def _wait_for_prepared_hosts(self) -> None:
         cluster = self._cluster
 
         def list_awaited_hosts() -> list[str]:
-            names = {name for name, state in cluster.peer_states.items() if not state.is_prepared}
-            return sorted(names - self._omitted_hosts)
+            states, names = cluster.peer_states, [host.name for host in cluster.exchange.peers]
+            return [name for name in names if not (name in states and states[name].is_prepared)]
 
         await wait_until(
             lambda: cluster.clock.is_started or not list_awaited_hosts(),
             "the nodes of the hosts",
-            lambda: f" {list_awaited_hosts()}; if they are lost, {ACCEPT_OPTION} starts without them",
+            lambda: f" {list_awaited_hosts()}; {REPLACEMENT_ADVICE}",
         )
-        if self._omitted_hosts:
-            logger.warning("starting without the lost hosts %s", sorted(self._omitted_hosts))
 
     async def _wait_for_store(self) -> None:
         await wait_until(
@@ -268,32 +221,38 @@ class Launcher:
         )
 
     async def _start_cluster(self, drains: Drains) -> None:
-        cluster, state = self._cluster, self._programs.state
+        cluster, state, store = self._cluster, self._programs.state, self._programs.store
         clock = cluster.clock
-        await self._wait_for_hosts()
-        self._programs.store.select_store()
+        with convert_full_disk_error(state.path):
+            await wait_until(store.try_open, "the hosts", store.describe_missing_hosts)
         is_rejoining = clock.is_started
         digest = self._layout.get_preload_digest(cluster.deployment.get_digest())
-        if state.manifest.preloaded_digest not in ("", digest):
+        has_other_plans = state.manifest.store_id not in ("", store.get_store_id())
+        if has_other_plans or state.manifest.preloaded_digest not in ("", digest):
             state.manifest.preloaded_digest = INCOMPLETE_PRELOAD
             self._save_manifest()
             if not is_rejoining:
                 # The preload overwrites earlier weights, which a start that fails at the store must keep.
                 self._local_host.start_stores()
                 await self._wait_for_store()
+        if has_other_plans:
+            for satellite in self._layout.local_nodes.intersection(
+                cluster.deployment.context.nodes.satellites
+            ):
+                await asyncio.to_thread(self._programs.wipe_disk, satellite)
         self._local_host.start_nodes(not is_rejoining and state.manifest.preloaded_digest != digest)
         await wait_until(self._local_host.have_nodes_prepared, "the node processes")
         await self._wait_for_store()
         state.manifest.preloaded_digest = digest
         state.manifest.store = self._layout.store
-        state.manifest.was_single_host = len(self._layout.hosts) == 1
         if state.manifest.rollout_deployment != cluster.plans.keys.deployment:
             state.manifest.rollout_deployment = ""
-        self._save_manifest()
+        with convert_full_disk_error(state.path):
+            store.save_start()
         cluster.is_prepared = True
         await self._wait_for_prepared_hosts()
         start_delay_s = 2 * START_POLL_INTERVAL_S / clock.time_scale
-        clock.advance_time(cluster.deployment.scenario.emulation.start_time_s - start_delay_s)
+        self._local_host.advance_time(cluster.deployment.scenario.emulation.start_time_s - start_delay_s)
         self._drained_nodes = await drains.restore_local_host()
         await wait_until(self._are_nodes_ready, "the stations to be able to serve", self._get_unready_reason)
         cluster.ready_time = cluster.get_time()
@@ -322,9 +281,12 @@ class Launcher:
         return self._cluster.plans.get_latest_epoch() > 0 and not self._find_awaited_nodes()
 
     def _find_uncovered_stations(self) -> set[int]:
-        context = self._cluster.deployment.context
+        """A satellite of an unreachable host covers no station."""
+        context, layout = self._cluster.deployment.context, self._layout
+        hosts = {layout.local_host, *filter(self._cluster.exchange.is_reachable, layout.hosts)}
         links = context.contact_plan.get_ground_links(self._cluster.get_time())
-        return set(context.nodes.stations).difference(station for station, _, _ in links)
+        covered = (station for station, satellite, _ in links if layout.node_hosts[satellite] in hosts)
+        return set(context.nodes.stations).difference(covered)
 
     def _find_awaited_nodes(self) -> dict[int, NodeStatus]:
         """Omit nodes under a fault or on a lost host, and stations without coverage unless all lack it."""
@@ -366,8 +328,9 @@ class Launcher:
             await store.close()
 
     async def _bootstrap_store(self, store: StoreClient) -> None:
-        await self._programs.store.apply_operator_decisions(store, self._cluster.clock.is_started)
-        await self._cluster.apply_rollout_snapshot(store)
+        if not self._is_store_initialized:
+            await self._programs.store.ensure_initialized(store, self._cluster.deployment)
+            self._is_store_initialized = True
         await store.execute(self._cluster.deployment.create_bootstrap_transactions())
         if not (deployment := self._cluster.deployment).context.nodes.controllers:
             (counter,) = await store.execute([Transaction(read_prefixes=(LAST_EPOCH_KEY,))])
@@ -378,11 +341,10 @@ class Launcher:
         self._is_store_bootstrapped = self._is_store_usable = True
 
     def _report_store_error(self, error: StoreUnavailableError) -> None:
-        is_restoring = self._programs.state.get_pending_restore_path().exists()
-        if isinstance(error, StoreFullError) and not is_restoring:
+        if isinstance(error, StoreFullError) and self._is_store_initialized:
             self._is_store_usable = True  # Only running stations can delete the streams that fill it.
-        if isinstance(error, StaleStoreError):
-            if not self._is_store_usable and not self._programs.store.is_loss_accepted():
+        if isinstance(error, StoreRefusedError) and not isinstance(error, StoreFullError):
+            if not self._is_store_usable:
                 raise UsageError(f"--store is {self._layout.store}: {error}") from error
             if str(error) != self._cluster.store_error:
                 logger.error("%s", error)

@@ -2,12 +2,11 @@
 
 import asyncio
 import logging
+import math
 import os
-import signal
 import socket
 import time
 from collections import OrderedDict
-from contextlib import suppress
 
 import msgspec
 
@@ -46,6 +45,8 @@ class LocalHost:
         self.has_started_nodes = False
         self.model_error: str | None = None
         """Why this host lacks a deployed model."""
+        self._join_time = math.inf
+        """The emulated time at which this launch first had one."""
         self._end_timers: dict[str, asyncio.TimerHandle] = {}
         self._programs = programs
         self._shared = programs.shared
@@ -90,12 +91,10 @@ class LocalHost:
         self._connection.close()
         os.waitpid(self._supervisor_pid, 0)
 
-    def kill_process(self, node: int) -> None:
-        """Kill the node's current process, if any. The supervisor restarts it."""
-        if pid := self._shared.pids[node]:
-            logger.warning("restarting %s, which another etcd member excludes", self._programs.get_name(node))
-            with suppress(ProcessLookupError):
-                os.kill(pid, signal.SIGKILL)
+    def advance_time(self, emulated_time: float) -> None:
+        self._shared.clock.advance_time(emulated_time)
+        if math.isfinite(emulated_time):
+            self._join_time = min(self._join_time, emulated_time)
 
     def add_fault(self, record: FaultRecord) -> None:
         """Apply a fault of this or another host to the local nodes, unless it has ended."""
@@ -110,7 +109,9 @@ class LocalHost:
         self.faults.add_record(record)
         self.recent_faults[record.fault_id] = record
         logger.info("fault %s began: %s on %d nodes", record.fault_id, record.action, len(record.nodes))
-        self._apply_faults(record, should_wipe=record.action == "wipe")
+        # An earlier launch may have applied the wipe, and its end, of which the sender need not know.
+        should_wipe = record.action == "wipe" and record.start_time > self._join_time
+        self._apply_faults(record, should_wipe)
         timer = asyncio.get_running_loop().call_later(remaining_s, self._end_fault, record)
         self._end_timers[record.fault_id] = timer
 

@@ -6,7 +6,7 @@ import socket
 import time
 from collections.abc import Callable
 from contextlib import closing
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import partial
 
 from orbitmesh.api.http.server import serve_api
@@ -21,7 +21,7 @@ from orbitmesh.runtime.host.api_keys import follow_accounts
 from orbitmesh.runtime.host.disk_errors import DiskErrors, Result
 from orbitmesh.runtime.host.forking import fork_process
 from orbitmesh.runtime.host.logs import configure_logging, execute_with_json_logs
-from orbitmesh.runtime.host.options import LaunchOptions
+from orbitmesh.runtime.host.options import EMBEDDED_STORE, LaunchOptions
 from orbitmesh.runtime.host.ports import HostPorts
 from orbitmesh.runtime.host.shared_memory import SharedMemory
 from orbitmesh.runtime.host.shared_timelines import SharedTimelines
@@ -52,7 +52,8 @@ class NodePrograms:
         return self.deployment.context.nodes.get_name(node)
 
     def wipe_disk(self, node: int) -> None:
-        self.state.wipe_node_directory(self.get_name(node))
+        is_store = node in self.deployment.context.nodes.stores
+        self.state.wipe_node_directory(self.get_name(node), self.store.get_store_id() if is_store else "")
 
     def run_node(self, node: int, should_preload: bool) -> None:
         configure_logging(self.get_name(node), self.options.log_level)
@@ -61,7 +62,8 @@ class NodePrograms:
             self._retry_call(node, lambda: self._run_store(node))
             return
         udp_socket = self.ports.udp_sockets.get(node)
-        endpoint = DatagramEndpoint(node, udp_socket, self.ports.address_book, self.shared.clock)
+        book = replace(self.ports.address_book, cluster_key=self.store.derive_key("datagrams"))
+        endpoint = DatagramEndpoint(node, udp_socket, book, self.shared.clock)
         disk = self._retry_call(node, lambda: self._create_disk(node))
         if should_preload and node in nodes.satellites:
             # This reads every lane's plan. A temporary child keeps the copied pages out of the node.
@@ -126,10 +128,10 @@ class NodePrograms:
             command = self.store.wait_for_member_start(node, partial(self._report_reason, node))
             self.shared.statuses.write_value(node, status)
             execute_with_json_logs(command)
-        with closing(self.store.open_embedded_store(node)) as store:
+        with closing(self.store.open_embedded_store(node, partial(self._report_reason, node))) as store:
             server_socket = self._create_server_socket(node)
             self.shared.statuses.write_value(node, status)
-            asyncio.run(serve_store(store, server_socket, self.ports.store_key))
+            asyncio.run(serve_store(store, server_socket, self.store.derive_key(EMBEDDED_STORE)))
 
     def _create_server_socket(self, node: int) -> socket.socket:
         return socket.create_server(self.ports.listen_addresses[node], backlog=LISTEN_BACKLOG)

@@ -11,15 +11,12 @@ import msgspec
 from aiohttp import web
 
 from orbitmesh.emulation.faults import FaultRecord
-from orbitmesh.protocol.rollouts import RolloutSnapshot
 from orbitmesh.runtime.host.cluster_file import Host
 from orbitmesh.runtime.host.host_assignment import Layout
 from orbitmesh.runtime.host.shared_timelines import PublishedTimeline, SharedTimelines
 from orbitmesh.runtime.host.signed_requests import create_signed_route, send_signed_request
 from orbitmesh.runtime.launcher.local_host import HostReport
-from orbitmesh.runtime.launcher.store.host_store import OperatorDecision
-from orbitmesh.store.identity import StoreIdentity
-from orbitmesh.store.witness import Evidence
+from orbitmesh.runtime.launcher.store.agreement import StoreClaim
 
 logger = logging.getLogger(__name__)
 
@@ -43,15 +40,9 @@ class PeerState(msgspec.Struct, frozen=True):
     faults: list[FaultRecord]
     cleared_fault_ids: list[str]
     report: HostReport | None
-    store_evidence: Evidence
-    store_identity: StoreIdentity
-    store_decision: OperatorDecision | None
-    rollout_snapshot: RolloutSnapshot | None
-    """Until the start, for the host that bootstraps a new or rolled-back store."""
+    store_claim: StoreClaim
     time: float
     """Emulated time when the reply was made, or -inf before the start."""
-    required_certificate_names: frozenset[str]
-    """What the host's etcd members require of the members that they exclude."""
 
 
 class PeerExchange:

@@ -79,16 +79,15 @@ class EmbeddedStoreClient:
         finally:
             await client.close()
 
-    async def accept_stale_store(self) -> None:
-        await self._send_request([], should_accept_stale=True)
-
-    async def _send_request(self, transactions: list[Transaction], **flags: bool) -> list[TransactionResult]:
+    async def _send_request(
+        self, transactions: list[Transaction], should_read_snapshot: bool = False
+    ) -> list[TransactionResult]:
         connection = None
         try:
             async with asyncio.timeout(STORE_TIMEOUT_S):
                 connection = await self._get_connection()
-                min_version = self._witness.table.get_version()
-                request = Request(next(self._request_ids), transactions, min_version, **flags)
+                min_revision = self._witness.table.get_revision()
+                request = Request(next(self._request_ids), transactions, min_revision, should_read_snapshot)
                 reply = await connection.send_request(request)
         except CONNECTION_ERRORS as error:
             if connection is not None:
@@ -96,10 +95,10 @@ class EmbeddedStoreClient:
             raise StoreUnavailableError(f"store at {self._host}:{self._port}: {error!r}") from error
         if reply.error is not None:
             raise StoreUnavailableError(f"store at {self._host}:{self._port}: {reply.error}")
-        if reply.version < min_version:
-            raise StaleStoreError(reply.version, min_version)
-        if reply.version > self._witness.table.get_version():
-            await self._witness.save_evidence(Evidence(*reply.version))
+        if reply.revision < min_revision:
+            raise StaleStoreError(reply.revision, min_revision)
+        if reply.revision > self._witness.table.get_revision():
+            await self._witness.save_evidence(Evidence(reply.revision))
         return reply.results
 
     async def close(self) -> None:

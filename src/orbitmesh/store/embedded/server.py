@@ -21,7 +21,7 @@ from orbitmesh.store.embedded.wire import (
     read_frame,
     write_frame,
 )
-from orbitmesh.store.interface import StoreUnavailableError, StoreVersion
+from orbitmesh.store.interface import StoreUnavailableError
 
 MAX_GROUP_REQUESTS = 512
 SNAPSHOT_IDLE_TIMEOUT_S = 20.0
@@ -94,16 +94,16 @@ class _StoreServer:
 
     def _read_page(self, request: Request, snapshot: Iterator[dict[str, bytes]]) -> Reply:
         try:
-            return Reply(request.request_id, [TransactionResult(True, next(snapshot))], self._store.version)
+            return Reply(request.request_id, [TransactionResult(True, next(snapshot))], self._store.revision)
         except (sqlite3.Error, UnicodeDecodeError, StopIteration) as error:
             self._is_corrupt |= is_corruption_error(error)
             return Reply(request.request_id, [], error=f"cannot read the snapshot: {error!r}")
 
     def _commit_group(self, group: list[tuple[Request, asyncio.StreamWriter]]) -> None:
         """Block the event loop during the sync. The requests that arrive meanwhile are the next group."""
-        previous_version = self._store.version
+        previous_revision = self._store.revision
         try:
-            group = [(request, writer) for request, writer in group if self._check_version(request, writer)]
+            group = [(request, writer) for request, writer in group if self._check_revision(request, writer)]
             results = iter(
                 self._store.execute([each for request, _ in group for each in request.transactions])
             )
@@ -115,18 +115,15 @@ class _StoreServer:
             for request, writer in group:
                 write_frame(writer, Reply(request.request_id, [], error=str(error)))
             return
-        self._is_failing &= self._store.version == previous_version  # Reads succeed on a full disk.
+        self._is_failing &= self._store.revision == previous_revision  # Reads succeed on a full disk.
         for request, writer in group:
             request_results = list(islice(results, len(request.transactions)))
-            write_frame(writer, Reply(request.request_id, request_results, self._store.version))
+            write_frame(writer, Reply(request.request_id, request_results, self._store.revision))
 
-    def _check_version(self, request: Request, writer: asyncio.StreamWriter) -> bool:
+    def _check_revision(self, request: Request, writer: asyncio.StreamWriter) -> bool:
         """Return whether the request may run, and refuse it otherwise."""
-        is_new = self._store.version == StoreVersion()
-        if request.should_accept_stale and (is_new or self._store.version < request.min_version):
-            self._store.start_generation(request.min_version.choose_next_generation())
-        if self._store.version < request.min_version:
-            write_frame(writer, Reply(request.request_id, [], self._store.version))
+        if self._store.revision < request.min_revision:
+            write_frame(writer, Reply(request.request_id, [], self._store.revision))
             self._check_replacement()
             return False
         return True

@@ -4,13 +4,13 @@ import fcntl
 import os
 import sqlite3
 from collections.abc import Generator, Iterator, Sequence
-from contextlib import ExitStack, closing, contextmanager, suppress
+from contextlib import ExitStack, closing, suppress
 from itertools import islice
 from pathlib import Path
 
 from orbitmesh.errors import UsageError
 from orbitmesh.protocol.transactions import Transaction, TransactionResult
-from orbitmesh.store.interface import ACCEPT_OPTION, StoreUnavailableError, StoreVersion, get_key_range
+from orbitmesh.store.interface import ACCEPT_OPTION, StoreUnavailableError, get_key_range
 
 SCHEMA_VERSION = 2
 SNAPSHOT_PAGE_BYTES = 2**17
@@ -37,7 +37,7 @@ def _get_advice(error: sqlite3.Error) -> str:
     if is_corruption_error(error):
         return (
             "put an intact copy of its directory back, or move that directory away and either run "
-            f"`orbitmesh restore` or start with {ACCEPT_OPTION} to accept the loss"
+            f"`orbitmesh restore` or, on a single host, start with {ACCEPT_OPTION} to accept the loss"
         )
     if name.startswith(("SQLITE_FULL", "SQLITE_IOERR")):
         return "its disk is full or failing, so free some space or repair the disk"
@@ -74,19 +74,24 @@ class SqliteStore:
             self._connection = sqlite3.connect(path, isolation_level=None, timeout=1.0)
             self._resources.callback(self._connection.close)
             self._prepare_schema()
-            self.version = StoreVersion(*self._connection.execute("SELECT * FROM version").fetchone())
+            self.revision: int = self._connection.execute("SELECT revision FROM version").fetchone()[0]
         except sqlite3.Error as error:
             self.close()
             raise UsageError(f"cannot open the store {path}: {error}; {_get_advice(error)}") from error
 
     def execute(self, transactions: Sequence[Transaction]) -> list[TransactionResult]:
         """Run the transactions in order, with one sync for all. Raises StoreUnavailableError."""
-        with self._commit_changes(self.version.generation):
-            return [self._apply_transaction(transaction) for transaction in transactions]
-
-    def start_generation(self, generation: int) -> None:
-        with self._commit_changes(generation):
-            pass
+        change_count = self._connection.total_changes
+        try:
+            with self._connection:
+                self._connection.execute("BEGIN")
+                results = [self._apply_transaction(transaction) for transaction in transactions]
+                if is_changed := self._connection.total_changes != change_count:
+                    self._connection.execute("UPDATE version SET revision = ?", (self.revision + 1,))
+        except sqlite3.Error as error:
+            raise StoreUnavailableError(f"SQLite failed: {error}") from error
+        self.revision += is_changed
+        return results
 
     def read_snapshot(self) -> Generator[dict[str, bytes], None, None]:
         """Yield the entries as of the first page, while writes continue, and then an empty page."""
@@ -125,22 +130,6 @@ class SqliteStore:
             fcntl.flock(self._resources.enter_context(lock_path.open()), fcntl.LOCK_EX | fcntl.LOCK_NB)
         except BlockingIOError as error:
             raise sqlite3.OperationalError("it is locked by another process") from error
-
-    @contextmanager
-    def _commit_changes(self, generation: int) -> Iterator[None]:
-        """Commit the block's changes together with the version that they make."""
-        change_count = self._connection.total_changes
-        try:
-            with self._connection:
-                self._connection.execute("BEGIN")
-                yield
-                is_changed = self._connection.total_changes != change_count
-                version = StoreVersion(generation, self.version.revision + is_changed)
-                if version != self.version:
-                    self._connection.execute("UPDATE version SET generation = ?, revision = ?", version)
-        except sqlite3.Error as error:
-            raise StoreUnavailableError(f"SQLite failed: {error}") from error
-        self.version = version
 
     def _prepare_schema(self) -> None:
         (version,) = self._connection.execute("PRAGMA user_version").fetchone()

@@ -8,9 +8,8 @@ from typing import Literal
 import msgspec
 
 from orbitmesh.protocol.transactions import Transaction, TransactionResult
-from orbitmesh.store.interface import StoreVersion
 
-PROTOCOL_NAME = b"orbitmesh-store-2"
+PROTOCOL_NAME = b"orbitmesh-store-3"
 MAX_FRAME_BYTES = 256 * 2**20
 _NONCE_BYTES = 16
 _LENGTH_BYTES = 4
@@ -22,9 +21,8 @@ CONNECTION_ERRORS = (OSError, EOFError, msgspec.DecodeError)
 class Request(msgspec.Struct, array_like=True):
     request_id: int
     transactions: list[Transaction]
-    min_version: StoreVersion
-    """A store that is behind it runs nothing, and replies with its own version."""
-    should_accept_stale: bool = False
+    min_revision: int
+    """A store that is behind it runs nothing, and replies with its own revision."""
     should_read_snapshot: bool = False
     """The result is then the next page of the connection's snapshot. The last page is empty."""
 
@@ -32,7 +30,7 @@ class Request(msgspec.Struct, array_like=True):
 class Reply(msgspec.Struct, array_like=True):
     request_id: int
     results: list[TransactionResult]
-    version: StoreVersion = StoreVersion()
+    revision: int = 0
     error: str | None = None
 
 
@@ -50,7 +48,7 @@ async def authenticate_peer(
     writer.write(_compute_proof(key, role, nonce + peer_nonce))
     expected_proof = _compute_proof(key, peer_role, peer_nonce + nonce)
     if not hmac.compare_digest(await reader.readexactly(len(expected_proof)), expected_proof):
-        raise PermissionError(f"the store {peer_role} has another cluster key or protocol version")
+        raise PermissionError(f"the store {peer_role} has another cluster key, store id or protocol version")
 
 
 def _compute_proof(key: bytes | None, role: str, nonces: bytes) -> bytes:

@@ -2,29 +2,28 @@
 
 import asyncio
 from base64 import b64decode
-from collections.abc import AsyncIterator, Callable, Iterator, Sequence
+from collections.abc import AsyncIterator, Iterator, Sequence
 from contextlib import aclosing, suppress
 from functools import partial
 from typing import Any
 
-from orbitmesh.errors import UsageError
 from orbitmesh.protocol.transactions import Transaction, TransactionResult
 from orbitmesh.store.etcd.gateway import EtcdGateway
-from orbitmesh.store.etcd.log import GENERATION_KEY, LogPosition
+from orbitmesh.store.etcd.log import LogPosition
 from orbitmesh.store.etcd.tls import TlsFiles
-from orbitmesh.store.identity import STORE_ID_KEY, check_store_id, decode_store_id
 from orbitmesh.store.interface import (
     StaleStoreError,
     StoreFullError,
     StoreRefusedError,
     StoreUnavailableError,
-    StoreVersion,
     get_key_range,
+    get_migrated_generation,
 )
 from orbitmesh.store.retries import retry_store_call
 from orbitmesh.store.witness import Evidence, EvidenceTable, Witness
 
-KEY_NAMESPACE = "orbitmesh/v1/"
+KEY_ROOT = "orbitmesh/"
+"""The prefix of all keys. In an external etcd, a store that was created with an id has KEY_ROOT + "ID/"."""
 MAX_OPERATIONS = 128
 """etcd's default --max-txn-ops. It limits the nested transactions plus the operations of each one."""
 MAX_BATCH_BYTES = 1_000_000
@@ -32,14 +31,16 @@ MAX_BATCH_BYTES = 1_000_000
 COMPACTION_INTERVAL_S = 300.0
 SNAPSHOT_PAGE_SIZE = 1000
 SNAPSHOT_TIMEOUT_S = 30.0
-_OPERATION_OVERHEAD_BYTES = 64
-_REVISION_KEY = b"orbitmesh/revision"
+_OPERATION_OVERHEAD_BYTES = 128
+"""Includes the prefix of a key."""
+_ENTRY_PREFIX = "v1/"
+_REVISION_KEY = "revision"
 """Every request that writes also puts this key, so that its modification revision is the store's revision.
 
 The put is outside the nested transactions, because older etcd releases apply their quota only there.
 """
-_VERSION_READS = [{"request_range": {"key": key}} for key in (GENERATION_KEY, _REVISION_KEY)]
-_HISTORY_READS = [*_VERSION_READS, {"request_range": {"key": (KEY_NAMESPACE + STORE_ID_KEY).encode()}}]
+_GENERATION_KEY = b"orbitmesh/generation"
+"""Earlier releases wrote it. It distinguishes their stores, which all have the prefix KEY_ROOT."""
 
 
 class EtcdStoreClient:
@@ -48,12 +49,17 @@ class EtcdStoreClient:
         addresses: Sequence[str],
         tls: TlsFiles | None,
         witness: Witness,
-        is_external: bool,
-        get_store_id: Callable[[], str],
+        external_store_id: str,
     ) -> None:
         self._witness = witness
-        self._is_external = is_external
-        self._get_store_id = get_store_id
+        self._is_external = bool(external_store_id)
+        self._root = KEY_ROOT
+        self._store_comparisons = []
+        if (generation := get_migrated_generation(external_store_id)) is not None:
+            value = b"%d" % generation if generation else None
+            self._store_comparisons.append(_encode_comparison(_GENERATION_KEY, value))
+        elif external_store_id:
+            self._root += f"{external_store_id}/"
         self._addresses = addresses
         self._tls = tls
         self._gateway = EtcdGateway(addresses, tls)
@@ -64,13 +70,15 @@ class EtcdStoreClient:
         if self._compaction_task is None:
             self._compaction_task = asyncio.create_task(self._compact_periodically())
         results: list[TransactionResult] = []
+        namespace = self._root + _ENTRY_PREFIX
         for batch in split_transactions(transactions):
-            operations = [{"request_txn": _encode_transaction(transaction)} for transaction in batch]
+            operations = [{"request_txn": _encode_transaction(namespace, each)} for each in batch]
             has_writes = any(transaction.writes for transaction in batch)
             reply = await self._call_with_version_check(operations, has_writes)
             self._revision = int(reply["header"]["revision"])
             batch_results = [
-                _decode_result(response["response_txn"]) for response in reply["responses"][: len(batch)]
+                _decode_result(namespace, response["response_txn"])
+                for response in reply["responses"][: len(batch)]
             ]
             pairs = zip(batch, batch_results, strict=True)
             if not has_writes and any(each.delete_prefixes and result.succeeded for each, result in pairs):
@@ -79,34 +87,9 @@ class EtcdStoreClient:
         return results
 
     async def read_snapshot(self) -> AsyncIterator[dict[str, bytes]]:
-        """etcd visits every key of a range, whatever the limit, so a large range is split by key prefix."""
         reply = await retry_store_call(partial(self._call_with_version_check, [], False))
-        revision = reply["header"]["revision"]
-        start, prefix_length = _encode_key(""), len(KEY_NAMESPACE)
-        while prefix_length >= len(KEY_NAMESPACE):
-            end = start[:prefix_length] + b"\xff"
-            arguments = {"key": start, "range_end": end, "limit": SNAPSHOT_PAGE_SIZE, "revision": revision}
-            read_page = partial(self._gateway.call_method, "kv/range", arguments, SNAPSHOT_TIMEOUT_S)
-            reply = await retry_store_call(read_page)
-            yield dict(map(_decode_entry, reply.get("kvs", ())))
-            if reply.get("more"):
-                start = b64decode(reply["kvs"][-1]["key"]) + b"\x00"
-                prefix_length += int(reply["count"]) > 16 * SNAPSHOT_PAGE_SIZE
-            else:
-                start, prefix_length = end, prefix_length - 1
-
-    async def accept_stale_store(self) -> None:
-        evidence = self._witness.table.get_evidence()
-        min_version = StoreVersion(evidence.generation, evidence.revision)
-        version = await check_store_version(self._gateway, EvidenceTable(1))
-        is_current = version >= min_version
-        if is_current and version.generation == evidence.generation and not self._is_external:
-            is_current = evidence.is_in_log(await self._read_log_position(version.revision))
-        if version == StoreVersion() or not is_current:
-            put = {"key": GENERATION_KEY, "value": b"%d" % min_version.choose_next_generation()}
-            # The comparison fails if another launcher was first.
-            request = {"compare": _encode_version_comparisons(version), "success": [{"request_put": put}]}
-            await self._gateway.call_method("kv/txn", request)
+        async for page in read_pages(self._gateway, reply["header"]["revision"], self._root):
+            yield page
 
     async def close(self) -> None:
         if self._compaction_task is not None:
@@ -115,49 +98,36 @@ class EtcdStoreClient:
         await self._gateway.aclose()
 
     async def _call_with_version_check(self, operations: list[dict[str, Any]], has_writes: bool) -> Any:
-        """Run the operations atomically with a check that the store has the witnessed version."""
-        operations = [*operations, {"request_put" if has_writes else "request_range": {"key": _REVISION_KEY}}]
-        while True:
-            min_version = self._witness.table.get_version()
-            comparisons = _encode_version_comparisons(min_version)
-            request = {"compare": comparisons, "success": operations, "failure": _HISTORY_READS}
-            reply = await self._gateway.call_method("kv/txn", request)
-            if reply.get("succeeded"):
-                break
-            # Unless the store is stale, it has a later generation, in which the request is repeated.
-            version = _decode_version(reply, min_version)
-            self._check_store_id(_get_entry(reply, len(_VERSION_READS)))
-            await self._witness_version(version)
+        """Run the operations atomically with a check that the store has the witnessed revision."""
+        key, min_revision = (self._root + _REVISION_KEY).encode(), self._witness.table.get_revision()
+        comparison = {"key": key, "target": "MOD", "result": "GREATER", "mod_revision": min_revision - 1}
+        request = {
+            "compare": [comparison, *self._store_comparisons],
+            "success": [*operations, {"request_put" if has_writes else "request_range": {"key": key}}],
+            "failure": [{"request_range": {"key": key}}],
+        }
+        reply = await self._gateway.call_method("kv/txn", request)
+        if not reply.get("succeeded"):
+            _check_revision(reply, min_revision)
+            raise StoreRefusedError("the etcd cluster has another store; put the right one at its address")
         # A read is witnessed too, because the writer of what it returns may never have got its reply.
-        entry = {"mod_revision": reply["header"]["revision"]} if has_writes else _get_entry(reply, -1)
-        await self._witness_version(StoreVersion(min_version.generation, int(entry.get("mod_revision", 0))))
+        revision = int(reply["header"]["revision"]) if has_writes else _decode_revision(reply)
+        if revision > self._witness.table.get_revision():
+            await self._save_evidence(revision, revision)
         return reply
-
-    def _check_store_id(self, entry: dict[str, str]) -> None:
-        """Raise StoreRefusedError if the later generation is that of another cluster at the same address."""
-        try:
-            check_store_id(
-                decode_store_id(dict([_decode_entry(entry)] if entry else [])), self._get_store_id()
-            )
-        except UsageError as error:
-            raise StoreRefusedError(str(error)) from error
-
-    async def _witness_version(self, version: StoreVersion) -> None:
-        if version > self._witness.table.get_version():
-            await self._save_evidence(version, version.revision)
 
     async def _witness_deletions(self) -> None:
         """Advance the store's revision in a request of its own, which a full store may refuse."""
-        version = self._witness.table.get_version()
+        revision = self._witness.table.get_revision()
         try:
             await self._call_with_version_check([], True)
         except StoreFullError:
-            await self._save_evidence(version, self._revision)
+            await self._save_evidence(revision, self._revision)
 
-    async def _save_evidence(self, version: StoreVersion, etcd_revision: int) -> None:
+    async def _save_evidence(self, revision: int, etcd_revision: int) -> None:
         """Add a log position, by which a stopped member's disk is known to have etcd_revision."""
         position = LogPosition() if self._is_external else await self._read_log_position(etcd_revision)
-        await self._witness.save_evidence(Evidence(*version, position.entry_index, position.term))
+        await self._witness.save_evidence(Evidence(revision, position.entry_index, position.term))
 
     async def _read_log_position(self, etcd_revision: int) -> LogPosition:
         """Return a committed position at or after etcd_revision. A transaction's reply has no index."""
@@ -184,38 +154,42 @@ def decode_log_position(status: dict[str, Any]) -> LogPosition:
     return LogPosition(int(status.get("raftTerm", 0)), int(status.get("raftIndex", 0)))
 
 
-async def check_store_version(gateway: EtcdGateway, evidence: EvidenceTable) -> StoreVersion:
-    """Return once the gateway's member has applied all that is committed. Raises StaleStoreError."""
-    min_version = evidence.get_version()
-    return _decode_version(await gateway.call_method("kv/txn", {"success": _VERSION_READS}), min_version)
+async def read_pages(
+    gateway: EtcdGateway, revision: int, root: str = KEY_ROOT
+) -> AsyncIterator[dict[str, bytes]]:
+    """etcd visits every key of a range, whatever the limit, so a large range is split by key prefix."""
+    namespace = root + _ENTRY_PREFIX
+    start, prefix_length = namespace.encode(), len(namespace)
+    while prefix_length >= len(namespace):
+        end = start[:prefix_length] + b"\xff"
+        arguments = {"key": start, "range_end": end, "limit": SNAPSHOT_PAGE_SIZE, "revision": revision}
+        reply = await retry_store_call(
+            partial(gateway.call_method, "kv/range", arguments, SNAPSHOT_TIMEOUT_S)
+        )
+        yield dict(_decode_entry(namespace, entry) for entry in reply.get("kvs", ()))
+        if reply.get("more"):
+            start = b64decode(reply["kvs"][-1]["key"]) + b"\x00"
+            prefix_length += int(reply["count"]) > 16 * SNAPSHOT_PAGE_SIZE
+        else:
+            start, prefix_length = end, prefix_length - 1
 
 
-def _encode_version_comparisons(min_version: StoreVersion) -> list[dict[str, Any]]:
-    generation = b"%d" % min_version.generation if min_version.generation else None
-    return [
-        _encode_comparison(GENERATION_KEY, generation),
-        {
-            "key": _REVISION_KEY,
-            "target": "MOD",
-            "result": "GREATER",
-            "mod_revision": min_version.revision - 1,
-        },
-    ]
+async def check_store_version(gateway: EtcdGateway, evidence: EvidenceTable) -> int:
+    """Return the revision, once the launched member has applied all commits. Raises StaleStoreError."""
+    min_revision, read = evidence.get_revision(), {"key": (KEY_ROOT + _REVISION_KEY).encode()}
+    reply = await gateway.call_method("kv/txn", {"success": [{"request_range": read}]})
+    return _check_revision(reply, min_revision)
 
 
-def _get_entry(reply: dict[str, Any], index: int) -> Any:
-    """Return the entry that operation index has read, or an empty one if its key is absent."""
-    return reply["responses"][index]["response_range"].get("kvs", [{}])[0]
+def _decode_revision(reply: dict[str, Any]) -> int:
+    """The last operation of the request has read _REVISION_KEY."""
+    return int(reply["responses"][-1]["response_range"].get("kvs", [{}])[0].get("mod_revision", 0))
 
 
-def _decode_version(reply: dict[str, Any], min_version: StoreVersion) -> StoreVersion:
-    generation, revision = _get_entry(reply, 0), _get_entry(reply, 1)
-    version = StoreVersion(
-        int(b64decode(generation.get("value", "")) or 0), int(revision.get("mod_revision", 0))
-    )
-    if version < min_version:
-        raise StaleStoreError(version, min_version)
-    return version
+def _check_revision(reply: dict[str, Any], min_revision: int) -> int:
+    if (revision := _decode_revision(reply)) < min_revision:
+        raise StaleStoreError(revision, min_revision)
+    return revision
 
 
 class _Batch:
@@ -268,24 +242,26 @@ def split_transactions(transactions: Sequence[Transaction]) -> Iterator[list[Tra
 
 
 def _get_key_size(key: str) -> int:
-    return len(_encode_key(key)) + _OPERATION_OVERHEAD_BYTES
+    return len(key.encode()) + _OPERATION_OVERHEAD_BYTES
 
 
-def _encode_key(key: str) -> bytes:
-    return (KEY_NAMESPACE + key).encode()
+def _encode_key(namespace: str, key: str) -> bytes:
+    return (namespace + key).encode()
 
 
-def _encode_read(transaction: Transaction, prefix: str) -> dict[str, Any]:
-    start = _encode_key(transaction.get_first_read_key(prefix))
-    _, end = get_key_range(KEY_NAMESPACE + prefix)
+def _encode_read(namespace: str, transaction: Transaction, prefix: str) -> dict[str, Any]:
+    start = _encode_key(namespace, transaction.get_first_read_key(prefix))
+    _, end = get_key_range(namespace + prefix)
     return {"key": start, "range_end": end, "limit": transaction.read_limit}
 
 
-def _encode_deletions(transaction: Transaction) -> Iterator[dict[str, Any]]:
+def _encode_deletions(namespace: str, transaction: Transaction) -> Iterator[dict[str, Any]]:
     """Yield the ranges to delete, without the written keys: etcd rejects a put inside a deleted range."""
     for prefix in transaction.delete_prefixes:
-        start, end = get_key_range(KEY_NAMESPACE + prefix)
-        for key in sorted(_encode_key(key) for key in transaction.writes if key.startswith(prefix)):
+        start, end = get_key_range(namespace + prefix)
+        for key in sorted(
+            _encode_key(namespace, key) for key in transaction.writes if key.startswith(prefix)
+        ):
             if start < key:
                 yield {"key": start, "range_end": key}
             start = key + b"\x00"
@@ -298,27 +274,33 @@ def _encode_comparison(key: bytes, value: bytes | None) -> dict[str, Any]:
     return {"key": key, "target": "VALUE", "value": value}
 
 
-def _encode_transaction(transaction: Transaction) -> dict[str, Any]:
+def _encode_transaction(namespace: str, transaction: Transaction) -> dict[str, Any]:
     comparisons = [
-        _encode_comparison(_encode_key(key), value) for key, value in transaction.conditions.items()
+        _encode_comparison(_encode_key(namespace, key), value)
+        for key, value in transaction.conditions.items()
     ]
-    reads = [{"request_range": _encode_read(transaction, prefix)} for prefix in transaction.read_prefixes]
-    deletions = [{"request_delete_range": key_range} for key_range in _encode_deletions(transaction)]
+    reads = [
+        {"request_range": _encode_read(namespace, transaction, prefix)}
+        for prefix in transaction.read_prefixes
+    ]
+    deletions = [
+        {"request_delete_range": key_range} for key_range in _encode_deletions(namespace, transaction)
+    ]
     puts = [
-        {"request_put": {"key": _encode_key(key), "value": value}}
+        {"request_put": {"key": _encode_key(namespace, key), "value": value}}
         for key, value in transaction.writes.items()
     ]
     return {"compare": comparisons, "success": [*reads, *deletions, *puts], "failure": reads}
 
 
-def _decode_entry(entry: dict[str, str]) -> tuple[str, bytes]:
-    return b64decode(entry["key"]).decode().removeprefix(KEY_NAMESPACE), b64decode(entry.get("value", ""))
+def _decode_entry(namespace: str, entry: dict[str, str]) -> tuple[str, bytes]:
+    return b64decode(entry["key"]).decode().removeprefix(namespace), b64decode(entry.get("value", ""))
 
 
-def _decode_result(reply: dict[str, Any]) -> TransactionResult:
+def _decode_result(namespace: str, reply: dict[str, Any]) -> TransactionResult:
     """Decode a nested transaction's reply, in which the gateway omits false and empty fields."""
     entries = sorted(
-        _decode_entry(entry)
+        _decode_entry(namespace, entry)
         for response in reply.get("responses", ())
         for entry in response.get("response_range", {}).get("kvs", ())
     )

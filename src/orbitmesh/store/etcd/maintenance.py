@@ -25,23 +25,20 @@ _logger = logging.getLogger(__name__)
 
 
 class MemberMaintainer:
-    def __init__(
-        self, member: EtcdMember, peers: list[EtcdMember], disk: MemberDisk, tls: TlsFiles, witness: Witness
-    ) -> None:
+    def __init__(self, member: EtcdMember, disk: MemberDisk, tls: TlsFiles, witness: Witness) -> None:
         self._member = member
         self._disk = disk
         self._witness = witness
         self._gateway = EtcdGateway([member.client_address], tls)
         self._reclaim_gateway = EtcdGateway([member.client_address], tls, RECLAIM_TIMEOUT_S)
-        self._peer_gateway = EtcdGateway([peer.client_address for peer in peers], tls)
         self.reply_time = 0.0
         """The monotonic time at which the member last answered."""
         self._next_reclaim_time = 0.0
         self._is_peer_url_current = False
 
     async def maintain_member(self) -> None:
-        """Run until cancelled."""
-        async with aclosing(self._gateway), aclosing(self._reclaim_gateway), aclosing(self._peer_gateway):
+        """Run until cancelled. Raises UsageError."""
+        async with aclosing(self._gateway), aclosing(self._reclaim_gateway):
             while True:
                 try:
                     await self._check_member()
@@ -53,19 +50,11 @@ class MemberMaintainer:
         previous_inode = self._disk.get_previous_inode()
         status = await self._gateway.call_method("maintenance/status", {}, requires_leader=False)
         self.reply_time = time.monotonic()
-        if status.get("isLearner"):  # It has returned after its removal.
-            arguments = {"ID": status["header"]["member_id"]}
-            await self._peer_gateway.call_method("cluster/member/promote", arguments)
-        version = await check_store_version(self._gateway, self._witness.table)
-        # A generation that the host has not adopted may be that of another store.
-        is_witnessed = version.generation == self._witness.table.get_version().generation
-        # A start ends generation 0, and a disk that recorded it would count as old.
-        if is_witnessed and version.generation:
-            self._disk.record_generation(version.generation)
+        await check_store_version(self._gateway, self._witness.table)
         if not self._is_peer_url_current:
             await update_peer_url(self._gateway, self._member)
             self._is_peer_url_current = True
-        if is_witnessed and previous_inode is not None and previous_inode == self._disk.get_previous_inode():
+        if previous_inode is not None and previous_inode == self._disk.get_previous_inode():
             await asyncio.to_thread(self._disk.delete_previous_data)
         is_full = any("NOSPACE" in error for error in status.get("errors", ()))
         if is_full and (start_time := time.monotonic()) >= self._next_reclaim_time:

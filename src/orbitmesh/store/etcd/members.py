@@ -9,27 +9,17 @@ from collections.abc import Sequence
 from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
-from typing import NamedTuple
 
 import msgspec
 
 from orbitmesh.errors import UsageError
-from orbitmesh.store.etcd.log import (
-    LogPosition,
-    read_log_position,
-    read_proposed_generations,
-    read_proposed_peer_urls,
-)
+from orbitmesh.store.etcd.log import LogPosition, read_log_position, read_proposed_peer_urls
 from orbitmesh.store.etcd.tls import TlsFiles
-from orbitmesh.store.witness import Evidence
 
 DEFAULT_QUOTA_BYTES = 8 * 2**30
 QUOTA_VARIABLE = "ORBITMESH_ETCD_QUOTA_BYTES"
 DATA_DIRECTORY_NAME = "etcd"
 LOG_SEGMENT_BYTES = 64_000_000
-GENERATION_FILE_PREFIX = "generation-"
-"""An empty file in the data directory, for each of the store's generations that the member has served."""
-UNKNOWN_GENERATION = -1
 
 
 @dataclass(frozen=True)
@@ -49,52 +39,27 @@ class EtcdMember:
         return f"https://{self.host}:{self.peer_port}"
 
 
-class DataRank(NamedTuple):
-    """Orders copies of the data. Log positions are comparable only within one generation."""
-
-    is_current: bool
-    generation: int
-    position: LogPosition
-
-
-def _rank_data(generation: int, position: LogPosition, evidence: Evidence) -> DataRank:
-    if generation in (UNKNOWN_GENERATION, evidence.generation):
-        return DataRank(evidence.is_in_log(position), generation, position)
-    return DataRank(generation > evidence.generation, generation, position)
-
-
 class MemberReport(msgspec.Struct, frozen=True):
     is_running: bool
     """Whether a process holds the member's lock: it may vote, or is about to."""
     position: LogPosition
     previous_position: LogPosition
-    generation: int = UNKNOWN_GENERATION
-    previous_generation: int = UNKNOWN_GENERATION
     proposed_peer_urls: frozenset[str] = frozenset()
     """The addresses in a running member's log, which it lists only once it has replayed them."""
-    witnessed_generation: int = 0
-    """The generation of the evidence on the member's host."""
-    omitted_names: frozenset[str] = frozenset()
-    """The members whose disks that host has omitted from a comparison, until it has reached the store."""
 
-    def rank_active_data(self, evidence: Evidence) -> DataRank:
-        return _rank_data(self.generation, self.position, evidence)
-
-    def rank_previous_data(self, evidence: Evidence) -> DataRank:
-        return _rank_data(self.previous_generation, self.previous_position, evidence)
-
-    def rank_best_data(self, evidence: Evidence) -> DataRank:
-        return max(self.rank_active_data(evidence), self.rank_previous_data(evidence))
+    @property
+    def best_position(self) -> LogPosition:
+        return max(self.position, self.previous_position)
 
 
 class MemberDisk:
     """A member's data, and its previous data, which is kept until an empty replacement has caught up."""
 
-    def __init__(self, directory: Path) -> None:
+    def __init__(self, directory: Path, lock_path: Path | None = None) -> None:
         self.data_directory = directory / DATA_DIRECTORY_NAME
         self._previous_directory = directory / f"{DATA_DIRECTORY_NAME}.previous"
         self._directory = directory
-        self._lock_path = directory.with_name(f"{directory.name}.lock")
+        self._lock_path = lock_path or directory.with_name(f"{directory.name}.lock")
 
     def acquire_lock(self) -> int:
         """Return a descriptor that marks the member as running until it is closed. etcd inherits it."""
@@ -106,7 +71,8 @@ class MemberDisk:
 
     def check_free_space(self) -> None:
         """Raise the OSError of a full disk if etcd could not allocate a log segment, and would panic."""
-        if shutil.disk_usage(self._directory.parent).free < LOG_SEGMENT_BYTES:
+        self._directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+        if shutil.disk_usage(self._directory).free < LOG_SEGMENT_BYTES:
             raise OSError(errno.ENOSPC, f"an etcd member needs {LOG_SEGMENT_BYTES / 1e6:.0f} MB for its log")
 
     def read_report(self) -> MemberReport:
@@ -115,40 +81,21 @@ class MemberDisk:
             inodes = list(map(_get_inode, directories))
             with suppress(FileNotFoundError):
                 positions = list(map(read_log_position, directories))
-                generations = list(map(_read_generation, directories, positions))
                 is_running = self._is_locked()
                 peer_urls = read_proposed_peer_urls(self.data_directory) if is_running else frozenset()
                 if inodes == list(map(_get_inode, directories)):
-                    return MemberReport(
-                        is_running, positions[0], positions[1], generations[0], generations[1], peer_urls
-                    )
+                    return MemberReport(is_running, positions[0], positions[1], peer_urls)
 
-    def record_generation(self, generation: int) -> None:
-        _write_generation(self.data_directory, generation)
-
-    def recover_generation(self, generation: int) -> None:
-        """Record generation in each copy whose member stopped after the entry that starts it.
-
-        generation must be known to have started, because the log does not show whether that entry applied.
-        A copy without any record keeps its rank by position: its peers may have the entry only in a snapshot.
-        """
-        for directory in (self.data_directory, self._previous_directory):
-            with suppress(FileNotFoundError):  # A maintainer may be deleting the previous data.
-                recorded = _read_generation(directory, read_log_position(directory))
-                is_earlier = UNKNOWN_GENERATION < recorded < generation
-                if is_earlier and generation in read_proposed_generations(directory):
-                    _write_generation(directory, generation)
-
-    def activate_best_data(self, evidence: Evidence) -> None:
+    def activate_best_data(self) -> None:
         report = self.read_report()
-        if report.rank_previous_data(evidence) > report.rank_active_data(evidence):
+        if report.previous_position > report.position:
             self._delete_directory(self.data_directory)
             self._previous_directory.rename(self.data_directory)
 
-    def deactivate_data(self, evidence: Evidence) -> None:
+    def deactivate_data(self) -> None:
         """Leave the data directory absent, and the better of the two copies as the previous data."""
         report = self.read_report()
-        if report.rank_active_data(evidence) > report.rank_previous_data(evidence):
+        if report.position > report.previous_position:
             self._delete_directory(self._previous_directory)
             self.data_directory.rename(self._previous_directory)
         self._delete_directory(self.data_directory)
@@ -179,20 +126,6 @@ class MemberDisk:
         finally:
             os.close(descriptor)
         return False
-
-
-def _write_generation(data_directory: Path, generation: int) -> None:
-    path = data_directory / f"{GENERATION_FILE_PREFIX}{generation}"
-    if not path.exists():
-        # The member may be restarting, or its disk full. The caller repeats this.
-        with suppress(OSError), path.open("wb") as file:
-            os.fsync(file.fileno())
-
-
-def _read_generation(data_directory: Path, position: LogPosition) -> int:
-    paths = data_directory.glob(f"{GENERATION_FILE_PREFIX}*") if position.entry_index else ()
-    suffixes = (path.name.removeprefix(GENERATION_FILE_PREFIX) for path in paths)
-    return max((int(suffix) for suffix in suffixes if suffix.isdecimal()), default=UNKNOWN_GENERATION)
 
 
 def _get_inode(path: Path) -> int | None:

@@ -1,8 +1,7 @@
-"""Mutual TLS for etcd. Every host derives the same certificate authority (CA) from the cluster key."""
+"""Mutual TLS for etcd. Every host derives the same certificate authority (CA) from a shared secret."""
 
 import hmac
 import ssl
-from collections.abc import Collection
 from dataclasses import dataclass
 from datetime import UTC, datetime
 from ipaddress import ip_address
@@ -10,12 +9,7 @@ from pathlib import Path
 
 from cryptography import x509
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
-from cryptography.hazmat.primitives.serialization import (
-    Encoding,
-    NoEncryption,
-    PrivateFormat,
-    load_pem_private_key,
-)
+from cryptography.hazmat.primitives.serialization import Encoding, NoEncryption, PrivateFormat
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
 from orbitmesh.errors import UsageError
@@ -63,9 +57,13 @@ class TlsFiles:
         return context
 
 
-def write_host_credentials(cluster_key: bytes, address: str, directory: Path) -> TlsFiles:
+def get_host_files(directory: Path) -> TlsFiles:
+    return TlsFiles(directory / "ca.pem", directory / "certificate.pem", directory / "key.pem")
+
+
+def write_host_credentials(secret: bytes, address: str, directory: Path) -> TlsFiles:
     """Write a new key, its server and client certificate for the IP address, and the CA's certificate."""
-    ca_key = _derive_ca_key(cluster_key)
+    ca_key = Ed25519PrivateKey.from_private_bytes(hmac.digest(secret, _CA_KEY_LABEL, "sha256"))
     ca_certificate = (
         _create_builder(_CA_NAME, ca_key, serial_number=1)
         .add_extension(x509.BasicConstraints(ca=True, path_length=0), critical=True)
@@ -74,22 +72,7 @@ def write_host_credentials(cluster_key: bytes, address: str, directory: Path) ->
         .sign(ca_key, None)
     )
     host_key = Ed25519PrivateKey.generate()
-    directory.mkdir(mode=0o700, parents=True, exist_ok=True)
-    files = TlsFiles(directory / "ca.pem", directory / "certificate.pem", directory / "key.pem")
-    files.ca.write_bytes(ca_certificate.public_bytes(Encoding.PEM))
-    files.key.touch(mode=0o600)
-    files.key.write_bytes(host_key.private_bytes(Encoding.PEM, PrivateFormat.PKCS8, NoEncryption()))
-    write_host_certificate(cluster_key, address, files)
-    return files
-
-
-def write_host_certificate(
-    cluster_key: bytes, address: str, files: TlsFiles, dns_names: Collection[str] = ()
-) -> None:
-    """Replace the certificate of files.key atomically, because a running member reads it."""
-    ca_key, host_key = _derive_ca_key(cluster_key), load_pem_private_key(files.key.read_bytes(), None)
-    assert isinstance(host_key, Ed25519PrivateKey)
-    names = [x509.IPAddress(ip_address(address)), *map(x509.DNSName, sorted(dns_names))]
+    names = [x509.IPAddress(ip_address(address))]
     usages = [ExtendedKeyUsageOID.SERVER_AUTH, ExtendedKeyUsageOID.CLIENT_AUTH]
     host_certificate = (
         _create_builder(_HOST_NAME, host_key, x509.random_serial_number())
@@ -100,13 +83,13 @@ def write_host_certificate(
         )
         .sign(ca_key, None)
     )
-    temporary_path = files.certificate.with_suffix(".tmp")
-    temporary_path.write_bytes(host_certificate.public_bytes(Encoding.PEM))
-    temporary_path.replace(files.certificate)
-
-
-def _derive_ca_key(cluster_key: bytes) -> Ed25519PrivateKey:
-    return Ed25519PrivateKey.from_private_bytes(hmac.digest(cluster_key, _CA_KEY_LABEL, "sha256"))
+    directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+    files = get_host_files(directory)
+    files.ca.write_bytes(ca_certificate.public_bytes(Encoding.PEM))
+    files.certificate.write_bytes(host_certificate.public_bytes(Encoding.PEM))
+    files.key.touch(mode=0o600)
+    files.key.write_bytes(host_key.private_bytes(Encoding.PEM, PrivateFormat.PKCS8, NoEncryption()))
+    return files
 
 
 def _create_builder(

@@ -1,0 +1,97 @@
+"""How the hosts agree on one store. Ids are compared only for equality, and no disagreement has a winner.
+
+Copies of a store's directories have its id. Each host therefore also lists the store's cold starts, and two
+copies that have both confirmed writes of their own disagree too. journal/store-id.md has the reasons.
+"""
+
+import secrets
+from collections.abc import Mapping
+from itertools import combinations, takewhile
+
+import msgspec
+
+from orbitmesh.errors import UsageError
+from orbitmesh.store.witness import Evidence
+
+
+class ColdStart(msgspec.Struct, frozen=True, array_like=True):
+    start_id: str
+    revision: int | None = None
+    """The store's revision before any station served, or None until the host has reached the store."""
+
+
+class StoreClaim(msgspec.Struct, frozen=True):
+    """What a host knows of the store that it expects."""
+
+    store_id: str = ""
+    """Empty if the host accepts any."""
+    has_store: bool = False
+    """Whether its state directory has served that store, or creates it."""
+    has_pending_restore: bool = False
+    is_open: bool = False
+    """Whether store_id and starts are final for this launch."""
+    evidence: Evidence = Evidence()
+    starts: tuple[ColdStart, ...] = ()
+
+
+def find_conflict(own: StoreClaim, peer: StoreClaim) -> str | None:
+    """Return why the hosts cannot serve together, as a clause whose subject is the peer."""
+    if not (own.store_id and peer.store_id):
+        return None
+    if own.store_id != peer.store_id:
+        return (
+            f"has the store {peer.store_id}, expected {own.store_id}; start every host with the --store-id "
+            "of the right one"
+        )
+    if _has_own_writes(own, peer) and _has_own_writes(peer, own):
+        return (
+            f"has another copy of the store {own.store_id}, and each has confirmed writes that the other "
+            "lacks; put the right directories back, or give an empty one to each host with the wrong copy"
+        )
+    return None
+
+
+def _has_own_writes(claim: StoreClaim, other: StoreClaim) -> bool:
+    """Return whether claim has served after the last cold start that it shares with other, and without it."""
+    pairs = zip(claim.starts, other.starts, strict=False)
+    shared_count = len(list(takewhile(lambda pair: pair[0].start_id == pair[1].start_id, pairs)))
+    if own_starts := claim.starts[shared_count:]:
+        return any(start.revision is not None for start in own_starts)
+    if not claim.starts or claim.starts[-1].revision is None:
+        return False
+    revisions = [start.revision for start in other.starts[shared_count:] if start.revision is not None]
+    return bool(revisions) and claim.evidence.revision > revisions[0]
+
+
+def choose_store(local_name: str, claims: Mapping[str, StoreClaim | None]) -> StoreClaim | None:
+    """Return the store_id and starts to open, or None to wait. An empty store_id asks for a new store.
+
+    claims is in the order of the cluster file, with None for a host that has not answered. The first host
+    decides once all have answered, and the others follow any host that is open. Raises UsageError.
+    """
+    known = {name: claim for name, claim in claims.items() if claim is not None}
+    for (name, claim), (other_name, other) in combinations(known.items(), 2):
+        if conflict := find_conflict(claim, other):
+            raise UsageError(f"compared with host {name!r}, host {other_name!r} {conflict}")
+    if open_claim := next((claim for claim in known.values() if claim.is_open), None):
+        return open_claim
+    if len(known) < len(claims):
+        return None
+    store_id = max(claim.store_id for claim in known.values())
+    if store_id and not any(claim.has_store for claim in known.values()):
+        raise UsageError(
+            f"--store-id is {store_id}, and no host's --state-directory has that store; mount the right "
+            "directories, or omit the option to serve what they have, or a new store if they are empty"
+        )
+    if local_name != next(iter(claims)):
+        return None
+    starts = max((claim.starts for claim in known.values()), key=_rank_starts)
+    if not starts or starts[-1].revision is not None:
+        starts += (ColdStart(secrets.token_hex(8)),)
+    return StoreClaim(store_id, starts=starts)
+
+
+def _rank_starts(starts: tuple[ColdStart, ...]) -> tuple[int, int]:
+    """The list with the latest completed start comes first, and then the longest."""
+    completed = (index for index, start in enumerate(starts) if start.revision is not None)
+    return max(completed, default=-1), len(starts)

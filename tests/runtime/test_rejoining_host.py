@@ -1,0 +1,42 @@
+"""What a launcher that joins running hosts adopts from them, and what it waits for."""
+
+import asyncio
+import math
+from unittest.mock import MagicMock
+
+import pytest
+
+from orbitmesh.emulation.faults import FaultRecord
+from orbitmesh.runtime.launcher import local_host
+from orbitmesh.runtime.launcher.launcher import Launcher
+
+
+@pytest.mark.parametrize(("start_time", "should_wipe"), [(90.0, False), (110.0, True)])
+def test_wipe_from_before_the_launch_kills_the_node_and_keeps_its_disk(monkeypatch, start_time, should_wipe):
+    """The sender was cut off, so it does not know that the fault has been cleared since."""
+    monkeypatch.setattr(local_host, "fork_process", MagicMock())
+    programs = MagicMock()
+    programs.ports.local_nodes = frozenset([7])
+    programs.deployment.context.nodes.configure_mock(stores=[7], dead_satellites=frozenset())
+    programs.shared.clock.configure_mock(time_scale=1.0, get_time=lambda: 120.0)
+
+    async def adopt_fault():
+        host = local_host.LocalHost(programs)
+        for peer_time in (-math.inf, 100.0, 120.0):
+            host.advance_time(peer_time)
+        host.add_fault(FaultRecord("id", "wipe", frozenset([7]), frozenset(), start_time, math.inf))
+        host._connection.close()
+        return host._commands.get_nowait()
+
+    command = asyncio.run(adopt_fault())
+    assert (command.state, command.should_wipe) == ("killed", should_wipe)
+
+
+def test_start_does_not_await_a_station_that_sees_only_an_unreachable_host():
+    launcher = MagicMock()
+    launcher._layout.configure_mock(local_host="a", hosts="abc", node_hosts=dict(enumerate("abc")))
+    launcher._cluster.exchange.is_reachable = lambda host: host == "b"
+    context = launcher._cluster.deployment.context
+    context.nodes.stations = [10, 11, 12]
+    context.contact_plan.get_ground_links.return_value = [(10, 0, 0), (11, 1, 0), (11, 2, 0), (12, 2, 0)]
+    assert Launcher._find_uncovered_stations(launcher) == {12}

@@ -1,0 +1,53 @@
+"""Several stores in one etcd cluster that no launcher starts."""
+
+import asyncio
+from contextlib import closing
+
+import pytest
+
+from orbitmesh.protocol.transactions import Transaction
+from orbitmesh.store.client import create_store_client
+from orbitmesh.store.interface import StaleStoreError, StoreRefusedError
+from orbitmesh.store.retries import retry_store_call
+from orbitmesh.store.witness import Witness
+from tests.support.store_processes import EtcdCluster
+
+
+@pytest.fixture(scope="module")
+def etcd(tmp_path_factory):
+    with closing(EtcdCluster(tmp_path_factory.mktemp("external"))) as cluster:
+        asyncio.run(cluster.start_all_members())
+        yield cluster
+
+
+def write_and_read(etcd, store_id, writes, witness=None):
+    """Return all entries of the store."""
+
+    async def use_client():
+        client = create_store_client(etcd.url, None, etcd.tls, witness, store_id)
+        try:
+            await retry_store_call(lambda: client.execute([Transaction(writes=writes)]))
+            return {key: value async for page in client.read_snapshot() for key, value in page.items()}
+        finally:
+            await client.close()
+
+    return asyncio.run(use_client())
+
+
+def test_each_id_has_its_own_entries_and_revision(etcd):
+    witness = Witness()
+    assert write_and_read(etcd, "aaaaaaaa", {"a": b"1"}, witness) == {"a": b"1"}
+    assert write_and_read(etcd, "bbbbbbbb", {"b": b"1"}) == {"b": b"1"}
+    with pytest.raises(StaleStoreError):  # As when the address of another cluster's etcd is given.
+        write_and_read(etcd, "cccccccc", {"c": b"1"}, witness)
+    assert write_and_read(etcd, "cccccccc", {}) == {}
+
+
+def test_migrated_store_is_refused_with_another_generation(etcd):
+    for key, value in {b"orbitmesh/generation": b"7", b"orbitmesh/v1/saved": b"1"}.items():
+        put = {"key": key, "value": value}
+        asyncio.run(retry_store_call(lambda put=put: etcd.call_member(etcd.members[0], "kv/put", put)))
+    for store_id in ("v1-other-0", "v1-other-8"):
+        with pytest.raises(StoreRefusedError, match="another store"):
+            write_and_read(etcd, store_id, {"saved": b"2"})
+    assert write_and_read(etcd, "v1-own-7", {}) == {"saved": b"1"}

@@ -1,0 +1,104 @@
+"""Three real launchers, whose state directories return with an old copy or with another store."""
+
+import shutil
+import signal
+import subprocess
+import sys
+from contextlib import ExitStack
+
+import pytest
+
+from orbitmesh.runtime.host.ports import find_free_ports
+from tests.runtime.test_hosts import CLUSTER_KEY, HOST_NAMES, write_cluster_file
+from tests.store.test_cluster_disks import create_stream, wait_for_replay
+from tests.support.cluster import RunningCluster, wait_until
+
+
+@pytest.fixture
+def start_hosts(tmp_path, tiny_model_directory):
+    cluster_file = write_cluster_file(tmp_path, find_free_ports(32, range(12_000, 16_000)))
+    with ExitStack() as stack:
+
+        def start_host(name, arguments):
+            arguments = ["--cluster", str(cluster_file), "--host", name, *arguments]
+            environment = {"ORBITMESH_CLUSTER_KEY": CLUSTER_KEY}
+            return stack.enter_context(
+                RunningCluster(tmp_path / name, tiny_model_directory, arguments, environment=environment)
+            )
+
+        yield lambda *arguments, names=HOST_NAMES: [start_host(name, arguments) for name in names]
+
+
+def wait_for_hosts(hosts):
+    for host in hosts:
+        host.wait_until_ready()
+    return hosts
+
+
+def stop_hosts(hosts):
+    for host in hosts:
+        host.stop(signal.SIGINT)
+
+
+def run_command(host, *arguments):
+    command = [sys.executable, "-m", "orbitmesh", *arguments, "--state-directory", host.state_directory]
+    subprocess.run(command, check=True)
+
+
+def read_store_files(host, store_id):
+    paths = [path for path in host.state_directory.rglob("*") if store_id in str(path) and path.is_file()]
+    return {path: (path.stat().st_size, path.stat().st_mtime_ns) for path in paths}
+
+
+def test_host_with_the_earlier_store_and_its_own_restore_changes_nothing(start_hosts, tmp_path):
+    first, _, third = hosts = wait_for_hosts(start_hosts("--store=etcd"))
+    earlier_id, restored_stream = first.get_status()["store_id"], create_stream(first)
+    run_command(first, "backup", tmp_path / "backup")
+    stop_hosts(hosts)
+    for host in (third, first):
+        run_command(host, "restore", tmp_path / "backup")
+    earlier_files = [read_store_files(host, earlier_id) for host in hosts]
+
+    hosts = start_hosts(names="ab")
+    refused = wait_until(lambda: next((host for host in hosts if host.process.poll() is not None), None))
+    error = refused.wait_for_start_error()
+    assert earlier_id in error and "--store-id" in error
+    stop_hosts(hosts)
+
+    store_id = (first.state_directory / "pending-restore").read_bytes().split(b"\n")[0].split()[-1].decode()
+    third.state_directory.rename(tmp_path / "lost")
+    hosts = wait_for_hosts(start_hosts("--store=etcd", "--store-id", store_id))
+    later_stream = create_stream(hosts[0])
+    stop_hosts(hosts)
+
+    shutil.rmtree(third.state_directory)
+    (tmp_path / "lost").rename(third.state_directory)
+    hosts = wait_for_hosts(start_hosts("--store-id", store_id))
+    for stream in (restored_stream, later_stream):
+        assert wait_for_replay(hosts[2], stream) == stream["choices"]
+    assert all(earlier_files) and [read_store_files(host, earlier_id) for host in hosts] == earlier_files
+
+
+def test_old_embedded_store_waits_for_every_witness_although_a_peer_runs(start_hosts, tmp_path):
+    first, second, third = wait_for_hosts(start_hosts())
+    second.process.send_signal(signal.SIGSTOP)
+    try:
+        first.kill_nodes(["store-0"])
+        shutil.copytree(first.state_directory / "store-0", tmp_path / "copy")
+        first.clear_faults()
+        create_stream(first)
+        stop_hosts([first, third])
+    finally:
+        second.process.send_signal(signal.SIGCONT)
+    shutil.rmtree(first.state_directory / "store-0")
+    (tmp_path / "copy").rename(first.state_directory / "store-0")
+
+    (first,) = start_hosts(names="a")
+    wait_until(lambda: "only current witness may be on the hosts ['c']" in first.log_path.read_text())
+    start_hosts(names="c")
+    assert "rolled back" in first.wait_for_start_error()
+
+
+def test_option_that_accepts_a_loss_is_refused_on_several_hosts(start_hosts):
+    (host,) = start_hosts("--accept-stale-store", names="a")
+    assert "backup --offline" in host.wait_for_start_error()
