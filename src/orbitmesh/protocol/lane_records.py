@@ -1,5 +1,6 @@
 """The keys and values under which the store keeps plans. The key prefix holds the format's version."""
 
+import re
 import zlib
 from collections.abc import Mapping
 from functools import cached_property
@@ -15,6 +16,7 @@ DEPLOYMENT_KEY = CONTROL_PREFIX + "deployment"
 """The digest of the deployment that is running."""
 LAST_EPOCH_KEY = CONTROL_PREFIX + "last-epoch"
 """The highest epoch number that any deployment has allocated, in decimal."""
+_PLAN_KEY_PATTERN = re.compile(CONTROL_PREFIX + "plans/[^/]+/(first|revisions|lanes/.*)")
 
 Phase = Literal[
     "serving", "preparing", "retiring", "draining", "replacing", "restoring", "emptying", "switching"
@@ -74,6 +76,11 @@ class DeploymentKeys:
         """Return the revision of each lane that has a key of its own."""
         value = values.get(self.revisions_key)
         return msgspec.msgpack.decode(value, type=dict[int, int]) if value else {}
+
+
+def is_plan_key(key: str) -> bool:
+    """Return whether key holds a lane's record or revision, in any deployment."""
+    return bool(_PLAN_KEY_PATTERN.fullmatch(key))
 
 
 def add_checksums(payloads: Mapping[str, bytes]) -> dict[str, bytes]:

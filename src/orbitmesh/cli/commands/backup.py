@@ -1,11 +1,13 @@
-"""`orbitmesh backup` and `orbitmesh restore`: copy the saved streams, and put a copy back."""
+"""`orbitmesh backup` and `orbitmesh restore`: copy the store, and create a new one from a copy."""
 
+import re
 from pathlib import Path
 from typing import Annotated
 
 import typer
 
 from orbitmesh.cli.options import DEFAULT_STATE_DIRECTORY, StateDirectoryOption
+from orbitmesh.errors import UsageError
 
 FileArgument = Annotated[Path, typer.Argument(metavar="FILE", help="The backup file.")]
 
@@ -16,21 +18,45 @@ def register_commands(app: typer.Typer) -> None:
 
 
 def back_up_store(
-    file: FileArgument, state_directory: StateDirectoryOption = DEFAULT_STATE_DIRECTORY
+    file: FileArgument,
+    state_directory: StateDirectoryOption = DEFAULT_STATE_DIRECTORY,
+    offline: Annotated[
+        bool, typer.Option("--offline", help="Export the data of a stopped host, and print its position.")
+    ] = False,
+    accept_data_loss: Annotated[
+        bool,
+        typer.Option("--accept-data-loss", help="With --offline: export data that lacks confirmed writes."),
+    ] = False,
+    store_id: Annotated[
+        str, typer.Option(metavar="ID", help="With --offline: another store than the one last served.")
+    ] = "",
 ) -> None:
-    """Copy the saved streams of a running cluster, as of one moment."""
+    """Copy the saved streams of a running cluster as of one moment, or those of a stopped host."""
     from orbitmesh.runtime.launcher.store.backups import create_backup
+    from orbitmesh.runtime.launcher.store.exports import export_store
+    from orbitmesh.store.interface import STORE_ID_PATTERN
 
-    print(f"wrote {create_backup(state_directory, file)} entries to {file}")
+    if store_id and not re.fullmatch(STORE_ID_PATTERN, store_id):
+        raise UsageError(f"--store-id is {store_id!r}; give the name of a directory in store-N")
+    if offline:
+        print(export_store(state_directory, file, store_id, accept_data_loss))
+    elif accept_data_loss or store_id:
+        raise UsageError("--accept-data-loss and --store-id need --offline")
+    else:
+        print(f"wrote {create_backup(state_directory, file)} entries to {file}")
 
 
 def restore_store(
     file: FileArgument, state_directory: StateDirectoryOption = DEFAULT_STATE_DIRECTORY
 ) -> None:
-    """Replace the saved streams of a stopped or new cluster with a backup, at its next start."""
-    from orbitmesh.runtime.launcher.store.backups import stage_restore
+    """Have a stopped or new cluster create a new store from a backup, at its next start."""
+    from orbitmesh.runtime.host.state_directory import StateDirectory
+    from orbitmesh.runtime.launcher.store.restores import stage_restore
+    from orbitmesh.store.backup import count_entries
 
-    entry_count = stage_restore(state_directory, file)
+    entry_count = count_entries(file)
+    store_id = stage_restore(StateDirectory(state_directory), file)
     print(
-        f"the next `orbitmesh up` in {state_directory} replaces its streams with these {entry_count} entries"
+        f"the next `orbitmesh up` in {state_directory} creates a new store with these {entry_count} entries; "
+        f"on several hosts, start each with --store-id {store_id}"
     )

@@ -1,12 +1,12 @@
 """Reads how far a stopped etcd member's Raft log reaches, which etcd's API cannot report without a quorum.
 
 A segment of the write-ahead log is a series of frames: a little-endian 64-bit length, a protobuf record with
-a type, a running CRC-32C and data, and padding to 8 bytes. This module never writes to the log.
+a type, a running CRC-32C and data, and padding to 8 bytes. Only commit_last_entry writes, and only to a copy.
 """
 
 import re
 import struct
-from collections import ChainMap
+from collections import ChainMap, deque
 from collections.abc import Iterator
 from contextlib import suppress
 from itertools import islice
@@ -15,19 +15,17 @@ from typing import NamedTuple
 
 import google_crc32c
 
-GENERATION_KEY = b"orbitmesh/generation"
 _ENTRY_RECORD, _STATE_RECORD, _CHECKSUM_RECORD, _SNAPSHOT_RECORD = 2, 3, 4, 5
 _FRAME_HEADER = struct.Struct("<Q")
 _LENGTH_MASK = 2**56 - 1
+_PADDING_FLAG = 0x80
+"""A frame header's highest byte has this bit and the length of the padding, if there is any."""
 _SCANNED_SEGMENT_COUNT = 2
 """The last segment may have just begun, so only two segments are sure to hold the last 64 MB of the log."""
 _CACHED_SEGMENT_COUNT = 24
 _CONFIGURATION_ENTRY_PREFIX = b"\x08\x01"
 """The encoding of an entry's first field, its type, for a change of the member list."""
 _MEMBER_PATTERN = re.compile(rb'"id":(\d+),"peerURLs":\["([^"]+)"')
-_GENERATION_PUT_PREFIX = GENERATION_KEY + b"\x12"
-_GENERATION_PUT_PATTERN = re.compile(re.escape(_GENERATION_PUT_PREFIX) + rb".(\d+)\Z", re.DOTALL)
-"""Matches the end of a transaction, which in any other transaction is a key and never a client's value."""
 
 
 class LogPosition(NamedTuple):
@@ -37,11 +35,18 @@ class LogPosition(NamedTuple):
     entry_index: int = 0
 
 
+class _Record(NamedTuple):
+    record_type: int
+    data: bytes
+    checksum: int
+    end_offset: int
+
+
 class _SegmentSummary(NamedTuple):
     last_entry: LogPosition
+    last_snapshot: LogPosition
     committed_snapshot: LogPosition
     """The last snapshot that a commit index covers."""
-    generations: set[int]
     peer_urls: dict[bytes, str]
     """The last URL of each member id."""
 
@@ -59,10 +64,29 @@ def read_log_position(data_directory: Path) -> LogPosition:
     return position
 
 
-def read_proposed_generations(data_directory: Path) -> set[int]:
-    """Return the generations that recent entries start. Such an entry may be uncommitted, or have failed."""
-    summaries = islice(_read_segment_summaries(data_directory), _SCANNED_SEGMENT_COUNT)
-    return {generation for summary in summaries for generation in summary.generations}
+def commit_last_entry(copied_directory: Path) -> None:
+    """Append a Raft state that commits the log's intact part, in a copy of a member's data directory.
+
+    --force-new-cluster discards the entries after the commit index, which etcd does not sync.
+    """
+    position = LogPosition()
+    for summary in _read_segment_summaries(copied_directory):
+        # A snapshot from the leader supersedes a longer log of an earlier term, even before its state record.
+        position = max(position, summary.last_entry, summary.last_snapshot)
+        if summary.last_entry.entry_index:
+            break
+    state = _encode_numbers({1: position.term, 3: position.entry_index})
+    with max(copied_directory.glob("member/wal/*.wal")).open("r+b") as file:
+        records = deque(_read_records(file.read()), maxlen=1)
+        if not records:
+            raise OSError(f"{Path(file.name).name} has no intact record")
+        checksum = google_crc32c.extend(records[0].checksum, state)
+        record = _encode_numbers({1: _STATE_RECORD, 2: checksum}) + bytes([3 << 3 | 2, len(state)]) + state
+        padding = bytes(-len(record) % 8)
+        padding_field = (_PADDING_FLAG | len(padding)) << 56 if padding else 0
+        file.seek(records[0].end_offset)
+        file.write(_FRAME_HEADER.pack(padding_field | len(record)) + record + padding)
+        file.truncate()
 
 
 def read_proposed_peer_urls(data_directory: Path) -> frozenset[str]:
@@ -87,18 +111,13 @@ def _read_segment_summaries(data_directory: Path) -> Iterator[_SegmentSummary]:
 
 def _scan_segment(segment: bytes) -> _SegmentSummary:
     last_entry = b""
-    generations: set[int] = set()
     peer_urls: dict[bytes, str] = {}
     snapshot = committed_snapshot = LogPosition()
-    for record_type, data in _read_records(segment):
+    for record_type, data, _, _ in _read_records(segment):
         if record_type == _ENTRY_RECORD:
             last_entry = data
             if data.startswith(_CONFIGURATION_ENTRY_PREFIX) and (match := _MEMBER_PATTERN.search(data)):
                 peer_urls[match[1]] = match[2].decode()
-            elif _GENERATION_PUT_PREFIX in data:
-                _, request = _decode_message(data)
-                _, transaction = _decode_message(request)
-                generations.update(map(int, _GENERATION_PUT_PATTERN.findall(transaction)))
         elif record_type == _SNAPSHOT_RECORD:
             numbers, _ = _decode_message(data)
             snapshot = LogPosition(term=numbers.get(2, 0), entry_index=numbers.get(1, 0))
@@ -107,11 +126,11 @@ def _scan_segment(segment: bytes) -> _SegmentSummary:
             committed_snapshot = snapshot if commit_index >= snapshot.entry_index else committed_snapshot
     numbers, _ = _decode_message(last_entry)
     position = LogPosition(term=numbers.get(2, 0), entry_index=numbers.get(3, 0))
-    return _SegmentSummary(position, committed_snapshot, generations, peer_urls)
+    return _SegmentSummary(position, snapshot, committed_snapshot, peer_urls)
 
 
-def _read_records(segment: bytes) -> Iterator[tuple[int, bytes]]:
-    """Yield (type, data) up to the preallocated zeros, or the first torn or damaged record."""
+def _read_records(segment: bytes) -> Iterator[_Record]:
+    """Yield the records up to the preallocated zeros, or the first torn or damaged record."""
     offset = checksum = 0
     with suppress(struct.error, IndexError):
         while length := _FRAME_HEADER.unpack_from(segment, offset)[0] & _LENGTH_MASK:
@@ -123,7 +142,7 @@ def _read_records(segment: bytes) -> Iterator[tuple[int, bytes]]:
             checksum = expected_checksum if is_seed else google_crc32c.extend(checksum, data)
             if checksum != expected_checksum:
                 return
-            yield record_type, data
+            yield _Record(record_type, data, checksum, offset)
 
 
 def _decode_message(message: bytes) -> tuple[dict[int, int], bytes]:
@@ -142,3 +161,15 @@ def _decode_message(message: bytes) -> tuple[dict[int, int], bytes]:
             return numbers, message[offset : offset + value]
         numbers[tag >> 3] = value
     return numbers, b""
+
+
+def _encode_numbers(numbers: dict[int, int]) -> bytes:
+    """Return the protobuf encoding of integer fields, which are given by field number."""
+    message = bytearray()
+    for field_number, value in numbers.items():
+        message.append(field_number << 3)
+        while value >= 0x80:
+            message.append(value & 0x7F | 0x80)
+            value >>= 7
+        message.append(value)
+    return bytes(message)

@@ -1,0 +1,170 @@
+"""`orbitmesh backup --offline` and `up --accept-stale-store`: a backup of a store that no launcher serves."""
+
+import asyncio
+import logging
+from collections.abc import AsyncIterator
+from contextlib import AsyncExitStack, asynccontextmanager
+from pathlib import Path
+from tempfile import TemporaryDirectory
+from typing import NamedTuple
+
+from orbitmesh.errors import UsageError
+from orbitmesh.runtime.host.state_directory import (
+    DATABASE_NAME,
+    LOCK_NAME,
+    StateDirectory,
+    read_host_evidence,
+    read_store_access,
+)
+from orbitmesh.runtime.host.store_migration import migrate_store
+from orbitmesh.runtime.launcher.store.backups import get_tls_files
+from orbitmesh.runtime.launcher.store.restores import create_file_atomically, create_pending_restore
+from orbitmesh.runtime.launcher.store.store_copies import (
+    StoreCopy,
+    open_etcd_copy,
+    open_external_store,
+    open_sqlite_copy,
+)
+from orbitmesh.store.backup import StoreReader, is_store_initialized, write_backup
+from orbitmesh.store.etcd.log import LogPosition, read_log_position
+from orbitmesh.store.etcd.members import DATA_DIRECTORY_NAME
+from orbitmesh.store.etcd.tls import TlsFiles
+from orbitmesh.store.interface import ACCEPT_OPTION, StoreRefusedError, StoreUnavailableError
+
+logger = logging.getLogger(__name__)
+
+ACCEPT_LOSS_OPTION = "--accept-data-loss"
+
+
+class _Source(NamedTuple):
+    """The most advanced readable data of a store on one host."""
+
+    reader: StoreReader
+    description: str
+    loss: str
+    """Why it may lack confirmed writes, or ""."""
+
+
+def export_store(state_path: Path, backup_path: Path, store_id: str, is_loss_accepted: bool) -> str:
+    """Return a report for the operator. store_id defaults to the store that the directory has last served."""
+    if not (state_path / LOCK_NAME).exists():
+        raise UsageError(f"--state-directory is {state_path}: no cluster has run there; give that of `up`")
+    state = StateDirectory(state_path)
+    migrate_store(state, "")
+    store_id = store_id or state.find_store_id()
+    store, tls = state.manifest.store, None
+    if "://" in store:
+        access = read_store_access(state_path)
+        store, tls = access.url, get_tls_files(access)
+
+    async def export_source() -> str:
+        async with _open_source(state, store_id, store, tls, backup_path.parent) as source:
+            if source is None:
+                raise UsageError(
+                    f"--state-directory is {state_path}: it has no data of the store {store_id!r}, and files "
+                    f"of the stores {sorted(state.list_store_ids())}; use another host, or give --store-id"
+                )
+            if source.loss and not is_loss_accepted:
+                raise UsageError(
+                    f"{source.description} {source.loss}; export a host that is further advanced, or add "
+                    f"{ACCEPT_LOSS_OPTION}"
+                )
+            with create_file_atomically(backup_path) as file:
+                entry_count = await write_backup(source.reader, file)
+            report = f"wrote {entry_count} entries to {backup_path} from {source.description}"
+            return f"{report}, which {source.loss}" if source.loss else report
+
+    return asyncio.run(export_source())
+
+
+def stage_stale_store(state: StateDirectory, store: str, tls: TlsFiles | None) -> None:
+    """If the store lacks confirmed writes, stage what it has as a restore. store is the value of --store."""
+
+    async def stage_source() -> None:
+        async with _open_source(state, state.find_store_id(), store, tls, state.path) as source:
+            if source is not None and not source.loss:
+                return
+            with create_pending_restore(state) as (store_id, file):
+                await write_backup(source.reader if source else None, file)
+            loss = f"{source.description} {source.loss}" if source else "the store has no data"
+            logger.warning("%s: %s; continuing in the new store %s", ACCEPT_OPTION, loss, store_id)
+
+    asyncio.run(stage_source())
+
+
+@asynccontextmanager
+async def _open_source(
+    state: StateDirectory, store_id: str, store: str, tls: TlsFiles | None, copy_parent: Path
+) -> AsyncIterator[_Source | None]:
+    """Yield None if there is no data. A temporary copy is in copy_parent. Raises UsageError."""
+    try:
+        async with AsyncExitStack() as stack:
+            if "://" in store:
+                try:
+                    copy = await stack.enter_async_context(open_external_store(store, tls, store_id))
+                except StoreRefusedError:  # It lacks the key that identifies a migrated store.
+                    yield None
+                    return
+                yield await _describe_copy(state, store_id, store, copy, None)
+            elif positions := _find_data(state, store_id):
+                path, copy = await _open_first_copy(list(positions), copy_parent, stack)
+                source = await _describe_copy(state, store_id, str(path), copy, positions[path])
+                if positions[path] != next(iter(positions.values())) and not source.loss:
+                    source = source._replace(loss="is behind a log that cannot be read")
+                yield source
+            else:
+                yield None
+    except StoreUnavailableError as error:
+        raise UsageError(f"cannot read the store {store_id}: {error}") from error
+    except OSError as error:
+        raise UsageError(
+            f"cannot copy the store {store_id} to {copy_parent}: {error}; that directory must be writable, "
+            "with room for the store's data"
+        ) from error
+
+
+def _find_data(state: StateDirectory, store_id: str) -> dict[Path, LogPosition | None]:
+    """Return the SQLite file, or else each etcd data directory with its position, most advanced first."""
+    if paths := sorted(state.path.glob(f"store-[0-9]/{store_id}/{DATABASE_NAME}")):
+        return {paths[0]: None}
+    paths = sorted(state.path.glob(f"store-[0-9]/{store_id}/{DATA_DIRECTORY_NAME}*"))
+    positions = {path: read_log_position(path) for path in paths if path.suffix != ".deleted"}
+    paths = sorted(positions, key=positions.__getitem__, reverse=True)
+    return {path: positions[path] for path in paths if positions[path].entry_index}
+
+
+async def _open_first_copy(
+    paths: list[Path], copy_parent: Path, stack: AsyncExitStack
+) -> tuple[Path, StoreCopy]:
+    """Skip damaged data, and the data of an etcd member that was a learner or has been removed."""
+    for path in paths:
+        async with AsyncExitStack() as attempt:
+            directory = Path(attempt.enter_context(TemporaryDirectory(".partial", "export-", copy_parent)))
+            open_copy = open_sqlite_copy if path.name == DATABASE_NAME else open_etcd_copy
+            try:
+                copy = await attempt.enter_async_context(open_copy(path, directory))
+            except StoreUnavailableError as error:
+                logger.warning("cannot read %s: %s", path, error)
+                continue
+            await stack.enter_async_context(attempt.pop_all())
+            return path, copy
+    raise UsageError(
+        f"cannot read {', '.join(map(str, paths))}; put an intact copy back, or use another host. To continue "
+        "without this data, move it away"
+    )
+
+
+async def _describe_copy(
+    state: StateDirectory, store_id: str, name: str, copy: StoreCopy, position: LogPosition | None
+) -> _Source:
+    evidence = read_host_evidence(state.path, store_id)
+    description, loss = f"{name} at revision {copy.revision}", ""
+    if position:
+        description += f" (log term {position.term}, index {position.entry_index})"
+    if copy.revision < evidence.revision:
+        loss = f"lacks confirmed writes up to revision {evidence.revision}"
+    elif position and not evidence.is_in_log(position):
+        loss = f"lacks confirmed writes up to log term {evidence.log_term}, index {evidence.log_index}"
+    elif not await is_store_initialized(copy.reader):
+        loss = "is empty, or has only a part of a restore"
+    return _Source(copy.reader, description, loss)

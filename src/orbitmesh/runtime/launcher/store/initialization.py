@@ -1,0 +1,148 @@
+"""Fills a new store, from a backup or with nothing, before any node uses it.
+
+Every write requires that the epoch counter is absent, and the last one creates it. So a repeated or late
+write changes nothing in a store that serves.
+"""
+
+import asyncio
+import logging
+import time
+from collections.abc import Iterator
+from functools import partial
+from itertools import chain
+from pathlib import Path
+
+import msgspec
+
+from orbitmesh.controller.bootstrap import assign_epoch, create_initial_transaction
+from orbitmesh.controller.lease import LEASE_PREFIX
+from orbitmesh.errors import UsageError
+from orbitmesh.protocol.lane_records import (
+    CONTROL_PREFIX,
+    DEPLOYMENT_KEY,
+    LAST_EPOCH_KEY,
+    DeploymentKeys,
+    add_checksums,
+    is_plan_key,
+    verify_values,
+)
+from orbitmesh.protocol.rollouts import ROLLOUT_KEY, RolloutSnapshot, decode_rollout, select_rollout
+from orbitmesh.protocol.transactions import Transaction
+from orbitmesh.runtime.common.deployment import Deployment
+from orbitmesh.runtime.host.state_directory import Manifest
+from orbitmesh.runtime.launcher.store.backup_models import find_last_epoch, infer_model_entries
+from orbitmesh.runtime.launcher.store.restores import has_backup
+from orbitmesh.store.backup import is_store_initialized, read_backup
+from orbitmesh.store.etcd.members import QUOTA_VARIABLE
+from orbitmesh.store.interface import StoreClient, StoreFullError
+from orbitmesh.store.retries import retry_store_call
+
+logger = logging.getLogger(__name__)
+
+EPOCH_GAP = 1_000_000
+"""Skips the epochs that the earlier store allocated after the backup, which clients may have seen."""
+FULL_STORE_TIMEOUT_S = 300.0
+"""How long a write waits for a full etcd to reclaim space, as after a start with a higher quota."""
+FULL_STORE_RETRY_DELAY_S = 0.5
+MAX_TRANSACTION_WRITES = 100
+MAX_TRANSACTION_BYTES = 2**18
+
+
+async def initialize_store(
+    store: StoreClient, path: Path, deployment: Deployment, manifest: Manifest, quota_bytes: int | None
+) -> None:
+    """Load the pending restore at path, and commit the first plan.
+
+    After StoreUnavailableError, call it again. It changes no store that is already initialized.
+    """
+    if await is_store_initialized(store):
+        return
+    keys, plan = DeploymentKeys(deployment.get_id()), deployment.initial_plan
+    if has_backup(path):
+        logger.warning("restoring %s into a new store", path)
+        control_entries = await asyncio.to_thread(_read_control_entries, path, quota_bytes)
+        payloads, _ = verify_values(control_entries)
+        if control_entries:
+            snapshot, added_entries = _decode_snapshot(payloads, keys), {}
+        else:
+            snapshot = _get_saved_snapshot(manifest, keys, path)
+            added_entries = await asyncio.to_thread(infer_model_entries, read_backup(path))
+            added_entries |= add_checksums({ROLLOUT_KEY: msgspec.msgpack.encode(snapshot.rollout)})
+        last_epoch = int(payloads.get(LAST_EPOCH_KEY, 0)) or await asyncio.to_thread(
+            find_last_epoch, read_backup(path)
+        )
+        plan = assign_epoch(snapshot.assign_models(plan), last_epoch + EPOCH_GAP)
+        for page in chain(read_backup(path), [added_entries]):
+            await _execute_writes(store, list(_create_page_transactions(page)))
+    await _execute_writes(store, [create_initial_transaction(plan, keys)])
+
+
+def _read_control_entries(path: Path, quota_bytes: int | None) -> dict[str, bytes]:
+    """Verify the whole file before the first write. Raises UsageError."""
+    entries, byte_count = {}, 0
+    for page in read_backup(path):
+        entries.update({key: value for key, value in page.items() if key.startswith(CONTROL_PREFIX)})
+        byte_count += sum(map(len, page)) + sum(map(len, page.values()))
+    if quota_bytes is not None and byte_count > quota_bytes:
+        raise UsageError(
+            f"{QUOTA_VARIABLE} is {quota_bytes}, and the backup {path} holds {byte_count} bytes; "
+            "raise the quota, or delete that file"
+        )
+    return entries
+
+
+def _decode_snapshot(payloads: dict[str, bytes], keys: DeploymentKeys) -> RolloutSnapshot:
+    """Return the models of the deployment of keys. It starts from --model if the backup is of another one."""
+    rollout = decode_rollout(payloads.get(ROLLOUT_KEY))
+    if rollout.deployment not in ("", keys.deployment):
+        logger.warning(
+            "the backup's rollout had another model, scenario or placement; serving --model on all lanes"
+        )
+    lane_models = {lane: record.plan.model for lane, record in keys.decode_records(payloads).items()}
+    return RolloutSnapshot(select_rollout(rollout, keys.deployment), lane_models)
+
+
+def _get_saved_snapshot(manifest: Manifest, keys: DeploymentKeys, path: Path) -> RolloutSnapshot:
+    """Return the models that the state directory remembers, for a backup of format 1. Raises UsageError."""
+    if (snapshot := manifest.rollout_snapshot) and snapshot.rollout.deployment == keys.deployment:
+        return snapshot
+    if snapshot is None and manifest.rollout_deployment == keys.deployment:
+        raise UsageError(
+            f"a rollout has run in this state directory under 022d613, and neither it nor {path} names the "
+            "deployed model; give that model as --model or, if it is the present --model, restore the backup "
+            "in a new directory"
+        )
+    return _decode_snapshot({}, keys)
+
+
+def _create_page_transactions(page: dict[str, bytes]) -> Iterator[Transaction]:
+    """Split page for etcd's limits, without the entries that describe the earlier cluster's processes."""
+    writes: dict[str, bytes] = {}
+    byte_count = 0
+    for key, value in page.items():
+        if key.startswith((DEPLOYMENT_KEY, LAST_EPOCH_KEY, LEASE_PREFIX)) or is_plan_key(key):
+            continue
+        if len(writes) == MAX_TRANSACTION_WRITES or (
+            writes and byte_count + len(value) > MAX_TRANSACTION_BYTES
+        ):
+            yield Transaction(conditions={LAST_EPOCH_KEY: None}, writes=writes)
+            writes, byte_count = {}, 0
+        writes[key] = value
+        byte_count += len(value)
+    yield Transaction(conditions={LAST_EPOCH_KEY: None}, writes=writes)
+
+
+async def _execute_writes(store: StoreClient, transactions: list[Transaction]) -> None:
+    """Repeat the transactions, so that one election does not restart a long restore."""
+    deadline = time.monotonic() + FULL_STORE_TIMEOUT_S
+    while True:
+        try:
+            await retry_store_call(partial(store.execute, transactions))
+            return
+        except StoreFullError as error:
+            if time.monotonic() > deadline:
+                raise UsageError(
+                    f"the store has been full for {FULL_STORE_TIMEOUT_S:g} s during the restore; raise "
+                    f"{QUOTA_VARIABLE}, or compact, defragment and disarm your own etcd, and start again"
+                ) from error
+        await asyncio.sleep(FULL_STORE_RETRY_DELAY_S)
