@@ -31,12 +31,9 @@ from orbitmesh.runtime.host.state_directory import (
 )
 from orbitmesh.runtime.host.store_migration import migrate_store
 from orbitmesh.runtime.launcher.store.agreement import ColdStart, StoreClaim, choose_store, find_conflict
-from orbitmesh.runtime.launcher.store.restores import (
-    initialize_store,
-    read_pending_store_id,
-    stage_restore,
-    stage_stale_store,
-)
+from orbitmesh.runtime.launcher.store.exports import stage_stale_store
+from orbitmesh.runtime.launcher.store.initialization import initialize_store
+from orbitmesh.runtime.launcher.store.restores import read_pending_store_id, stage_restore
 from orbitmesh.scenario.nodes import NodeDirectory
 from orbitmesh.store.backup import is_store_initialized
 from orbitmesh.store.client import DeferredStoreClient, StoreClient, create_store_client
@@ -171,7 +168,8 @@ class HostStore:
         """Only a host with the store's pending restore initializes it. Raises StoreUnavailableError."""
         if self._claim.has_pending_restore:
             quota_bytes = get_quota_bytes() if self._members else None
-            await initialize_store(store, self._state.get_pending_restore_path(), deployment, quota_bytes)
+            path = self._state.get_pending_restore_path()
+            await initialize_store(store, path, deployment, self._state.manifest, quota_bytes)
         # This precedes the read, because a host drops its claim once it has initialized the store.
         is_expected = self.describe_missing_hosts() or any(
             claim.has_pending_restore for claim in self._peer_claims.values()
