@@ -1,24 +1,18 @@
 """The finished streams of a rolled-out model replay after any number of rollouts, and after a restore."""
 
-import asyncio
 import dataclasses
 import shutil
-from types import SimpleNamespace
-from unittest.mock import AsyncMock
 
 import pytest
 
 from orbitmesh.model.checkpoint.loading import load_checkpoint
 from orbitmesh.protocol.rollouts import MODEL_PREFIX, RolloutSnapshot
-from orbitmesh.protocol.transactions import Transaction
 from orbitmesh.runtime.common.rollouts import MAX_MODEL_COUNT
-from orbitmesh.runtime.launcher.store.backups import stage_restore
 from orbitmesh.satellite.weights.inventory import preload_disk
-from orbitmesh.store.backup import write_backup
 from tests.control.test_rollouts import LANES, list_held_models, replay_stream, wait_for_end
-from tests.store.test_host_store import create_host_store
+from tests.support.backups import read_entries, restore_backup, write_entries, write_format_1
 from tests.support.mesh_client import create_token_ids, open_stream
-from tests.support.mesh_cluster import create_lane, start_mesh
+from tests.support.mesh_cluster import RELIABLE_LINKS, MeshCluster, create_lane, start_mesh
 
 
 def start_two_lanes(checkpoint):
@@ -36,10 +30,6 @@ def assert_stream_replays(cluster, stream, model_name):
     replay.wait_for_end()
     assert (replay.error, replay.tokens) == (None, stream.tokens)
     assert cluster.get_node(replay.station).models.find_model_name(replay.request.model) == model_name
-
-
-def read_values(cluster, prefix=""):
-    return cluster.store.execute([Transaction(read_prefixes=(prefix,))])[0].values
 
 
 def test_stream_replays_after_many_later_deployments(tiny_model, next_model):
@@ -62,21 +52,11 @@ def test_stream_replays_after_many_later_deployments(tiny_model, next_model):
     assert_stream_replays(cluster, stream, "next-model")
 
 
-def restore_entries(checkpoint, entries, directory):
-    """Pass entries through a backup file and a launcher's restore, and return a cluster with the result."""
-
-    async def read_snapshot():
-        yield entries
-
+def restore_entries(checkpoint, entries, directory, write_file=write_entries):
+    """Pass entries through a backup file and a restore, and return a cluster with the result."""
     directory.mkdir()
-    with (directory / "backup").open("wb") as file:
-        asyncio.run(write_backup(SimpleNamespace(read_snapshot=read_snapshot), file))
-    stage_restore(directory / "staged", directory / "backup")
-    host_store = create_host_store(shutil.copytree(directory / "staged", directory / "state"))
-    restored = start_two_lanes(checkpoint)
-    restored.inject("kill", restored.nodes.stations, 1)
-    store = AsyncMock(execute=AsyncMock(side_effect=restored.store.execute))
-    asyncio.run(host_store.apply_operator_decisions(store, is_cluster_running=False))
+    with restore_backup(write_file(entries, directory / "backup"), directory / "state"):
+        restored = MeshCluster(checkpoint, [*RELIABLE_LINKS, *LANES], plan=(create_lane(0), create_lane(1)))
     restored.run_for(3)
     return restored
 
@@ -90,11 +70,12 @@ def test_streams_of_both_models_replay_from_a_backup(tiny_model, next_model, tmp
     new_stream = finish_stream(cluster)
     entries = {
         key: value
-        for key, value in read_values(cluster).items()
+        for key, value in read_entries(cluster.store).items()
         if has_model_keys or not key.startswith(MODEL_PREFIX)
     }
     for checkpoint in (tiny_model, next_model):
-        restored = restore_entries(checkpoint, entries, tmp_path / checkpoint.config.name)
+        write_file = write_entries if has_model_keys else write_format_1
+        restored = restore_entries(checkpoint, entries, tmp_path / checkpoint.config.name, write_file)
         for stream, model in ((old_stream, tiny_model), (new_stream, next_model)):
             is_named = has_model_keys or model is checkpoint
             name = model.config.name if is_named else f"model-{model.identity.weights_digest[:12]}"
@@ -104,7 +85,9 @@ def test_streams_of_both_models_replay_from_a_backup(tiny_model, next_model, tmp
 def test_backup_without_a_rollout_is_refused_under_another_model(tiny_model, next_model, tmp_path):
     cluster = start_two_lanes(tiny_model)
     stream = finish_stream(cluster)
-    replay = replay_stream(restore_entries(next_model, read_values(cluster), tmp_path / "restore"), stream)
+    replay = replay_stream(
+        restore_entries(next_model, read_entries(cluster.store), tmp_path / "restore"), stream
+    )
     replay.wait_for_end()
     assert replay.error.code == "model_changed"
 

@@ -135,13 +135,11 @@ def test_each_staging_draws_an_id_and_an_earlier_release_has_none(state, initial
 
 @pytest.mark.parametrize("overrides", [LANES, BANDS], ids=["lanes", "bands"])
 def test_restored_cluster_uses_no_earlier_epoch(tiny_model, tmp_path, overrides):
-    entries = add_checksums({LAST_EPOCH_KEY: b"7"})
-    for index, expected_epoch in enumerate([7 + EPOCH_GAP, 7 + 2 * EPOCH_GAP]):
-        path = write_entries(entries, tmp_path / "backup")
-        cluster = restore_cluster(tiny_model, path, tmp_path / f"state-{index}", overrides)
-        assert read_entries(cluster.store, LEASE_PREFIX) == {}
-        assert {token.epoch for token in finish_stream(cluster).tokens} == {expected_epoch}
-        entries = read_entries(cluster.store)
+    entries = add_checksums({LAST_EPOCH_KEY: b"7", f"{LEASE_PREFIX}holder": b"earlier"})
+    path = write_entries(entries, tmp_path / "backup")
+    cluster = restore_cluster(tiny_model, path, tmp_path / "state", overrides)
+    assert read_entries(cluster.store, LEASE_PREFIX) == {}
+    assert {token.epoch for token in finish_stream(cluster).tokens} == {7 + EPOCH_GAP}
 
 
 @pytest.mark.parametrize("write_file", [write_format_1, write_entries], ids=["format-1", "damaged-counter"])

@@ -1,52 +1,106 @@
-"""The state directories and backups that commit 022d613 wrote open whole."""
+"""The state directories and backups that 8b50e60 (release 0.1.0), 022d613 and 6d5362c wrote open whole."""
 
 import json
-import tarfile
-from pathlib import Path
+import signal
+from contextlib import ExitStack
 
 import httpx
 import pytest
 
-from orbitmesh.runtime.host.state_directory import read_host_evidence
-from tests.store.test_restores import run_command
-from tests.support.api_requests import parse_events
-from tests.support.cluster import start_cluster
+from orbitmesh.store.backup import read_backup
+from tests.runtime.test_hosts import CLUSTER_KEY, HOST_NAMES
+from tests.store.test_cluster_disks import get_start_error
+from tests.support.backups import run_command
+from tests.support.cluster import RunningCluster, start_cluster
+from tests.support.released_directories import (
+    RETENTION_OPTIONS,
+    ROLLOUT_SETTINGS,
+    check_released_streams,
+    extract_archive,
+)
 from tests.support.released_streams import MODEL_DIRECTORY
 
-DATA_DIRECTORY = Path(__file__).parents[1] / "data/release-022d613"
+RELEASES = pytest.mark.parametrize("release", ["0.1.0", "022d613", "6d5362c"])
+STORES = pytest.mark.parametrize("store", ["embedded", "etcd"])
+ROLLOUT_OPTIONS = (*RETENTION_OPTIONS, *(f"--set={setting}" for setting in ROLLOUT_SETTINGS))
 
 
-def extract_archive(archive_path, directory):
-    """TarFile.extractall has no filter parameter before Python 3.11.4, and warns without one from 3.12."""
-    with tarfile.open(archive_path) as archive:
-        for member in archive:
-            path = directory / member.name
-            (path if member.isdir() else path.parent).mkdir(mode=0o700, parents=True, exist_ok=True)
-            if not member.isdir():
-                path.write_bytes(archive.extractfile(member).read())
-                path.chmod(member.mode)
+def read_stream_entries(path):
+    """Omit what a station may have changed between the backup and the stop."""
+    entries = {key: value for page in read_backup(path) for key, value in page.items()}
+    return {key: value for key, value in entries.items() if "/tokens/" in key or key.endswith("/request")}
 
 
-@pytest.mark.parametrize("store", ["embedded", "etcd"])
-@pytest.mark.parametrize("source", ["embedded", "etcd"])
-def test_released_streams_replay_and_continue(tmp_path, source, store):
-    """The same store opens the state directory, and the other one loads the backup."""
-    directory = tmp_path / source
-    extract_archive(DATA_DIRECTORY / f"{source}.tar.xz", directory)
-    assert read_host_evidence(directory / "state").revision > 0
-    if store != source:
-        run_command("restore", directory / "streams.backup", tmp_path / store / "state")
-    expected = json.loads((directory / "streams.json").read_bytes())
-    options = ("--store", store, "--set", "service.retention_s=1e10")
-    with start_cluster(tmp_path / store, MODEL_DIRECTORY, *options) as cluster:
-        assert httpx.get(f"{cluster.admin_url}/usage", timeout=60).json() == expected["usage"]
-        url = f"{cluster.station_urls[0]}/v1/completions"
-        for name, stream in expected["streams"].items():
-            resume = httpx.get(f"{url}/{stream['id']}?stream=true", timeout=60)
-            repetition = httpx.post(url, json=stream["body"], headers={"Idempotency-Key": name}, timeout=60)
-            *chunks, done = parse_events(resume.text)
-            assert (done, parse_events(repetition.text)) == ("[DONE]", [*chunks, done])
-            if name == "suspended":
-                assert len(chunks) == stream["body"]["max_tokens"]
-                del chunks[len(stream["chunks"]) :]
-            assert chunks == stream["chunks"]
+@RELEASES
+@STORES
+def test_directory_of_one_host_opens(tmp_path, release, store):
+    extract_archive(release, store, tmp_path)
+    with start_cluster(tmp_path, MODEL_DIRECTORY, *RETENTION_OPTIONS) as cluster:
+        check_released_streams(cluster, tmp_path)
+
+
+@RELEASES
+@STORES
+def test_directories_of_three_hosts_open(tmp_path, release, store):
+    extract_archive(release, f"{store}-hosts", tmp_path)
+    options = [*RETENTION_OPTIONS, "--store", store, "--cluster", str(tmp_path / "cluster.toml")]
+    environment = {"ORBITMESH_CLUSTER_KEY": CLUSTER_KEY}
+    with ExitStack() as stack:
+        hosts = []
+        for name in HOST_NAMES:
+            if release != "6d5362c":
+                run_command("migrate", "released", tmp_path / name / "state")
+            arguments = [*options, "--host", name]
+            host = RunningCluster(tmp_path / name, MODEL_DIRECTORY, arguments, environment=environment)
+            hosts.append(stack.enter_context(host))
+            stack.callback(host.process.send_signal, signal.SIGINT)
+        for host in hosts:
+            host.wait_until_ready()
+        check_released_streams(hosts[0], tmp_path)
+
+
+@pytest.mark.parametrize("release", ["022d613", "6d5362c"])
+@pytest.mark.parametrize(("source", "store"), [("embedded", "etcd"), ("etcd", "embedded")])
+def test_backup_loads_into_the_other_store(tmp_path, release, source, store):
+    directory = extract_archive(release, source, tmp_path / "released")
+    run_command("restore", directory / "streams.backup", tmp_path / "state")
+    with start_cluster(tmp_path, MODEL_DIRECTORY, "--store", store, *RETENTION_OPTIONS) as cluster:
+        check_released_streams(cluster, directory)
+
+
+@pytest.mark.parametrize("release", ["022d613", "6d5362c"])
+@STORES
+def test_export_has_the_streams_of_the_backup(tmp_path, release, store):
+    extract_archive(release, f"{store}-hosts", tmp_path)
+    run_command("migrate", "released", tmp_path / "a/state")
+    run_command("backup", tmp_path / "export", tmp_path / "a/state", "--offline")
+    assert read_stream_entries(tmp_path / "export") == read_stream_entries(tmp_path / "streams.backup") != {}
+
+
+def test_etcd_with_a_learner_is_exported_and_restored(tmp_path):
+    extract_archive("0.1.0", "etcd-learner", tmp_path)
+    assert "backup --offline" in get_start_error(tmp_path, MODEL_DIRECTORY)
+    run_command("backup", tmp_path / "export", tmp_path / "state", "--offline")
+    run_command("restore", tmp_path / "export", tmp_path / "state")
+    with start_cluster(tmp_path, MODEL_DIRECTORY, *RETENTION_OPTIONS) as cluster:
+        check_released_streams(cluster, tmp_path)
+
+
+@pytest.mark.parametrize(("release", "is_restored"), [("022d613", False), ("6d5362c", True)])
+def test_deployed_model_continues(tmp_path, release, is_restored):
+    """The model's source is gone, so only the state directory has its weights."""
+    extract_archive(release, "embedded-rollout", tmp_path)
+    if is_restored:
+        run_command("restore", tmp_path / "streams.backup", tmp_path / "state")
+    deployed = json.loads((tmp_path / "streams.json").read_bytes())["streams"]["deployed"]
+    with start_cluster(tmp_path, MODEL_DIRECTORY, *ROLLOUT_OPTIONS) as cluster:
+        check_released_streams(cluster, tmp_path)
+        body = deployed["body"] | {"stream": False}
+        reply = httpx.post(f"{cluster.station_urls[0]}/v1/completions", json=body, timeout=60).json()
+        assert reply["state_digests"] == [chunk["state_digest"] for chunk in deployed["chunks"]]
+
+
+def test_restore_that_would_revert_the_model_of_022d613_is_refused(tmp_path):
+    extract_archive("022d613", "embedded-rollout", tmp_path)
+    run_command("restore", tmp_path / "streams.backup", tmp_path / "state")
+    assert "give that model as --model" in get_start_error(tmp_path, MODEL_DIRECTORY, *ROLLOUT_OPTIONS)

@@ -70,7 +70,7 @@ def test_interrupted_migration_continues_under_its_first_id(tmp_path, monkeypatc
     with monkeypatch.context() as patch, pytest.raises(ZeroDivisionError):
         patch.setattr(store_migration, "sync_directory", lambda _: 1 / 0)
         migrate_store(state, "first")
-    state.manifest = state._read_manifest()
+    state.manifest = state.read_manifest()
     migrate_store(state, "second")
     assert list_data_paths(tmp_path) == ["store-0/v1-first-1/etcd", "store-1/v1-first-1/etcd"]
     assert read_host_evidence(tmp_path, "v1-first-1") == Evidence(10)

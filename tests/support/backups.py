@@ -1,7 +1,9 @@
-"""Backup files with given entries, and their restore into a simulated cluster."""
+"""Backup files with given entries, their restore into a simulated cluster, and the commands."""
 
 import asyncio
 import gzip
+import subprocess
+import sys
 from contextlib import contextmanager
 from types import SimpleNamespace
 from unittest.mock import patch
@@ -58,3 +60,11 @@ def restore_backup(backup_path, state_path, **manifest_fields):
 
     with patch.object(Deployment, "create_bootstrap_transactions", create_transactions):
         yield
+
+
+def run_command(name, argument, state_path, *options, expected_status=0):
+    """Return the output of a command that locks the state directory until its process exits."""
+    command = [sys.executable, "-m", "orbitmesh", name, argument, "--state-directory", state_path, *options]
+    result = subprocess.run(command, capture_output=True, text=True, check=False)
+    assert result.returncode == expected_status, result.stderr
+    return result.stdout + result.stderr

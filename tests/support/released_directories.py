@@ -7,6 +7,7 @@ from pathlib import Path
 import httpx
 
 from tests.support.api_requests import parse_events
+from tests.support.released_streams import MODEL_DIRECTORY
 
 DATA_DIRECTORY = Path(__file__).parents[1] / "data"
 RETENTION_OPTIONS = ("--set", "service.retention_s=1e10")
@@ -47,4 +48,13 @@ def check_released_streams(cluster, directory):
         if name == "suspended":
             assert len(chunks) == stream["body"]["max_tokens"]
             del chunks[len(stream["chunks"]) :]
-        assert chunks == stream["chunks"]
+        assert chunks == [_upgrade_chunk(chunk, chunks[0]) for chunk in stream["chunks"]], name
+
+
+def _upgrade_chunk(chunk, first_chunk):
+    """The model has the name of its directory. 0.1.0 sent no fingerprint, and its own finish_reason."""
+    (choice,) = chunk["choices"]
+    if choice["finish_reason"] == "cancelled":
+        choice |= {"finish_reason": "length", "stop_reason": "cancelled"}
+    model = MODEL_DIRECTORY.name if chunk["model"] == "first" else chunk["model"]
+    return {"system_fingerprint": first_chunk["system_fingerprint"]} | chunk | {"model": model}

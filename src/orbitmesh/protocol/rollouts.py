@@ -49,7 +49,7 @@ class Rollout(msgspec.Struct, frozen=True):
 
 
 class RolloutSnapshot(msgspec.Struct, frozen=True):
-    """What a state directory remembers, so that a new or rolled-back store continues with the same models."""
+    """The models of a deployment, which a preload writes and a restore commits."""
 
     rollout: Rollout
     lane_models: dict[int, str]

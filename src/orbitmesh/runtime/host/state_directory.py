@@ -107,7 +107,7 @@ class StateDirectory:
             raise self._create_error("another cluster is using it; stop that or use another one") from error
         except OSError as error:
             raise self._create_error(f"{error.strerror}; use a writable directory") from error
-        self.manifest = self._read_manifest()
+        self.manifest = self.read_manifest()
         self.manifest.version = STATE_VERSION
         self.manifest.etcd_port = self.manifest.etcd_port or self._recover_etcd_port()
 
@@ -189,7 +189,7 @@ class StateDirectory:
     def write_json(self, name: str, value: object) -> None:
         replace_file(self.path / name, msgspec.json.encode(value), self.path / f"{name}.partial")
 
-    def _read_manifest(self) -> Manifest:
+    def read_manifest(self) -> Manifest:
         try:
             manifest = msgspec.json.decode((self.path / MANIFEST_NAME).read_bytes(), type=Manifest)
         except FileNotFoundError:

@@ -3,6 +3,7 @@
 import asyncio
 import logging
 from collections.abc import Callable
+from contextlib import suppress
 
 from msgspec.structs import replace
 from pydantic import BaseModel, ConfigDict, Field
@@ -73,14 +74,25 @@ class HostRollouts:
         """Load the models that another host's request, or an earlier start, has put in the record."""
         while True:
             await asyncio.sleep(POLL_INTERVAL_S)
-            try:
-                if self._plans.records and not self._plans.is_rollout_damaged:
-                    await self._discard_foreign_rollout()
-                    await self._load_missing_models()
-                    await self._save_model_entries()
-            except (UsageError, StoreUnavailableError, OSError) as error:
-                logger.error("cannot follow the rollout: %s", error)
+            if not await self._try_apply_record():
                 await asyncio.sleep(RETRY_INTERVAL_S)
+
+    async def prepare_preload(self) -> None:
+        """Load the lanes' models, and save the snapshot. Satellites fetch what the preload then lacks."""
+        with suppress(StoreUnavailableError):
+            self._plans.add_plans(await self._execute_transaction(self._plans.create_read_transaction()))
+        await self._try_apply_record()
+
+    async def _try_apply_record(self) -> bool:
+        try:
+            if self._plans.records and not self._plans.is_rollout_damaged:
+                await self._discard_foreign_rollout()
+                await self._load_missing_models()
+                await self._save_model_entries()
+        except (UsageError, StoreUnavailableError, OSError) as error:
+            logger.error("cannot follow the rollout: %s", error)
+            return False
+        return True
 
     async def _save_model_entries(self) -> None:
         """The store lacks those of the record's models after an upgrade, or a restore of an older backup."""
@@ -109,7 +121,7 @@ class HostRollouts:
             self._local_host.model_error = None
 
     def _save_snapshot(self, rollout: Rollout) -> None:
-        """Also save the absence of a rollout, which supersedes the snapshot of an old disk."""
+        """For the preload, and for the restore of a backup of format 1."""
         snapshot = RolloutSnapshot(
             rollout, {plan.lane: plan.model for plan in self._plans.get_current_plans()}
         )

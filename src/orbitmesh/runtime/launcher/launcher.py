@@ -156,7 +156,7 @@ class Launcher:
             serve_admin_api(
                 self._cluster, drains, rollouts, socket.create_server(ports.admin_address), api_key
             ),
-            self._start_cluster(drains),
+            self._start_cluster(drains, rollouts),
             self._follow_store(store),
             rollouts.follow_record(),
             self._cluster.keys.watch_file(),
@@ -220,7 +220,7 @@ class Launcher:
             lambda: f": {self._cluster.store_error or 'no reply'}",
         )
 
-    async def _start_cluster(self, drains: Drains) -> None:
+    async def _start_cluster(self, drains: Drains, rollouts: HostRollouts) -> None:
         cluster, state, store = self._cluster, self._programs.state, self._programs.store
         clock = cluster.clock
         with convert_full_disk_error(state.path):
@@ -231,16 +231,17 @@ class Launcher:
         if has_other_plans or state.manifest.preloaded_digest not in ("", digest):
             state.manifest.preloaded_digest = INCOMPLETE_PRELOAD
             self._save_manifest()
-            if not is_rejoining:
-                # The preload overwrites earlier weights, which a start that fails at the store must keep.
-                self._local_host.start_stores()
-                await self._wait_for_store()
+        if should_preload := not is_rejoining and state.manifest.preloaded_digest != digest:
+            # The store names the lanes' models. A start that fails there must also keep the earlier weights.
+            self._local_host.start_stores()
+            await self._wait_for_store()
+            await rollouts.prepare_preload()
         if has_other_plans:
             for satellite in self._layout.local_nodes.intersection(
                 cluster.deployment.context.nodes.satellites
             ):
                 await asyncio.to_thread(self._programs.wipe_disk, satellite)
-        self._local_host.start_nodes(not is_rejoining and state.manifest.preloaded_digest != digest)
+        self._local_host.start_nodes(should_preload)
         await wait_until(self._local_host.have_nodes_prepared, "the node processes")
         await self._wait_for_store()
         state.manifest.preloaded_digest = digest

@@ -67,7 +67,7 @@ class NodePrograms:
         disk = self._retry_call(node, lambda: self._create_disk(node))
         if should_preload and node in nodes.satellites:
             # This reads every lane's plan. A temporary child keeps the copied pages out of the node.
-            snapshot = self.state.manifest.rollout_snapshot
+            snapshot = self.state.read_manifest().rollout_snapshot  # It is saved after the fork.
             preload_disk = partial(
                 self.deployment.preload_satellite, node, disk, not self.has_foreign_rollout, snapshot
             )

@@ -149,8 +149,8 @@ async def _open_first_copy(
             await stack.enter_async_context(attempt.pop_all())
             return path, copy
     raise UsageError(
-        f"cannot read {', '.join(map(str, paths))}; put an intact copy back, or use another host. To continue "
-        "without this data, move it away"
+        f"cannot read {', '.join(map(str, paths))}; put an intact copy back, use another host, or "
+        "move it away to continue without its data"
     )
 
 
