@@ -4,13 +4,16 @@ import json
 import os
 import shutil
 import socket
-from contextlib import ExitStack
+from contextlib import ExitStack, closing
 
+from orbitmesh.protocol.transactions import Transaction
 from orbitmesh.runtime.host.ports import find_free_ports
 from orbitmesh.satellite.weights.inventory import PRELOAD_FILE
+from orbitmesh.store.embedded.sqlite import SqliteStore
 from tests.model.test_identity import update_json
 from tests.runtime.test_hosts import CLUSTER_KEY, write_cluster_file
 from tests.support.cluster import RunningCluster, wait_until
+from tests.support.released_streams import CONTROL_ENTRIES
 
 TWO_PLANES = ("--set=constellation.plane_count=2", "--set=constellation.raan_spread_deg=10")
 
@@ -36,6 +39,8 @@ def test_aborted_preload_invalidates_the_previous_one(tiny_model_directory, tmp_
     (state / "sat-00-00").mkdir(parents=True)
     (state / "lock").touch()
     (state / "state.json").write_text('{"preloaded_digest": "previous", "store": "embedded"}')
+    with closing(SqliteStore(state / "store-0/store.sqlite")) as store:
+        store.execute([Transaction(writes=CONTROL_ENTRIES)])
     os.mkfifo(state / "sat-00-00" / PRELOAD_FILE)  # That preload blocks, so the start cannot complete.
     with RunningCluster(tmp_path, tiny_model_directory, TWO_PLANES):
         wait_until((state / "sat-00-01" / PRELOAD_FILE).exists)

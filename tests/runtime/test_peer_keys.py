@@ -1,4 +1,4 @@
-"""How a launcher treats a peer that has other API keys, or runs another release."""
+"""How a launcher treats a peer that has other API keys or another store, or runs another release."""
 
 import asyncio
 import math
@@ -20,16 +20,17 @@ def cluster(monkeypatch):
         monkeypatch.setattr(cluster_module, name, MagicMock())
     programs = MagicMock()
     programs.deployment.checkpoint.tokenizer.get_settings.return_value = {}
-    programs.store.skip_outdated_peer.return_value = False
+    programs.store.record_peer_claim.return_value = None
     programs.shared.clock = HostClock(load_scenario("small"))
-    return cluster_module.Cluster(programs, MagicMock(), MagicMock(), MagicMock(digest=b"own"))
+    local_host = MagicMock(advance_time=programs.shared.clock.advance_time)
+    return cluster_module.Cluster(programs, MagicMock(), local_host, MagicMock(digest=b"own"))
 
 
 def receive_state(cluster, name, api_key_digest, time):
     host = MagicMock()
     host.name = name
     digests = {"configuration_digest": cluster._configuration_digest, "api_key_digest": api_key_digest}
-    cluster._handle_peer_state(host, MagicMock(**digests, report=None, time=time))
+    cluster._handle_peer_state(host, MagicMock(**digests, report=None, time=time, faults=[MagicMock()]))
 
 
 def test_restarted_host_names_a_running_peer_with_other_keys_and_ignores_a_starting_one(cluster):
@@ -38,6 +39,17 @@ def test_restarted_host_names_a_running_peer_with_other_keys_and_ignores_a_start
     receive_state(cluster, "c", b"other", -math.inf)
     assert list(cluster.peer_states) == ["a", "b"]
     assert "['b'] have other API keys" in cluster._find_key_mismatch()
+
+
+def test_host_adopts_neither_time_nor_faults_from_a_peer_with_another_store(cluster):
+    cluster._programs.store.record_peer_claim.return_value = "has another store"
+    with pytest.raises(UsageError, match="has another store"):
+        receive_state(cluster, "b", b"own", 500.0)
+    cluster.clock.advance_time(5.0)
+    receive_state(cluster, "b", b"own", 500.0)
+    assert (
+        cluster.clock.get_time() < 500 and not cluster.peer_states and not cluster.local_host.add_fault.called
+    )
 
 
 def test_starting_host_exits_beside_a_running_peer_with_other_keys(cluster):

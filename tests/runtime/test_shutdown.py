@@ -1,4 +1,4 @@
-"""What a launcher waits for when it starts without a host, drains, and stops."""
+"""What a launcher waits for when it starts, drains and stops."""
 
 import asyncio
 import os
@@ -18,7 +18,6 @@ from orbitmesh.runtime.launcher import peers
 from orbitmesh.runtime.launcher.admin import drains as drains_module
 from orbitmesh.runtime.launcher.admin.drains import DrainRequest, Drains
 from orbitmesh.runtime.launcher.launcher import Launcher
-from orbitmesh.runtime.launcher.store.host_store import OperatorDecision
 from orbitmesh.scenario.loading import load_scenario
 from orbitmesh.scenario.nodes import NodeDirectory
 from orbitmesh.store.embedded.sqlite import SqliteStore
@@ -113,41 +112,21 @@ def test_last_host_ends_its_drain_once_the_others_count_as_unreachable(launcher)
     assert not launcher._cluster.exchange.is_reachable(HOST)
 
 
-@pytest.mark.parametrize(
-    ("has_accept_option", "is_reachable", "decision", "should_start"),
-    [
-        (True, False, None, True),
-        (True, False, OperatorDecision(True), True),
-        (True, False, OperatorDecision(False, b"backup digest"), False),
-        (True, True, None, False),
-        (False, False, None, False),
-    ],
-)
-def test_only_an_accepted_start_omits_a_host_that_is_lost_meanwhile(
-    launcher, monkeypatch, has_accept_option, is_reachable, decision, should_start
-):
-    monkeypatch.setattr(launcher_module, "MISSING_HOST_TIMEOUT_S", -1)
-    cluster, store = launcher._cluster, launcher._programs.store
-    cluster.clock.is_started = False
-    cluster.peer_states = {HOST.name: MagicMock(is_prepared=False, store_decision=decision)}
-    cluster.exchange.is_reachable.return_value = is_reachable
-    # The option is reported only until the store has the decision.
-    store.has_any_accept_option.side_effect = [has_accept_option, *[False] * 100]
-    launcher._is_store_usable = True
+@pytest.mark.parametrize("is_prepared", [None, False, True])
+def test_cold_start_waits_for_the_nodes_of_every_host(launcher, is_prepared):
+    """None stands for a host that has never answered this one."""
+    launcher._cluster.clock.is_started = False
+    launcher._cluster.peer_states = (
+        {} if is_prepared is None else {HOST.name: MagicMock(is_prepared=is_prepared)}
+    )
 
-    async def run_start():
-        for coroutine in (
-            launcher._start_cluster(AsyncMock(restore_local_host=asyncio.Event().wait)),
-            launcher._omit_lost_hosts(),
-        ):
-            tasks.append(asyncio.create_task(coroutine))
+    async def run_wait():
+        task = asyncio.create_task(launcher._wait_for_prepared_hosts())
         for _ in range(20):
             await asyncio.sleep(0)
-        assert not any(task.done() for task in tasks)
+        return task.done()
 
-    tasks = []
-    asyncio.run(run_start())
-    assert cluster.clock.advance_time.called == store.record_peer_decision.called == should_start
+    assert asyncio.run(run_wait()) == bool(is_prepared)
 
 
 def test_signal_stops_the_launcher_while_a_deployment_reads_its_model(tmp_path, tiny_model_directory):

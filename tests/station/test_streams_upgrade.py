@@ -17,7 +17,7 @@ from orbitmesh.station.streams.format_1_text import Format1Decoder
 from orbitmesh.store.embedded.sqlite import SqliteStore
 from tests.support.api_requests import parse_events
 from tests.support.cluster import start_cluster
-from tests.support.released_streams import ENTRIES, MODEL_DIRECTORY, STREAMS
+from tests.support.released_streams import CONTROL_ENTRIES, ENTRIES, MODEL_DIRECTORY, STREAMS
 from tests.support.stream_cluster import FakeStation, StreamCluster, create_request
 
 FORMAT_2_ENTRIES = {
@@ -123,7 +123,7 @@ def test_stream_of_format_2_replays():
 def test_cluster_replays_and_continues_the_old_streams(model, tmp_path):
     path = tmp_path / "state/store-0/store.sqlite"
     with closing(SqliteStore(path)) as store:
-        store.execute([Transaction(writes=ENTRIES)])
+        store.execute([Transaction(writes=ENTRIES | CONTROL_ENTRIES)])
     (tmp_path / "state/lock").touch()
     with start_cluster(tmp_path, MODEL_DIRECTORY, "--set", "service.retention_s=1e10") as cluster:
         check_old_streams(model, STREAMS, cluster.station_urls)

@@ -29,8 +29,11 @@ def foreign_tls(tmp_path):
     return write_host_credentials(b"the key of another cluster", "127.0.0.1", tmp_path / "foreign")
 
 
-async def read_all_values(url, tls, should_retry=True):
-    client, transaction = create_store_client(url, None, tls), Transaction(read_prefixes=("",))
+async def read_all_values(url, tls, should_retry=True, store_id=""):
+    client, transaction = (
+        create_store_client(url, None, tls, None, store_id),
+        Transaction(read_prefixes=("",)),
+    )
     try:
         if should_retry:
             return (await execute_with_retries(client, transaction)).values
@@ -84,4 +87,5 @@ def test_launcher_uses_an_existing_cluster(etcd, tmp_path, tiny_model_directory)
         body = {"prompt": [5, 6, 7], "max_tokens": 3}
         response = httpx.post(f"{cluster.station_urls[0]}/v1/completions", json=body, timeout=60)
         assert response.status_code == 200, response.text
-    assert asyncio.run(read_all_values(etcd.url, etcd.tls))
+        store_id = cluster.get_status()["store_id"]
+    assert asyncio.run(read_all_values(etcd.url, etcd.tls, store_id=store_id))
