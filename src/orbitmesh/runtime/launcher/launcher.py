@@ -178,7 +178,10 @@ class Launcher:
             # Before Python 3.11.4, an exception that is raised here is wrapped in a new group.
             usage_errors += errors.exceptions
         if usage_errors:
-            raise usage_errors[0] from None
+            error = usage_errors[0]
+            while isinstance(error, ExceptionGroup):  # A task may have a task group of its own.
+                error = error.exceptions[0]
+            raise error from None
 
     async def _wait_for_shutdown(self, signals: asyncio.Queue[int], drains: Drains) -> None:
         """SIGTERM first drains a host whose cluster continues, until any further signal."""
