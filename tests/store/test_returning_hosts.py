@@ -76,6 +76,7 @@ def test_host_with_the_earlier_store_and_its_own_restore_changes_nothing(start_h
     hosts = wait_for_hosts(start_hosts("--store-id", store_id))
     for stream in (restored_stream, later_stream):
         assert wait_for_replay(hosts[2], stream) == stream["choices"]
+    assert not (third.state_directory / "pending-restore").exists()
     assert all(earlier_files) and [read_store_files(host, earlier_id) for host in hosts] == earlier_files
 
 

@@ -53,6 +53,7 @@ EVIDENCE_SYNC_INTERVAL_S = 1.0
 WAIT_WARNING_DELAY_S = 5.0
 MAX_NAMED_HOST_COUNT = 8
 STARTS_NAME = "store-starts"
+CANCELLED_RESTORE_NAME = "cancelled-restore"
 REPLACEMENT_ADVICE = "if one is lost, start its --host elsewhere with an empty --state-directory"
 
 
@@ -100,8 +101,6 @@ class HostStore:
         self._peer_claims: dict[Host, StoreClaim] = {}
         pending_id = read_pending_store_id(state.get_pending_restore_path())
         self._claim = self._read_claim(options.store_id or pending_id or state.find_store_id())
-        if pending_id and not self._claim.has_pending_restore:
-            logger.warning("ignoring the restore into the store %s, which is not --store-id", pending_id)
         if layout.cluster_key and self._claim.store_id and self._members:
             check_member_addresses(self._members, state.find_single_host_etcd_port(self._claim.store_id))
 
@@ -190,9 +189,13 @@ class HostStore:
             self._save_starts((*starts, replace(last_start, revision=self._evidence.get_revision())))
         self._state.manifest.store_id = self._claim.store_id
         self._state.save_manifest()
+        path = self._state.get_pending_restore_path()
         if self._claim.has_pending_restore:
-            self._state.get_pending_restore_path().unlink(missing_ok=True)
+            path.unlink(missing_ok=True)
             self._claim = replace(self._claim, has_pending_restore=False)
+        elif path.exists():  # A later start without --store-id would switch to its store.
+            path = path.replace(path.with_name(CANCELLED_RESTORE_NAME))
+            logger.warning("cancelled the restore, whose store is not --store-id; its file is now %s", path)
 
     def create_client(self, node: int | None = None) -> StoreClient:
         """Return the client of a station or controller, or else the launcher's."""
