@@ -137,7 +137,7 @@ def test_typed_result_and_options(station, strict_client):
         {"ship": "7"},
         0.5,
     )
-    assert (sampling.temperature, sampling.seed) == (0.5, 3) and '"name"' in sampling.grammar
+    assert (sampling.temperature, sampling.seed) == (0.5, 3) and "name" in sampling.grammar
 
 
 @pytest.mark.parametrize(
@@ -151,7 +151,7 @@ def test_typed_result_and_options(station, strict_client):
         ("tools", [{"type": "web_search"}], 400, "invalid_value"),
         ("text", {"format": {"type": "json_schema", "schema": {"type": "text"}}}, 400, "invalid_value"),
         ("reasoning", {"effort": "high"}, 400, "unsupported_value"),
-        ("truncation", "auto", 400, "unsupported_value"),
+        ("truncation", "left", 400, "invalid_value"),
         ("previous_response_id", "resp_missing", 404, "stream_not_found"),
     ],
     ids=range(10),

@@ -16,6 +16,7 @@ from orbitmesh.api.openai.formatting import ResponseOptions
 from orbitmesh.api.openai.responses_request import PARAMETER_BY_CHAT_PARAMETER, InputItem, ResponsesRequest
 from orbitmesh.api.openai.sampling_fields import create_sampling_options, offset_seed
 from orbitmesh.api.openai.template_fields import create_template_variables
+from orbitmesh.api.openai.truncation import DEFAULT_REPLY_SHARE, select_messages
 from orbitmesh.errors import UsageError
 from orbitmesh.model.sampling_options import MAX_PROMPT_LOGPROB_COUNT, SamplingOptions
 from orbitmesh.model.text.tokenizer import Tokenizer
@@ -50,7 +51,10 @@ class RequestParser:
     def parse_completion(self, data: bytes, is_chat: bool, origin: Origin) -> Generation:
         fields = decode_fields(data)
         options = ResponseOptions(is_chat=is_chat)
-        return self._parse_fields(fields, options, origin, _compute_digest(is_chat, fields))
+        digest = _compute_digest(is_chat, fields)
+        return self._parse_fields(
+            self._truncate_messages(fields) if is_chat else fields, options, origin, digest
+        )
 
     def convert_output(self, output: list[Any], token_ids: list[int]) -> list[InputItem]:
         """Return a response's output as input items. The model may have repeated a user's text in it."""
@@ -67,27 +71,47 @@ class RequestParser:
     def parse_response(
         self, request: ResponsesRequest, earlier_messages: list[Any], origin: Origin
     ) -> Generation:
-        conversation = request.create_conversation(earlier_messages)
-        options = ResponseOptions(
-            is_background=request.body.background,
-            response_fields=request.encode_repeated_fields(),
-            conversation=msgspec.Raw(msgspec.json.encode(conversation)),
-        )
-        if (byte_count := len(msgspec.json.encode(options))) > limits.MAX_SAVED_INPUT_BYTES:
-            message = (
-                f"input, instructions, tools and text have {byte_count} bytes, "
-                f"and the limit is {limits.MAX_SAVED_INPUT_BYTES}; shorten them."
-            )
-            raise ApiError("context_length_exceeded", message, "input")
-        digest = compute_response_digest(request)
         try:
-            generation = self._parse_fields(request.create_chat_fields(conversation), options, origin, digest)
+            chat_fields = request.create_chat_fields(request.create_conversation(earlier_messages))
+            chat_fields = self._truncate_messages(chat_fields)
+            options = _create_response_options(request, chat_fields["messages"])
+            generation = self._parse_fields(chat_fields, options, origin, compute_response_digest(request))
         except ApiError as error:
             raise error.rename_parameters(PARAMETER_BY_CHAT_PARAMETER) from None
         grammars = {
             PARAMETER_BY_CHAT_PARAMETER.get(name, name): text for name, text in generation.grammars.items()
         }
         return generation._replace(grammars=grammars)
+
+    def _truncate_messages(self, fields: dict[str, Any]) -> dict[str, Any]:
+        """Return the fields of a chat without the messages that its truncation drops."""
+        if fields.get("truncation") != "auto":
+            return fields
+        body = convert_fields(fields, schemas.ChatBody)
+        context_limit = self._context_limit
+        reply_count = (
+            body.max_completion_tokens or body.max_tokens or int(context_limit * DEFAULT_REPLY_SHARE)
+        )
+        max_prompt_length = context_limit - reply_count
+
+        def count_tokens(text: str) -> int:
+            is_too_long = len(text) > context_limit * limits.MAX_CHARACTERS_PER_TOKEN
+            return context_limit if is_too_long else len(self._tokenizer.encode_text(text, False))
+
+        def does_fit(indices: list[int]) -> bool:
+            selection = replace(body, messages=[body.messages[index] for index in indices])
+            try:
+                return len(self._encode_messages(selection, fields)) <= max_prompt_length
+            except ApiError as error:
+                if error.code != "context_length_exceeded":
+                    raise
+                return False
+
+        tool_count = count_tokens(msgspec.json.encode(fields.get("tools", [])).decode())
+        indices = select_messages(
+            body.messages, count_tokens, does_fit, context_limit, max_prompt_length - tool_count
+        )
+        return fields | {"messages": [fields["messages"][index] for index in indices]}
 
     def _parse_fields(
         self, fields: dict[str, Any], options: ResponseOptions, origin: Origin, body_digest: str
@@ -173,6 +197,8 @@ class RequestParser:
     def tokenize_body(self, data: bytes) -> dict[str, Any]:
         fields = decode_fields(data)
         schemas.reject_unsupported_values(fields, schemas.PROMPT_NEUTRAL_VALUES)
+        if "messages" in fields:
+            fields = self._truncate_messages(fields)
         body = convert_fields(fields, schemas.TokenizeBody)
         if body.messages is not None and body.prompt is None:
             token_ids = self._encode_messages(body, fields)
@@ -278,6 +304,23 @@ class RequestParser:
         return requested_count or (
             remaining_count if is_chat else min(remaining_count, DEFAULT_COMPLETION_TOKENS)
         )
+
+
+def _create_response_options(request: ResponsesRequest, messages: list[Any]) -> ResponseOptions:
+    """messages start with the instructions, if there are any, which a later response does not inherit."""
+    conversation = messages[1:] if request.body.instructions else messages
+    options = ResponseOptions(
+        is_background=request.body.background,
+        response_fields=request.encode_repeated_fields(),
+        conversation=msgspec.Raw(msgspec.json.encode(conversation)),
+    )
+    if (byte_count := len(msgspec.json.encode(options))) > limits.MAX_SAVED_INPUT_BYTES:
+        message = (
+            f"input, instructions, tools and text have {byte_count} bytes, "
+            f"and the limit is {limits.MAX_SAVED_INPUT_BYTES}; shorten them."
+        )
+        raise ApiError("context_length_exceeded", message, "input")
+    return options
 
 
 def compute_response_digest(request: ResponsesRequest) -> str:

@@ -25,7 +25,6 @@ NEUTRAL_VALUES: schemas.NeutralValues = {
     "prompt": (),
     "response_format": (),
     "return_trace": (False,),
-    "truncation": ("disabled",),
 }
 _LOGPROBS_INCLUDE = "message.output_text.logprobs"
 
@@ -90,6 +89,7 @@ class ResponsesBody(msgspec.Struct, kw_only=True):
     parallel_tool_calls: bool = True
     text: TextOptions = msgspec.field(default_factory=TextOptions)
     reasoning: schemas.ReasoningOptions = schemas.ReasoningOptions()
+    truncation: schemas.Truncation = "disabled"
     include: list[str] = []
     metadata: Annotated[Metadata, Meta(max_length=16)] = {}
     temperature: float = 0.0
@@ -131,7 +131,7 @@ class ResponsesRequest:
     def encode_repeated_fields(self) -> dict[str, msgspec.Raw]:
         body = self.body
         names = "instructions previous_response_id max_output_tokens tools tool_choice parallel_tool_calls "
-        names += "background metadata temperature top_p top_logprobs"
+        names += "background metadata temperature top_p top_logprobs truncation"
         fields = {name: getattr(body, name) for name in names.split()}
         text_format = body.text.format or TextFormat("text")
         if text_format.type == "json_schema":

@@ -16,6 +16,7 @@ Probability = Annotated[float, Meta(ge=0, le=1)]
 TopLogprobCount = Annotated[int, Meta(ge=0, le=MAX_TOP_LOGPROB_COUNT)]
 FunctionName = Annotated[str, Meta(pattern=r"^[A-Za-z0-9_.:/-]{1,128}\Z")]
 ReasoningEffort = Literal["none", "minimal", "low", "medium", "high", "xhigh", "max"]
+Truncation = Literal["auto", "disabled"]
 StopString = Annotated[str, Meta(max_length=limits.MAX_STOP_LENGTH)]
 
 NeutralValues = dict[str, tuple[Any, ...]]
@@ -34,6 +35,7 @@ TEXT_PROMPT_NEUTRAL_VALUES: NeutralValues = {
     "reasoning_effort": ("none",),
     "tool_choice": ("none", "auto"),
     "tools": ([],),
+    "truncation": ("disabled",),
 }
 """The options that need a chat template."""
 GENERATION_NEUTRAL_VALUES: NeutralValues = PROMPT_NEUTRAL_VALUES | {
@@ -166,11 +168,14 @@ class ChatMessage(msgspec.Struct):
     function_call: None = None
     audio: None = None
 
-    def create_template_input(self) -> dict[str, Any]:
+    def get_text(self) -> str:
         content = self.content or ""
+        return content if isinstance(content, str) else "\n".join(part.text for part in content)
+
+    def create_template_input(self) -> dict[str, Any]:
         fields = {
             "role": "system" if self.role == "developer" else self.role,
-            "content": content if isinstance(content, str) else "\n".join(part.text for part in content),
+            "content": self.get_text(),
             "name": self.name,
             "tool_call_id": self.tool_call_id,
             "reasoning_content": self.reasoning_content or self.reasoning,
@@ -201,6 +206,7 @@ class PromptOptions(msgspec.Struct, kw_only=True):
     reasoning_effort: ReasoningEffort | None = None
     reasoning: ReasoningOptions = ReasoningOptions()
     """The spelling of /v1/responses. Its effort takes precedence over reasoning_effort."""
+    truncation: Truncation = "disabled"
 
 
 class GenerationBody(PromptOptions, kw_only=True):
