@@ -146,17 +146,17 @@ def _convert_exclusive_flags(schema: dict[str, Any]) -> dict[str, Any]:
 
 def choose_alias_guard(schema: Any) -> AliasGuard:
     """Without Unicode escapes, llguidance silently omits the characters of _CONTROL_CLASS from a literal."""
-    if not _allows_key_aliases(schema):
+    if not allows_key_aliases(schema):
         return "none"
     return "closed_objects" if _has_control_literal(schema) else "short_escapes"
 
 
-def _allows_key_aliases(schema: Any) -> bool:
+def allows_key_aliases(schema: Any) -> bool:
     if isinstance(schema, list):
-        return any(map(_allows_key_aliases, schema))
+        return any(map(allows_key_aliases, schema))
     if not isinstance(schema, dict):
         return False
-    return _has_listed_and_unlisted_keys(schema) or any(map(_allows_key_aliases, schema.values()))
+    return _has_listed_and_unlisted_keys(schema) or any(map(allows_key_aliases, schema.values()))
 
 
 def _has_listed_and_unlisted_keys(schema: dict[str, Any]) -> bool:

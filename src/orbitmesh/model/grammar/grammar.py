@@ -21,7 +21,10 @@ from orbitmesh.model.grammar.exact_schema import (
     find_earliest_draft,
     narrow_schema,
 )
+from orbitmesh.model.grammar.schema_rules import SchemaRules, ValueSchema, encode_json
 from orbitmesh.model.text.call_formats import (
+    CALL_SEPARATORS,
+    JSON_WHITESPACE,
     REASONING_END,
     REASONING_PREFIX_CHARACTERS,
     REASONING_START,
@@ -30,17 +33,16 @@ from orbitmesh.model.text.call_formats import (
 )
 from orbitmesh.model.text.tokenizer import Tokenizer
 
-MAX_GRAMMAR_BYTES = 32 * 1024
+MAX_SCHEMA_BYTES = 32 * 1024
+MAX_GRAMMAR_BYTES = 3 * MAX_SCHEMA_BYTES
 MAX_SCHEMA_DEPTH = 24
 """Nested JSON objects and arrays in the text of one schema."""
+MAX_CACHED_STATE_COUNT = 50_000
+"""The lexer's states, besides one for each byte that a matcher has replayed."""
 
-_PARSER_LIMITS = LLParserLimits(max_grammar_size=50_000, max_lexer_states=50_000, verbose_errors=False)
 # Forcing would allow only the tokenizer's own split of a literal, which its normalizer can alter.
 _HEADER = '%llguidance {"no_forcing": true}\n'
-# Unbounded whitespace lets a model fill max_tokens with it.
-_JSON_OPTIONS = {"whitespace_pattern": r"\x20|\n[\x20\t]{0,20}"}
-_SHORT_ESCAPES = 'nrbtf\\"'
-"""With only these, each character has one spelling, and the other control characters have none."""
+_SPACE_RULE = r"SPACE: /[ \t\r\n]{1,24}/"
 _ANNOTATION_KEYWORDS = frozenset({"description", "title", "examples", "default", "$comment", "x-guidance"})
 _SCHEMA_KEYWORDS = frozenset({"items", "prefixItems", "additionalProperties", "anyOf", "allOf", "oneOf"})
 
@@ -52,7 +54,7 @@ class GrammarError(UsageError):
 
 
 def create_json_grammar(schema: Schema) -> str:
-    return _join_rules([f"start: {_render_schema(schema, is_strict=True)}"])
+    return _create_grammar(["start: json"], {}, schema)
 
 
 def create_call_grammar(
@@ -69,46 +71,62 @@ def create_call_grammar(
     allows_text also permits a reply without calls. With reply_schema, that reply is JSON of the schema.
     Otherwise it can start with reasoning.
     """
-    rules = [f"call: {' | '.join(f'call_{index}' for index in range(len(functions)))}"]
-    for index, (name, (schema, is_strict)) in enumerate(functions.items()):
-        prefix = json.dumps(f'{{"name": {json.dumps(name)}, "arguments": ')
-        rules.append(f'call_{index}: {prefix} {_render_schema(schema, is_strict)} "}}"')
-    start = _render_marker(tokenizer, call_format.start_markers[0])
-    if call_format.end_marker:
-        rules.append(f'body: "\\n" call "\\n" {_render_marker(tokenizer, call_format.end_marker)}')
-        rules.append("calls: body" + f' ("\\n" {start} body)*' * allows_many_calls)
+    start, end = (
+        " | ".join(text for marker in markers for text in _list_spellings(tokenizer, marker))
+        for markers in (call_format.start_markers, filter(None, [call_format.end_marker]))
+    )
+    rules = [_SPACE_RULE, 'closing: SPACE? ("]" SPACE?)?' + f" (({end}) SPACE?)?" * bool(end)]
+    if allows_text and reply_schema is None:
+        rules += _create_text_rules(tokenizer, call_format, allows_many_calls, reasoning)
     else:
-        rules.append('calls: " "? "[" call' + ' (", " call)*' * allows_many_calls + ' "]"')
-    if not allows_text:
-        rules.append(f"start: {start} calls")
-    elif reply_schema is not None:
-        rules.append(f"start: {start} calls | {_render_schema(reply_schema, is_strict=True)}")
-    else:
-        rules += _create_text_rules(tokenizer, call_format, reasoning)
-    return _join_rules(rules)
+        rules += [
+            r'next_call: SPACE? "{" SPACE? "\"" call',
+            f'first_call: ({start}) (SPACE? "[")? next_call',
+            "calls: first_call" + ' (SPACE? "," next_call | closing first_call)*' * allows_many_calls,
+            "start: calls closing" + " | json" * allows_text,
+        ]
+    return _create_grammar(rules, functions, reply_schema if allows_text else None)
 
 
-def _create_text_rules(tokenizer: Tokenizer, call_format: CallFormat, reasoning: Reasoning) -> list[str]:
-    """Return the rules of a reply with free text. They recognize the markers that CallParser does."""
-    rules = [r"TEXT: /(.|\n)*/", "reply: TEXT | preamble calls"]
-    rules += _create_marker_rules(tokenizer, "preamble", "TEXT", call_format.start_markers)
+def _create_text_rules(
+    tokenizer: Tokenizer, call_format: CallFormat, allows_many_calls: bool, reasoning: Reasoning
+) -> list[str]:
+    """Return the rules of a reply with free text.
+
+    As in CallParser, a call starts where an object with a key follows a marker or a call. Any other text
+    after a marker stays free.
+    """
+    start_tokens = _list_special_tokens(tokenizer, call_format.start_markers)
+    tokens = " | ".join(start_tokens + _list_special_tokens(tokenizer, [call_format.end_marker]))
+    markers = " | ".join(map(json.dumps, call_format.start_markers))
+    rules = [
+        r"TEXT: /(.|\n)*/",
+        f"mentions: (TEXT ({tokens}))*" if tokens else 'mentions: ""',
+        f'OPENING: {_render_repetition(CALL_SEPARATORS)} "{{" {_render_repetition(JSON_WHITESPACE)} "\\""',
+        # A lazy lexeme ends at its first match, and takes precedence over a TEXT that includes it.
+        "opening[lazy]: OPENING",
+        f"spelled_opening[lazy]: TEXT ({markers}) OPENING",
+        "preamble: spelled_opening" + "".join(f" | TEXT {token} opening" for token in start_tokens),
+        "reply: (mentions preamble call (opening call)*)* mentions TEXT"
+        if allows_many_calls
+        else "reply: mentions (TEXT | preamble call closing)",
+    ]
     if reasoning == "none":
         return [*rules, "start: reply"]
-    rules += ["after_start: TEXT | reasoning reply"]
+    rules += ["after_start: mentions (TEXT | reasoning reply)"]
     rules += _create_marker_rules(tokenizer, "reasoning", "TEXT", [REASONING_END])
     if reasoning == "open":
         return [*rules, "start: after_start"]
-    rules += [f"PREFIX: ({' | '.join(map(json.dumps, REASONING_PREFIX_CHARACTERS))})*"]
+    rules += [f"PREFIX: {_render_repetition(REASONING_PREFIX_CHARACTERS)}"]
     rules += _create_marker_rules(tokenizer, "reasoning_start", "PREFIX", [REASONING_START])
     return [*rules, "start: reply | reasoning_start after_start"]
 
 
 def _create_marker_rules(tokenizer: Tokenizer, name: str, terminal: str, markers: Sequence[str]) -> list[str]:
     """Match terminal up to the first of markers, either as a special token or spelled in ordinary ones."""
-    token_ids = [token_id for token_id in map(tokenizer.find_special_id, markers) if token_id is not None]
+    tokens = _list_special_tokens(tokenizer, markers)
     return [
-        f"{name}: spelled_{name}" + "".join(f" | {terminal} <[{token_id}]>" for token_id in token_ids),
-        # A lazy lexeme ends at its first match, and takes precedence over a TEXT that includes the marker.
+        f"{name}: spelled_{name}" + "".join(f" | {terminal} {token}" for token in tokens),
         f"spelled_{name}[lazy]: {terminal} ({' | '.join(map(json.dumps, markers))})",
     ]
 
@@ -135,8 +153,25 @@ class GrammarMatcher:
     def __init__(self, tokenizer: Tokenizer, vocabulary_size: int, grammar: str) -> None:
         """vocabulary_size is the model's. Ids that only pad it are never allowed."""
         self._vocabulary = load_vocabulary(tokenizer, vocabulary_size)
-        self._eos_token_ids = tokenizer.eos_token_ids
-        self._initial_matcher = LLMatcher(self._vocabulary, grammar, log_level=0, limits=_PARSER_LIMITS)
+        self._tokenizer = tokenizer
+        self._grammar = grammar
+        self._compile_grammar(())
+
+    def _compile_grammar(self, token_ids: Sequence[int]) -> None:
+        """Start with an empty lexer, whose limits allow a replay of token_ids.
+
+        The lexer never frees a state, and each character of a bounded string adds some. Only a mask renews
+        its fuel, and a replay computes none. So a long valid reply can exhaust both.
+        """
+        defaults = LLParserLimits()
+        byte_count = sum(len(self._tokenizer.get_token_bytes(int(token_id))) for token_id in token_ids)
+        limits = LLParserLimits(
+            initial_lexer_fuel=defaults.initial_lexer_fuel + defaults.step_lexer_fuel * len(token_ids),
+            max_lexer_states=MAX_CACHED_STATE_COUNT + byte_count,
+            max_grammar_size=50_000,
+            verbose_errors=False,
+        )
+        self._initial_matcher = LLMatcher(self._vocabulary, self._grammar, log_level=0, limits=limits)
         self._matcher = self._initial_matcher.deep_copy()
         self._token_ids: list[int] = []
         self._checkpoint: tuple[LLMatcher, list[int]] = self._initial_matcher, []
@@ -156,9 +191,13 @@ class GrammarMatcher:
         order of calls, and those that extend the previous call's cost only their new tokens.
         """
         self._move_to(token_ids)
-        mask = np.frombuffer(self._matcher.compute_logit_bias(), np.uint8).astype(np.bool_)
+        biases = self._matcher.compute_logit_bias()
+        if self._matcher.is_error():
+            self._compile_grammar(token_ids)
+            self._move_to(token_ids)
+            biases = self._matcher.compute_logit_bias()
         self._raise_error()
-        return mask
+        return np.frombuffer(biases, np.uint8).astype(np.bool_)
 
     def is_complete(self, token_ids: Sequence[int]) -> bool:
         """Return whether token_ids satisfy the grammar and cannot be extended, except with EOS."""
@@ -167,6 +206,13 @@ class GrammarMatcher:
 
     def consume_tokens(self, token_ids: Sequence[int]) -> Iterator[int]:
         """Move to the end of token_ids. Before each token that is matched, yield its index."""
+        yield from self._match_tokens(token_ids)
+        if self._matcher.is_error():  # llguidance reports a lack of fuel as a forbidden token.
+            self._compile_grammar(token_ids)
+            yield from self._match_tokens(token_ids)
+        self._raise_error()
+
+    def _match_tokens(self, token_ids: Sequence[int]) -> Iterator[int]:
         if self._matcher.is_error() or not has_prefix(token_ids, self._token_ids):
             matcher, prefix = self._checkpoint
             if not has_prefix(token_ids, prefix):
@@ -176,10 +222,9 @@ class GrammarMatcher:
         for token_id in map(int, new_ids):
             yield len(self._token_ids)
             self._token_ids.append(token_id)
-            if not (self._matcher.is_stopped() and token_id in self._eos_token_ids):
+            if not (self._matcher.is_stopped() and token_id in self._tokenizer.eos_token_ids):
                 self._matcher.consume_token(token_id)
-        self._raise_error()
-        if len(new_ids) > 1:
+        if len(new_ids) > 1 and not self._matcher.is_error():
             self._checkpoint = self._matcher.deep_copy(), list(self._token_ids)
 
     def _move_to(self, token_ids: Sequence[int]) -> None:
@@ -225,22 +270,62 @@ class _VocabularySource:
         return self._tokenizer.encode_text(data.decode(), add_special_tokens=False)
 
 
-def _render_marker(tokenizer: Tokenizer, marker: str) -> str:
-    token_id = tokenizer.find_special_id(marker)
-    return json.dumps(marker) if token_id is None else f"<[{token_id}]>"
+def _list_special_tokens(tokenizer: Tokenizer, markers: Sequence[str]) -> list[str]:
+    return [f"<[{token_id}]>" for token_id in map(tokenizer.find_special_id, markers) if token_id is not None]
 
 
-def _render_schema(schema: Schema, is_strict: bool) -> str:
+def _list_spellings(tokenizer: Tokenizer, marker: str) -> list[str]:
+    return [json.dumps(marker), *_list_special_tokens(tokenizer, [marker])]
+
+
+def _render_repetition(characters: str) -> str:
+    return f"({' | '.join(map(json.dumps, characters))})*"
+
+
+def _create_grammar(
+    rules: list[str], functions: Mapping[str, tuple[Schema, bool]], reply_schema: Schema | None
+) -> str:
+    """Add the rule json for reply_schema, and the rule call, which starts after a call's first quote.
+
+    A reply's required keys keep their order, because a schema can put reasons before their conclusion.
+    """
+    arguments = {name: _prepare_schema(*function, False) for name, function in functions.items()}
+    replies = [] if reply_schema is None else [_prepare_schema(reply_schema, True, True)]
+    byte_count = sum(len(encode_json(value.narrowed_schema)) for value in [*arguments.values(), *replies])
+    if byte_count > MAX_SCHEMA_BYTES:
+        raise GrammarError(
+            f"the schemas have {byte_count} bytes without their descriptions, "
+            f"and the limit is {MAX_SCHEMA_BYTES}; send fewer or smaller ones"
+        )
+
+    def render_grammar(allows_any_order: bool) -> str:
+        all_rules = list(rules)
+        if arguments:
+            call_rules = SchemaRules(allows_any_order)
+            calls = " | ".join(
+                rf'{json.dumps(json.dumps(name))} "," "\"arguments\"" ":" {call_rules.add_schema(value)}'
+                for name, value in arguments.items()
+            )
+            call = call_rules.render_grammar(f'":" ({calls})')
+            all_rules.append(rf'call: "name\"" {call} SPACE? "}}"')
+        for value in replies:
+            reply_rules = SchemaRules(allows_any_order)
+            all_rules.append(f"json: {reply_rules.render_grammar(reply_rules.add_schema(value))}")
+        return _HEADER + "\n".join(all_rules)
+
+    grammar = render_grammar(allows_any_order=True)
+    return grammar if len(grammar) <= MAX_GRAMMAR_BYTES else render_grammar(allows_any_order=False)
+
+
+def _prepare_schema(schema: Schema, is_strict: bool, keeps_required_order: bool) -> ValueSchema:
     _check_depth(schema, MAX_SCHEMA_DEPTH)
-    options = {"x-guidance": _JSON_OPTIONS | {"lenient": not is_strict}}
-    schema = _remove_annotations(schema)
-    if (guard := choose_alias_guard(schema)) == "short_escapes":
-        options["x-guidance"]["json_allowed_escapes"] = _SHORT_ESCAPES
+    schema = remove_annotations(schema)
+    guard = choose_alias_guard(schema)
     problems: list[str] = []
     narrowed_schema = narrow_schema(schema, problems, guard, find_earliest_draft(schema))
     if problems and is_strict:
         raise GrammarError(f"the schema cannot be enforced: {problems[0]}")
-    return "%json " + json.dumps(narrowed_schema | options, separators=(",", ":"))
+    return ValueSchema(narrowed_schema, is_strict, guard == "short_escapes", keeps_required_order)
 
 
 def _check_depth(value: Any, remaining_depth: int) -> None:
@@ -251,26 +336,16 @@ def _check_depth(value: Any, remaining_depth: int) -> None:
             _check_depth(item, remaining_depth - 1)
 
 
-def _remove_annotations(schema: Any) -> Any:
+def remove_annotations(schema: Any) -> Any:
     """A grammar travels over the links, and descriptions are most of a typical schema's bytes."""
     if isinstance(schema, list):
-        return [_remove_annotations(item) for item in schema]
+        return [remove_annotations(item) for item in schema]
     if not isinstance(schema, dict):
         return schema
     result = {key: value for key, value in schema.items() if key not in _ANNOTATION_KEYWORDS}
     for key, value in result.items():
         if key in _SCHEMA_KEYWORDS:
-            result[key] = _remove_annotations(value)
+            result[key] = remove_annotations(value)
         elif key in SCHEMA_MAP_KEYWORDS and isinstance(value, dict):
-            result[key] = {name: _remove_annotations(item) for name, item in value.items()}
+            result[key] = {name: remove_annotations(item) for name, item in value.items()}
     return result
-
-
-def _join_rules(rules: list[str]) -> str:
-    grammar = _HEADER + "\n".join(rules)
-    if len(grammar) > MAX_GRAMMAR_BYTES:
-        raise GrammarError(
-            f"the schemas have {len(grammar)} bytes without their descriptions, "
-            f"and the limit is {MAX_GRAMMAR_BYTES}; send fewer or smaller ones"
-        )
-    return grammar
