@@ -84,6 +84,14 @@ def test_grammar_constrains_exactly_the_calls_that_the_parser_finds(
             assert is_accepted(tiny_model, grammar, text) == is_valid, text
 
 
+@pytest.mark.parametrize("allows_text", [False, True])
+def test_only_call_can_end_with_the_comma_before_a_second_one(tiny_model, allows_text):
+    grammar = create_call_grammar(tiny_model.tokenizer, SPECIAL_FORMAT, FUNCTIONS, False, allows_text)
+    text = f"<tool_call>[{CALL}, "
+    assert is_accepted(tiny_model, grammar, text) and not is_accepted(tiny_model, grammar, text + CALL)
+    assert [part.name for part in CallParser("granite").add_text(text, is_last=True)] == ["f"]
+
+
 @pytest.mark.parametrize("is_closed", [False, True])
 def test_arguments_can_have_any_order(tiny_model, is_closed):
     valid = [render_object(keys) for subset in ("bc", "abc") for keys in permutations(subset)]

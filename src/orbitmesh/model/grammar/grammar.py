@@ -75,7 +75,11 @@ def create_call_grammar(
         " | ".join(text for marker in markers for text in _list_spellings(tokenizer, marker))
         for markers in (call_format.start_markers, filter(None, [call_format.end_marker]))
     )
-    rules = [_SPACE_RULE, 'closing: SPACE? ("]" SPACE?)?' + f" (({end}) SPACE?)?" * bool(end)]
+    # One token can hold a call's last braces and a comma. Forbidding it would make the model add an argument.
+    rules = [
+        _SPACE_RULE,
+        'closing: SPACE? ("," SPACE? | ("]" SPACE?)?' + f" (({end}) SPACE?)?" * bool(end) + ")",
+    ]
     if allows_text and reply_schema is None:
         rules += _create_text_rules(tokenizer, call_format, allows_many_calls, reasoning)
     else:
