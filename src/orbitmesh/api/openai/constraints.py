@@ -1,5 +1,6 @@
 """Chooses the grammar and the call format for a request's tools and response_format."""
 
+import json
 from collections.abc import Callable
 from typing import Any, NamedTuple
 
@@ -7,7 +8,12 @@ from msgspec.structs import replace
 
 from orbitmesh.api.errors import ApiError
 from orbitmesh.api.openai import schemas
-from orbitmesh.model.grammar.grammar import GrammarError, create_call_grammar, create_json_grammar
+from orbitmesh.model.grammar.grammar import (
+    GrammarError,
+    create_call_grammar,
+    create_json_grammar,
+    remove_annotations,
+)
 from orbitmesh.model.text.call_formats import CALL_FORMATS, REASONING_END, REASONING_START, Reasoning
 from orbitmesh.model.text.tokenizer import Tokenizer
 from orbitmesh.protocol.streams import StreamRequest
@@ -76,6 +82,31 @@ def _opens_reasoning(body: schemas.ChatBody, tokenizer: Tokenizer, token_ids: li
         content = body.messages[-1].create_template_input()["content"]
         return content.lstrip().startswith(REASONING_START) and REASONING_END not in content
     return tokenizer.decode_tokens(token_ids[-_PROMPT_SUFFIX_LENGTH:]).rstrip().endswith(REASONING_START)
+
+
+def add_schema_instructions(
+    turns: list[dict[str, Any]], response_format: schemas.ResponseFormat | None, has_tools: bool
+) -> None:
+    """Show the model a schema that has annotations, which its grammar lacks.
+
+    A new system message would replace the template's default one, and an assistant's can hold control tokens.
+    """
+    if not (response_format and response_format.type == "json_schema" and response_format.json_schema):
+        return
+    schema, description = response_format.json_schema.schema, response_format.json_schema.description
+    if not description and remove_annotations(schema) == schema:
+        return
+    request = "Unless you call a function, reply" if has_tools else "Reply"
+    lines = [
+        description,
+        f"{request} with JSON that matches this schema:",
+        json.dumps(schema, ensure_ascii=False),
+    ]
+    instructions = "\n".join(filter(None, lines))
+    if turn := next((turn for turn in turns if turn["role"] in ("system", "user")), None):
+        turn["content"] += f"\n\n{instructions}"
+    else:
+        turns.insert(0, {"role": "user", "content": instructions})
 
 
 def _get_reply_schema(response_format: schemas.ResponseFormat | None) -> dict[str, Any] | None:

@@ -11,7 +11,7 @@ from orbitmesh.api import limits
 from orbitmesh.api.errors import ApiError
 from orbitmesh.api.http.bodies import convert_fields, decode_fields
 from orbitmesh.api.openai import schemas
-from orbitmesh.api.openai.constraints import choose_constraints
+from orbitmesh.api.openai.constraints import add_schema_instructions, choose_constraints
 from orbitmesh.api.openai.formatting import ResponseOptions
 from orbitmesh.api.openai.responses_request import PARAMETER_BY_CHAT_PARAMETER, InputItem, ResponsesRequest
 from orbitmesh.api.openai.sampling_fields import create_sampling_options, offset_seed
@@ -232,6 +232,7 @@ class RequestParser:
         variables = create_template_variables(options, self._tokenizer)
         # The template gets the tools as the client wrote them.
         tools = fields.get("tools", []) if options.tool_choice != "none" else []
+        add_schema_instructions(turns, options.response_format, bool(tools))
         values = [value for turn in turns for key, value in turn.items() if key != "role"]
         values += [*tools, *variables.values()]
         texts = [value if isinstance(value, str) else msgspec.json.encode(value).decode() for value in values]

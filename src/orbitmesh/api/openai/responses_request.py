@@ -69,6 +69,7 @@ class NamedToolChoice(msgspec.Struct):
 class TextFormat(msgspec.Struct, omit_defaults=True):
     type: Literal["text", "json_object", "json_schema"]
     name: str | None = None
+    description: str | None = None
     schema: dict[str, Any] | None = None
     strict: bool | None = None
 
@@ -124,7 +125,7 @@ class ResponsesRequest:
         if isinstance(body.tool_choice, NamedToolChoice):
             chat_fields["tool_choice"] = {"type": "function", "function": {"name": body.tool_choice.name}}
         if text_format:
-            json_schema = {"schema": text_format.schema}
+            json_schema = {"schema": text_format.schema, "description": text_format.description}
             chat_fields["response_format"] = {"type": text_format.type, "json_schema": json_schema}
         return chat_fields
 

@@ -147,6 +147,7 @@ class ToolCall(msgspec.Struct):
 
 
 class JsonSchemaFormat(msgspec.Struct):
+    description: str | None = None
     schema: dict[str, Any] | None = None
 
 
@@ -270,6 +271,7 @@ class TokenizeBody(PromptOptions, kw_only=True):
     messages: Messages | None = None
     tools: Tools = []
     tool_choice: ToolChoice = "auto"
+    response_format: ResponseFormat | None = None
     return_token_strs: bool = False
 
 
