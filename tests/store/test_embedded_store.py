@@ -7,11 +7,14 @@ import socket
 import sqlite3
 import stat
 from contextlib import closing
+from unittest.mock import MagicMock
 
 import pytest
 
 from orbitmesh.errors import UsageError
 from orbitmesh.protocol.transactions import Transaction
+from orbitmesh.runtime.host.state_directory import StateDirectory
+from orbitmesh.runtime.launcher.store.host_store import HostStore
 from orbitmesh.store.client import create_store_client
 from orbitmesh.store.embedded import client as embedded_client
 from orbitmesh.store.embedded import server
@@ -168,10 +171,10 @@ def test_key_that_is_damaged_after_the_start_is_never_reported_as_absent(databas
             database_path.write_bytes(intact_data)
 
 
-async def start_local_server(store):
+async def start_local_server(store, witness=None):
     listening_socket = socket.create_server(("127.0.0.1", 0))
     client = create_store_client(f"embedded://127.0.0.1:{listening_socket.getsockname()[1]}", None)
-    return asyncio.create_task(server.serve_store(store, listening_socket, None)), client
+    return asyncio.create_task(server.serve_store(store, listening_socket, None, witness)), client
 
 
 def test_server_stops_once_its_file_proves_corrupt(database_path, run):
@@ -220,6 +223,30 @@ def test_value_whose_type_is_damaged_keeps_its_bytes(database_path):
         connection.execute("UPDATE entries SET value = CAST(x'c1ff' AS TEXT)")
     with closing(SqliteStore(database_path)) as store:
         assert store.execute([READ_ALL])[0].values["b/2"] == b"\xc1\xff"
+
+
+def test_host_refuses_an_old_file_although_only_another_host_has_witnessed_the_commit(tmp_path, run):
+    nodes = MagicMock(stations=(), controllers=(), get_name=lambda _: "store-0")
+    layout = MagicMock(store="embedded", cluster_key=None)
+    layout.hosts = (layout.local_host,)
+    ports, options = MagicMock(etcd_members={}, store_url=""), MagicMock(store_id=None, store_tls=None)
+    layout.local_host.name = "a"
+    host_store = HostStore(nodes, layout, ports, StateDirectory(tmp_path), options)
+    run(host_store.open_store(host_store.choose_store()))
+
+    async def write_from_another_host(store):
+        task, client = await start_local_server(store, Witness(host_store.commit_evidence))
+        await client.execute([Transaction(writes={"token": b"1"})])
+        await client.close()
+        task.cancel()
+
+    with closing(host_store.open_embedded_store(0, print)) as store:
+        run(write_from_another_host(store))
+    host_store.open_embedded_store(0, print).close()
+    assert host_store.get_claim().evidence.revision == 0  # Otherwise a client would skip its sync.
+    shutil.rmtree(tmp_path / "store-0")
+    host_store.open_embedded_store(0, print).close()
+    assert host_store.get_claim().evidence.revision == 1
 
 
 def test_stale_server_stops_when_the_current_directory_is_back(store, client, run, tmp_path, monkeypatch):

@@ -13,6 +13,7 @@ from orbitmesh.protocol.transactions import Transaction
 from orbitmesh.store.client import create_store_client
 from orbitmesh.store.etcd.tls import write_host_credentials
 from orbitmesh.store.interface import StoreUnavailableError
+from tests.store.test_cluster_disks import create_stream, wait_for_replay
 from tests.support.cluster import start_cluster
 from tests.support.store_processes import CLUSTER_KEY, EtcdCluster, execute_with_retries
 
@@ -29,9 +30,9 @@ def foreign_tls(tmp_path):
     return write_host_credentials(b"the key of another cluster", "127.0.0.1", tmp_path / "foreign")
 
 
-async def read_all_values(url, tls, should_retry=True, store_id=""):
+async def read_all_values(url, tls, should_retry=True):
     client, transaction = (
-        create_store_client(url, None, tls, None, store_id),
+        create_store_client(url, None, tls),
         Transaction(read_prefixes=("",)),
     )
     try:
@@ -81,11 +82,11 @@ def test_missing_or_mismatched_files_are_usage_errors(etcd, foreign_tls, tmp_pat
             create_store_client(etcd.url, None, tls)
 
 
-def test_launcher_uses_an_existing_cluster(etcd, tmp_path, tiny_model_directory):
+def test_launcher_finds_its_store_in_an_existing_cluster_after_the_loss_of_its_directory(
+    etcd, tmp_path, tiny_model_directory
+):
     arguments = [f"--store={etcd.url}", *(f"--store-{name}={path}" for name, path in vars(etcd.tls).items())]
     with start_cluster(tmp_path, tiny_model_directory, *arguments) as cluster:
-        body = {"prompt": [5, 6, 7], "max_tokens": 3}
-        response = httpx.post(f"{cluster.station_urls[0]}/v1/completions", json=body, timeout=60)
-        assert response.status_code == 200, response.text
-        store_id = cluster.get_status()["store_id"]
-    assert asyncio.run(read_all_values(etcd.url, etcd.tls, store_id=store_id))
+        stream = create_stream(cluster)
+    with start_cluster(tmp_path / "empty", tiny_model_directory, *arguments) as cluster:
+        assert wait_for_replay(cluster, stream) == stream["choices"]

@@ -1,12 +1,14 @@
 """Several stores in one etcd cluster that no launcher starts."""
 
 import asyncio
-from contextlib import closing
+from contextlib import aclosing, closing
 
 import pytest
 
 from orbitmesh.protocol.transactions import Transaction
 from orbitmesh.store.client import create_store_client
+from orbitmesh.store.etcd.client import list_store_ids
+from orbitmesh.store.etcd.gateway import EtcdGateway
 from orbitmesh.store.interface import StaleStoreError, StoreRefusedError
 from orbitmesh.store.retries import retry_store_call
 from orbitmesh.store.witness import Witness
@@ -34,6 +36,14 @@ def write_and_read(etcd, store_id, writes, witness=None):
     return asyncio.run(use_client())
 
 
+def find_store_ids(etcd):
+    async def use_gateway():
+        async with aclosing(EtcdGateway([each.client_address for each in etcd.members], etcd.tls)) as gateway:
+            return await retry_store_call(lambda: list_store_ids(gateway))
+
+    return asyncio.run(use_gateway())
+
+
 def test_each_id_has_its_own_entries_and_revision(etcd):
     witness = Witness()
     assert write_and_read(etcd, "aaaaaaaa", {"a": b"1"}, witness) == {"a": b"1"}
@@ -41,6 +51,7 @@ def test_each_id_has_its_own_entries_and_revision(etcd):
     with pytest.raises(StaleStoreError):  # As when the address of another cluster's etcd is given.
         write_and_read(etcd, "cccccccc", {"c": b"1"}, witness)
     assert write_and_read(etcd, "cccccccc", {}) == {}
+    assert find_store_ids(etcd)[:2] == ["aaaaaaaa", "bbbbbbbb"]
 
 
 def test_migrated_store_is_refused_with_another_generation(etcd):
@@ -51,3 +62,4 @@ def test_migrated_store_is_refused_with_another_generation(etcd):
         with pytest.raises(StoreRefusedError, match="another store"):
             write_and_read(etcd, store_id, {"saved": b"2"})
     assert write_and_read(etcd, "v1-own-7", {}) == {"saved": b"1"}
+    assert find_store_ids(etcd)[-1] == "v1-external-7"

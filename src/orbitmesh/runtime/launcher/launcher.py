@@ -21,7 +21,7 @@ from orbitmesh.runtime.common.deployment import create_deployment
 from orbitmesh.runtime.common.status import NodeStatus
 from orbitmesh.runtime.drivers.satellite_driver import compile_wait_loop
 from orbitmesh.runtime.host.api_keys import HostKeys
-from orbitmesh.runtime.host.disk_errors import DiskErrors, convert_full_disk_error
+from orbitmesh.runtime.host.disk_errors import DiskErrors, Result, convert_full_disk_error
 from orbitmesh.runtime.host.heap import freeze_heap
 from orbitmesh.runtime.host.host_assignment import Layout, create_layout
 from orbitmesh.runtime.host.logs import configure_logging
@@ -116,14 +116,16 @@ def schedule_forced_exit(local_host: LocalHost) -> None:
 
 
 async def wait_until(
-    condition: Callable[[], bool], description: str, get_reason: Callable[[], str] = str
-) -> None:
+    get_result: Callable[[], Result | None], description: str, get_reason: Callable[[], str] = str
+) -> Result:
+    """Return the first true result."""
     warning_time = time.monotonic() + WAIT_WARNING_INTERVAL_S
-    while not condition():
+    while not (result := get_result()):
         if time.monotonic() > warning_time:
             logger.warning("still waiting for %s%s", description, get_reason())
             warning_time += WAIT_WARNING_INTERVAL_S
         await asyncio.sleep(POLL_INTERVAL_S)
+    return result
 
 
 class Launcher:
@@ -226,8 +228,9 @@ class Launcher:
     async def _start_cluster(self, drains: Drains, rollouts: HostRollouts) -> None:
         cluster, state, store = self._cluster, self._programs.state, self._programs.store
         clock = cluster.clock
+        chosen = await wait_until(store.choose_store, "the hosts", store.describe_missing_hosts)
         with convert_full_disk_error(state.path):
-            await wait_until(store.try_open, "the hosts", store.describe_missing_hosts)
+            await store.open_store(chosen)
         is_rejoining = clock.is_started
         digest = self._layout.get_preload_digest(cluster.deployment.get_digest())
         has_other_plans = state.manifest.store_id not in ("", store.get_store_id())

@@ -30,6 +30,7 @@ from orbitmesh.runtime.launcher.store.host_store import HostStore
 from orbitmesh.runtime.transport.datagrams import DatagramEndpoint
 from orbitmesh.station.node import Station
 from orbitmesh.store.embedded.server import serve_store
+from orbitmesh.store.witness import Witness
 
 START_POLL_INTERVAL_S = 0.25
 LISTEN_BACKLOG = 2048
@@ -131,7 +132,8 @@ class NodePrograms:
         with closing(self.store.open_embedded_store(node, partial(self._report_reason, node))) as store:
             server_socket = self._create_server_socket(node)
             self.shared.statuses.write_value(node, status)
-            asyncio.run(serve_store(store, server_socket, self.store.derive_key(EMBEDDED_STORE)))
+            key, witness = self.store.derive_key(EMBEDDED_STORE), Witness(self.store.commit_evidence)
+            asyncio.run(serve_store(store, server_socket, key, witness))
 
     def _create_server_socket(self, node: int) -> socket.socket:
         return socket.create_server(self.ports.listen_addresses[node], backlog=LISTEN_BACKLOG)

@@ -22,6 +22,7 @@ from orbitmesh.store.embedded.wire import (
     write_frame,
 )
 from orbitmesh.store.interface import StoreUnavailableError
+from orbitmesh.store.witness import Evidence, Witness
 
 MAX_GROUP_REQUESTS = 512
 SNAPSHOT_IDLE_TIMEOUT_S = 20.0
@@ -33,10 +34,15 @@ _logger = logging.getLogger(__name__)
 _decode_request = msgspec.msgpack.Decoder(Request).decode
 
 
-async def serve_store(store: SqliteStore, listening_socket: socket.socket, key: bytes | None) -> None:
-    """Serve store until cancelled, or until its file is corrupt or replaced. Clients need the same key."""
+async def serve_store(
+    store: SqliteStore, listening_socket: socket.socket, key: bytes | None, witness: Witness | None = None
+) -> None:
+    """Serve store until cancelled, or until its file is corrupt or replaced. Clients need the same key.
+
+    witness receives each revision before any client does.
+    """
     try:
-        await _StoreServer(store, key).serve(listening_socket)
+        await _StoreServer(store, key, witness or Witness()).serve(listening_socket)
     except* _ReopenError as errors:
         _logger.error("the store stops in order to open its file again: %s", errors.exceptions[0])
 
@@ -46,8 +52,9 @@ class _ReopenError(Exception):
 
 
 class _StoreServer:
-    def __init__(self, store: SqliteStore, key: bytes | None) -> None:
+    def __init__(self, store: SqliteStore, key: bytes | None, witness: Witness) -> None:
         self._store = store
+        self._witness = witness
         self._key = key
         self._queue: asyncio.Queue[tuple[Request, asyncio.StreamWriter]] = asyncio.Queue(MAX_GROUP_REQUESTS)
         self._is_failing = False
@@ -116,6 +123,7 @@ class _StoreServer:
                 write_frame(writer, Reply(request.request_id, [], error=str(error)))
             return
         self._is_failing &= self._store.revision == previous_revision  # Reads succeed on a full disk.
+        self._witness.record_evidence(Evidence(self._store.revision))
         for request, writer in group:
             request_results = list(islice(results, len(request.transactions)))
             write_frame(writer, Reply(request.request_id, request_results, self._store.revision))

@@ -1,6 +1,7 @@
 """The replicated back end: runs each transaction as a nested etcd transaction."""
 
 import asyncio
+import re
 from base64 import b64decode
 from collections.abc import AsyncIterator, Iterator, Sequence
 from contextlib import aclosing, suppress
@@ -12,6 +13,8 @@ from orbitmesh.store.etcd.gateway import EtcdGateway
 from orbitmesh.store.etcd.log import LogPosition
 from orbitmesh.store.etcd.tls import TlsFiles
 from orbitmesh.store.interface import (
+    MIGRATED_ID_PREFIX,
+    STORE_ID_PATTERN,
     StaleStoreError,
     StoreFullError,
     StoreRefusedError,
@@ -88,7 +91,7 @@ class EtcdStoreClient:
 
     async def read_snapshot(self) -> AsyncIterator[dict[str, bytes]]:
         reply = await retry_store_call(partial(self._call_with_version_check, [], False))
-        async for page in read_pages(self._gateway, reply["header"]["revision"], self._root):
+        async for page in _read_pages(self._gateway, reply["header"]["revision"], self._root):
             yield page
 
     async def close(self) -> None:
@@ -154,9 +157,7 @@ def decode_log_position(status: dict[str, Any]) -> LogPosition:
     return LogPosition(int(status.get("raftTerm", 0)), int(status.get("raftIndex", 0)))
 
 
-async def read_pages(
-    gateway: EtcdGateway, revision: int, root: str = KEY_ROOT
-) -> AsyncIterator[dict[str, bytes]]:
+async def _read_pages(gateway: EtcdGateway, revision: int, root: str) -> AsyncIterator[dict[str, bytes]]:
     """etcd visits every key of a range, whatever the limit, so a large range is split by key prefix."""
     namespace = root + _ENTRY_PREFIX
     start, prefix_length = namespace.encode(), len(namespace)
@@ -172,6 +173,25 @@ async def read_pages(
             prefix_length += int(reply["count"]) > 16 * SNAPSHOT_PAGE_SIZE
         else:
             start, prefix_length = end, prefix_length - 1
+
+
+async def list_store_ids(gateway: EtcdGateway) -> list[str]:
+    """Return the ids of the stores in an external etcd. That of an earlier release gets the name external."""
+    store_ids: list[str] = []
+    generation, (start, end) = 0, get_key_range(KEY_ROOT)
+    while True:
+        arguments = {"key": start, "range_end": end, "limit": 1}
+        if not (entries := (await gateway.call_method("kv/range", arguments, SNAPSHOT_TIMEOUT_S)).get("kvs")):
+            return store_ids
+        key, value = _decode_entry(KEY_ROOT, entries[0])
+        name = key.partition("/")[0]
+        if (KEY_ROOT + key).encode() == _GENERATION_KEY:  # It precedes _ENTRY_PREFIX.
+            generation = int(value)
+        elif key.startswith(_ENTRY_PREFIX):
+            store_ids.append(f"{MIGRATED_ID_PREFIX}external-{generation}")
+        elif re.fullmatch(STORE_ID_PATTERN, name):
+            store_ids.append(name)
+        _, start = get_key_range(f"{KEY_ROOT}{name}/")
 
 
 async def check_store_version(gateway: EtcdGateway, evidence: EvidenceTable) -> int:

@@ -6,8 +6,9 @@ import logging
 import secrets
 import time
 from collections.abc import Callable
-from contextlib import suppress
+from contextlib import aclosing, suppress
 from dataclasses import astuple
+from functools import partial
 
 import aiohttp
 import msgspec
@@ -38,11 +39,14 @@ from orbitmesh.scenario.nodes import NodeDirectory
 from orbitmesh.store.backup import is_store_initialized
 from orbitmesh.store.client import DeferredStoreClient, StoreClient, create_store_client
 from orbitmesh.store.embedded.sqlite import SqliteStore
+from orbitmesh.store.etcd.client import list_store_ids
+from orbitmesh.store.etcd.gateway import EtcdGateway
 from orbitmesh.store.etcd.maintenance import MemberMaintainer
 from orbitmesh.store.etcd.members import EtcdMember, MemberDisk, MemberReport, get_quota_bytes
 from orbitmesh.store.etcd.start import RETRY_DELAY_S, MemberStarter, StaleLogsError, UnprovenStartError
 from orbitmesh.store.etcd.tls import get_host_files, write_host_credentials
 from orbitmesh.store.interface import ACCEPT_OPTION, RECOVERY_ADVICE, StoreUnavailableError
+from orbitmesh.store.retries import retry_store_call
 from orbitmesh.store.witness import EvidenceTable, Witness
 
 logger = logging.getLogger(__name__)
@@ -54,7 +58,7 @@ WAIT_WARNING_DELAY_S = 5.0
 MAX_NAMED_HOST_COUNT = 8
 STARTS_NAME = "store-starts"
 CANCELLED_RESTORE_NAME = "cancelled-restore"
-REPLACEMENT_ADVICE = "if one is lost, start its --host elsewhere with an empty --state-directory"
+REPLACEMENT_ADVICE = "if one is lost, give its entry in --cluster to a launcher with an empty directory"
 
 
 def prepare_store_files(layout: Layout, options: LaunchOptions, state: StateDirectory) -> None:
@@ -72,7 +76,7 @@ def prepare_store_files(layout: Layout, options: LaunchOptions, state: StateDire
 
 
 class HostStore:
-    """The launcher creates it before it forks, and starts no node before try_open has succeeded."""
+    """The launcher creates it before it forks, and starts no node before open_store."""
 
     def __init__(
         self,
@@ -92,7 +96,10 @@ class HostStore:
         self._tls = get_host_files(state.get_tls_directory()) if self._members else options.store_tls
         self._secret = layout.cluster_key or secrets.token_bytes(32)
         self._client_nodes = [*nodes.stations, *nodes.controllers]
-        self._evidence = EvidenceTable(len(self._client_nodes) + 1)
+        self._evidence = EvidenceTable(len(self._client_nodes) + 2)
+        """The last two slots are those of the launcher and the embedded store."""
+        self.commit_evidence = EvidenceTable(1)
+        """The embedded store's last commit. It is not in _evidence, whose revisions need no further sync."""
         self._shared_texts = SharedSlots(2, str)
         """For the forked processes: the id of the open store, and the result of describe_missing_hosts."""
         self.maintainers: dict[str, MemberMaintainer] = {}
@@ -135,14 +142,15 @@ class HostStore:
         names = sorted(host.name for host in hosts)[:MAX_NAMED_HOST_COUNT]
         return f" {names}; {REPLACEMENT_ADVICE}" if names else ""
 
-    def try_open(self) -> bool:
-        """Return whether the hosts have agreed on the store. Raises UsageError and OSError."""
+    def choose_store(self) -> StoreClaim | None:
+        """Return None until the hosts have agreed. Raises UsageError."""
+        layout, claims = self._layout, {**self._peer_claims, self._layout.local_host: self._claim}
+        return choose_store(layout.local_host.name, {host.name: claims.get(host) for host in layout.hosts})
+
+    async def open_store(self, chosen: StoreClaim) -> None:
+        """Raises UsageError and OSError."""
         layout, state = self._layout, self._state
-        claims = {**self._peer_claims, layout.local_host: self._claim}
-        chosen = choose_store(layout.local_host.name, {host.name: claims.get(host) for host in layout.hosts})
-        if chosen is None:
-            return False
-        store_id = chosen.store_id or stage_restore(state, None)
+        store_id = chosen.store_id or await self._find_external_store_id() or stage_restore(state, None)
         self._claim = replace(self._read_claim(store_id), is_open=True)
         self._save_starts(chosen.starts)
         witness = Witness(self._evidence, len(self._client_nodes), state.get_witness_path(store_id))
@@ -161,7 +169,6 @@ class HostStore:
         self._witness = witness
         self._has_opened.set()
         logger.info("the store's id is %s", store_id)
-        return True
 
     async def ensure_initialized(self, store: StoreClient, deployment: Deployment) -> None:
         """Only a host with the store's pending restore initializes it. Raises StoreUnavailableError."""
@@ -214,10 +221,15 @@ class HostStore:
         while True:
             try:
                 self._check_witnesses()
-                return SqliteStore(self._state.get_store_directory(name, self.get_store_id()) / DATABASE_NAME)
+                break
             except UnprovenStartError as error:
                 log_reason(str(error))
             time.sleep(RETRY_DELAY_S)
+        store = SqliteStore(self._state.get_store_directory(name, self.get_store_id()) / DATABASE_NAME)
+        # The host that received the last confirmation may have been lost before it told this one.
+        if store.revision < (evidence := self.commit_evidence.get_evidence()).revision:
+            Witness(self._evidence, len(self._client_nodes) + 1).record_evidence(evidence)
+        return store
 
     def wait_for_member_start(self, node: int, report_reason: Callable[[str], None]) -> list[str]:
         """Return the command of the node's etcd member, once it may vote. This process must execute it."""
@@ -263,6 +275,25 @@ class HostStore:
 
         return create_signed_route(cluster_key, MEMBER_REPORT_PATH, create_reply)
 
+    async def _find_external_store_id(self) -> str:
+        """An external etcd outlasts the loss of every state directory. Return "" if it has no store."""
+        if not self._is_external:
+            return ""
+        addresses = self._layout.store.partition("://")[2].split(",")
+        async with aclosing(EtcdGateway(addresses, self._tls)) as gateway:
+            while True:
+                try:
+                    store_ids = await retry_store_call(partial(list_store_ids, gateway))
+                    break
+                except StoreUnavailableError as error:
+                    logger.warning("still waiting for the store at %s: %s", self._layout.store, error)
+        if len(store_ids) > 1:
+            raise UsageError(
+                f"--store is {self._layout.store}, which has the stores {store_ids}, and no "
+                "--state-directory names one; give --store-id"
+            )
+        return store_ids[0] if store_ids else ""
+
     def _read_claim(self, store_id: str) -> StoreClaim:
         if not store_id:
             return StoreClaim()
@@ -273,7 +304,8 @@ class HostStore:
         pending_id = read_pending_store_id(state.get_pending_restore_path())
         return StoreClaim(
             store_id,
-            has_store=store_id in {pending_id, state.manifest.store_id, *state.list_store_ids()},
+            has_store=self._is_external
+            or store_id in {pending_id, state.manifest.store_id, *state.list_store_ids()},
             has_pending_restore=store_id == pending_id,
             evidence=read_host_evidence(state.path, store_id),
             starts=starts,
