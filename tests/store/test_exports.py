@@ -7,6 +7,7 @@ import shutil
 from contextlib import closing
 from itertools import count
 
+import google_crc32c
 import pytest
 
 from orbitmesh.errors import UsageError
@@ -244,3 +245,19 @@ def test_damaged_backup_is_unreadable(tmp_path):
         (tmp_path / "damaged").write_bytes(damaged_data)
         with pytest.raises(UsageError, match="is unreadable"):
             read_entries(tmp_path / "damaged")
+
+
+def test_snapshot_without_its_state_supersedes_a_longer_log_of_an_earlier_term(tmp_path):
+    entry, snapshot = (etcd_log._encode_numbers(each) for each in ({2: 2, 3: 200}, {1: 150, 2: 3}))
+    segment_path, checksum = tmp_path / "member/wal/0.wal", 0
+    for path in (segment_path, tmp_path / "member/snap/db"):
+        path.parent.mkdir(parents=True)
+        path.write_bytes(b"" if path == segment_path else b"database")
+    with segment_path.open("ab") as file:
+        for record_type, data in ((etcd_log._ENTRY_RECORD, entry), (etcd_log._SNAPSHOT_RECORD, snapshot)):
+            checksum = google_crc32c.extend(checksum, data)
+            file.write(etcd_log._encode_frame(record_type, data, checksum))
+    assert etcd_log.read_log_position(tmp_path) == (2, 200)
+    etcd_log.commit_last_entry(tmp_path)
+    *_, state = etcd_log._read_records(segment_path.read_bytes())
+    assert etcd_log._decode_message(state.data)[0] == {1: 3, 3: 150}

@@ -80,12 +80,8 @@ def commit_last_entry(copied_directory: Path) -> None:
         records = deque(_read_records(file.read()), maxlen=1)
         if not records:
             raise OSError(f"{Path(file.name).name} has no intact record")
-        checksum = google_crc32c.extend(records[0].checksum, state)
-        record = _encode_numbers({1: _STATE_RECORD, 2: checksum}) + bytes([3 << 3 | 2, len(state)]) + state
-        padding = bytes(-len(record) % 8)
-        padding_field = (_PADDING_FLAG | len(padding)) << 56 if padding else 0
         file.seek(records[0].end_offset)
-        file.write(_FRAME_HEADER.pack(padding_field | len(record)) + record + padding)
+        file.write(_encode_frame(_STATE_RECORD, state, google_crc32c.extend(records[0].checksum, state)))
         file.truncate()
 
 
@@ -161,6 +157,14 @@ def _decode_message(message: bytes) -> tuple[dict[int, int], bytes]:
             return numbers, message[offset : offset + value]
         numbers[tag >> 3] = value
     return numbers, b""
+
+
+def _encode_frame(record_type: int, data: bytes, checksum: int) -> bytes:
+    """data is shorter than 128 bytes, so its length is a varint of one byte."""
+    record = _encode_numbers({1: record_type, 2: checksum}) + bytes([3 << 3 | 2, len(data)]) + data
+    padding = bytes(-len(record) % 8)
+    padding_field = (_PADDING_FLAG | len(padding)) << 56 if padding else 0
+    return _FRAME_HEADER.pack(padding_field | len(record)) + record + padding
 
 
 def _encode_numbers(numbers: dict[int, int]) -> bytes:
