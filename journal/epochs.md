@@ -148,3 +148,12 @@ No weights move and no stream is refused in either. From 0 to 560 s, before thos
 ## Still open
 
 - A prefill stays in the epoch in which it began, so a long prompt delays the lane's next migration.
+
+## Intervals
+
+- The controller asks the planner about each fixed lane every 30 s, or every 5 s if it has a failed satellite or can return home, and about two lanes a second at most.
+- From 20 s of silence a satellite is polled through other stations, so the loss of its nearest station does not fail it. The timeout is 300 s while over a plane's worth are silent,
+  because they probably return together, and their streams use other lanes meanwhile. A retiring lane does not wait for a station that is silent for 15 s.
+- Activation counts cover decode passes, and have a half-life of 60 s, down to 5,000 positions per layer.
+- A transfer has 16 chunks outstanding, and requests the missing ones again after 1 s. A source that sent nothing is replaced, and the received chunks are kept.
+- A rejoining satellite gets the current plans and no history, so the cost does not depend on the length of the outage.

@@ -76,3 +76,22 @@ One stream, median over lanes and 24 orbit times, scheduled links only, in ms:
 With 32 layers on 32 slots, a `spacemoe` subnet is one slot wide. Its eight experts lie up to five planes from the
 gateway, and the subnets in a polar zone reach them only over detours. Its experts also reply to their own gateway,
 where the paper sends the outputs on to the next one.
+
+## The planner's method
+
+1. For each stage count, a dynamic program balances the stages' times, head included.
+2. Pairs are listed in a serpentine through one to four columns, and the list is cut into lanes, each a short closed chain.
+3. Each shape is evaluated at 48 orbit times with drawn link failures, 0.32 streams per satellite and up to a third of the lanes drained. The score is the p99 token time,
+   raised if a prompt of half the context limit would miss its allowance. Within 3% of the best, equal rectangles win, and then the shortest lane.
+4. The chunk size is the smallest, up to 32, that prefills 300 tokens within 10% of the best time.
+5. Every second unused satellite next to a stage that splits its experts holds replicas, and the others stay empty for repairs. A single lane has no backup hosts, so it
+   takes unused satellites until every expert has two hosts. A shell of one plane has no pairs, and so no standbys.
+
+| Scenario | Lanes | Stages | Decode mode | Chunk size | One stream, calculated |
+| --- | --- | --- | --- | --- | --- |
+| `lumara` with fixed lanes | 64 | 8 | sharded | 1 | 607 ms |
+| `lumara-fast` | 128 | 4 | alternate | 32 | 161 ms |
+| `lumara-small-memory` | 15 | 34 | sharded | 1 | 877 ms |
+
+In a repair, a satellite that is in use counts as farther away by half a stage's time. If none has room, the stage continues with one member. The forecast does not know that a repair has put two lanes on one board.
+Experts move through interim hosts only if the gain repays that detour within 30 minutes, in as many layers as slow the lane by 5%, and in two lanes at a time.

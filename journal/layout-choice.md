@@ -128,3 +128,18 @@ The cause was simpler: every lane had its first half in planes 0 and 1, so the s
 
 `tests/bands/test_token_time.py` checks contexts from 100 to 2,000 within 5%, on a model of 4 layers. At 4,000, reached by decoding, the model is 0.4% above the simulator
 for pairs and 3.0% for three members. A prompt of 3,920 tokens on four planes ended with `generation_stalled` instead, at 15e7c17.
+
+## Why each condition
+
+| Condition for bands | Reason |
+| --- | --- |
+| At least 2 KV heads | A group divides attention by KV head |
+| Arithmetic limits a board | Only fixed lanes batch their passes |
+| 2 idle satellites per ring | A pair needs room to slide |
+| A pair takes under 75% of one board's time | Otherwise its link wastes the second board |
+| KV rows take under 10% of a token's time | Bands copy and mirror every row, which would stall tokens |
+| Every layer is in two planes | A plane can fail as a whole |
+| 90% as many satellites as any other shape | One stream's p99 does not show a lack of capacity, as with 3 rings along 4 planes |
+
+Rings across the planes have short links where the planes are close. Along the planes, every satellite can decode all the time.
+The forecast lets a pair slide to mirrors that it takes for idle, so it is optimistic for short rings under load. It omits draws that cut a satellite off, and reports their share.

@@ -127,3 +127,11 @@ it overwrites the old data file, so a second process could load the old code in 
 - The 5 s silence timeout cannot apply before the response headers, because a station may queue a request
   for 10 s without sending a byte. A POST to a paused station therefore costs 12 s; that run had a time to
   first token of 12.7 s.
+
+## Details of the workloads and figures
+
+- Each session has its own random generator, so its turns do not depend on how fast the cluster answers. A new prompt is at most three quarters of the context limit.
+- A refused session offers its turn again after 1 to 1.5 times `Retry-After`.
+- A client cannot tell whether a first prefill makes progress, so only the verdict limits that wait. `resume_or_refuse` is not checked if an overdue connection in an outage got no error.
+- One interval of `compare` in 20 excludes 0 by chance.
+- A token takes about 60 bytes of history, and verifying a whole orbit of `chat` takes 2.3 GB (measured).

@@ -65,3 +65,7 @@ stream, the longest gap was 0.62 to 0.68 s (measured).
 With a cold cache, four operations were compiled twice: the mesh passes read-only arrays, and the reference
 passed writable ones and integer literals. With equal types, the reference's first call fell from 4.9 s to
 2.2 s of CPU (measured), with the same digests and decoding speed.
+
+## Start and footprint
+
+Measured on real processes, on 2 cores: the start takes 55 to 130 s, the state directory 2.8 GB, and the longest gap across a satellite kill 0.7 s.

@@ -48,3 +48,8 @@ Measured on 2 cores that other work shared, so both runs were host-limited, with
 | Two planes of OneWeb, on fixed lanes because they would form only one band | 943 / 1,003 ms | 0 of 862 |
 
 The 7,015 contacts of one orbit of `lumara` are the same as before, and take the same CPU time to list.
+
+## Planes and shifts
+
+The seam is a gap between planes that is 1.5 times as wide as any other. A link is scheduled for 15 s if it has line of sight, and is within the latitude limit, at both ends of that time.
+OneWeb's rings drift apart by a slot in about 10 hours (calculated), and a token crosses that distance twice. The first placement is aligned at the epoch, so after a much later start the rings catch up one slot at a time.

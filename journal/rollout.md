@@ -72,3 +72,11 @@ spans the fault schedule, the kill of the launcher and the restart.
 - No whole rollout under `chat` has been measured, so the ratio of p99 ITL is unknown. One attempt on real processes (33 planes of 12, 133 sessions) was host-limited, with
   a p99 lateness of 130 ms on a shared machine, and had 38 refusals. The transfers added up to about 5 cores there.
 - The prefill backlog that stops admission is that of the whole fleet, and not of each model.
+
+## Order and sources
+
+Lanes that cannot serve switch first, so that the old model's last lane works. A lane closes only after another serving lane's satellites have reported within 5 s, and an
+emptying lane reopens if the others stop serving. A holder that fails, or lacks a block for 60 s, is replaced, which can cause a second uplink (`uplinked_bytes` of a station).
+
+The state directory remembers each lane's model, so a new or rolled-back store gets the newest record of any host. A copy in `models/` with a wrong SHA-256 is loaded from its source again.
+A start with other options overwrites the satellites' weights once the store has answered. If it is stopped before its nodes run, the earlier options preload the deployed model again.
