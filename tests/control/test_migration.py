@@ -14,6 +14,9 @@ def start_migration(cluster: ControlCluster) -> None:
 def test_commit_follows_verification_and_retirement_frees_memory(cluster):
     start_migration(cluster)
     assert cluster.get_record().other_plan.epoch == 2
+    cluster.wait_until(lambda: cluster.get_leader_status()["migrations"], 1)
+    (migration,) = cluster.get_leader_status()["migrations"]
+    assert migration["missing_bytes"] == migration["total_bytes"] > 0
     cluster.wait_for_phase("retiring", 30)
     plan = cluster.get_record().plan
     assert plan.epoch == 2

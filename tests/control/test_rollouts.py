@@ -250,3 +250,27 @@ def test_incompatible_rollouts_are_refused(tiny_model, next_model, stand_in, tmp
     with pytest.raises(UsageError, match="two lanes without a common satellite"):
         cluster.deploy_model(next_model)
     assert get_progress(cluster) is None
+
+
+@LAYOUTS
+def test_status_follows_the_copies_of_a_rollout_and_of_its_reversal(tiny_model, next_model, overrides):
+    cluster = start_mesh(tiny_model, None, *overrides)
+    cluster.deploy_model(next_model)
+    plan, shares = cluster.initial_plan[0], {"emptying": [], "switching": []}
+    names = set(map(cluster.nodes.get_name, plan.satellite_blocks))
+    while not (status := cluster.get_status())["deployment"]["switched_lane_count"]:
+        for migration in status["migrations"]:
+            shares[migration["phase"]].append(migration["missing_bytes"] / migration["total_bytes"])
+        assert {node["name"] for node in status["nodes"] if "phase" in node} in (set(), names)
+        assert cluster.now < 100
+        cluster.run_for(0.2)
+    assert set(shares["emptying"]) == {1} and shares["switching"][0] == 1 > shares["switching"][-1]
+    assert shares["switching"] == sorted(shares["switching"], reverse=True)
+    cluster.cancel_rollout()
+    run_until(cluster, lambda progress: not progress["switched_lane_count"])
+    status = cluster.get_status()
+    assert status["deployment"]["pending_lane_count"] == 1
+    assert {node["name"] for node in status["nodes"] if node.get("phase") == "switching"} == names
+    wait_for_end(cluster, "cancelled")
+    assert not get_progress(cluster)["pending_lane_count"]
+    assert not any("phase" in node for node in cluster.get_status()["nodes"])

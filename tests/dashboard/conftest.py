@@ -42,6 +42,7 @@ def create_status(nodes, contact_plan, station_url):
         "from_epoch": 3,
         "to_epoch": 4,
         "missing_bytes": 250_000_000,
+        "total_bytes": 250_000_000,
     }
     return {
         "time": 0.0,

@@ -1,6 +1,7 @@
 """The page in headless Chromium, at 1,056 satellites."""
 
 import shutil
+from itertools import pairwise
 
 import pytest
 from playwright.sync_api import expect, sync_playwright
@@ -21,6 +22,12 @@ FIND_OVERFLOWS = """() => [...document.querySelectorAll("html, section, .title, 
     .filter(element => element.scrollWidth > element.clientWidth + 1
         || (element.tagName === "SECTION" && element.scrollHeight > element.clientHeight + 1))
     .map(element => element.textContent.trim().slice(0, 30))"""
+GET_SCROLL_REMAINDER = "log => log.scrollHeight - log.scrollTop - log.clientHeight"
+RECORD_ROUTE_LABELS = """() => {
+    window.routeLabels = {};
+    const context = document.getElementById("route-chart").getContext("2d");
+    context.fillText = (text, x, y) => (routeLabels[text] = y);
+}"""
 FAILED_COLOR = [255, 84, 104, 255]
 
 pytestmark = pytest.mark.skipif(CHROMIUM_PATH is None, reason="chromium is not on PATH")
@@ -84,6 +91,18 @@ def test_page_shows_the_cluster_and_follows_it(dashboard, page):
     expect(page.locator("#migrations")).to_contain_text("lane 0, epoch 3 → 4preparing · 250 MB left")
     dashboard.status["migrations"][0]["missing_bytes"] = 62_500_000
     expect(page.locator("#migrations progress")).to_have_js_property("value", 0.75)
+    page.reload()
+    expect(page.locator("#migrations progress")).to_have_js_property("value", 0.75)
+
+
+def test_switching_satellite_does_not_count_as_serving(dashboard, page):
+    initial_image = get_map_image(page)
+    get_entry(dashboard.status, "sat-00-01")["phase"] = "switching"
+    get_entry(dashboard.status, "sat-00-02")["phase"] = "emptying"
+    expect(page.locator("#figures")).to_contain_text("1054 / 1056")
+    assert get_map_image(page) != initial_image
+    page.get_by_label("Node").fill("sat-00-01")
+    expect(page.locator("#selection-summary")).to_contain_text("sat-00-01 · switching")
 
 
 def test_banner_leads_with_the_state_and_its_cause(dashboard, page):
@@ -103,6 +122,14 @@ def test_banner_leads_with_the_state_and_its_cause(dashboard, page):
         "lane_count": 2,
     }
     expect(banner.last).to_have_text("rollout running: next is on 1 of 2 lanes")
+    dashboard.status["deployment"].update(
+        state="cancelled", previous_model="first", switched_lane_count=0, pending_lane_count=1
+    )
+    expect(banner.last).to_have_text(
+        "rollout of next is being cancelled: 1 of 2 lanes must still return to first"
+    )
+    dashboard.status["deployment"]["pending_lane_count"] = 0
+    expect(banner.last).to_have_text("rollout cancelled: next is on 0 of 2 lanes")
     dashboard.status["deployment"] = None
     get_entry(dashboard.status, "station-02")["details"].update(drain_revision=2, drained_nodes=[])
     get_entry(dashboard.status, "station-00")["state"] = "killed"
@@ -234,6 +261,47 @@ def test_chat_keeps_its_input_resumes_and_draws_routes(dashboard, page):
     message.press("Enter")
     expect(log.locator(".error")).to_have_text("The prompt is too long.")
     expect(message).to_have_value("next")
+
+
+def start_reply(dashboard, page, token_count):
+    """The station pauses the reply after token_count tokens."""
+    dashboard.station.token_limit = token_count
+    page.get_by_label("Message").fill("hello")
+    page.get_by_label("Message").press("Enter")
+    expect(page.locator("#chat-log span")).to_have_count(token_count)
+
+
+def test_keyboard_selects_tokens_and_the_chat_scrolls_after_its_box_shrinks(dashboard, page):
+    log, summary = page.locator("#chat-log"), page.locator("#route-summary")
+    start_reply(dashboard, page, 100)
+    page.get_by_label("Message").fill("1\n2\n3\n4")
+    dashboard.station.token_limit = 130
+    expect(summary).to_contain_text("token 129 ")
+    assert log.evaluate(GET_SCROLL_REMAINDER) <= 1 < log.evaluate("log => log.scrollTop")
+    page.get_by_label("Message").press("Shift+Tab")
+    for key, sequence_number in [("ArrowRight", 129), ("ArrowLeft", 128), ("Home", 0), ("ArrowRight", 1)]:
+        page.keyboard.press(key)
+        expect(summary).to_contain_text(f"token {sequence_number} ")
+    dashboard.station.token_limit = 140
+    expect(log.locator("span")).to_have_count(140)
+    expect(log.locator("[aria-current]")).to_have_text(get_token_text(1))
+    expect(log.locator("[aria-current]")).to_be_in_viewport()
+    page.keyboard.press("Escape")
+    dashboard.station.token_limit = 170
+    expect(summary).to_contain_text("token 169 ")
+    assert log.evaluate(GET_SCROLL_REMAINDER) <= 1
+
+
+def test_route_chart_names_every_satellite(dashboard, page):
+    page.set_viewport_size({"width": 1440, "height": 900})
+    page.evaluate(RECORD_ROUTE_LABELS)
+    dashboard.station.trace_length = 64
+    start_reply(dashboard, page, 1)
+    wait_until(lambda: page.evaluate("Object.keys(routeLabels).length"))
+    rows = sorted(y for label, y in page.evaluate("routeLabels").items() if label.startswith("sat-"))
+    assert len(rows) == 16 and min(b - a for a, b in pairwise(rows)) >= 11
+    expect(page.locator("#route-chart")).to_be_in_viewport(ratio=0.99)
+    assert page.evaluate(FIND_OVERFLOWS) == []
 
 
 def test_map_zooms_by_keyboard_and_touch_and_nothing_overflows(page):

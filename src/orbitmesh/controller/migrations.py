@@ -9,8 +9,10 @@ from typing import Any
 
 from orbitmesh.controller.fleet import Fleet
 from orbitmesh.controller.lease import LEADERSHIP_TIMEOUT_S
+from orbitmesh.placement.memory import get_total_bytes
 from orbitmesh.placement.plan import LanePlan
 from orbitmesh.protocol.lane_records import ROLLOUT_PHASES, LaneRecord, Phase
+from orbitmesh.scenario.costs import CostModel
 from orbitmesh.scenario.nodes import NodeDirectory
 
 PHASE_TIMEOUTS_S: dict[Phase, float] = {
@@ -30,8 +32,9 @@ class Migration:
     record: LaneRecord
     start_time: float
     """When this controller first saw the record's phase, in Fleet.time."""
+    required_bytes: dict[int, int]
+    """By satellite, the blocks that the migration adds."""
     awaited_nodes: list[int] = field(default_factory=list)
-    missing_bytes: int = 0
     ready_time: float = math.inf
     """Since when awaited_nodes has been empty."""
 
@@ -39,7 +42,8 @@ class Migration:
 class MigrationTracker:
     """Derives each lane's next record from its stored record and the reports, so any leader can continue."""
 
-    def __init__(self, nodes: NodeDirectory, fleet: Fleet) -> None:
+    def __init__(self, nodes: NodeDirectory, costs: CostModel, fleet: Fleet) -> None:
+        self._costs = costs
         self._nodes = nodes
         self._fleet = fleet
         self._records: dict[int, LaneRecord] = {}
@@ -63,7 +67,9 @@ class MigrationTracker:
                 self._end_phase(self._migrations.pop(lane), record)
             if record.phase != "serving":
                 logger.info("lane %d in epoch %d is %s", lane, record.plan.epoch, record.phase)
-                self._migrations[lane] = Migration(record, self._fleet.time)
+                self._migrations[lane] = Migration(
+                    record, self._fleet.time, self._count_required_bytes(record)
+                )
 
     def advance_migrations(self, now: float) -> list[LaneRecord]:
         """Return the next record of every lane whose phase is complete or has timed out."""
@@ -91,7 +97,9 @@ class MigrationTracker:
             previous_plan = other_plan if record.phase == "retiring" else plan
             migration.awaited_nodes = self._fleet.get_stations_using(previous_plan, record.revision)
         else:
-            self._poll_unready_satellites(migration, other_plan)
+            missing_bytes = self._get_missing_bytes(record)
+            migration.awaited_nodes = [satellite for satellite, count in missing_bytes.items() if count != 0]
+            self._fleet.request_polls(migration.awaited_nodes)
         migration.ready_time = (
             math.inf if migration.awaited_nodes else min(migration.ready_time, self._fleet.time)
         )
@@ -113,18 +121,27 @@ class MigrationTracker:
             return LaneRecord(plan, "restoring" if record.phase == "replacing" else "serving")
         return None
 
-    def _poll_unready_satellites(self, migration: Migration, plan: LanePlan) -> None:
-        """Wait for every satellite of plan, except a failed one that gains nothing or is in a band."""
-        committed_blocks = migration.record.plan.satellite_blocks
-        missing_bytes = {
+    def _get_missing_bytes(self, record: LaneRecord) -> dict[int, int | None]:
+        """Cover every satellite of the target plan, except a failed one that gains nothing or is in a band.
+
+        The value is None until the satellite has reported that plan.
+        """
+        plan, committed_blocks = _get_target_plan(record), record.plan.satellite_blocks
+        return {
             satellite: self._fleet.get_missing_bytes(satellite, plan)
             for satellite, block_ids in plan.satellite_blocks.items()
             if satellite not in self._fleet.failed_satellites
             or not (plan.decode_mode == "band" or block_ids <= committed_blocks.get(satellite, set()))
         }
-        migration.awaited_nodes = [satellite for satellite, count in missing_bytes.items() if count != 0]
-        migration.missing_bytes = sum(count or 0 for count in missing_bytes.values())
-        self._fleet.request_polls(migration.awaited_nodes)
+
+    def _count_required_bytes(self, record: LaneRecord) -> dict[int, int]:
+        source_plan = record.other_plan if record.phase == "retiring" else record.plan
+        keeps_blocks = record.phase not in (*ROLLOUT_PHASES, "restoring")
+        held_blocks = source_plan.satellite_blocks if source_plan and keeps_blocks else {}
+        return {
+            satellite: int(get_total_bytes(block_ids - held_blocks.get(satellite, set()), self._costs))
+            for satellite, block_ids in _get_target_plan(record).satellite_blocks.items()
+        }
 
     def _end_phase(self, migration: Migration, record: LaneRecord) -> None:
         previous = migration.record
@@ -139,12 +156,24 @@ class MigrationTracker:
     def _describe_migration(self, migration: Migration) -> dict[str, Any]:
         record = migration.record
         epochs = [plan.epoch for plan in (record.plan, record.other_plan) if plan]
+        required_bytes = migration.required_bytes
+        missing_bytes = {
+            satellite: required_bytes[satellite] if count is None else count
+            for satellite, count in self._get_missing_bytes(record).items()
+        }
         return {
             "lane": record.plan.lane,
             "phase": record.phase,
             "from_epoch": min(epochs),
             "to_epoch": max(epochs),
             "age_s": self._fleet.time - migration.start_time,
-            "missing_bytes": migration.missing_bytes,
+            "missing_bytes": sum(missing_bytes.values()),
+            # A satellite that has lost its disk also lacks the blocks that it had.
+            "total_bytes": sum(max(required_bytes[node], count) for node, count in missing_bytes.items()),
             "waiting_for": [self._nodes.get_name(node) for node in migration.awaited_nodes],
         }
+
+
+def _get_target_plan(record: LaneRecord) -> LanePlan:
+    """Return the plan with which the lane serves once its migration succeeds."""
+    return record.plan if record.phase == "retiring" else record.other_plan or record.plan

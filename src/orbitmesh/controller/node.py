@@ -35,7 +35,7 @@ class Controller:
         self._lease = Lease(environment)
         self._fleet = Fleet(context, self._network)
         self._activations = ActivationHistory(context.costs.shape)
-        self._tracker = MigrationTracker(context.nodes, self._fleet)
+        self._tracker = MigrationTracker(context.nodes, context.costs, self._fleet)
         self._scheduler = MigrationScheduler(context, self._fleet, self._activations)
         keys = get_deployment_keys(initial_plan, context, placement)
         self._store = RecordStore(environment, keys, initial_plan, self._tracker.observe_records)

@@ -58,6 +58,7 @@ class ClusterView:
             "latitudes": latitudes.round(2).tolist(),
             "longitudes": longitudes.round(2).tolist(),
             "problems": [get_node_problem(entry) for _, entry in sorted(entries.items())],
+            "phases": {node: entry["phase"] for node, entry in entries.items() if "phase" in entry},
             "utilizations": [round(entries[node]["utilization"], 3) for node in self._nodes.satellites],
             "links": [(get_id(link["a"]), get_id(link["b"]), link["up"]) for link in status["links"]],
             "band_lanes": [[list(map(get_id, group)) for group in lane] for lane in status["band_lanes"]],

@@ -82,6 +82,8 @@ def create_summary(status: dict[str, Any]) -> list[tuple[str, str]]:
             names_by_state["dead" if node["name"] in status["dead_satellites"] else node["state"]].append(
                 node["name"]
             )
+        elif "phase" in node:
+            names_by_state[node["phase"]].append(node["name"])
     rows += [(state, join_names(names)) for state, names in names_by_state.items()]
     rows += [
         ("migration", ", ".join(f"{key} {value}" for key, value in migration.items()))

@@ -1,4 +1,4 @@
-// The chat box. Every token of a reply is an element that shows its route when clicked.
+// The chat box. Every token of a reply is an element that shows its route when it is selected.
 
 import { createElement, formatCount, getElement } from "./dom.js";
 import { readChunks, sendJson } from "./http.js";
@@ -10,6 +10,11 @@ export class ChatBox {
   #messages = [];
   #request = null;
   #isTokenPinned = false;
+  /** The chunk of each token's element. */
+  #tokens = new WeakMap();
+  /** Whether the log stays scrolled to its end. */
+  #isFollowing = true;
+  #previousScrollTop = 0;
   #log = getElement("chat-log");
   #input = getElement("chat-input");
   #stationSelect = getElement("chat-station");
@@ -27,6 +32,9 @@ export class ChatBox {
       event.preventDefault();
       this.#input.form.requestSubmit();
     });
+    this.#log.addEventListener("keydown", (event) => this.#handleLogKey(event));
+    this.#log.addEventListener("scroll", () => this.#trackScrolling());
+    new ResizeObserver(() => this.#updateLog()).observe(this.#log);
     getElement("chat-stop").addEventListener("click", () => this.#request.abort());
     getElement("chat-clear").addEventListener("click", () => {
       this.#request?.abort();
@@ -46,9 +54,9 @@ export class ChatBox {
     };
     this.#input.value = "";
     this.#isTokenPinned = false;
+    this.#log.scrollTop = this.#log.scrollHeight;
     this.#appendParagraph("user", content);
     const reply = this.#appendParagraph("assistant");
-    this.#log.scrollTop = this.#log.scrollHeight;
     this.#setRequest(new AbortController());
     try {
       await this.#readReply(body, reply);
@@ -95,17 +103,32 @@ export class ChatBox {
 
   #appendToken(reply, token) {
     const element = createElement("span", {}, token.choices[0].delta.content ?? "");
-    const selectToken = () => {
-      this.#log.querySelector(".selected")?.classList.remove("selected");
-      element.classList.add("selected");
-      this.showToken(token);
-    };
+    this.#tokens.set(element, token);
     element.addEventListener("click", () => {
-      this.#isTokenPinned = !(this.#isTokenPinned && element.classList.contains("selected"));
-      selectToken();
+      this.#isTokenPinned = !(this.#isTokenPinned && element.ariaCurrent);
+      this.#selectToken(element);
     });
     this.#updateLog(() => reply.append(element));
-    if (!this.#isTokenPinned) selectToken();
+    if (!this.#isTokenPinned) this.#selectToken(element);
+  }
+
+  #selectToken(element) {
+    this.#log.querySelector("[aria-current]")?.removeAttribute("aria-current");
+    element.ariaCurrent = "true";
+    this.showToken(this.#tokens.get(element));
+  }
+
+  #handleLogKey(event) {
+    const elements = [...this.#log.querySelectorAll("span")];
+    const [index, lastIndex] = [elements.findIndex((element) => element.ariaCurrent), elements.length - 1];
+    const indexes = { ArrowLeft: index - 1, ArrowRight: index + 1, Home: 0, End: lastIndex, Escape: lastIndex };
+    const element = elements[Math.min(Math.max(indexes[event.key], 0), lastIndex)];
+    if (!element || event.ctrlKey || event.metaKey || event.altKey || event.shiftKey) return;
+    event.preventDefault();
+    this.#isTokenPinned = event.key !== "Escape";
+    this.#selectToken(element);
+    if (this.#isTokenPinned) element.scrollIntoView({ block: "nearest" });
+    else this.#log.scrollTop = this.#log.scrollHeight;
   }
 
   #appendParagraph(className, ...children) {
@@ -116,10 +139,18 @@ export class ChatBox {
 
   /** Scrolls to the end after changeContent, unless the reader has scrolled up. */
   #updateLog(changeContent) {
-    const log = this.#log;
-    const isAtEnd = log.scrollHeight - log.scrollTop - log.clientHeight <= SCROLL_TOLERANCE;
-    changeContent();
-    if (isAtEnd) log.scrollTop = log.scrollHeight;
+    this.#trackScrolling();
+    changeContent?.();
+    if (this.#isFollowing) this.#log.scrollTop = this.#log.scrollHeight;
+    this.#previousScrollTop = this.#log.scrollTop;
+  }
+
+  /** A log that shrinks is no longer at its end either, but keeps its scrollTop. */
+  #trackScrolling() {
+    const { scrollHeight, scrollTop, clientHeight } = this.#log;
+    if (scrollHeight - scrollTop - clientHeight <= SCROLL_TOLERANCE) this.#isFollowing = true;
+    else if (scrollTop < this.#previousScrollTop) this.#isFollowing = false;
+    this.#previousScrollTop = scrollTop;
   }
 
   #setRequest(request) {

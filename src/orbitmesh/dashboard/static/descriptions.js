@@ -10,7 +10,7 @@ export function listStreams(cluster, node) {
 
 export function describeNode(cluster, node) {
   const { state } = cluster;
-  const parts = [cluster.labels[node], state.problems[node] ?? "running"];
+  const parts = [cluster.labels[node], state.problems[node] ?? state.phases[node] ?? "running"];
   if (state.drained_nodes.includes(node) && !state.problems[node]) parts.push("drained");
   if (cluster.isSatellite(node)) parts.push(`${formatPercent(state.utilizations[node])} busy`);
   if (cluster.names[node] === state.leader) parts.push("leader");

@@ -72,7 +72,8 @@ const selection = new Selection(cluster, viewport, () => {
 });
 const faultPanel = new FaultPanel(cluster, selection, () => chatBox.streamId);
 attachMapInput(cluster, viewport, requestRedraw, (nodes) => selection.selectNodes(nodes));
-new ResizeObserver(requestRedraw).observe(viewport.canvas);
+const resizeObserver = new ResizeObserver(requestRedraw);
+for (const canvas of document.querySelectorAll("canvas")) resizeObserver.observe(canvas);
 
 for (let [state, lanes] = initialData; state.instance_id === layout.instance_id; ) {
   Object.assign(cluster, { state, lanes });

@@ -100,7 +100,7 @@ function drawLinks(context, cluster, viewport) {
 function drawNodes(context, cluster, viewport) {
   const { problems, utilizations } = cluster.state;
   const radius = Math.min(5, Math.max(1.5, viewport.width / Math.sqrt(cluster.satelliteCount) / 16));
-  for (const node of cluster.state.drained_nodes) {
+  for (const node of [...cluster.state.drained_nodes, ...Object.keys(cluster.state.phases).map(Number)]) {
     const innerRadius = cluster.isSatellite(node) ? radius + 2 : 7;
     fillCircle(context, viewport.points[node], innerRadius + 2, COLORS.drained);
     fillCircle(context, viewport.points[node], innerRadius, COLORS.ocean);

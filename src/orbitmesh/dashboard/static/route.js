@@ -4,11 +4,14 @@ import { COLORS, drawLabel, fillArrowhead, fillCircle, prepareCanvas, strokeSegm
 import { getElement } from "./dom.js";
 
 const MAX_ANIMATION_MS = 600;
-const MIN_LABEL_HEIGHT = 9;
+const MIN_ROW_HEIGHT = 11;
+const AXIS_HEIGHT = 16;
 
 export class RouteView {
   #trace = [];
   #satellites = [];
+  /** The chart does not shrink within a conversation, which would resize the map from token to token. */
+  #maxRowCount = 0;
   #hops = [];
   #downlink = [];
   #startTime = 0;
@@ -23,6 +26,10 @@ export class RouteView {
   /** Takes a chunk with the id of its station, or null to show no route. */
   showToken(token) {
     this.#trace = token?.trace.toSorted((a, b) => a.layer - b.layer) ?? [];
+    const path = this.#trace.map((entry) => this.cluster.ids.get(entry.satellite));
+    this.#satellites = [...new Set(path)];
+    this.#maxRowCount = token ? Math.max(this.#maxRowCount, this.#satellites.length) : 0;
+    getElement("route-rows").style.setProperty("--chart-height", `${this.#maxRowCount * MIN_ROW_HEIGHT + AXIS_HEIGHT}px`);
     if (!token) {
       cancelAnimationFrame(this.#frame);
       for (const id of ["route-overlay", "route-chart"]) prepareCanvas(getElement(id));
@@ -30,9 +37,7 @@ export class RouteView {
       return;
     }
     const { sequence_number: sequenceNumber, epoch, station } = token;
-    const { ids, labels, hasBands } = this.cluster;
-    const path = this.#trace.map((entry) => ids.get(entry.satellite));
-    this.#satellites = [...new Set(path)];
+    const { labels, hasBands } = this.cluster;
     this.#hops = [...new Map(this.#listHops().map((hop) => [hop.join(), hop])).values()];
     // A trace does not name the member that reports the token. In a band, it is one of the first ring.
     this.#downlink = [hasBands ? path[0] : path.at(-1), station];
@@ -94,14 +99,13 @@ export class RouteView {
 
   #drawChart() {
     const { context, width, height } = prepareCanvas(getElement("route-chart"));
-    const [left, bottom] = [62, height - 16];
+    const [left, bottom] = [62, height - AXIS_HEIGHT];
     const lastLayer = this.#trace.at(-1).layer;
     const [columnWidth, rowHeight] = [(width - left) / (lastLayer + 1), bottom / this.#satellites.length];
-    const labelInterval = Math.ceil(MIN_LABEL_HEIGHT / rowHeight);
     this.#satellites.forEach((node, row) => {
       const y = (row + 0.5) * rowHeight;
       strokeSegments(context, [[left, y, width, y]], { strokeStyle: COLORS.border });
-      if (row % labelInterval === 0) drawLabel(context, this.cluster.names[node], 0, y, "left");
+      drawLabel(context, this.cluster.names[node], 0, y, "left");
     });
     for (const { layer, block, satellite } of this.#trace) {
       const row = this.#satellites.indexOf(this.cluster.ids.get(satellite));

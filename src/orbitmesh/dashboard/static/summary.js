@@ -3,6 +3,8 @@
 import { createElement, createRow, formatCount, formatMegabytes, formatMilliseconds, getElement, updateChildren } from "./dom.js";
 
 const MAX_LISTED_NODE_COUNT = 3;
+/** In its other phases, a satellite lacks the weights to compute. */
+const SERVING_PHASES = [undefined, "emptying", "draining"];
 const LEVEL_TITLES = { serving: "Serving", degraded: "Degraded", down: "Not serving", unknown: "State unknown" };
 
 function renderBanner(level, details) {
@@ -20,9 +22,13 @@ function describeDrains(cluster) {
 
 function describeRollout({ hasBands, state: { deployment } }) {
   if (!deployment) return [];
-  const { state, model, switched_lane_count: switchedCount, lane_count: laneCount } = deployment;
-  const progress = `${model} is on ${switchedCount} of ${formatCount(laneCount, hasBands ? "band" : "lane")}`;
-  return [[`rollout ${state}: ${progress}`, deployment.waiting_reason, deployment.error].filter(Boolean).join("; ")];
+  const { state, model, switched_lane_count: switchedCount, pending_lane_count: pendingCount } = deployment;
+  const lanes = formatCount(deployment.lane_count, hasBands ? "band" : "lane");
+  const progress = state !== "running" && pendingCount
+    ? `rollout of ${model} ${state === "failed" ? "failed" : "is being cancelled"}: ` +
+      `${pendingCount} of ${lanes} must still return to ${deployment.previous_model}`
+    : `rollout ${state}: ${model} is on ${switchedCount} of ${lanes}`;
+  return [[progress, deployment.waiting_reason, deployment.error].filter(Boolean).join("; ")];
 }
 
 export function renderServiceState(cluster) {
@@ -37,7 +43,8 @@ export function renderConnectionError(message) {
 
 export function renderFigures({ layout, state, lanes, satelliteCount, hasBands }) {
   const { traffic, links } = state;
-  const runningCount = state.problems.slice(0, satelliteCount).filter((problem) => !problem).length;
+  const servingCount = state.problems.slice(0, satelliteCount)
+    .filter((problem, node) => !problem && SERVING_PHASES.includes(state.phases[node])).length;
   const figures = {
     "ITL p50": formatMilliseconds(traffic.p50_s),
     "ITL p99": formatMilliseconds(traffic.p99_s),
@@ -45,7 +52,7 @@ export function renderFigures({ layout, state, lanes, satelliteCount, hasBands }
     "Tokens/s": traffic.tokens_per_s?.toFixed(1) ?? "–",
     "Lateness p99": `${state.lateness_p99_ms.toFixed(1)} ms`,
     "Streams + queued": `${traffic.running_count} + ${traffic.waiting_count}`,
-    "Satellites": `${runningCount} / ${satelliteCount}`,
+    "Satellites": `${servingCount} / ${satelliteCount}`,
     "Links down": `${links.filter(([, , isUp]) => !isUp).length} / ${links.length}`,
     "Epoch": `${state.epoch}`,
   };
@@ -62,16 +69,11 @@ export function renderFigures({ layout, state, lanes, satelliteCount, hasBands }
   ].join(" · ");
 }
 
-/** The most bytes that each current migration was seen to lack, which is the full scale of its bar. */
-let totalBytes = new Map();
-
 export function renderMigrations({ hasBands, state: { migrations, migrated_bytes: migratedBytes } }) {
-  totalBytes = new Map(migrations.map(({ to_epoch: epoch, missing_bytes: missingBytes }) =>
-    [epoch, Math.max(1, missingBytes, totalBytes.get(epoch) ?? 0)]));
   getElement("migration-summary").textContent = `${formatMegabytes(migratedBytes)} moved`;
   getElement("migrations").replaceChildren(...migrations.map((migration) => createRow(
     `${hasBands ? "band" : "lane"} ${migration.lane}, epoch ${migration.from_epoch} → ${migration.to_epoch}`,
     `${migration.phase} · ${formatMegabytes(migration.missing_bytes)} left`,
-    createElement("progress", { value: 1 - migration.missing_bytes / totalBytes.get(migration.to_epoch) }),
+    createElement("progress", { value: 1 - migration.missing_bytes / (migration.total_bytes || 1) }),
   )));
 }

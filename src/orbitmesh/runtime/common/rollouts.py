@@ -83,6 +83,7 @@ def describe_rollout(deployment: Deployment, plans: PlanHistory, leader: Mapping
         "previous_model": entries[rollout.previous_model].name,
         "is_changing_lanes": is_pending,
         "switched_lane_count": lane_counts[rollout.model],
+        "pending_lane_count": len(rollout.list_pending_lanes(plans.records.values())),
         "lane_count": len(plans.records),
         "waiting_reason": leader.get("rollout_waiting_reason") if is_pending else None,
         "error": rollout.error,

@@ -8,6 +8,7 @@ import msgspec
 
 from orbitmesh.emulation.faults import ActiveFaults, FaultRecord, NodeState
 from orbitmesh.emulation.node_report import NodeReport
+from orbitmesh.protocol.lane_records import CLOSED_PHASES, ROLLOUT_PHASES
 from orbitmesh.runtime.common.deployment import Deployment
 from orbitmesh.runtime.common.plan_history import PlanHistory
 from orbitmesh.runtime.common.rollouts import describe_rollout
@@ -45,7 +46,11 @@ class StatusBuilder:
         """Return the status of a cluster without a host; the launcher overrides the host's fields."""
         for node, status in statuses.items():
             self.record_counters(node, status)
-        entries = [self._describe_node(node, status) for node, status in sorted(statuses.items())]
+        phases = self._find_satellite_phases(statuses)
+        entries = [
+            self._describe_node(node, status) | ({"phase": phases[node]} if node in phases else {})
+            for node, status in sorted(statuses.items())
+        ]
         leader: dict[str, Any] = next((entry["details"] for entry in entries if entry.get("leader")), {})
         scenario = self._deployment.scenario
         ephemeris = scenario.constellation.ephemeris
@@ -82,6 +87,20 @@ class StatusBuilder:
             "start_time": record.start_time,
             "end_time": None if math.isinf(record.end_time) else record.end_time,
         }
+
+    def _find_satellite_phases(self, statuses: dict[int, NodeStatus]) -> dict[int, str]:
+        """Return the phase of each closed lane's satellites, and "fetching" for others that lack weights."""
+        records = self._plans.records.values()
+        committed_epochs = {(record.plan.lane, record.plan.epoch) for record in records}
+        phases = {
+            node: "fetching"
+            for node, status in statuses.items()
+            if committed_epochs.intersection(map(tuple, status.report.details.get("incomplete_epochs", ())))
+        }
+        for record in records:
+            if record.phase in CLOSED_PHASES + ROLLOUT_PHASES:
+                phases |= dict.fromkeys(record.plan.satellite_blocks, record.phase)
+        return phases
 
     def _describe_band_lanes(self, entries: list[dict[str, Any]]) -> list[list[list[str]]]:
         """Return the satellites of each lane that decodes now, by ring. Stations may share a lane."""
