@@ -47,7 +47,7 @@ class StatusBuilder:
         for node, status in statuses.items():
             self.record_counters(node, status)
         phases = self._find_satellite_phases(statuses)
-        entries = [
+        entries: list[dict[str, Any]] = [
             self._describe_node(node, status) | ({"phase": phases[node]} if node in phases else {})
             for node, status in sorted(statuses.items())
         ]
