@@ -26,11 +26,11 @@ lost the argument. The same guard against aliases of keys also forbade `\u00f8` 
 
 ## Checks
 
-A differential fuzzer compared the rules, the single `%json` and the `jsonschema` package on random schemas of depth 3. In 6,196 schemas and 344,940 values, the rules accepted no invalid value,
+A differential fuzzer compared the rules, the single `%json` and the `jsonschema` package on random schemas of depth 3. In 5,749 schemas and 344,940 values, the rules accepted no invalid value,
 and refused none that `%json` accepted.
 
-My first version refused 4% of those schemas, which `%json` compiled: llguidance drops an optional part that allows no value, but only within one `%json`. Contradictions among `type`, `const` and `enum`
-now select the single `%json`, which leaves 0.3% (7 of 2,674), such as `minItems: 1` with `items: false`. They get a 400.
+My first version refused 156 of 3,480 schemas that `%json` compiled: llguidance drops an optional part that allows no value, but only within one `%json`. Contradictions among `type`, `const` and `enum`
+now select the single `%json`, which leaves 7 of 2,432, such as `minItems: 1` with `items: false`. They get a 400.
 
 A nested grammar does not ignore whitespace after its last lexeme, which a test with an indented call showed.
 
