@@ -1,5 +1,7 @@
 # The store's back ends
 
+[Store ids](store-id.md) have since replaced the generations, the omission of a host and the restore in place that this file describes.
+
 ## Problem
 
 A token's save is on its path to the client, so the variance of the save is added to ITL. The largest

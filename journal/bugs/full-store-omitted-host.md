@@ -1,5 +1,7 @@
 # A full etcd did not start without a lost host
 
+**Superseded** by [one history per store id](../store-id.md), which removed the mechanism and its expected failure.
+
 **Found by** the independent test of the operator's tools. Two of three hosts started with `--accept-stale-store` and a retention of 1 s, and never became ready.
 
 **Cause.** A regression from [starting a generation without an omitted host](omitted-host-makes-store-stale.md). The full store refused that write, so the first host's decision stayed pending.

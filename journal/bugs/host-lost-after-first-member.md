@@ -1,5 +1,7 @@
 # A start waits for a host that is lost after the first etcd member has started (open)
 
+**Superseded** by [one history per store id](../store-id.md), which removed the mechanism and its expected failure.
+
 A regression of 5b1d8bf, which stays, because [the bug that it fixed](omission-in-running-cluster.md) could lose writes.
 
 **Found by** the independent test of that fix, in 2 of 2 runs on three launchers. All started with `--accept-stale-store`, and b's log was behind. Host c was killed as soon as a's etcd process existed.

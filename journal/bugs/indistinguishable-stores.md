@@ -1,5 +1,7 @@
 # Two wrong directories that no start can tell from right ones
 
+**Superseded** by [one history per store id](../store-id.md), which removed the mechanism and its expected failure.
+
 **Found by** reading the limits of [the store's id](foreign-store-at-cold-start.md) and [the generations](old-disk-after-restore.md). The second is fixed after a restore. The rest is **still open**, and cannot be fixed without refusing a start that must succeed.
 
 In both cases the cluster becomes ready on the wrong store, and confirmed streams get 404. An embedded or external store keeps its data, and serves it again with the right directories and `--accept-stale-store`.

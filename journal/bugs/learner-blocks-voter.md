@@ -1,5 +1,7 @@
 # A restarted etcd voter waited without end for a rejoining learner
 
+**Superseded** by [one history per store id](../store-id.md), which removed the mechanism and its expected failure.
+
 **Found by** a tester of the operator's tools, on real processes, in 3 of 3 runs.
 
 **How it showed.** An omitted host returned. Before its member's promotion, the follower's etcd was killed once. Requests got `store_unavailable` until the returned host restarted,

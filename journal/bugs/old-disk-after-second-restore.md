@@ -1,5 +1,7 @@
 # One old directory stops the start after a second restore (open)
 
+**Superseded** by [one history per store id](../store-id.md), which removed the mechanism and its expected failure.
+
 A regression of 6871791, which stays, because [the bug that it fixed](indistinguishable-stores.md) replaced a store.
 
 **Found by** the independent test of that fix. A cluster was restored in place, backed up, and restored into three new directories. One host then returned with its earlier directory, and the start exited with "has served another store".

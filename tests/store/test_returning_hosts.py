@@ -59,11 +59,9 @@ def test_host_with_the_earlier_store_and_its_own_restore_changes_nothing(start_h
         run_command(host, "restore", tmp_path / "backup")
     earlier_files = [read_store_files(host, earlier_id) for host in hosts]
 
-    hosts = start_hosts(names="ab")
-    refused = wait_until(lambda: next((host for host in hosts if host.process.poll() is not None), None))
-    error = refused.wait_for_start_error()
-    assert earlier_id in error and "--store-id" in error
-    stop_hosts(hosts)
+    for host in start_hosts(names="ab"):
+        error = host.wait_for_start_error()
+        assert earlier_id in error and "--store-id" in error
 
     store_id = (first.state_directory / "pending-restore").read_bytes().split(b"\n")[0].split()[-1].decode()
     third.state_directory.rename(tmp_path / "lost")

@@ -11,6 +11,7 @@ import msgspec
 from aiohttp import web
 
 from orbitmesh.emulation.faults import FaultRecord
+from orbitmesh.errors import UsageError
 from orbitmesh.runtime.host.cluster_file import Host
 from orbitmesh.runtime.host.host_assignment import Layout
 from orbitmesh.runtime.host.shared_timelines import PublishedTimeline, SharedTimelines
@@ -25,6 +26,7 @@ MAX_POLLS_PER_S = 40
 """Over all peers. Each reply repeats the time and faults that its host has learned, so these spread in
 a logarithmic number of polls, although the interval for one peer grows with the cluster."""
 POLLS_PER_REPORT = 5
+REFUSAL_POLL_COUNT = 5
 PEER_TIMEOUT_S = 3.0
 MAX_REQUEST_BYTES = 1024
 STATE_PATH = "/v1/state"
@@ -85,7 +87,16 @@ class PeerExchange:
             ).start()
             connector = aiohttp.TCPConnector(limit=0)
             async with aiohttp.ClientSession(connector=connector) as session:
-                await asyncio.gather(*(self._poll_peer(session, host) for host in self.peers))
+                polls = [asyncio.create_task(self._poll_peer(session, host)) for host in self.peers]
+                try:
+                    await asyncio.gather(*polls)
+                finally:
+                    for poll in polls:
+                        poll.cancel()
+        except UsageError:
+            # The other hosts then see the difference too, and do not take this one for lost.
+            await asyncio.sleep(REFUSAL_POLL_COUNT * self._poll_interval_s)
+            raise
         finally:
             await runner.cleanup()
 
