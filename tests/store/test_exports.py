@@ -178,8 +178,11 @@ def test_damaged_data_is_not_taken_for_an_empty_store(host):
     with pytest.raises(UsageError, match="move it away"):
         exports.stage_stale_store(host.state, "embedded", None)
     shutil.rmtree(host.get_directory())
-    with pytest.raises(UsageError, match="has no data of the store"):
-        host.export_entries(is_loss_accepted=True)
+    with pytest.raises(UsageError, match="has no data on this host"):
+        host.export_entries()
+    with pytest.raises(UsageError, match="is not among its stores"):
+        exports.export_store(host.state.path, host.backup_path, "6" * 32, is_loss_accepted=True)
+    assert host.export_entries(is_loss_accepted=True) == {}
     exports.stage_stale_store(host.state, "embedded", None)
     assert read_entries(host.state.get_pending_restore_path()) == {}
 

@@ -39,7 +39,7 @@ ACCEPT_LOSS_OPTION = "--accept-data-loss"
 class _Source(NamedTuple):
     """The most advanced readable data of a store on one host."""
 
-    reader: StoreReader
+    reader: StoreReader | None
     description: str
     loss: str
     """Why it may lack confirmed writes, or ""."""
@@ -52,6 +52,11 @@ def export_store(state_path: Path, backup_path: Path, store_id: str, is_loss_acc
     state = StateDirectory(state_path)
     migrate_store(state, "")
     store_id = store_id or state.find_store_id()
+    if store_id not in (store_ids := state.list_store_ids()):
+        raise UsageError(
+            f"--state-directory is {state_path}: the store {store_id!r} is not among its stores "
+            f"{sorted(store_ids)}; use another host, or another --store-id"
+        )
     store, tls = state.manifest.store, None
     if "://" in store:
         access = read_store_access(state_path)
@@ -59,11 +64,6 @@ def export_store(state_path: Path, backup_path: Path, store_id: str, is_loss_acc
 
     async def export_source() -> str:
         async with _open_source(state, store_id, store, tls, backup_path.parent) as source:
-            if source is None:
-                raise UsageError(
-                    f"--state-directory is {state_path}: it has no data of the store {store_id!r}, and files "
-                    f"of the stores {sorted(state.list_store_ids())}; use another host, or give --store-id"
-                )
             if source.loss and not is_loss_accepted:
                 raise UsageError(
                     f"{source.description} {source.loss}; export a host that is further advanced, or add "
@@ -82,11 +82,11 @@ def stage_stale_store(state: StateDirectory, store: str, tls: TlsFiles | None) -
 
     async def stage_source() -> None:
         async with _open_source(state, state.find_store_id(), store, tls, state.path) as source:
-            if source is not None and not source.loss:
+            if not source.loss:
                 return
             with create_pending_restore(state) as (store_id, file):
-                await write_backup(source.reader if source else None, file)
-            loss = f"{source.description} {source.loss}" if source else "the store has no data"
+                await write_backup(source.reader, file)
+            loss = f"{source.description} {source.loss}"
             logger.warning("%s: %s; continuing in the new store %s", ACCEPT_OPTION, loss, store_id)
 
     asyncio.run(stage_source())
@@ -95,15 +95,16 @@ def stage_stale_store(state: StateDirectory, store: str, tls: TlsFiles | None) -
 @asynccontextmanager
 async def _open_source(
     state: StateDirectory, store_id: str, store: str, tls: TlsFiles | None, copy_parent: Path
-) -> AsyncIterator[_Source | None]:
-    """Yield None if there is no data. A temporary copy is in copy_parent. Raises UsageError."""
+) -> AsyncIterator[_Source]:
+    """A temporary copy is in copy_parent. Raises UsageError."""
+    empty_source = _Source(None, f"the store {store_id}", "has no data on this host")
     try:
         async with AsyncExitStack() as stack:
             if "://" in store:
                 try:
                     copy = await stack.enter_async_context(open_external_store(store, tls, store_id))
                 except StoreRefusedError:  # It lacks the key that identifies a migrated store.
-                    yield None
+                    yield empty_source
                     return
                 yield await _describe_copy(state, store_id, store, copy, None)
             elif positions := _find_data(state, store_id):
@@ -113,7 +114,7 @@ async def _open_source(
                     source = source._replace(loss="is behind a log that cannot be read")
                 yield source
             else:
-                yield None
+                yield empty_source
     except StoreUnavailableError as error:
         raise UsageError(f"cannot read the store {store_id}: {error}") from error
     except OSError as error:
