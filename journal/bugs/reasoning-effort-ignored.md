@@ -24,7 +24,7 @@ Banning the token `<think>` was rejected too: `orbitmesh reference` would need t
 | `reasoning.effort` on chat | Ignored | Applied. On completions, a 400 |
 | `reasoning.mode`, `reasoning.context` | Ignored | A 400 unless they have the default |
 | `tools` and `tool_choice` with a text `prompt` in `/tokenize` | Ignored | A 400, as on completions |
-| `truncation` on chat, `include_reasoning` | Ignored | Implemented with those features |
+| `truncation` on chat, `include_reasoning` | Ignored | See [truncation](../truncation.md) and [reasoning](../reasoning.md) |
 | `seed: -1` | One fixed seed, so every reply to a prompt was the same | The station draws one, as vLLM and llama.cpp do. For `reference`, which draws none, and as `2**64 - 1`, it stays a seed |
 
 Other servers' own options, such as `mirostat`, remain unknown fields, which are accepted.

@@ -13,7 +13,6 @@ from tests.support.fake_station import serve_fake_station
 
 COMPLETION_PATH = "/v1/completions"
 FIELDS_WITHOUT_EFFECT = {
-    "include_reasoning": False,
     "length_penalty": 2.0,
     "metadata": {"ship": "7"},
     "parallel_tool_calls": False,

@@ -25,7 +25,8 @@ class Chat:
     ) -> RelayClient:
         """Stream one reply. A turn that does not complete is left out of the conversation."""
         messages, texts = [*self.messages, {"role": "user", "content": prompt}], []
-        body = json.dumps({"messages": messages, "max_tokens": self.max_tokens, "stream": True}).encode()
+        fields = {"max_tokens": self.max_tokens, "stream": True, "separate_reasoning": False}
+        body = json.dumps({"messages": messages} | fields).encode()
         request = HttpRequest("POST", "/v1/chat/completions", {"Content-Type": "application/json"}, body)
         async with create_http_session(self.api_key) as session:
             stations = HttpStations(session, self.station_urls, self.time_scale)

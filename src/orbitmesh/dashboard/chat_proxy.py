@@ -31,7 +31,8 @@ async def relay_chat(
         )
         client.output.put_nowait(StreamEvent("", msgspec.json.encode({"failover": reason})))
 
-    body = msgspec.json.encode(chat.model_dump(exclude={"station"}) | {"stream": True, "return_trace": True})
+    fields = {"stream": True, "return_trace": True, "separate_reasoning": False}
+    body = msgspec.json.encode(chat.model_dump(exclude={"station"}) | fields)
     request = HttpRequest("POST", "/v1/chat/completions", {"Content-Type": "application/json"}, body)
     async with create_http_session(api_key) as session:
         stations = HttpStations(session, station_urls, time_scale)

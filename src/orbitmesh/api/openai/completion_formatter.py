@@ -57,6 +57,7 @@ class CompletionFormatter(Formatter):
         return b""
 
     def encode_token_event(self, token: Token, text: str, finish_reason: FinishReason | None) -> bytes:
+        text = self._reasoning_parser.add_token(text, finish_reason is not None)
         choice = self._create_choice("delta", [token], text, finish_reason)
         if token.sequence_number <= self._starting_after:
             self._has_reached_start = token.sequence_number == self._starting_after
@@ -82,7 +83,7 @@ class CompletionFormatter(Formatter):
         finish_reason, token_count, held_text, cached_count = finish
         events = b""
         if finish_reason == "cancelled":  # The only reason that no token carries.
-            choice = self._create_choice("delta", [], held_text, finish_reason)
+            choice = self._create_choice("delta", [], self._reasoning_parser.flush(held_text), finish_reason)
             choice.pop("token_ids", None)
             if self._options.is_chat and token_count == 0:
                 choice["delta"]["role"] = "assistant"
@@ -101,7 +102,8 @@ class CompletionFormatter(Formatter):
     ) -> dict[str, Any]:
         finish_reason, token_count, held_text, cached_count = finish
         tokens = [token for token, _, _ in deliveries]
-        text = "".join(text for _, text, _ in deliveries) + held_text
+        text = "".join(self._reasoning_parser.add_token(text, False) for _, text, _ in deliveries)
+        text += self._reasoning_parser.flush(held_text)
         choice = self._create_choice("message", tokens, text, finish_reason)
         if self.error:
             raise self.error
@@ -149,6 +151,8 @@ class CompletionFormatter(Formatter):
     ) -> None:
         message: dict[str, Any] = {"content": text}
         choice[chat_key] = message
+        if reasoning := self._take_reasoning():
+            message["reasoning_content"] = reasoning
         if self._parser:
             parts = self._parser.add_text(text, finish_reason is not None)
             message["content"] = "".join(part.text for part in parts if part.call_index is None)
@@ -197,7 +201,10 @@ class CompletionFormatter(Formatter):
 
     def _create_usage(self, token_count: int, cached_count: int) -> dict[str, Any]:
         token_count = 0 if self._options.omits_reply else token_count
-        return create_usage(len(self._request.prompt_token_ids), token_count, cached_count)
+        usage = create_usage(len(self._request.prompt_token_ids), token_count, cached_count)
+        if self._options.reasoning_block != "none":
+            usage["completion_tokens_details"] = {"reasoning_tokens": self._reasoning_parser.token_count}
+        return usage
 
 
 def create_usage(prompt_count: int, completion_count: int, cached_count: int) -> dict[str, Any]:

@@ -8,19 +8,22 @@ from msgspec.structs import replace
 
 from orbitmesh.api.errors import ApiError
 from orbitmesh.api.openai import schemas
+from orbitmesh.api.openai.template_fields import create_template_variables
 from orbitmesh.model.grammar.grammar import (
     GrammarError,
     create_call_grammar,
     create_json_grammar,
+    create_start_rules,
     remove_annotations,
 )
 from orbitmesh.model.text.call_formats import CALL_FORMATS, REASONING_END, REASONING_START, Reasoning
+from orbitmesh.model.text.reasoning_prompt import is_reasoning_off
 from orbitmesh.model.text.tokenizer import Tokenizer
 from orbitmesh.protocol.streams import StreamRequest
 
 _NO_PARAMETERS = {"type": "object", "additionalProperties": False}
 _PROMPT_SUFFIX_LENGTH = 16
-"""Enough tokens for REASONING_START and the whitespace after it."""
+"""Enough tokens for REASONING_END and the whitespace after it."""
 
 
 class Constraints(NamedTuple):
@@ -28,15 +31,20 @@ class Constraints(NamedTuple):
     """By request parameter. The last one applies."""
     call_format: str = ""
     reasoning: Reasoning = "none"
+    reasoning_block: Reasoning = "none"
+    """ResponseOptions describes these two."""
 
     def adapt_request(self, request: StreamRequest, tokenizer: Tokenizer) -> StreamRequest:
-        """Keep the markers that CallParser reads in the text."""
+        """Keep the markers that CallParser and ReasoningParser read in the text."""
+        markers: list[str] = []
         if call_format := CALL_FORMATS.get(self.call_format):
-            markers = (*call_format.start_markers, call_format.end_marker, REASONING_START, REASONING_END)
-            token_ids = map(tokenizer.find_special_id, markers if request.skip_special_tokens else ())
-            kept_token_ids = tuple(token_id for token_id in token_ids if token_id is not None)
-            request = replace(request, kept_token_ids=kept_token_ids)
-        return request
+            markers += [*call_format.start_markers, call_format.end_marker]
+        if call_format or self.reasoning_block != "none":
+            markers += [REASONING_START, REASONING_END]
+        token_ids = map(tokenizer.find_special_id, markers if request.skip_special_tokens else ())
+        return replace(
+            request, kept_token_ids=tuple(token_id for token_id in token_ids if token_id is not None)
+        )
 
 
 def choose_constraints(body: schemas.GenerationBody, tokenizer: Tokenizer, prompt: Any) -> Constraints:
@@ -49,18 +57,23 @@ def choose_constraints(body: schemas.GenerationBody, tokenizer: Tokenizer, promp
         except GrammarError as error:
             raise ApiError("invalid_value", f"In {parameter}, {error}.", parameter) from None
 
+    block = _find_reasoning_block(body, tokenizer, prompt) if isinstance(body, schemas.ChatBody) else "none"
     reply_schema = _get_reply_schema(body.response_format)
     if reply_schema is not None:
-        add_grammar("response_format", lambda: create_json_grammar(reply_schema))
+        add_grammar(
+            "response_format", lambda: create_json_grammar(reply_schema, create_start_rules(tokenizer, block))
+        )
     if not isinstance(body, schemas.ChatBody) or not (functions := _select_functions(body)):
-        return Constraints(grammars)
+        return Constraints(grammars, reasoning_block=block)
     format_name = tokenizer.tool_prompt.format_name
     allows_text = body.tool_choice == "auto"
     allows_many_calls = body.parallel_tool_calls and isinstance(body.tool_choice, str)
     has_strict_function = any(is_strict for _, is_strict in functions.values())
-    reasoning: Reasoning = "none"
+    reasoning = block
+    parser_reasoning: Reasoning = "none"
     if allows_text and reply_schema is None:
         reasoning = "open" if _opens_reasoning(body, tokenizer, prompt) else "optional"
+        parser_reasoning = reasoning if block == "none" else "optional"
     if grammars or has_strict_function or not (allows_text and allows_many_calls):
         add_grammar(
             "tools",
@@ -74,14 +87,29 @@ def choose_constraints(body: schemas.GenerationBody, tokenizer: Tokenizer, promp
                 reasoning,
             ),
         )
-    return Constraints(grammars, format_name, reasoning)
+    return Constraints(grammars, format_name, parser_reasoning, block)
+
+
+def _find_reasoning_block(body: schemas.ChatBody, tokenizer: Tokenizer, token_ids: list[int]) -> Reasoning:
+    """Return how the reply starts with reasoning that is separated from its answer."""
+    if not (tokenizer.has_reasoning and body.separate_reasoning):
+        return "none"
+    if _opens_reasoning(body, tokenizer, token_ids):
+        return "open"
+    is_off = is_reasoning_off(create_template_variables(body, tokenizer))
+    is_closed = body.continue_final_message or _decode_ending(tokenizer, token_ids).endswith(REASONING_END)
+    return "none" if is_off or is_closed else "optional"
+
+
+def _decode_ending(tokenizer: Tokenizer, token_ids: list[int]) -> str:
+    return tokenizer.decode_tokens(token_ids[-_PROMPT_SUFFIX_LENGTH:]).rstrip()
 
 
 def _opens_reasoning(body: schemas.ChatBody, tokenizer: Tokenizer, token_ids: list[int]) -> bool:
     if body.continue_final_message:
-        content = body.messages[-1].create_template_input()["content"]
+        content = body.messages[-1].get_text()
         return content.lstrip().startswith(REASONING_START) and REASONING_END not in content
-    return tokenizer.decode_tokens(token_ids[-_PROMPT_SUFFIX_LENGTH:]).rstrip().endswith(REASONING_START)
+    return _decode_ending(tokenizer, token_ids).endswith(REASONING_START)
 
 
 def add_schema_instructions(

@@ -10,6 +10,7 @@ import msgspec
 from orbitmesh.api.errors import ApiError
 from orbitmesh.api.openai.call_parser import CallParser
 from orbitmesh.api.openai.legacy_call_parser import LegacyCallParser
+from orbitmesh.api.openai.reasoning_parser import ReasoningParser
 from orbitmesh.model.text.call_formats import Reasoning
 from orbitmesh.model.text.tokenizer import Tokenizer
 from orbitmesh.protocol.streams import FinishReason, StreamRequest, Token
@@ -50,6 +51,11 @@ class ResponseOptions(msgspec.Struct, frozen=True, kw_only=True):
     is_background: bool = False
     # Version 2 lacks the following field.
     reasoning: Reasoning = "none"
+    """For the parser of calls, which gets only the text after reasoning_block."""
+    # Version 3 lacks the following fields.
+    reasoning_block: Reasoning = "none"
+    """The reasoning that is separated from the answer."""
+    includes_reasoning: bool = True
 
 
 def decode_options(request: StreamRequest) -> ResponseOptions:
@@ -60,7 +66,11 @@ def needs_all_tokens(request: StreamRequest) -> bool:
     """Return whether a token's events depend on earlier tokens, which a resume must then read too."""
     options = decode_options(request)
     has_offsets = not options.is_chat and request.sampling.top_logprob_count is not None
-    is_parsed = bool(options.call_format) or _checks_stop_string(request, options)
+    is_parsed = (
+        bool(options.call_format)
+        or options.reasoning_block != "none"
+        or _checks_stop_string(request, options)
+    )
     return has_offsets or is_parsed or options.response_fields is not None
 
 
@@ -99,12 +109,21 @@ class Formatter(ABC):
         self._request = request
         self._options = options
         self._model = model
+        self._markers = [
+            model.tokenizer.get_token_bytes(token_id).decode() for token_id in request.kept_token_ids
+        ]
+        self._reasoning_parser = ReasoningParser(
+            options.reasoning_block, request.continues_prompt, self._markers
+        )
+
+    def _take_reasoning(self) -> str:
+        reasoning = self._reasoning_parser.take_reasoning()
+        return reasoning if self._options.includes_reasoning else ""
 
     def _create_call_parser(self) -> CallParser | LegacyCallParser:
-        tokenizer, options = self._model.tokenizer, self._options
-        markers = [tokenizer.get_token_bytes(token_id).decode() for token_id in self._request.kept_token_ids]
+        options = self._options
         parser_class = CallParser if options.version >= 4 else LegacyCallParser
-        return parser_class(options.call_format, options.reasoning, markers)
+        return parser_class(options.call_format, options.reasoning, self._markers)
 
     def _check_ending(
         self, parser: CallParser | LegacyCallParser | None, token: Token, finish_reason: FinishReason | None

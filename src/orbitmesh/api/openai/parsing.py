@@ -144,6 +144,8 @@ class RequestParser:
             return_token_ids=body.return_token_ids,
             call_format=constraints.call_format,
             reasoning=constraints.reasoning,
+            reasoning_block=constraints.reasoning_block,
+            includes_reasoning=body.include_reasoning,
             omits_reply=body.max_tokens == 0 and not body.max_completion_tokens,
         )
         requests: list[StreamRequest] = []

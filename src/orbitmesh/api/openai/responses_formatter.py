@@ -71,8 +71,10 @@ class ResponsesFormatter(Formatter):
         if token.logprobs:
             entry = format_chat_logprobs(self._model.tokenizer, token)
             self._unsent_logprobs.append(msgspec.Raw(msgspec.json.encode(entry)))
-        for part in self._parser.add_text(text, finish_reason is not None):
-            self._add_part(part)
+        is_last = finish_reason is not None
+        self._add_answer(self._reasoning_parser.add_token(text, is_last), is_last)
+        if self._reasoning_parser.token_count == len(self._token_ids):
+            self._unsent_logprobs = []
         self._check_ending(self._parser, token, finish_reason)
         return self._take_events()
 
@@ -116,11 +118,21 @@ class ResponsesFormatter(Formatter):
         events, self._events = self._events, []
         return b"".join(events)
 
+    def _add_answer(self, text: str, is_last: bool) -> None:
+        """Add the reasoning that has been parsed, and then text."""
+        if reasoning := self._take_reasoning():
+            if not self._items:
+                self._open_item("rs", type="reasoning", summary=[], content=[])
+            self._texts.append(reasoning)
+            self._add_item_event("response.reasoning_text.delta", content_index=0, delta=reasoning)
+        for part in self._parser.add_text(text, is_last):
+            self._add_part(part)
+
     def _add_part(self, part: ReplyPart) -> None:
         is_text = part.call_index is None
         if not self._items or part.name is not None or (is_text and self._items[-1]["type"] != "message"):
             self._close_item("completed")
-            self._open_item(part)
+            self._open_answer_item(part)
         self._texts.append(part.text)
         logprobs, self._unsent_logprobs = self._unsent_logprobs, []
         if is_text:
@@ -131,31 +143,29 @@ class ResponsesFormatter(Formatter):
         else:
             self._add_item_event("response.function_call_arguments.delta", delta=part.text)
 
-    def _open_item(self, part: ReplyPart) -> None:
-        self._texts, self._logprobs = [], []
-        suffix = f"{self._stream_id}_{len(self._items)}"
-        item: dict[str, Any]
+    def _open_answer_item(self, part: ReplyPart) -> None:
         if part.call_index is None:
-            item = {"id": f"msg_{suffix}", "type": "message", "role": "assistant", "content": []}
+            self._open_item("msg", type="message", role="assistant", content=[])
         else:
             call_id = create_call_id(self._stream_id, part.call_index)
-            item = {"id": f"fc_{suffix}", "type": "function_call", "call_id": call_id}
-            item |= {"name": part.name, "arguments": ""}
-        item["status"] = "in_progress"
+            self._open_item("fc", type="function_call", call_id=call_id, name=part.name, arguments="")
+
+    def _open_item(self, id_prefix: str, **fields: Any) -> None:
+        self._texts, self._logprobs = [], []
+        item = {"id": f"{id_prefix}_{self._stream_id}_{len(self._items)}", **fields, "status": "in_progress"}
         self._add_event("response.output_item.added", output_index=len(self._items), item=item)
         self._items.append(item)
-        if part.call_index is None:
+        if "content" in item:
             self._add_item_event("response.content_part.added", content_index=0, part=self._create_content())
 
     def _close_item(self, status: str) -> None:
         if not self._items:
             return
         item, text = self._items[-1], "".join(self._texts)
-        if item["type"] == "message":
+        if "content" in item:
             item["content"] = [content := self._create_content()]
-            self._add_item_event(
-                "response.output_text.done", content_index=0, text=text, logprobs=self._logprobs
-            )
+            logprobs = {"logprobs": self._logprobs} if "logprobs" in content else {}
+            self._add_item_event(f"response.{content['type']}.done", content_index=0, text=text, **logprobs)
             self._add_item_event("response.content_part.done", content_index=0, part=content)
         else:
             item["arguments"] = text
@@ -165,15 +175,16 @@ class ResponsesFormatter(Formatter):
 
     def _create_content(self) -> dict[str, Any]:
         text = "".join(self._texts)
+        if self._items[-1]["type"] == "reasoning":
+            return {"type": "reasoning_text", "text": text}
         return {"type": "output_text", "text": text, "annotations": [], "logprobs": self._logprobs}
 
     def _finish_response(self, finish: Finish) -> dict[str, Any]:
         finish_reason, token_count, held_text, cached_count = finish
         if finish_reason == "cancelled":
-            for part in self._parser.add_text(held_text, is_last=True):
-                self._add_part(part)
+            self._add_answer(self._reasoning_parser.flush(held_text), is_last=True)
         if not self._items:
-            self._open_item(ReplyPart(""))
+            self._open_answer_item(ReplyPart(""))
         self._close_item("completed" if finish_reason == "stop" else "incomplete")
         response = self._create_response(_STATUS_BY_FINISH_REASON[finish_reason])
         if finish_reason == "length":
@@ -183,7 +194,7 @@ class ResponsesFormatter(Formatter):
             "input_tokens": prompt_length,
             "input_tokens_details": {"cached_tokens": cached_count, "cache_write_tokens": 0},
             "output_tokens": token_count,
-            "output_tokens_details": {"reasoning_tokens": 0},
+            "output_tokens_details": {"reasoning_tokens": self._reasoning_parser.token_count},
             "total_tokens": prompt_length + token_count,
         }
         if self._options.return_token_ids:

@@ -32,20 +32,21 @@ Metadata = dict[Annotated[str, Meta(max_length=64)], Annotated[str, Meta(max_len
 
 
 class ContentPart(msgspec.Struct):
-    type: Literal["input_text", "output_text"]
+    type: Literal["input_text", "output_text", "reasoning_text", "summary_text"]
     text: str
 
 
 class InputItem(msgspec.Struct):
-    """A message may omit its type, so the three kinds cannot be a tagged union."""
+    """A message may omit its type, so the kinds cannot be a tagged union."""
 
-    type: Literal["message", "function_call", "function_call_output"] | None = None
+    type: Literal["message", "function_call", "function_call_output", "reasoning"] | None = None
     role: Literal["system", "developer", "user", "assistant"] | None = None
     content: str | list[ContentPart] | None = None
     call_id: str | None = None
     name: str | None = None
     arguments: str | None = None
     output: str | list[ContentPart] | None = None
+    summary: list[ContentPart] | None = None
 
     def __post_init__(self) -> None:
         self.type = self.type or "message"
@@ -132,7 +133,7 @@ class ResponsesRequest:
     def encode_repeated_fields(self) -> dict[str, msgspec.Raw]:
         body = self.body
         names = "instructions previous_response_id max_output_tokens tools tool_choice parallel_tool_calls "
-        names += "background metadata temperature top_p top_logprobs truncation"
+        names += "background metadata temperature top_p top_logprobs truncation reasoning"
         fields = {name: getattr(body, name) for name in names.split()}
         text_format = body.text.format or TextFormat("text")
         if text_format.type == "json_schema":
@@ -142,12 +143,20 @@ class ResponsesRequest:
 
 
 def append_items(earlier_messages: list[Any], items: list[InputItem]) -> list[dict[str, Any]]:
-    """Return the chat messages. Consecutive calls join the assistant's message that precedes them."""
+    """Return the chat messages. Reasoning, the text after it and the calls after either form one message."""
     messages = list(earlier_messages)
     for item in items:
         get = item.get_required
         if item.type == "message":
-            messages.append({"role": get("role"), "content": get("content")})
+            message = {"role": get("role"), "content": get("content")}
+            follows_reasoning = bool(messages) and messages[-1].keys() == {"role", "reasoning_content"}
+            messages.append(
+                messages.pop() | message if follows_reasoning and item.role == "assistant" else message
+            )
+        elif item.type == "reasoning":
+            if item.content or item.summary:  # Another provider's item can have only encrypted_content.
+                reasoning = get("content" if item.content else "summary")
+                messages.append({"role": "assistant", "reasoning_content": reasoning})
         elif item.type == "function_call_output":
             messages.append({"role": "tool", "tool_call_id": get("call_id"), "content": get("output")})
         else:

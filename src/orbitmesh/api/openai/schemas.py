@@ -223,6 +223,8 @@ class GenerationBody(PromptOptions, kw_only=True):
     """The default is true, unless ignore_eos is set and no grammar applies."""
     return_token_ids: bool = False
     return_trace: bool = False
+    separate_reasoning: bool = True
+    include_reasoning: bool = True
     cache_salt: str = ""
     model: str = ""
     response_format: ResponseFormat | None = None

@@ -95,6 +95,7 @@ class HttpTransport(HttpStations):
             "stream": True,
             "stream_options": {"include_usage": True},
             "return_token_ids": True,
+            "separate_reasoning": False,  # The text is checked against the token ids.
             "return_trace": request.return_trace,
             **_create_sampling_fields(request),
         }

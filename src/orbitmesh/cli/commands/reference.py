@@ -10,10 +10,12 @@ from pydantic import BaseModel, ConfigDict, ValidationError
 
 from orbitmesh.cli.options import ModelOption
 from orbitmesh.errors import UsageError
+from orbitmesh.model.text.call_formats import Reasoning
 from orbitmesh.validation import describe_validation_error
 
 if TYPE_CHECKING:
     from orbitmesh.model.sampling_options import SamplingOptions
+    from orbitmesh.model.text.tokenizer import Tokenizer
 
 
 class RequestLine(BaseModel):
@@ -36,9 +38,11 @@ class RequestLine(BaseModel):
     top_logprobs: int | None = None
     echo: bool | None = False
     json_schema: dict[str, Any] | None = None
+    reasoning: Reasoning | None = None
+    """Whether a block of reasoning can precede the JSON of json_schema."""
 
-    def create_options(self) -> "SamplingOptions":
-        from orbitmesh.model.grammar.grammar import create_json_grammar
+    def create_options(self, tokenizer: "Tokenizer") -> "SamplingOptions":
+        from orbitmesh.model.grammar.grammar import create_json_grammar, create_start_rules
         from orbitmesh.model.sampling_options import SamplingOptions
 
         values = self.model_dump(include=set(SamplingOptions.__struct_fields__), exclude_none=True)
@@ -48,8 +52,10 @@ class RequestLine(BaseModel):
             "logit_bias": list((self.logit_bias or {}).items()),
             "top_logprob_count": (self.top_logprobs or 0) if self.echo else self.top_logprobs,
             "returns_prompt_logprobs": bool(self.echo),
-            "grammar": "" if self.json_schema is None else create_json_grammar(self.json_schema),
         }
+        if self.json_schema is not None:
+            start_rules = create_start_rules(tokenizer, self.reasoning or "none")
+            values["grammar"] = create_json_grammar(self.json_schema, start_rules)
         try:
             return msgspec.convert(values, SamplingOptions)
         except msgspec.ValidationError as error:
@@ -72,7 +78,7 @@ def decode_reference(model: ModelOption = None) -> None:
 
     Reads lines of {"prompt_token_ids", "max_tokens", "ignore_eos"} from standard input until it ends,
     and writes lines of {"token_ids", "state_digests"} in the same order. A line may also have the API's
-    sampling fields, "top_logprobs", "echo" and "json_schema".
+    sampling fields, "top_logprobs", "echo", "json_schema" and "reasoning".
     """
     from orbitmesh.model.checkpoint.loading import load_checkpoint
     from orbitmesh.model.grammar.grammar_process import check_grammar
@@ -83,7 +89,7 @@ def decode_reference(model: ModelOption = None) -> None:
     for line_number, line in enumerate(sys.stdin.buffer.read().splitlines(), start=1):
         try:
             if request := _parse_line(line):
-                prompt, options = request.prompt_token_ids, request.create_options()
+                prompt, options = request.prompt_token_ids, request.create_options(checkpoint.tokenizer)
                 validate_request(checkpoint.config, prompt, request.max_tokens, options)
                 if options.grammar:
                     check_grammar(

@@ -42,6 +42,7 @@ MAX_CACHED_STATE_COUNT = 50_000
 
 # Forcing would allow only the tokenizer's own split of a literal, which its normalizer can alter.
 _HEADER = '%llguidance {"no_forcing": true}\n'
+_TEXT_RULE = r"TEXT: /(.|\n)*/"
 _SPACE_RULE = r"SPACE: /[ \t\r\n]{1,24}/"
 _ANNOTATION_KEYWORDS = frozenset({"description", "title", "examples", "default", "$comment", "x-guidance"})
 _SCHEMA_KEYWORDS = frozenset({"items", "prefixItems", "additionalProperties", "anyOf", "allOf", "oneOf"})
@@ -53,8 +54,23 @@ class GrammarError(UsageError):
     """The grammar is invalid or too complex, or it does not allow the given tokens."""
 
 
-def create_json_grammar(schema: Schema) -> str:
-    return _create_grammar(["start: json"], {}, schema)
+def create_json_grammar(schema: Schema, start_rules: Sequence[str] = ("start: answer",)) -> str:
+    """start_rules is a result of create_start_rules."""
+    return _create_grammar([*start_rules, "answer: json"], {}, schema)
+
+
+def create_start_rules(tokenizer: Tokenizer, reasoning: Reasoning) -> list[str]:
+    """Return the rules that precede the rule answer with a block of reasoning. The reply cannot end in it."""
+    if reasoning == "none":
+        return ["start: answer"]
+    rules = [_TEXT_RULE, r"after_start: reasoning /\n{1,4}/? answer"]
+    rules += _create_marker_rules(tokenizer, "reasoning", "TEXT", [REASONING_END])
+    if reasoning == "open":
+        return [*rules, "start: after_start"]
+    return [
+        *rules,
+        f"start: answer | ({' | '.join(_list_spellings(tokenizer, REASONING_START))}) after_start",
+    ]
 
 
 def create_call_grammar(
@@ -69,7 +85,6 @@ def create_call_grammar(
     """functions maps a name to the schema of its arguments, and whether an unenforceable keyword is an error.
 
     allows_text also permits a reply without calls. With reply_schema, that reply is JSON of the schema.
-    Otherwise it can start with reasoning.
     """
     start, end = (
         " | ".join(text for marker in markers for text in _list_spellings(tokenizer, marker))
@@ -87,7 +102,8 @@ def create_call_grammar(
             r'next_call: SPACE? "{" SPACE? "\"" call',
             f'first_call: ({start}) (SPACE? "[")? next_call',
             "calls: first_call" + ' (SPACE? "," next_call | closing first_call)*' * allows_many_calls,
-            "start: calls closing" + " | json" * allows_text,
+            "answer: calls closing" + " | json" * allows_text,
+            *create_start_rules(tokenizer, reasoning),
         ]
     return _create_grammar(rules, functions, reply_schema if allows_text else None)
 
@@ -104,7 +120,7 @@ def _create_text_rules(
     tokens = " | ".join(start_tokens + _list_special_tokens(tokenizer, [call_format.end_marker]))
     markers = " | ".join(map(json.dumps, call_format.start_markers))
     rules = [
-        r"TEXT: /(.|\n)*/",
+        _TEXT_RULE,
         f"mentions: (TEXT ({tokens}))*" if tokens else 'mentions: ""',
         f'OPENING: {_render_repetition(CALL_SEPARATORS)} "{{" {_render_repetition(JSON_WHITESPACE)} "\\""',
         # A lazy lexeme ends at its first match, and takes precedence over a TEXT that includes it.

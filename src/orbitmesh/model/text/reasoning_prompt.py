@@ -1,5 +1,6 @@
 """How a prompt turns a model's reasoning on and off."""
 
+from collections.abc import Mapping
 from typing import Any
 
 from orbitmesh.model.text.call_formats import REASONING_END, REASONING_START
@@ -11,6 +12,10 @@ SWITCH_NAMES = ("enable_thinking", "thinking")
 def create_switch_variables(effort: str) -> dict[str, Any]:
     """effort is a value of the API's reasoning_effort."""
     return dict.fromkeys(SWITCH_NAMES, effort != "none") | {"reasoning_effort": effort}
+
+
+def is_reasoning_off(variables: Mapping[str, Any]) -> bool:
+    return any(variables.get(name) is False for name in SWITCH_NAMES)
 
 
 def close_reasoning(prompt: str, can_start_block: bool) -> str:

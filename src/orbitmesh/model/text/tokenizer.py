@@ -19,7 +19,7 @@ from orbitmesh.errors import UsageError
 from orbitmesh.model.checkpoint.files import report_file_errors
 from orbitmesh.model.text.alternation import render_with_alternation
 from orbitmesh.model.text.call_formats import REASONING_START
-from orbitmesh.model.text.reasoning_prompt import SWITCH_NAMES, close_reasoning, create_switch_variables
+from orbitmesh.model.text.reasoning_prompt import close_reasoning, create_switch_variables, is_reasoning_off
 from orbitmesh.model.text.token_text import IncrementalDecoder, TokenBytes
 from orbitmesh.model.text.tool_prompt import ToolPrompt
 
@@ -128,7 +128,7 @@ class Tokenizer:
     ) -> list[int]:
         """Only the template and an assistant's content can write control tokens. Other text stays text.
 
-        variables go to the template. A false one of SWITCH_NAMES turns reasoning off, whatever the template.
+        variables go to the template. A false switch among them turns reasoning off, whatever the template.
         """
         from transformers.utils.chat_template_utils import encode_marked_chat
 
@@ -144,7 +144,7 @@ class Tokenizer:
             marked_input = _map_user_text(self._mark_text, _ChatInput(messages, tools, variables))
             text = self._render_prompt(options, marked_input)
             self._check_control_tokens(options, marked_input)
-            if add_generation_prompt and any(variables.get(name) is False for name in SWITCH_NAMES):
+            if add_generation_prompt and is_reasoning_off(variables):
                 text = close_reasoning(text, self.has_reasoning and not self.has_reasoning_switch)
             text, marked_count = self._marked_pattern.subn(r"\1".join(MARKER_CHARACTERS), text)
             if not marked_count:
