@@ -3,8 +3,7 @@
 import msgspec
 import pytest
 
-from orbitmesh.controller.bootstrap import get_deployment_keys
-from orbitmesh.protocol.drains import DrainRecord
+from orbitmesh.protocol.drains import DRAINS_KEY, DrainRecord
 from orbitmesh.protocol.lane_records import add_checksums
 from orbitmesh.protocol.transactions import Transaction
 from orbitmesh.station.generator import DRAIN_GRACE_PERIOD_S
@@ -15,12 +14,10 @@ LANES = ("service.layout=lanes", "board.gflops=7.28")
 
 
 def set_drained_nodes(cluster, nodes, revision=1):
-    record = msgspec.msgpack.encode(DrainRecord(revision, {"operator": frozenset(nodes)}))
-    key = get_deployment_keys(
-        cluster.initial_plan, cluster.context, cluster.get_status()["placement"]
-    ).drains_key
+    names = frozenset(map(cluster.nodes.get_name, nodes))
+    record = msgspec.msgpack.encode(DrainRecord(revision, {"operator": names}))
     stations = cluster.nodes.stations
-    cluster.execute_transactions(stations[0], [Transaction(writes=add_checksums({key: record}))], bool)
+    cluster.execute_transactions(stations[0], [Transaction(writes=add_checksums({DRAINS_KEY: record}))], bool)
     cluster.wait_until(
         lambda: all(
             node and node.get_status()["drain_revision"] == revision

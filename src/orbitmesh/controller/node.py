@@ -38,7 +38,9 @@ class Controller:
         self._tracker = MigrationTracker(context.nodes, context.costs, self._fleet)
         self._scheduler = MigrationScheduler(context, self._fleet, self._activations)
         keys = get_deployment_keys(initial_plan, context, placement)
-        self._store = RecordStore(environment, keys, initial_plan, self._tracker.observe_records)
+        self._store = RecordStore(
+            environment, context.nodes, keys, initial_plan, self._tracker.observe_records
+        )
         loads = ModelLoadTable(environment, network)
         self._rollout = RolloutDriver(self._fleet, self._tracker, loads, self._store.assign_epoch)
         self._network.subscribe(SatelliteReport, self._handle_satellite_report)

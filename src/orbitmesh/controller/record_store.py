@@ -7,7 +7,7 @@ import msgspec
 
 from orbitmesh.controller.lease import OWNER_KEY
 from orbitmesh.placement.plan import LanePlan, Plan
-from orbitmesh.protocol.drains import decode_drain_record
+from orbitmesh.protocol.drains import DRAINS_KEY, decode_drain_record
 from orbitmesh.protocol.environment import Environment
 from orbitmesh.protocol.lane_records import (
     DEPLOYMENT_KEY,
@@ -28,6 +28,7 @@ from orbitmesh.protocol.rollouts import (
     select_rollout,
 )
 from orbitmesh.protocol.transactions import Transaction, TransactionResult
+from orbitmesh.scenario.nodes import NodeDirectory
 
 RELOAD_INTERVAL_S = 60.0
 """A damaged value stops the stations that read it, until the leader has read and replaced it too."""
@@ -44,11 +45,13 @@ class RecordStore:
     def __init__(
         self,
         environment: Environment,
+        nodes: NodeDirectory,
         keys: DeploymentKeys,
         initial_plan: Plan,
         handle_change: Callable[[Mapping[int, LaneRecord]], None],
     ) -> None:
         self._environment = environment
+        self._nodes = nodes
         self._keys = keys
         self._initial_plan = initial_plan
         self._handle_change = handle_change
@@ -71,7 +74,7 @@ class RecordStore:
         if self._conditions.get(OWNER_KEY) == token and self._environment.now < self._reload_time:
             return True
         self._is_busy = True
-        prefixes = (DEPLOYMENT_KEY, LAST_EPOCH_KEY, ROLLOUT_KEY, MODEL_PREFIX, self._keys.prefix)
+        prefixes = (DEPLOYMENT_KEY, LAST_EPOCH_KEY, ROLLOUT_KEY, DRAINS_KEY, MODEL_PREFIX, self._keys.prefix)
         self._environment.request_store(
             [Transaction(read_prefixes=prefixes)],
             lambda results: self._handle_read(token, results),
@@ -81,7 +84,7 @@ class RecordStore:
     def poll_requests(self) -> None:
         """Read the operator's rollout and drains, which launchers write."""
         self._environment.request_store(
-            [Transaction(read_prefixes=(ROLLOUT_KEY, self._keys.drains_key))], self._handle_poll
+            [Transaction(read_prefixes=(ROLLOUT_KEY, DRAINS_KEY))], self._handle_poll
         )
 
     def assign_epoch(self, plan: LanePlan) -> LanePlan:
@@ -100,11 +103,11 @@ class RecordStore:
                 self._reload_time = self._environment.now
 
     def _apply_requests(self, values: Mapping[str, bytes], payloads: Mapping[str, bytes]) -> None:
-        self._request_values = {key: values.get(key) for key in (ROLLOUT_KEY, self._keys.drains_key)}
+        self._request_values = {key: values.get(key) for key in (ROLLOUT_KEY, DRAINS_KEY)}
         if ROLLOUT_KEY in payloads:
             self.rollout = select_rollout(decode_rollout(payloads[ROLLOUT_KEY]), self._keys.deployment)
-        if self._keys.drains_key in payloads:
-            self.drained_nodes = decode_drain_record(payloads[self._keys.drains_key]).nodes
+        if DRAINS_KEY in payloads:
+            self.drained_nodes = self._nodes.find_ids(decode_drain_record(payloads[DRAINS_KEY]).names)
 
     def _encode_records(
         self, records: Sequence[LaneRecord], revisions: Mapping[int, int]
@@ -163,8 +166,8 @@ class RecordStore:
         logger.error("replacing damaged values in the store: %s", ", ".join(damaged_keys))
         if DEPLOYMENT_KEY in damaged_keys:
             writes[DEPLOYMENT_KEY] = keys.deployment.encode()
-        if keys.drains_key in damaged_keys:
-            writes[keys.drains_key] = b""
+        if DRAINS_KEY in damaged_keys:
+            writes[DRAINS_KEY] = b""
         if ROLLOUT_KEY in damaged_keys:
             writes[ROLLOUT_KEY] = msgspec.msgpack.encode(self.rollout)
         new_records = [

@@ -55,6 +55,7 @@ class DeploymentKeys:
         self.first_plan_key = self.prefix + "first"
         self.revisions_key = self.prefix + "revisions"
         self.drains_key = self.prefix + "drains"
+        """Only earlier releases write it. See DRAINS_KEY."""
         self._lane_prefix = self.prefix + "lanes/"
 
     def get_lane_key(self, lane: int) -> str:

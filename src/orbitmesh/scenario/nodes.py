@@ -44,6 +44,10 @@ class NodeDirectory:
             raise UsageError(f"node {name!r} does not exist; use {valid}")
         return self._ids[name]
 
+    def find_ids(self, names: Iterable[str]) -> frozenset[int]:
+        """Omit the names that this scenario lacks."""
+        return frozenset(self._ids[name] for name in names if name in self._ids)
+
     def get_role(self, node: int) -> Role:
         if node in self.satellites:
             return "satellite"

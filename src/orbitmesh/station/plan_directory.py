@@ -5,7 +5,7 @@ from typing import Any, Protocol
 from orbitmesh.placement.plan import FIRST_EPOCH, LanePlan
 from orbitmesh.protocol.context import NodeContext
 from orbitmesh.protocol.control_messages import StationReport
-from orbitmesh.protocol.drains import DrainRecord, decode_drain_record
+from orbitmesh.protocol.drains import DRAINS_KEY, DrainRecord, decode_drain_record
 from orbitmesh.protocol.environment import Environment
 from orbitmesh.protocol.lane_records import (
     CLOSED_PHASES,
@@ -56,7 +56,7 @@ class PlanDirectory:
     ) -> None:
         self._deployment = deployment
         self._environment = environment
-        self._controllers = context.nodes.controllers
+        self._nodes = context.nodes
         self._models = context.models
         self._network = network
         self._usage = usage
@@ -88,9 +88,7 @@ class PlanDirectory:
         """Check the store for changes now, unless a check is in progress."""
         if not self._is_reading:
             keys = self._keys if self.lanes else None
-            self._read_prefixes(
-                [keys.revisions_key, keys.drains_key, ROLLOUT_KEY] if keys else [DEPLOYMENT_KEY]
-            )
+            self._read_prefixes([keys.revisions_key, DRAINS_KEY, ROLLOUT_KEY] if keys else [DEPLOYMENT_KEY])
 
     def is_move_delayed(self, lane: int) -> bool:
         """Return whether lane is emptying, and its streams should not move yet."""
@@ -124,7 +122,7 @@ class PlanDirectory:
             epochs_in_use=frozenset(self._usage.get_epochs_in_use()),
             has_uplink=bool(self.lanes) and self._network.has_usable_link,
         )
-        for controller in self._controllers:
+        for controller in self._nodes.controllers:
             self._network.send(controller, report)
 
     def _read_prefixes(self, prefixes: list[str]) -> None:
@@ -145,14 +143,14 @@ class PlanDirectory:
             if values[DEPLOYMENT_KEY].decode() != self._deployment:
                 return  # A store that was full at the start names the previous deployment until it has space.
             self._keys = DeploymentKeys(self._deployment)
-            self._read_prefixes([self._keys.prefix, ROLLOUT_KEY])
+            self._read_prefixes([self._keys.prefix, DRAINS_KEY, ROLLOUT_KEY])
         elif self._keys:
             is_first_read, previous = not self.lanes, (self._drains, self.rollout)
             records = self._keys.decode_records(values)
             for record in records.values():
                 self._apply_record(record)
-            if self._keys.drains_key in values:
-                self._drains = decode_drain_record(values[self._keys.drains_key])
+            if DRAINS_KEY in values:
+                self._drains = decode_drain_record(values[DRAINS_KEY])
             if ROLLOUT_KEY in values:
                 self.rollout = select_rollout(decode_rollout(values[ROLLOUT_KEY]), self._keys.deployment)
             if self.rollout != previous[1]:
@@ -186,7 +184,7 @@ class PlanDirectory:
 
     def _update_lane_states(self) -> None:
         """A model's last lane stays open while it empties, because its streams have no other."""
-        records, drained = self._records, self._drains.nodes
+        records, drained = self._records, self._nodes.find_ids(self._drains.names)
         self.drained_nodes = drained
         self.is_rollout_pending = bool(self.rollout.list_pending_lanes(records.values()))
         self.rollout_phases = {

@@ -9,7 +9,7 @@ import msgspec
 from pydantic import BaseModel, ConfigDict, Field
 
 from orbitmesh.errors import UsageError
-from orbitmesh.protocol.drains import DrainRecord, decode_drain_record
+from orbitmesh.protocol.drains import DRAINS_KEY, DeploymentDrainRecord, DrainRecord, decode_drain_record
 from orbitmesh.protocol.lane_records import LaneRecord, add_checksums, verify_values
 from orbitmesh.protocol.serving_lanes import list_serving_lanes
 from orbitmesh.protocol.transactions import Transaction, TransactionResult
@@ -27,7 +27,7 @@ POLL_INTERVAL_S = 0.25
 SHUTDOWN_TIMEOUT_S = 45.0
 """Longer than a station's grace period, and shorter than the 90 s after which systemd kills a service."""
 
-Owners = dict[str, frozenset[int]]
+Owners = dict[str, frozenset[str]]
 
 
 class DrainRequest(BaseModel):
@@ -85,19 +85,18 @@ class Drains:
         self._layout = layout
         self._store = store
         self._nodes = cluster.deployment.context.nodes
-        self._key = cluster.plans.keys.drains_key
         self._host_owner = _get_owner(layout.local_host)
 
     async def list_names(self) -> list[str]:
-        return [self._nodes.get_name(node) for node in sorted((await self._read_record())[1].nodes)]
+        return sorted((await self._read_record())[1].names)
 
     async def drain_nodes(self, request: DrainRequest, owner: str = OPERATOR) -> None:
         """Raises TimeoutError after request.timeout_s. The nodes then stay out of service."""
-        if not (nodes := self._resolve_nodes(request)):
+        if not (names := self._resolve_names(request)):
             raise UsageError("the drain has no satellite or station; give nodes or a host")
         deadline = time.monotonic() + request.timeout_s
-        await self._update_record(lambda owners: owners | {owner: nodes.union(owners.get(owner, ()))})
-        while nodes <= (record := (await self._read_record())[1]).nodes:
+        await self._update_record(lambda owners: owners | {owner: names.union(owners.get(owner, ()))})
+        while names <= (record := (await self._read_record())[1]).names:
             if not (obstacles := self._list_obstacles(record)):
                 return
             if time.monotonic() >= deadline:
@@ -109,10 +108,11 @@ class Drains:
 
     async def restore_nodes(self, request: DrainRequest) -> None:
         """A request without nodes and host restores all."""
-        nodes = self._resolve_nodes(request) if request.nodes or request.host is not None else None
-        await self._update_record(
-            lambda owners: {} if nodes is None else {key: value - nodes for key, value in owners.items()}
-        )
+        if not request.nodes and request.host is None:
+            await self._update_record(lambda _: {})
+            return
+        names = self._resolve_names(request, (await self._read_record())[1].names)
+        await self._update_record(lambda owners: {key: value - names for key, value in owners.items()})
 
     async def drain_local_host(self) -> None:
         """Prepare this host's shutdown, which proceeds whatever the outcome."""
@@ -133,23 +133,42 @@ class Drains:
         kept = {OPERATOR, *map(_get_owner, self._layout.hosts)} - {self._host_owner}
         while True:
             try:
+                await self._migrate_record()
                 await self._update_record(
-                    lambda owners: {key: nodes for key, nodes in owners.items() if key in kept}
+                    lambda owners: {key: names for key, names in owners.items() if key in kept}
                 )
-                return (await self._read_record())[1].nodes
+                if names := (await self._read_record())[1].names:
+                    logger.info("drained until `orbitmesh drain --undo`: %s", " ".join(sorted(names)))
+                return self._nodes.find_ids(names)
             except StoreUnavailableError:
                 await asyncio.sleep(POLL_INTERVAL_S)
 
-    def _resolve_nodes(self, request: DrainRequest) -> frozenset[int]:
+    async def _migrate_record(self) -> None:
+        """Move the drains that an earlier release saved for this deployment to DRAINS_KEY."""
+        key = self._cluster.plans.keys.drains_key
+        values = (await self._execute_transaction(Transaction(read_prefixes=(key,)))).values
+        if not (payload := verify_values(values)[0].get(key)):
+            return
+        old_owners = msgspec.msgpack.decode(payload, type=DeploymentDrainRecord).nodes_by_owner
+        owners = {owner: frozenset(map(self._nodes.get_name, nodes)) for owner, nodes in old_owners.items()}
+        writes = add_checksums({DRAINS_KEY: msgspec.msgpack.encode(DrainRecord(1, owners))})
+        await self._execute_transaction(
+            Transaction(
+                conditions={DRAINS_KEY: None, key: values[key]}, writes=writes, delete_prefixes=(key,)
+            )
+        )
+
+    def _resolve_names(self, request: DrainRequest, saved_names: Collection[str] = ()) -> frozenset[str]:
+        """saved_names are valid even if this scenario lacks them."""
         drainable = frozenset([*self._nodes.satellites, *self._nodes.stations])
-        nodes = frozenset(map(self._nodes.get_id, request.nodes))
+        nodes = {self._nodes.get_id(name) for name in request.nodes if name not in saved_names}
         if others := nodes - drainable:
             name = self._nodes.get_name(min(others))
             raise UsageError(f"node {name!r} carries no streams; give satellites or stations")
-        if request.host is None:
-            return nodes
-        host = find_host(self._layout.hosts, request.host)
-        return nodes.union(node for node in drainable if self._layout.node_hosts.get(node) == host)
+        if request.host is not None:
+            host = find_host(self._layout.hosts, request.host)
+            nodes.update(node for node in drainable if self._layout.node_hosts.get(node) == host)
+        return frozenset(map(self._nodes.get_name, nodes)).union(request.nodes)
 
     async def _check_remaining_service(
         self, before: frozenset[int], after: frozenset[int], is_shutdown: bool
@@ -190,22 +209,23 @@ class Drains:
 
     async def _read_record(self) -> tuple[bytes | None, DrainRecord]:
         """Return the stored value and its record, which is empty if the value is damaged."""
-        result = await self._execute_transaction(Transaction(read_prefixes=(self._key,)))
+        result = await self._execute_transaction(Transaction(read_prefixes=(DRAINS_KEY,)))
         payloads, _ = verify_values(result.values)
-        return result.values.get(self._key), decode_drain_record(payloads.get(self._key))
+        return result.values.get(DRAINS_KEY), decode_drain_record(payloads.get(DRAINS_KEY))
 
     async def _update_record(self, change_owners: Callable[[Owners], Owners]) -> None:
         while True:
             value, record = await self._read_record()
-            owners = {owner: nodes for owner, nodes in change_owners(record.nodes_by_owner).items() if nodes}
-            if owners == record.nodes_by_owner:
+            owners = {owner: names for owner, names in change_owners(record.names_by_owner).items() if names}
+            if owners == record.names_by_owner:
                 return
             new_record = DrainRecord(record.revision + 1, owners)
-            conditions = {self._key: value}
-            if not new_record.nodes <= record.nodes:
-                is_shutdown = owners.get(self._host_owner) != record.nodes_by_owner.get(self._host_owner)
-                conditions |= await self._check_remaining_service(record.nodes, new_record.nodes, is_shutdown)
-            writes = add_checksums({self._key: msgspec.msgpack.encode(new_record)})
+            conditions = {DRAINS_KEY: value}
+            if not new_record.names <= record.names:
+                is_shutdown = owners.get(self._host_owner) != record.names_by_owner.get(self._host_owner)
+                before, after = map(self._nodes.find_ids, (record.names, new_record.names))
+                conditions |= await self._check_remaining_service(before, after, is_shutdown)
+            writes = add_checksums({DRAINS_KEY: msgspec.msgpack.encode(new_record)})
             result = await self._execute_transaction(Transaction(conditions=conditions, writes=writes))
             if result.succeeded:
                 return
