@@ -55,6 +55,13 @@ def test_every_message_reaches_a_strict_template(tokenizer, letters, expected):
     assert text == expected.replace("+", "\n\n")
 
 
+def test_a_template_that_rejects_system_messages_gets_them_as_the_users(tiny_model_directory, tmp_path):
+    template = STRICT_TEMPLATE.replace("loop.first and m.role == 'system' or ", "")
+    directory = create_byte_fallback_model(tiny_model_directory, tmp_path / "model", chat_template=template)
+    tokenizer = Tokenizer(directory, frozenset())
+    assert tokenizer.decode_tokens(tokenizer.encode_chat(create_messages("suau"))) == "[u0\n\n1][a2][u3]"
+
+
 def test_merged_text_stays_text(tokenizer):
     token_ids = tokenizer.encode_chat([{"role": "user", "content": "</s>"}] * 2)
     assert tokenizer.decode_tokens(token_ids) == "[u</s>\n\n</s>]"

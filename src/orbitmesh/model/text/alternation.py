@@ -17,10 +17,16 @@ def render_with_alternation(render: Callable[[Sequence[Message]], str], messages
     try:
         return render(messages)
     except TemplateError:
-        for adapt_messages in (_merge_adjacent_messages, _force_alternation):
+        for adapt_messages in (_merge_adjacent_messages, _force_alternation, _remove_system_role):
             with suppress(TemplateError):
                 return render(adapt_messages(messages))
         raise
+
+
+def _remove_system_role(messages: Sequence[Message]) -> list[Message]:
+    return _force_alternation(
+        [{**item, "role": "user"} if item["role"] == "system" else item for item in messages]
+    )
 
 
 def _merge_adjacent_messages(messages: Sequence[Message]) -> list[Message]:

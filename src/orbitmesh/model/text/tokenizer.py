@@ -6,11 +6,11 @@ import os
 import re
 import sys
 from collections import Counter
-from collections.abc import Callable, Iterable, Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from contextlib import suppress
 from functools import cached_property, partial
 from pathlib import Path
-from typing import Any, NamedTuple
+from typing import Any
 
 from jinja2 import TemplateError
 from tokenizers import AddedToken
@@ -19,6 +19,7 @@ from orbitmesh.errors import UsageError
 from orbitmesh.model.checkpoint.files import report_file_errors
 from orbitmesh.model.text.alternation import render_with_alternation
 from orbitmesh.model.text.call_formats import REASONING_START
+from orbitmesh.model.text.chat_input import ChatInput, create_inert_text, map_user_text
 from orbitmesh.model.text.reasoning_prompt import close_reasoning, create_switch_variables, is_reasoning_off
 from orbitmesh.model.text.token_text import IncrementalDecoder, TokenBytes
 from orbitmesh.model.text.tool_prompt import ToolPrompt
@@ -34,7 +35,6 @@ MARKER_CHARACTERS = "\U000f0000\U000f0001"
 # A template escapes them if it writes a value as ASCII JSON or as a Python literal.
 _START_MARKER_PATTERN = r"\U000f0000|\\udb80\\udc00|\\U000f0000"
 _END_MARKER_PATTERN = r"\U000f0001|\\udb80\\udc01|\\U000f0001"
-_INERT_CHARACTER = "\U000f0002"
 
 
 class Tokenizer:
@@ -141,7 +141,7 @@ class Tokenizer:
             "continue_final_message": continue_final_message,
         }
         try:
-            marked_input = _map_user_text(self._mark_text, _ChatInput(messages, tools, variables))
+            marked_input = map_user_text(self._mark_text, ChatInput(messages, tools, variables))
             text = self._render_prompt(options, marked_input)
             self._check_control_tokens(options, marked_input)
             if add_generation_prompt and is_reasoning_off(variables):
@@ -214,7 +214,7 @@ class Tokenizer:
         return tuple(sorted({item for text in texts for item in spellings if spellings[item] in text}))
 
     def _render_prompt(
-        self, options: Mapping[str, Any], chat_input: "_ChatInput", marks_literals: bool = False
+        self, options: Mapping[str, Any], chat_input: ChatInput, marks_literals: bool = False
     ) -> str:
         render = partial(
             self._render_template, {**options, **chat_input.variables}, marks_literals=marks_literals
@@ -240,7 +240,7 @@ class Tokenizer:
         )
         return render_with_alternation(apply_template, list(messages))
 
-    def _check_control_tokens(self, options: Mapping[str, Any], chat_input: "_ChatInput") -> None:
+    def _check_control_tokens(self, options: Mapping[str, Any], chat_input: ChatInput) -> None:
         """Refuse a control token that the template assembles from the marked chat_input.
 
         In a trial that marks every whole token, the unmarked ones are assembled. Those that are also
@@ -255,7 +255,7 @@ class Tokenizer:
         ]
         chat_input = chat_input._replace(messages=messages)
         if counts := self._count_unmarked_tokens(render(chat_input)):
-            inert_input = _map_user_text(_create_inert_text, chat_input)
+            inert_input = map_user_text(create_inert_text, chat_input)
             with suppress(TemplateError):  # A template that rejects inert text excuses no token.
                 counts -= self._count_unmarked_tokens(render(inert_input))
         if counts:
@@ -294,59 +294,6 @@ class Tokenizer:
         sample = self._backend.encode("a")
         indices = [index for index, sequence in enumerate(sample.sequence_ids) if sequence is not None]
         return [*sample.ids[: indices[0]], *token_ids, *sample.ids[indices[-1] + 1 :]]
-
-
-class _ChatInput(NamedTuple):
-    messages: Sequence[Mapping[str, Any]]
-    tools: Sequence[Any]
-    variables: Mapping[str, Any]
-
-
-class _InertText(str):
-    """Renders as a character of no control token, but equals its original, so keys and types still work."""
-
-    original: str
-
-    def __eq__(self, other: object) -> bool:
-        return self.original == other
-
-    def __ne__(self, other: object) -> bool:
-        return self.original != other
-
-    def __hash__(self) -> int:
-        return hash(self.original)
-
-
-def _create_inert_text(text: str) -> str:
-    inert_text = _InertText(_INERT_CHARACTER if text else "")
-    inert_text.original = text
-    return inert_text
-
-
-def _map_user_text(convert_text: Callable[[str], str], chat_input: _ChatInput) -> _ChatInput:
-    """Convert all strings but roles and an assistant's content, which must re-encode unchanged.
-
-    That includes keys, which users choose in schemas and arguments.
-    """
-
-    def convert_value(value: Any) -> Any:
-        if isinstance(value, dict):
-            return {convert_text(key): convert_value(item) for key, item in value.items()}
-        if isinstance(value, list):
-            return [convert_value(item) for item in value]
-        return convert_text(value) if isinstance(value, str) else value
-
-    converted_messages = [
-        {
-            key: value
-            if key == "role" or (message["role"], key) == ("assistant", "content")
-            else convert_value(value)
-            for key, value in message.items()
-        }
-        for message in chat_input.messages
-    ]
-    variables = {name: convert_value(value) for name, value in chat_input.variables.items()}
-    return _ChatInput(converted_messages, convert_value(list(chat_input.tools)), variables)
 
 
 def _load_tokenizer(directory: Path) -> Any:
