@@ -1,17 +1,19 @@
 """The gateway and the chat behind a proxy that answers in a station's place."""
 
 import asyncio
+import http.client
+import itertools
 import json
 import socket
 from contextlib import ExitStack
+from functools import partial
 
 import httpx
 import pytest
-from aiohttp import web
 
 from orbitmesh.api import limits
 from orbitmesh.client.chat import Chat
-from orbitmesh.client.gateway import Gateway
+from orbitmesh.client.gateway import serve_gateway
 from orbitmesh.protocol.streams import StreamError
 from tests.support.api_requests import CHAT_PATH, assert_error, create_body, parse_events
 from tests.support.cluster import wait_until
@@ -46,17 +48,7 @@ def stack():
 
 def connect_gateway(stack, urls, retry_timeout_s=20):
     """Return a client of a gateway that runs in a thread."""
-
-    async def serve_gateway(listening_socket):
-        runner = web.AppRunner(Gateway(urls, retry_timeout_s).create_app(), handler_cancellation=True)
-        await runner.setup()
-        await web.SockSite(runner, listening_socket).start()
-        try:
-            await asyncio.Future()
-        finally:
-            await runner.cleanup()
-
-    url = stack.enter_context(serve_in_thread(serve_gateway))
+    url = stack.enter_context(serve_in_thread(partial(serve_gateway, urls, retry_timeout_s)))
     return stack.enter_context(httpx.Client(base_url=url, timeout=30))
 
 
@@ -119,6 +111,44 @@ def test_idempotency_key_is_the_same_through_the_gateway_and_at_a_station(statio
     for url in ("", station.url):
         client.post(url + CHAT_PATH, json=create_body(), headers=headers).raise_for_status()
         assert station.get_last_request().idempotency_key == keys[0].decode("latin-1")
+
+
+UNUSUAL_HEADERS = {
+    "long cookie": b"Cookie: " + b"a" * 60_000,
+    "long name": b"X" * 9000 + b": a",
+    "long forwarded value": b"Origin: https://" + b"a" * 30_000,
+    "many": b"\r\n".join(b"X-%d: a" % index for index in range(2000)),
+    "repeated": b"User-Agent: a\r\nUser-Agent: b\r\nContent-Type: application/json\r\nContent-Type: a/b",
+    "folded": b"X-Note: a\r\n b",
+    "line feed": b"X-Note: a\nX-Other: b",
+    "control character": b"Authorization: Bearer a\x01\x7f",
+    "control character in the key": b"Idempotency-Key: a\x01\tb",
+    "encoded key": b"Idempotency-Key: %20a%C5\r\nX-Idempotency-Key-Encoding: percent",
+    "expectation": b"Expect: other",
+    "upgrade": b"Connection: Upgrade\r\nUpgrade: h2c",
+}
+
+
+def send_raw_request(url, request):
+    """Return the status and the response's Access-Control-Allow-Origin."""
+    with socket.create_connection(("127.0.0.1", httpx.URL(url).port), 30) as connection:
+        connection.sendall(request)
+        response = http.client.HTTPResponse(connection)
+        response.begin()
+        return response.status, response.getheader("Access-Control-Allow-Origin")
+
+
+def test_gateway_accepts_the_headers_that_a_station_accepts(tiny_model, stack):
+    origin = "https://" + "a" * 30_000
+    station = stack.enter_context(serve_fake_station(tiny_model, allowed_origins=[origin]))
+    urls = station.url, str(connect_gateway(stack, [station.url], retry_timeout_s=0).base_url)
+    body, results = json.dumps(create_body()).encode(), {url: {} for url in urls}
+    head = b"POST %b HTTP/1.1\r\nHost: a\r\nContent-Length: %d" % (CHAT_PATH.encode(), len(body))
+    for url, (name, headers) in itertools.product(urls, UNUSUAL_HEADERS.items()):
+        result = send_raw_request(url, b"%b\r\n%b\r\n\r\n%b" % (head, headers, body))
+        results[url][name] = (*result, "key" in name and station.get_last_request().idempotency_key)
+    assert {status for status, *_ in results[station.url].values()} == {200}
+    assert results[urls[1]] == results[station.url]
 
 
 def test_api_key_with_a_byte_that_is_not_utf_8_stays_invalid(tiny_model, stack):

@@ -3,167 +3,177 @@
 import asyncio
 import contextlib
 import logging
+import re
+import socket
 from collections.abc import AsyncIterator, Mapping, Sequence
 from urllib.parse import quote
 
-from aiohttp import HttpVersion11, web
+from starlette.requests import ClientDisconnect, Request
+from starlette.responses import Response
+from starlette.types import Receive, Scope, Send
 
 from orbitmesh.api import limits
 from orbitmesh.api.errors import ApiError
-from orbitmesh.api.http.protocol import WRITE_CHECK_COUNT, count_unsent_bytes, set_reset_on_close
+from orbitmesh.api.http.authentication import Authenticator, get_idempotency_key
+from orbitmesh.api.http.fair_sharing import LoopScheduler
+from orbitmesh.api.http.responses import wait_for_disconnect
+from orbitmesh.api.http.server import serve_limited_app
 from orbitmesh.api.openai.formatting import DONE_EVENT, KEEP_ALIVE_COMMENT, encode_event
 from orbitmesh.api.openai.responses_formatter import encode_response_error
 from orbitmesh.client.http_stations import HttpStations, create_http_session
 from orbitmesh.client.relay import HttpReply, HttpRequest, RelayClient, StreamEvent
 from orbitmesh.client.resumption import Ending
+from orbitmesh.protocol.accounts import AccountTable
 from orbitmesh.protocol.http_codes import KEY_ENCODING_HEADER, STATUS_BY_CODE
 
 MAX_REQUEST_COUNT = 448
 """Each has two sockets, and a common open-file limit is 1,024."""
-_REQUEST_HEADERS = ("Authorization", "Content-Type", "Idempotency-Key", "Origin", "Access-Control-")
+_REQUEST_HEADERS = ("Authorization", "Content-Type", "Content-Encoding", "Origin", "Access-Control-")
 _RESPONSE_HEADERS = (
     *("Content-Type", "Cache-Control", "Retry-After", "Www-Authenticate"),
     *("X-Stream-Id", "X-Accel-Buffering", "Vary", "Access-Control-"),
 )
+_PATH_PATTERN = re.compile(r"/v1/.*|/tokenize|/detokenize|/health", re.DOTALL)
+_CONTROL_CHARACTER_PATTERN = re.compile(r"[\x00-\x08\x0a-\x1f\x7f]")
 
 _logger = logging.getLogger(__name__)
 
 
+async def serve_gateway(
+    station_urls: Sequence[str], retry_timeout_s: float, listening_socket: socket.socket
+) -> None:
+    """Serve until canceled, with a station's HTTP parser, limits and timeouts."""
+    async with create_http_session(None) as session:
+        gateway = Gateway(HttpStations(session, station_urls), retry_timeout_s)
+        await serve_limited_app(gateway, listening_socket, Authenticator(AccountTable()), LoopScheduler())
+
+
 class Gateway:
-    def __init__(self, station_urls: Sequence[str], retry_timeout_s: float) -> None:
-        self._station_urls = station_urls
+    """An ASGI application."""
+
+    def __init__(self, stations: HttpStations, retry_timeout_s: float) -> None:
+        self._stations = stations
         self._retry_timeout_s = retry_timeout_s
         self._station = 0
         """The last one that completed a request."""
         self._request_count = 0
-        self._write_watchers: dict[asyncio.Transport, asyncio.Task[None]] = {}
 
-    def create_app(self) -> web.Application:
-        app = web.Application(client_max_size=limits.MAX_BODY_BYTES)
-        app.cleanup_ctx.append(self._open_session)
-        for path in ("/v1/{path:.*}", "/tokenize", "/detokenize", "/health"):
-            app.router.add_route("*", path, self._handle_request)
-        return app
+    async def __call__(self, scope: Scope, receive: Receive, send: Send) -> None:
+        try:
+            _check_path(scope)
+            async with self._count_request(), scope["state"]["hold_socket"]():
+                request = Request(scope, receive)
+                body = await _read_body(request)
+                async with asyncio.TaskGroup() as tasks:
+                    relay = tasks.create_task(self._relay_request(request, body, send))
+                    watcher = tasks.create_task(wait_for_disconnect(receive))
+                    relay.add_done_callback(lambda _: watcher.cancel())
+                    watcher.add_done_callback(lambda _: relay.cancel())
+        except ApiError as error:
+            await error.create_response()(scope, receive, send)
+        except ClientDisconnect:
+            pass
 
-    async def _open_session(self, _app: web.Application) -> AsyncIterator[None]:
-        async with create_http_session(None) as session:
-            self._stations = HttpStations(session, self._station_urls)
-            yield
-        for watcher in self._write_watchers.values():
-            watcher.cancel()
-
-    async def _handle_request(self, request: web.Request) -> web.StreamResponse:
-        if (transport := request.transport) and transport not in self._write_watchers:
-            watcher = self._write_watchers[transport] = asyncio.create_task(_enforce_write_timeout(transport))
-            watcher.add_done_callback(lambda _: self._write_watchers.pop(transport))
-        if ".." in request.path.split("/"):  # The HTTP client or a proxy would resolve it to any path.
-            message = f"{request.method} {request.raw_path} is not part of this API."
-            return _create_error_response(ApiError("unknown_url", message))
+    @contextlib.asynccontextmanager
+    async def _count_request(self) -> AsyncIterator[None]:
         if self._request_count >= MAX_REQUEST_COUNT:
             message = f"The gateway has {MAX_REQUEST_COUNT} open requests; retry later."
-            return _create_error_response(ApiError("too_many_connections", message))
+            raise ApiError("too_many_connections", message)
         self._request_count += 1
         try:
-            async with asyncio.timeout(limits.REQUEST_TIMEOUT_S):
-                body = await request.read()
-            return await self._relay_request(request, body)
-        except web.HTTPRequestEntityTooLarge:
-            message = f"The body exceeds the limit of {limits.MAX_BODY_BYTES} bytes."
-            return _create_error_response(ApiError("body_too_large", message))
+            yield
         finally:
             self._request_count -= 1
 
-    async def _relay_request(self, request: web.Request, body: bytes) -> web.StreamResponse:
-        headers = _create_request_headers(request)
-        relayed = HttpRequest(request.method, request.rel_url.raw_path_qs, headers, body)
-        timeout_s = 0.0 if request.path == "/health" else self._retry_timeout_s
+    async def _relay_request(self, request: Request, body: bytes, send: Send) -> None:
+        path, query = request.scope["path"], request.scope["query_string"].decode()
+        target = quote(path) + (query and f"?{query}")
+        relayed = HttpRequest(request.method, target, _create_request_headers(request), body)
+        timeout_s = 0.0 if path == "/health" else self._retry_timeout_s
         client = RelayClient(self._stations, self._station, relayed, timeout_s, _log_failure)
         try:
             if isinstance(start := await client.output.get(), HttpReply):
-                response = web.StreamResponse(headers=_select_headers(start.headers, _RESPONSE_HEADERS))
-                with contextlib.suppress(ConnectionError):
-                    await _write_stream(client, request, response)
-                return response
+                headers = _encode_response_headers(start.headers)
+                await send({"type": "http.response.start", "status": 200, "headers": headers})
+                await _write_events(client, send)
+                await send({"type": "http.response.body", "body": _encode_last_event(client, request)})
+                return
             if reply := client.reply:
-                headers = _select_headers(reply.headers, _RESPONSE_HEADERS)
-                return web.Response(status=reply.status, headers=headers, body=reply.body)
-            return _create_error_response(_convert_ending(client.ending))
+                response = Response(reply.body, reply.status)
+                response.raw_headers += _encode_response_headers(reply.headers)
+            else:
+                response = _convert_ending(client.ending).create_response()
+            await response(request.scope, request.receive, send)
         finally:
             client.stop()
             if client.outcome == "completed":
                 self._station = client.station
 
 
-async def _enforce_write_timeout(transport: asyncio.Transport) -> None:
-    """Run until transport has closed, because a response's last bytes are written after its handler ends."""
-    previous_bytes = blocked_check_count = 0
-    while transport.get_write_buffer_size() or not transport.is_closing():
-        unsent_bytes = transport.get_write_buffer_size() and count_unsent_bytes(transport)
-        is_blocked = unsent_bytes and unsent_bytes == previous_bytes
-        previous_bytes, blocked_check_count = unsent_bytes, blocked_check_count + 1 if is_blocked else 0
-        if blocked_check_count == WRITE_CHECK_COUNT:
-            set_reset_on_close(transport, True)
-            transport.abort()
-        await asyncio.sleep(limits.WRITE_TIMEOUT_S / WRITE_CHECK_COUNT)
+def _check_path(scope: Scope) -> None:
+    """The HTTP client or a proxy would resolve a ".." segment to any path."""
+    if not _PATH_PATTERN.fullmatch(path := scope["path"]) or ".." in path.split("/"):
+        raise ApiError("unknown_url", f"{scope['method']} {path} is not part of this API.")
 
 
-async def _write_stream(client: RelayClient, request: web.Request, response: web.StreamResponse) -> None:
-    is_chunked = request.version >= HttpVersion11
-    if not is_chunked and request.transport:
-        response.force_close()  # aiohttp honors Connection: keep-alive, although only EOF ends this body.
-        set_reset_on_close(request.transport, True)
-        request.transport.set_write_buffer_limits(0)  # write_eof then waits until the kernel has every byte.
-    await response.prepare(request)
-    await _write_events(client, response)
-    await response.write_eof(_encode_last_event(client, request))
-    if not is_chunked and request.transport:
-        set_reset_on_close(request.transport, False)
+async def _read_body(request: Request) -> bytes:
+    body = bytearray()
+    async for data in request.stream():
+        body += data
+        if len(body) > limits.MAX_BODY_BYTES:
+            raise ApiError("body_too_large", f"The body exceeds the limit of {limits.MAX_BODY_BYTES} bytes.")
+    return bytes(body)
 
 
-async def _write_events(client: RelayClient, response: web.StreamResponse) -> None:
+async def _write_events(client: RelayClient, send: Send) -> None:
     while True:
         try:
             async with asyncio.timeout(limits.KEEP_ALIVE_INTERVAL_S):
                 event = await client.output.get()
         except TimeoutError:
-            await response.write(KEEP_ALIVE_COMMENT)
-            continue
-        if not isinstance(event, StreamEvent):
-            break
-        type_line = f"event: {event.type}\n" if event.type else ""
-        await response.write(b"%bdata: %b\n\n" % (type_line.encode(), event.data))
+            data = KEEP_ALIVE_COMMENT
+        else:
+            if not isinstance(event, StreamEvent):
+                return
+            type_line = f"event: {event.type}\n" if event.type else ""
+            data = b"%bdata: %b\n\n" % (type_line.encode(), event.data)
+        await send({"type": "http.response.body", "body": data, "more_body": True})
 
 
-def _encode_last_event(client: RelayClient, request: web.Request) -> bytes:
+def _encode_last_event(client: RelayClient, request: Request) -> bytes:
     if client.outcome == "completed":
         return DONE_EVENT
     error = _convert_ending(client.ending)
-    if not request.path.startswith("/v1/responses"):
+    if not request.scope["path"].startswith("/v1/responses"):
         return encode_event(error.create_body())
     sequence_number = client.last_sequence_number
     with contextlib.suppress(ValueError):  # A resume can fail before its first event.
-        sequence_number = max(sequence_number, int(request.query.get("starting_after", -1)))
+        sequence_number = max(sequence_number, int(request.query_params.get("starting_after", -1)))
     return encode_response_error(error, sequence_number)
 
 
-def _select_headers(headers: Mapping[str, str], prefixes: tuple[str, ...]) -> dict[str, str]:
-    """Replace bytes that are not UTF-8 with U+FFFD. aiohttp omits them, which can make a value valid."""
-    return {
-        name.title(): value.encode(errors="surrogateescape").decode(errors="replace")
+def _encode_response_headers(headers: Mapping[str, str]) -> list[tuple[bytes, bytes]]:
+    return [
+        (name.lower().encode(), value.strip(" \t").encode(errors="surrogateescape"))
         for name, value in headers.items()
-        if name.title().startswith(prefixes)
+        if name.title().startswith(_RESPONSE_HEADERS)
+    ]
+
+
+def _create_request_headers(request: Request) -> dict[str, str]:
+    """aiohttp sends neither control characters nor bytes that are not UTF-8.
+
+    They become U+FFFD, which cannot make a value valid. Only the Idempotency-Key needs every byte.
+    """
+    headers = {
+        name: _CONTROL_CHARACTER_PATTERN.sub("\ufffd", value.decode(errors="replace"))
+        for raw_name, value in request.headers.raw
+        if (name := raw_name.decode().title()).startswith(_REQUEST_HEADERS)
     }
-
-
-def _create_request_headers(request: web.Request) -> dict[str, str]:
-    """Preserve the bytes of the first Idempotency-Key, which is the one that a station reads."""
-    headers = _select_headers(request.headers, _REQUEST_HEADERS)
-    if (key := request.headers.get("Idempotency-Key")) is not None:
-        try:
-            key.encode()
-        except UnicodeEncodeError:
-            key, headers[KEY_ENCODING_HEADER] = quote(key, errors="surrogateescape"), "percent"
+    if (key := get_idempotency_key(request)) is not None:
         headers["Idempotency-Key"] = key
+        if not (key.isascii() and key.isprintable() and key == key.strip()):
+            headers |= {"Idempotency-Key": quote(key, encoding="latin-1"), KEY_ENCODING_HEADER: "percent"}
     return headers
 
 
@@ -171,11 +181,6 @@ def _convert_ending(ending: Ending) -> ApiError:
     if ending.code in STATUS_BY_CODE:
         return ApiError(ending.code, ending.message)
     return ApiError("stations_unreachable", f"The gateway reached no station. The last attempt: {ending}.")
-
-
-def _create_error_response(error: ApiError) -> web.Response:
-    response = error.create_response()
-    return web.Response(status=response.status_code, headers=response.headers, body=response.body)
 
 
 def _log_failure(url: str, ending: Ending) -> None:

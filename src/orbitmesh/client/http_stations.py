@@ -8,6 +8,7 @@ from typing import Any
 import aiohttp
 import msgspec
 
+from orbitmesh.api import limits
 from orbitmesh.client.resumption import Ending, is_retryable_status
 from orbitmesh.protocol.environment import Cancellable
 from orbitmesh.protocol.http_codes import STATUS_BY_CODE
@@ -40,6 +41,7 @@ def create_http_session(api_key: str | None) -> aiohttp.ClientSession:
         timeout=aiohttp.ClientTimeout(),
         headers={"Authorization": f"Bearer {api_key}"} if api_key else None,
         cookie_jar=aiohttp.DummyCookieJar(),
+        max_field_size=2 * limits.MAX_HEADER_BYTES,  # A CORS response repeats a header of the request.
     )
 
 

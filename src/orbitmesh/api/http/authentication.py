@@ -1,11 +1,13 @@
-"""API keys and the scopes that they own."""
+"""API keys, the scopes that they own, and the Idempotency-Key within a scope."""
 
 import hashlib
+from urllib.parse import unquote
 
 from fastapi import Request
 
 from orbitmesh.api.errors import ApiError
 from orbitmesh.protocol.accounts import AccountTable
+from orbitmesh.protocol.http_codes import KEY_ENCODING_HEADER
 
 ANONYMOUS_CLIENT = "anonymous"
 """The client of monitoring requests, and of requests without a valid key. No scope has this value."""
@@ -38,3 +40,10 @@ def authenticate_request(request: Request) -> str:
     if client == ANONYMOUS_CLIENT:
         raise ApiError("invalid_api_key", "Missing or wrong API key; send 'Authorization: Bearer KEY'.")
     return client
+
+
+def get_idempotency_key(request: Request) -> str | None:
+    key = request.headers.get("idempotency-key")
+    if key and request.headers.get(KEY_ENCODING_HEADER) == "percent":
+        return unquote(key, encoding="latin-1")  # Starlette's encoding of headers.
+    return key

@@ -8,7 +8,7 @@ from collections.abc import Iterator
 from typing import Any
 
 import uvicorn
-from fastapi import FastAPI
+from starlette.types import ASGIApp
 
 MAX_ACCEPT_COUNT = 4
 """Per iteration of the event loop. The other connections wait in the kernel's backlog."""
@@ -36,7 +36,7 @@ def _should_log_record(record: logging.LogRecord) -> bool:
     return not (task and task.cancelling())
 
 
-async def serve_app(app: FastAPI, listening_socket: socket.socket, http: Any = "h11", **options: Any) -> None:
+async def serve_app(app: ASGIApp, listening_socket: socket.socket, http: Any = "h11", **options: Any) -> None:
     """Serve until canceled. http and options are arguments of uvicorn.Config.
 
     The parser is h11, because httptools drops the body of a request that offers an upgrade to HTTP/2.

@@ -180,6 +180,7 @@ class LimitedHttpProtocol(H11Protocol, asyncio.BufferedProtocol):
 
     def _check_write_progress(self) -> None:
         if self.measure_blocked_time() >= limits.WRITE_TIMEOUT_S:
+            set_reset_on_close(self.transport, True)
             self.transport.abort()
         else:
             delay_s = limits.WRITE_TIMEOUT_S / WRITE_CHECK_COUNT

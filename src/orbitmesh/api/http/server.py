@@ -5,6 +5,8 @@ import sys
 from collections.abc import Sequence
 from functools import partial
 
+from starlette.types import ASGIApp
+
 from orbitmesh.api import limits
 from orbitmesh.api.http.app import create_app
 from orbitmesh.api.http.authentication import Authenticator
@@ -28,10 +30,18 @@ async def serve_api(
     """Serve until canceled."""
     sys.setswitchinterval(THREAD_SWITCH_INTERVAL_S)
     scheduler = LoopScheduler()
+    app = create_app(station, scheduler, enter_node, time_scale, allowed_origins)
+    await serve_limited_app(app, listening_socket, Authenticator(station.accounts), scheduler)
+
+
+async def serve_limited_app(
+    app: ASGIApp, listening_socket: socket.socket, authenticator: Authenticator, scheduler: LoopScheduler
+) -> None:
+    """Serve until canceled, with the limits and timeouts that stations and the gateway share."""
     await serve_app(
-        create_app(station, scheduler, enter_node, time_scale, allowed_origins),
+        app,
         listening_socket,
-        http=partial(LimitedHttpProtocol, Authenticator(station.accounts), scheduler, SocketTable()),
+        http=partial(LimitedHttpProtocol, authenticator, scheduler, SocketTable()),
         server_header=False,
         timeout_keep_alive=limits.IDLE_TIMEOUT_S,
         h11_max_incomplete_event_size=limits.MAX_HEADER_BYTES,

@@ -1,6 +1,8 @@
 """`orbitmesh gateway`: a local endpoint for a site with an unreliable last hop."""
 
+import contextlib
 import logging
+import signal
 import socket
 from typing import Annotated
 
@@ -8,8 +10,6 @@ import typer
 
 from orbitmesh.cli.client_options import DEFAULT_RETRY_TIMEOUT_S, RetryTimeoutOption, check_station_urls
 from orbitmesh.errors import UsageError
-
-SHUTDOWN_TIMEOUT_S = 1.0
 
 
 def register_commands(app: typer.Typer) -> None:
@@ -28,9 +28,9 @@ def run_gateway(
     retry_timeout_s: RetryTimeoutOption = DEFAULT_RETRY_TIMEOUT_S,
 ) -> None:
     """Serve the station API locally, and repeat and resume requests until their replies are complete."""
-    from aiohttp import web
+    import asyncio
 
-    from orbitmesh.client.gateway import Gateway
+    from orbitmesh.client.gateway import serve_gateway
 
     check_station_urls(urls := station_urls + (further_urls or []))
     try:
@@ -38,12 +38,13 @@ def run_gateway(
     except OSError as error:
         raise UsageError(f"--bind {bind} --port {port}: {error.strerror}; choose others") from None
     logging.basicConfig(format="%(asctime)s %(message)s")
-    web.run_app(
-        Gateway(urls, retry_timeout_s).create_app(),
-        sock=listening_socket,
-        handler_cancellation=True,
-        shutdown_timeout=SHUTDOWN_TIMEOUT_S,
-        keepalive_timeout=75,
-        access_log=None,
-        print=lambda _: print(f"ready: http://{bind}:{port}/v1", flush=True),
-    )
+
+    async def serve_until_signal() -> None:
+        task = asyncio.create_task(serve_gateway(urls, retry_timeout_s, listening_socket))
+        for signal_number in (signal.SIGINT, signal.SIGTERM):
+            asyncio.get_running_loop().add_signal_handler(signal_number, task.cancel)
+        print(f"ready: http://{bind}:{port}/v1", flush=True)
+        with contextlib.suppress(asyncio.CancelledError):
+            await task
+
+    asyncio.run(serve_until_signal())
