@@ -116,8 +116,34 @@ def test_stream_of_format_2_replays():
     client = FakeStation(cluster).resume_stream("0" * 32)
     cluster.run_for(1)
     assert client.request == create_request(stop=("bc",))
-    assert client.tokens == [Token(0, 97, 3, "d0", (TraceEntry(1, "head", 7, 3),))]
+    assert client.tokens == [
+        Token(0, 97, 3, "d0", (TraceEntry(1, "head", 7, 3),), satellite_names=((7, "sat-00-07"),))
+    ]
     assert (client.texts, client.held_text, client.ending) == (["a"], "b", ("cancelled", 1))
+
+
+@pytest.mark.parametrize("names", [[f"sat-01-{slot:02}" for slot in range(10)], ["sat-00-00"]])
+def test_trace_of_an_earlier_release_keeps_the_names_of_the_first_start(names):
+    cluster = StreamCluster()
+    cluster.store.execute([Transaction(writes=FORMAT_2_ENTRIES)])
+    FakeStation(cluster)
+    cluster.run_for(1)
+    cluster.satellite_names = names
+    client = FakeStation(cluster).resume_stream("0" * 32)
+    cluster.run_for(1)
+    assert (client.tokens[0].satellite_names, client.ending) == (((7, "sat-00-07"),), ("cancelled", 1))
+
+
+def test_stream_that_continues_in_another_constellation_names_the_satellites_of_each_token():
+    cluster = StreamCluster()
+    first = (station := FakeStation(cluster)).create_stream(create_request(4, return_trace=True))
+    cluster.run_for(0.5)
+    station.is_running, cluster.satellite_names = False, [f"sat-{plane:02}-00" for plane in range(8)]
+    second = FakeStation(cluster).resume_stream(first.stream_id)
+    cluster.run_for(3)
+    assert [dict(token.satellite_names)[7] for token in second.tokens] == 2 * ["sat-00-07"] + 2 * [
+        "sat-07-00"
+    ]
 
 
 def test_cluster_replays_and_continues_the_old_streams(model, tmp_path):

@@ -137,7 +137,7 @@ class FakeStation:
         task.add_done_callback(self.tasks.discard)
         return task
 
-    def delete_stream(self, stream_id, scope, callback):
+    def delete_stream(self, stream_id, scope, callback, should_erase=False):
         if stream := self._find_stream(stream_id, scope):
             stream.is_deleted = True
         asyncio.get_running_loop().call_soon(callback, None if stream else NOT_FOUND)
@@ -177,6 +177,7 @@ class FakeStation:
             TraceEntry(index // 2, "expert-3" if index % 2 else "attention", index % 16, 7)
             for index in range(self.trace_length)
         )
+        names = tuple((each, self.context.nodes.get_name(each)) for each in range(min(16, len(trace))))
         replay_end = stream.saved_count
         for index in range(starting_after + 1, token_count):
             if index == replay_end:
@@ -199,7 +200,7 @@ class FakeStation:
             if index == 0 and request.sampling.returns_prompt_logprobs:
                 prompt_logprobs = tuple(create_logprobs(request, id) for id in request.prompt_token_ids[1:])
             logprobs = create_logprobs(request, token_id)
-            token = Token(index, token_id, 7, f"{index:04x}", trace, 0, logprobs, prompt_logprobs)
+            token = Token(index, token_id, 7, f"{index:04x}", trace, 0, logprobs, prompt_logprobs, names)
             listener.handle_token(token, text, finish_reason)
             if index < replay_end and (index + 1) % REPLAY_PAGE_SIZE == 0:
                 self.replayed_count = index + 1

@@ -32,8 +32,8 @@ class FirstModelOnly:
     def __init__(self, name: str = "model") -> None:
         self.find_model_name = {FIRST_MODEL: name}.get
 
-    def list_models(self) -> list[str]:
-        return [FIRST_MODEL]
+    def list_names(self) -> list[str]:
+        return [self.find_model_name(FIRST_MODEL)]
 
     def is_served(self, model: str) -> bool:
         return model == FIRST_MODEL

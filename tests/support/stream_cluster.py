@@ -11,6 +11,7 @@ from orbitmesh.protocol.accounts import AccountTable
 from orbitmesh.protocol.streams import StreamError, StreamRequest, Token, TraceEntry
 from orbitmesh.protocol.transactions import STORE_TIMEOUT_S, Transaction
 from orbitmesh.station.streams import StreamManager
+from orbitmesh.station.streams.records import SATELLITE_NAMES_KEY
 from orbitmesh.station.streams.usage_records import DAYS_PREFIX, REVISION_KEY
 from orbitmesh.store.embedded.sqlite import SqliteStore
 from tests.support.models import FirstModelOnly
@@ -41,6 +42,8 @@ class StreamCluster:
         self.time_scale = time_scale
         self.store = SqliteStore(":memory:")
         self.reply_token_ids = list(REPLY.encode())
+        self.satellite_names = [f"sat-00-{slot:02}" for slot in range(8)]
+        """Of the stations that start from now on."""
         self.requests = []
         self.draw_store_behavior = lambda: (0.025, 0.05)
         """Returns the delays until a request applies and until its reply. None means never."""
@@ -75,7 +78,9 @@ class StreamCluster:
 
     def read_stream_keys(self):
         return [
-            key for key in self.read_keys("") if not key.startswith(("probes/", DAYS_PREFIX, REVISION_KEY))
+            key
+            for key in self.read_keys("")
+            if not key.startswith(("probes/", DAYS_PREFIX, REVISION_KEY, SATELLITE_NAMES_KEY))
         ]
 
 
@@ -104,8 +109,10 @@ class FakeStation:
         self._started_at = cluster.now
         self._message_handlers = {}
         cluster.stations[node_id] = self
+        names = cluster.satellite_names
         context = SimpleNamespace(
             model_identity=identity,
+            nodes=SimpleNamespace(satellites=range(len(names)), get_name=names.__getitem__),
             model=SimpleNamespace(
                 eos_token_ids=(eos_token_id, *own_eos_ids), configured_eos_token_ids=(eos_token_id,)
             ),

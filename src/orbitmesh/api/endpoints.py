@@ -7,7 +7,6 @@ from collections.abc import AsyncIterator, Callable
 from contextlib import ExitStack, asynccontextmanager
 from functools import partial
 from typing import Any
-from urllib.parse import unquote
 
 import msgspec
 from fastapi import Request, Response
@@ -17,21 +16,22 @@ from prometheus_client import CONTENT_TYPE_PLAIN_0_0_4
 from orbitmesh.api import limits
 from orbitmesh.api.background import BackgroundStreams
 from orbitmesh.api.errors import ApiError
-from orbitmesh.api.http.authentication import ANONYMOUS_CLIENT, authenticate_request
+from orbitmesh.api.http.authentication import ANONYMOUS_CLIENT, authenticate_request, get_idempotency_key
 from orbitmesh.api.http.bodies import decode_fields, get_max_body_size, read_body
 from orbitmesh.api.http.connection import EnterNode
 from orbitmesh.api.http.fair_sharing import FairPool, FairWorker, LoopScheduler
-from orbitmesh.api.http.responses import BufferedResponse, CompletionResponse, ResponseContext, StreamReader
+from orbitmesh.api.http.responses import BufferedResponse, CompletionResponse, ResponseContext
 from orbitmesh.api.http.result_events import ResultEventsResponse
 from orbitmesh.api.metrics import StationMetrics
 from orbitmesh.api.openai.choices import ChoicesResponse
 from orbitmesh.api.openai.formatting import ID_PREFIXES, Endpoint, ServedModel, decode_options
 from orbitmesh.api.openai.grammar_checker import GrammarChecker
 from orbitmesh.api.openai.parsing import Generation, Origin, RequestParser, compute_response_digest
-from orbitmesh.api.openai.responses_request import ResponsesRequest, append_items
+from orbitmesh.api.openai.responses_request import ResponsesRequest
+from orbitmesh.api.saved_responses import SavedResponses
 from orbitmesh.api.station_interface import StationInterface
 from orbitmesh.protocol.context import get_context_limit
-from orbitmesh.protocol.http_codes import KEY_ENCODING_HEADER, RESULT_EVENTS_HEADER
+from orbitmesh.protocol.http_codes import RESULT_EVENTS_HEADER
 from orbitmesh.protocol.streams import StreamError, StreamRequest
 
 _DELETED_OBJECT_TYPES: dict[Endpoint, str] = {
@@ -58,13 +58,13 @@ class Endpoints:
             enter_node,
             self.metrics,
             self._get_served_model,
-            context.nodes,
             time_scale,
             scheduler,
             FairWorker(),
             FairPool(limits.MAX_BUFFERED_BYTES, "buffered bytes"),
             BackgroundStreams(station.streams, enter_node, self.metrics, time_scale),
         )
+        self._saved_responses = SavedResponses(self._context, station.streams, self._parser)
         self._model_fields = {
             "object": "model",
             "created": int(time.time()),
@@ -95,9 +95,12 @@ class Endpoints:
             await self._grammars.check_grammars(origin.scope, generation.grammars, deadline)
             return generation, None
         parsed = await run_function(_parse_responses_body, body)
-        previous_id = parsed.body.previous_response_id
+        messages = []
         try:
-            messages = await self._read_conversation(previous_id, origin.scope) if previous_id else []
+            if previous_id := parsed.body.previous_response_id:
+                stream_id = _parse_stream_id(previous_id, "responses")
+                messages = await self._saved_responses.read_conversation(stream_id, origin.scope, deadline)
+            await self._saved_responses.resolve_references(parsed, origin.scope, deadline)
             generation = await run_function(self._parser.parse_response, parsed, messages, origin)
             await self._grammars.check_grammars(origin.scope, generation.grammars, deadline)
             slot = context.background.reserve_slot(origin.scope) if parsed.body.background else None
@@ -129,20 +132,14 @@ class Endpoints:
         return self._add_result_events(request, response, stream)
 
     async def delete_completion(self, request: Request) -> Response:
-        scope = authenticate_request(request)
-        result: asyncio.Future[StreamError | None] = asyncio.get_running_loop().create_future()
-        self._enter_node(
-            self._station.streams.delete_stream, _get_stream_id(request), scope, result.set_result
-        )
-        if error := await asyncio.shield(result):
-            raise ApiError(error.code, error.message)
+        await self._end_stream(request, should_erase=_get_endpoint(request) == "responses")
         object_type = _DELETED_OBJECT_TYPES[_get_endpoint(request)]
         return JSONResponse(
             {"id": request.path_params["completion_id"], "object": object_type, "deleted": True}
         )
 
     async def cancel_response(self, request: Request) -> Response:
-        await self.delete_completion(request)
+        await self._end_stream(request, should_erase=False)
         return await self.resume_completion(request)
 
     async def get_model(self, request: Request, model_id: str) -> Response:
@@ -177,19 +174,22 @@ class Endpoints:
         await self._context.scheduler.wait_for_turn(ANONYMOUS_CLIENT)
         return Response(text, media_type=CONTENT_TYPE_PLAIN_0_0_4)
 
+    async def _end_stream(self, request: Request, should_erase: bool) -> None:
+        scope, stream_id = authenticate_request(request), _get_stream_id(request)
+        result: asyncio.Future[StreamError | None] = asyncio.get_running_loop().create_future()
+        self._enter_node(
+            self._station.streams.delete_stream, stream_id, scope, result.set_result, should_erase
+        )
+        if error := await asyncio.shield(result):
+            raise ApiError(error.code, error.message)
+
     def _get_served_model(self, model: str) -> ServedModel:
         station, context = self._station, self._station.context
         name = station.models.find_model_name(model) or context.model.name
-        return ServedModel(
-            name, context.model_identity.get_fingerprint(model), station.tokenizer, context.nodes
-        )
+        return ServedModel(name, context.model_identity.get_fingerprint(model), station.tokenizer)
 
     def _describe_models(self) -> dict[str, dict[str, Any]]:
-        """An earlier model that has the new one's name is listed as NAME@FINGERPRINT."""
-        names: list[str] = []
-        for model in map(self._get_served_model, self._station.models.list_models()):
-            names.append(f"{model.name}@{model.fingerprint}" if model.name in names else model.name)
-        return {name: {"id": name, **self._model_fields} for name in names}
+        return {name: {"id": name, **self._model_fields} for name in self._station.models.list_names()}
 
     def _add_result_events(
         self, request: Request, response: CompletionResponse | ChoicesResponse, is_streaming: bool
@@ -224,27 +224,6 @@ class Endpoints:
         if saved is None or not saved.has_body(body_digest):
             raise refusal
         return Generation([saved], 1, bool(request.fields.get("stream")), {})
-
-    async def _read_conversation(self, response_id: str, scope: str) -> list[Any]:
-        """Return the input and output of a finished response as chat messages."""
-        stream_id = _parse_stream_id(response_id, "responses")
-        open_stream = partial(
-            self._station.streams.resume_stream, stream_id, scope, -1, is_read_only=lambda _: True
-        )
-        with StreamReader(self._context, scope, open_stream) as reader:
-            await reader.wait_for_status(is_streaming=False, waits_for_new_tokens=False)
-            connection = reader.connection
-            if connection.error:
-                raise ApiError(connection.error.code, str(connection.error), "previous_response_id")
-            assert connection.stream is not None
-            options = decode_options(connection.stream[1])
-            if not connection.finish or options.response_fields is None:
-                message = "previous_response_id names no finished response; resume or cancel it first."
-                raise ApiError("invalid_value", message, "previous_response_id")
-            token_ids = [token.token_id for token, _, _ in connection.deliveries]
-            output = (await reader.create_result())["output"]
-        items = await self._context.worker.run_function(scope, self._parser.convert_output, output, token_ids)
-        return append_items(msgspec.json.decode(options.conversation), items)
 
     async def _render_next_metrics(self) -> bytes:
         await asyncio.sleep(self._next_metrics_time - time.monotonic())
@@ -286,10 +265,7 @@ def _is_background(request: StreamRequest) -> bool:
 
 
 def get_origin(request: Request) -> Origin:
-    key = request.headers.get("idempotency-key")
-    if key and request.headers.get(KEY_ENCODING_HEADER) == "percent":
-        key = unquote(key, encoding="latin-1")  # Starlette's encoding of headers.
-    return Origin(authenticate_request(request), key)
+    return Origin(authenticate_request(request), get_idempotency_key(request))
 
 
 def _get_endpoint(request: Request) -> Endpoint:

@@ -30,7 +30,11 @@ class StreamService(Protocol):
     ) -> Cancellable: ...
 
     def delete_stream(
-        self, stream_id: str, scope: str, callback: Callable[[StreamError | None], None]
+        self,
+        stream_id: str,
+        scope: str,
+        callback: Callable[[StreamError | None], None],
+        should_erase: bool = False,
     ) -> None: ...
 
     def renew_stream(self, stream_id: str) -> None: ...
@@ -41,7 +45,7 @@ class StreamService(Protocol):
 
 
 class ModelService(Protocol):
-    def list_models(self) -> list[str]: ...
+    def list_names(self) -> list[str]: ...
 
     def find_model_name(self, model: str) -> str | None: ...
 

@@ -35,6 +35,8 @@ class Token(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
     So a request for only the prompt's log probabilities has max_tokens 1, and the HTTP API omits that token.
     """
+    satellite_names: tuple[tuple[int, str], ...] = ()
+    """The names of the ids in trace, which depend on the scenario. The station adds them before it saves."""
 
 
 class StreamRequest(msgspec.Struct, frozen=True, kw_only=True):
@@ -62,6 +64,8 @@ class StreamRequest(msgspec.Struct, frozen=True, kw_only=True):
     sampling: SamplingOptions = GREEDY
     model: str = FIRST_MODEL
     """The id of the stream's model, which the station sets when it creates or reads the stream."""
+    model_name: str = ""
+    """The request's model field, which selects model. It is not saved."""
     choice_index: int = 0
     """The stream's index among its request's choices. The admission of choice 0 admits the request."""
     choice_count: int = 1

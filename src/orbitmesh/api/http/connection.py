@@ -82,7 +82,7 @@ class Connection:
         self._count_bytes(sum(_ENCODED_TRACE_OVERHEAD_BYTES + len(trace) for trace in encoded_traces))
         for index in range(len(self.encoded_traces), len(self.encoded_traces) + len(encoded_traces)):
             token, text, finish_reason = self.deliveries[index]
-            self.deliveries[index] = replace(token, trace=None), text, finish_reason
+            self.deliveries[index] = replace(token, trace=None, satellite_names=()), text, finish_reason
             self._count_bytes(-_TRACE_ENTRY_BYTES * len(token.trace or ()))
         self.encoded_traces += encoded_traces
 

@@ -21,7 +21,6 @@ from orbitmesh.api.metrics import StationMetrics
 from orbitmesh.api.openai.completion_formatter import CompletionFormatter
 from orbitmesh.api.openai.formatting import Formatter, ServedModel, decode_options, encode_traces
 from orbitmesh.api.openai.responses_formatter import ResponsesFormatter
-from orbitmesh.scenario.nodes import NodeDirectory
 
 
 @dataclass(frozen=True)
@@ -30,7 +29,6 @@ class ResponseContext:
     metrics: StationMetrics
     get_model: Callable[[str], ServedModel]
     """Takes StreamRequest.model."""
-    nodes: NodeDirectory
     time_scale: float
     scheduler: LoopScheduler
     worker: FairWorker
@@ -149,7 +147,7 @@ class StreamReader:
         assert connection.stream is not None
         if connection.stream[1].return_trace:
             page = list(connection.deliveries)[len(connection.encoded_traces) :]
-            traces = await context.worker.run_function(self._client, encode_traces, page, context.nodes)
+            traces = await context.worker.run_function(self._client, encode_traces, page)
             if not connection.is_closed:
                 connection.replace_traces(traces)
 

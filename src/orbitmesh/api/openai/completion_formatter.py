@@ -72,7 +72,7 @@ class CompletionFormatter(Formatter):
         if token.sequence_number == 0:
             self._add_first_fields(chunk, choice, "delta")
         if self._request.return_trace:
-            chunk["trace"] = format_trace(token, self._model.nodes)
+            chunk["trace"] = format_trace(token)
         if self._options.include_usage and self._options.include_continuous_usage:
             chunk["usage"] = self._create_usage(token.sequence_number + 1, token.cached_count)
         return encode_event(chunk)
@@ -118,7 +118,7 @@ class CompletionFormatter(Formatter):
         }
         self._add_first_fields(completion, choice, "message")
         if self._request.return_trace:
-            traces = first_traces + encode_traces(deliveries[len(first_traces) :], self._model.nodes)
+            traces = first_traces + encode_traces(deliveries[len(first_traces) :])
             completion["traces"] = traces[: len(reply_tokens)]
         return completion
 

@@ -14,7 +14,6 @@ from orbitmesh.api.openai.reasoning_parser import ReasoningParser
 from orbitmesh.model.text.call_formats import Reasoning
 from orbitmesh.model.text.tokenizer import Tokenizer
 from orbitmesh.protocol.streams import FinishReason, StreamRequest, Token
-from orbitmesh.scenario.nodes import NodeDirectory
 
 Delivery = tuple[Token, str, FinishReason | None]
 """A saved token, the text that it releases, and the finish reason if it is the last."""
@@ -88,7 +87,6 @@ class ServedModel:
     name: str
     fingerprint: str
     tokenizer: Tokenizer
-    nodes: NodeDirectory
 
 
 class Formatter(ABC):
@@ -165,18 +163,18 @@ class Formatter(ABC):
         """Return the body of a response without streaming, or raise self.error."""
 
 
-def format_trace(token: Token, nodes: NodeDirectory) -> list[dict[str, Any]]:
-    get_name = nodes.get_name
+def format_trace(token: Token) -> list[dict[str, Any]]:
+    names = dict(token.satellite_names)
     return [
         {
             "layer": entry.layer,
             "block": entry.block,
-            "satellite": get_name(entry.satellite),
+            "satellite": names[entry.satellite],
             "epoch": entry.epoch,
         }
         for entry in token.trace or ()
     ]
 
 
-def encode_traces(deliveries: Sequence[Delivery], nodes: NodeDirectory) -> list[msgspec.Raw]:
-    return [msgspec.Raw(msgspec.json.encode(format_trace(token, nodes))) for token, _, _ in deliveries]
+def encode_traces(deliveries: Sequence[Delivery]) -> list[msgspec.Raw]:
+    return [msgspec.Raw(msgspec.json.encode(format_trace(token))) for token, _, _ in deliveries]

@@ -190,6 +190,7 @@ class RequestParser:
             stop=stop_strings,
             stop_special_ids=self._tokenizer.find_spelled_special_ids(stop_strings),
             return_trace=body.return_trace,
+            model_name=body.model,
             options=msgspec.json.encode(options),
             skip_special_tokens=skips_special_tokens,
             continues_prompt=not is_chat or body.continue_final_message,

@@ -39,7 +39,10 @@ class ContentPart(msgspec.Struct):
 class InputItem(msgspec.Struct):
     """A message may omit its type, so the kinds cannot be a tagged union."""
 
-    type: Literal["message", "function_call", "function_call_output", "reasoning"] | None = None
+    type: (
+        Literal["message", "function_call", "function_call_output", "reasoning", "item_reference"] | None
+    ) = None
+    id: str | None = None
     role: Literal["system", "developer", "user", "assistant"] | None = None
     content: str | list[ContentPart] | None = None
     call_id: str | None = None
@@ -49,7 +52,7 @@ class InputItem(msgspec.Struct):
     summary: list[ContentPart] | None = None
 
     def __post_init__(self) -> None:
-        self.type = self.type or "message"
+        self.type = self.type or ("item_reference" if self.id and not self.role else "message")
 
     def get_required(self, name: str) -> Any:
         value = getattr(self, name)

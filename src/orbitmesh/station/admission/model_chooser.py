@@ -45,23 +45,27 @@ class ModelChooser:
     def is_loaded(self) -> bool:
         return bool(self._directory.lanes)
 
-    def list_models(self) -> list[str]:
-        """Return the models that are not retired, the target of the rollout first."""
-        directory = self._directory
-        lanes = directory.lanes.items() if directory.is_rollout_pending else ()
-        models = (plan.model for lane, plan in lanes if directory.rollout_phases.get(lane) != "switching")
-        return list(dict.fromkeys([directory.rollout.target_model, *models]))
-
     def is_served(self, model: str) -> bool:
         """Return False if model is known to be retired, so that its streams cannot continue."""
-        return (
-            model == self._directory.rollout.target_model or not self.is_loaded or model in self.list_models()
+        directory = self._directory
+        if model == directory.rollout.target_model or not self.is_loaded:
+            return True
+        return directory.is_rollout_pending and any(
+            plan.model == model and directory.rollout_phases.get(lane) != "switching"
+            for lane, plan in directory.lanes.items()
         )
 
     def find_model_name(self, model: str) -> str | None:
         """Return None if model has never been served here."""
         entry = self._directory.model_entries.get(model)
         return entry.name if entry else None if model else self._context.model.name
+
+    def list_names(self) -> list[str]:
+        """Return the names for GET /v1/models. A name that two models share is last, and selects neither."""
+        names = list(self._name_selectable_models().values())
+        counts = Counter(name for name, _ in names)
+        own_names = [name if counts[name] == 1 else full_name for name, full_name in names]
+        return own_names + [name for name, count in counts.items() if count > 1]
 
     def has_open_lane(self, model: str) -> bool:
         directory = self._directory
@@ -85,7 +89,15 @@ class ModelChooser:
         )
 
     def choose_model(self, request: StreamRequest) -> str:
-        """Return the model with the fewest streams per lane, unless the preferred one has room."""
+        """Return the named model, even without a lane.
+
+        Otherwise return the one with the fewest streams per lane, unless the preferred one has room.
+        """
+        named = [
+            model for model, names in self._name_selectable_models().items() if request.model_name in names
+        ]
+        if len(named) == 1:
+            return named[0]
         rollout = self._directory.rollout
         lanes = self._list_lasting_lanes() if self._directory.is_rollout_pending else []
         lane_counts = Counter(plan.model for plan in lanes)
@@ -100,6 +112,20 @@ class ModelChooser:
         if preferred is not None and counts[preferred] + 1 <= get_stream_limit(lanes, preferred, counts):
             return preferred
         return min(lane_counts, key=lambda model: (counts[model] + 1) / lane_counts[model])
+
+    def _name_selectable_models(self) -> dict[str, tuple[str, str]]:
+        """Return each model's NAME and NAME@FINGERPRINT, the target of the rollout first.
+
+        A model whose last lane is emptying has none, so that requests for it cannot prevent its retirement.
+        """
+        directory, context = self._directory, self._context
+        lanes = directory.lanes.items() if directory.is_rollout_pending else ()
+        models = (plan.model for lane, plan in lanes if lane not in directory.rollout_phases)
+        names = {}
+        for model in dict.fromkeys([directory.rollout.target_model, *models]):
+            name = self.find_model_name(model) or context.model.name
+            names[model] = name, f"{name}@{context.model_identity.get_fingerprint(model)}"
+        return names
 
     def _list_lasting_lanes(self) -> list[LanePlan]:
         """Return the working lanes, without the one that the rollout empties now or will empty next."""

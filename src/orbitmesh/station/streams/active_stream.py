@@ -168,6 +168,7 @@ class ActiveStream:
         self._decoded_count += 1
         self._has_generated_last_token = finish_reason is not None
         held_text = "" if finish_reason else self._decoder.held_text
+        token = self._services.trace_names.name_new_token(token)
         generated = SavedToken(token, text, finish_reason, held_text, ARITHMETIC_VERSION)
         if token.sequence_number >= len(self._saved_tokens):
             self._unsaved_tokens.append(generated)
@@ -338,10 +339,15 @@ class ActiveStream:
         known_count = len(self._saved_tokens)
         page = self._entries.decode_page(result.values, max(0, known_count - 1), get_page_size(self._request))
         if page is None:
+            if self._entries.is_erased(result.values):
+                self._close()
+                for connection in [each for each in self.connections if each.is_live]:
+                    connection.send_finish(self._saved_tokens[-1] if self._saved_tokens else None)
             self.fail(STREAM_NOT_FOUND)
             return
         if self._last_entry and result.values.get(self._last_entry[0]) != self._last_entry[1]:
             raise DamagedValueError(f"the store has lost token {known_count - 1} after confirming it")
+        self._services.trace_names.name_earlier_tokens(page.tokens)
         for saved in page.tokens[1:] if known_count else page.tokens:
             if self._unsaved_tokens and not self._verify_token(self._unsaved_tokens.pop(0), saved):
                 return

@@ -4,10 +4,13 @@ from collections.abc import Iterator, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
 
+from msgspec.structs import replace
+
 from orbitmesh.protocol.checksums import DamagedValueError
 from orbitmesh.protocol.streams import StreamRequest
 from orbitmesh.protocol.transactions import Transaction
 from orbitmesh.station.streams.records import (
+    FORMAT_VERSION,
     SavedToken,
     StreamRecord,
     decode_record,
@@ -25,6 +28,7 @@ PAGE_TOKEN_COUNT = 512
 """The most tokens that one transaction reads. A trace makes a token about 20 times larger."""
 _OPEN = b"open"
 _CANCELLED = b"cancelled"
+_ERASED = b"erased"
 
 Conditions = dict[str, bytes | None]
 
@@ -178,6 +182,24 @@ class StreamEntries:
             delete_prefixes=(self.claim_key,),
         )
 
+    def build_erase(self, saved_request: bytes, record: StreamRecord) -> Transaction:
+        """Delete the prompt and the reply. The rest retains the Idempotency-Key, and stops late writes."""
+        request = StreamRequest(
+            prompt_token_ids=(),
+            max_tokens=1,
+            scope=record.request.scope,
+            body_digest=record.request.body_digest,
+        )
+        remainder = replace(record, format_version=FORMAT_VERSION, request=request)
+        return Transaction(
+            conditions={self.request_key: saved_request},
+            writes={self.request_key: encode_struct(self.request_key, remainder), self._status_key: _ERASED},
+            delete_prefixes=(self._token_prefix, self.claim_key),
+        )
+
+    def is_erased(self, values: Mapping[str, bytes]) -> bool:
+        return values.get(self._status_key) == _ERASED
+
     def encode_tokens(self, tokens: Sequence[SavedToken]) -> dict[str, bytes]:
         keys = (self.get_token_key(saved.token.sequence_number) for saved in tokens)
         return {key: encode_struct(key, saved) for key, saved in zip(keys, tokens, strict=True)}
@@ -190,8 +212,10 @@ class StreamEntries:
         return None if value is None else decode_record(self.request_key, value)
 
     def decode_page(self, values: Mapping[str, bytes], first_number: int, page_size: int) -> TokenPage | None:
-        """Decode the result of build_read_page. Return None if the stream does not exist."""
+        """Decode the result of build_read_page. Return None if the stream is absent or erased."""
         status = values.get(self._status_key)
+        if status == _ERASED:
+            return None
         if values.keys() <= {self.pending_usage_key, self.counted_usage_key}:  # These outlast an expiry.
             return None
         if status not in (_OPEN, _CANCELLED):

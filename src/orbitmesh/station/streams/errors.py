@@ -9,7 +9,7 @@ from typing import Concatenate, ParamSpec, Protocol, TypeVar
 from orbitmesh.protocol.checksums import DamagedValueError
 from orbitmesh.protocol.streams import StreamError
 
-STREAM_NOT_FOUND = StreamError("stream_not_found", "The stream does not exist, or its retention has ended.")
+STREAM_NOT_FOUND = StreamError("stream_not_found", "The stream does not exist, was deleted, or has expired.")
 
 _logger = logging.getLogger(__name__)
 

@@ -30,7 +30,7 @@ from orbitmesh.station.streams.records import (
     decode_text,
     get_idempotency_entry_key,
 )
-from orbitmesh.station.streams.replay import Replay
+from orbitmesh.station.streams.replay import MODELS_UNKNOWN, Replay
 from orbitmesh.station.streams.retention import RetentionSweeper
 from orbitmesh.station.streams.services import StreamServices, TokenGenerator
 from orbitmesh.station.streams.usage_ledger import UsageSettler
@@ -82,11 +82,17 @@ class StreamManager:
     ) -> Cancellable:
         """Start a stream, or replay the one that has the same Idempotency-Key. Cancel to disconnect.
 
-        model defaults to the station's choice. elapsed_s is as in resume_stream.
+        model defaults to the one that request names, or to the station's choice.
+        elapsed_s is as in resume_stream.
         """
         models = self._services.generator.models
-        request = replace(request, model=models.choose_model(request) if model is None else model)
         connection = StreamConnection(self._environment, listener, starting_after=-1, elapsed_s=elapsed_s)
+        if request.model_name and not models.is_loaded:
+            self._environment.call_at(self._environment.now, connection.fail, MODELS_UNKNOWN)
+            return connection
+        request = replace(
+            request, model=models.choose_model(request) if model is None else model, model_name=""
+        )
         if request.sampling.temperature and request.sampling.seed is None:
             seed = self._services.environment.random.getrandbits(63)
             request = replace(request, sampling=replace(request.sampling, seed=seed))
@@ -113,8 +119,13 @@ class StreamManager:
         ).read_page()
         return connection
 
-    def delete_stream(self, stream_id: str, scope: str, callback: CompletionCallback) -> None:
-        """End the stream at every station. No token is saved after the callback receives None."""
+    def delete_stream(
+        self, stream_id: str, scope: str, callback: CompletionCallback, should_erase: bool = False
+    ) -> None:
+        """End the stream at every station. No token is saved after the callback receives None.
+
+        With should_erase, no new connection can read it either.
+        """
         entries = StreamEntries(_sanitize_stream_id(stream_id))
 
         def cancel_stream(result: TransactionResult) -> None:
@@ -125,8 +136,17 @@ class StreamManager:
                 return
             if record is None or record.request.scope != scope:
                 callback(STREAM_NOT_FOUND)
+            elif should_erase and not entries.is_erased(result.values):
+                erasure = entries.build_erase(result.values[entries.request_key], record)
+                self._committer.submit_transaction(erasure, handle_erasure, callback)
             else:
                 self._committer.submit_transaction(entries.build_cancel(), finish_connections, callback)
+
+        def handle_erasure(result: TransactionResult) -> None:
+            if result.succeeded:
+                finish_connections(result)
+            else:
+                self.delete_stream(stream_id, scope, callback, should_erase)
 
         def finish_connections(_: TransactionResult) -> None:
             if stream_id in self._streams:
@@ -146,7 +166,7 @@ class StreamManager:
         self._committer.submit_transaction(release)
 
     def find_request(self, scope: str, idempotency_key: str, callback: RequestCallback) -> None:
-        """Call back with the saved request that holds idempotency_key, or with None if the key is free."""
+        """Call back with the saved request that holds idempotency_key, or with None if it has none."""
         key = get_idempotency_entry_key(scope, idempotency_key)
 
         def handle_read(entries: StreamEntries | None, result: TransactionResult) -> None:
@@ -156,7 +176,8 @@ class StreamManager:
                     transaction = entries.build_read_request()
                     self._committer.submit_transaction(transaction, partial(handle_read, entries), callback)
                 else:
-                    record = entries.decode_record(result.values) if entries else None
+                    is_readable = entries and not entries.is_erased(result.values)
+                    record = entries.decode_record(result.values) if entries and is_readable else None
                     callback(record.request if record else None)
             except DamagedValueError as error:
                 callback(report_exception(error))

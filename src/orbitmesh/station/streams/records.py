@@ -1,13 +1,14 @@
 """The stored format of a stream.
 
 streams/ID/request      StreamRecord
-streams/ID/status       "open", or "cancelled" after a DELETE
+streams/ID/status       "open", "cancelled", or "erased": without tokens, and with an empty request
 streams/ID/tokens/N     SavedToken number N, written once, and only while token N - 1 is present
 streams/ID/active       the wall time until which the stream may be in use, for retention
 streams/ID/first-choice in a later choice, the stream id of choice 0, whose lease retains this stream too
 streams/ID/claim        the attempt that claimed the Idempotency-Key, until a client has the stream's id
 idempotency/DIGEST      the stream id of a scope's Idempotency-Key
 retention/TIME/ID       the streams in order of activity; the value is the idempotency entry's key
+satellite-names/v1      the names for the traces of tokens that have no satellite_names
 
 usage_records.py lists the keys of usage.
 
@@ -25,6 +26,7 @@ from orbitmesh.protocol.checksums import DamagedValueError, add_checksum, has_ch
 from orbitmesh.protocol.streams import FinishReason, StreamRequest, Token
 
 FORMAT_VERSION = 2
+SATELLITE_NAMES_KEY = "satellite-names/v1"
 RETENTION_PREFIX = "retention/"
 STREAM_ID_PATTERN = "[0-9a-f]{32}"
 MALFORMED_STREAM_ID = "malformed"

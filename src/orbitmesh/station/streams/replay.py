@@ -16,7 +16,7 @@ from orbitmesh.station.streams.services import StreamServices
 
 _MODEL_CHANGED = StreamError("model_changed", "The stream was created with another model or tokenizer.")
 MODEL_RETIRED = StreamError("model_changed", "The stream is unfinished, and a rollout has retired its model.")
-_MODELS_UNKNOWN = StreamError("not_ready", "This station has not read its models from the store. Retry.")
+MODELS_UNKNOWN = StreamError("not_ready", "This station has not read its models from the store. Retry.")
 IDEMPOTENCY_CONFLICT = StreamError(
     "idempotency_conflict", "The Idempotency-Key was already used with another request body."
 )
@@ -103,6 +103,7 @@ class Replay:
             result.values, self._get_first_number(), self._get_page_size()
         ):
             self._record = record
+            self._services.trace_names.name_earlier_tokens(page.tokens)
             self._send_page(record, page)
         else:
             self.fail(STREAM_NOT_FOUND)
@@ -114,7 +115,7 @@ class Replay:
             return _MODEL_CHANGED
         models = self._services.generator.models
         if models.find_model_name(record.request.model) is None:
-            return _MODEL_CHANGED if models.is_loaded else _MODELS_UNKNOWN
+            return _MODEL_CHANGED if models.is_loaded else MODELS_UNKNOWN
         return None
 
     def _handle_migration(self, error: StreamError | None) -> None:

@@ -21,6 +21,7 @@ from orbitmesh.station.streams.read_queue import ReadQueue
 from orbitmesh.station.streams.records import StreamRecord
 from orbitmesh.station.streams.reply_text import ReplyDecoder
 from orbitmesh.station.streams.retention import get_lease_end
+from orbitmesh.station.streams.trace_names import TraceNames
 from orbitmesh.station.wall_clocks import WallClocks
 
 
@@ -89,6 +90,7 @@ class StreamServices:
         self.accounts = accounts
         self.committer = GroupCommitter(environment)
         self.reads = ReadQueue(environment, self.committer)
+        self.trace_names = TraceNames(context.nodes, self.committer)
         self.claims = claims
         self.idle_timeouts = idle_timeouts
         self.replaying_connections: dict[StreamConnection, None] = {}
