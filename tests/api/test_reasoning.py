@@ -134,9 +134,11 @@ def test_a_response_has_a_reasoning_item_that_the_next_one_accepts(station, stri
     expected_prompt = decode_prompt(station)
     summary = {"type": "reasoning", "id": "rs_1", "summary": [{"type": "summary_text", "text": REASONING}]}
     encrypted = {"type": "reasoning", "id": "rs_1", "summary": [], "encrypted_content": "a"}
+    references = [{"type": "item_reference", "id": item.id} for item in response.output]
     for fields in [
         {"input": MESSAGES, "previous_response_id": response.id},
         {"input": [*MESSAGES, *response.output, *MESSAGES]},
+        {"input": [*MESSAGES, *references, *MESSAGES]},
         {"input": [*MESSAGES, summary, message, encrypted, *MESSAGES]},
     ]:
         strict_client.responses.create(model="any", **fields)
@@ -181,6 +183,12 @@ def test_reasoning_can_be_omitted_or_left_in_the_content(station, client):
         assert message == {"role": "assistant", "content": expected_content}
         (item,) = client.post(RESPONSES_PATH, json={"input": "a"} | fields).json()["output"]
         assert item["content"][0]["text"] == expected_content
+
+
+def test_the_usage_of_several_choices_sums_their_reasoning(client):
+    usages = [client.post(CHAT_PATH, json=BODY | {"n": count}).json()["usage"] for count in (1, 2)]
+    single, double = (usage["completion_tokens_details"]["reasoning_tokens"] for usage in usages)
+    assert double == 2 * single > 0
 
 
 def test_a_stream_that_6d5362c_saved_keeps_its_reasoning_in_the_content(station, client):

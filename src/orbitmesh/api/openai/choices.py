@@ -193,10 +193,13 @@ class ChoicesResponse(Response):
         prompt_count = sum(usage["prompt_tokens"] for usage in prompt_usages)
         cached_count = sum(usage["prompt_tokens_details"]["cached_tokens"] for usage in prompt_usages)
         completion_count = sum(result["usage"]["completion_tokens"] for result in results)
-        return results[0] | {
-            "choices": [result["choices"][0] for result in results],
-            "usage": create_usage(prompt_count, completion_count, cached_count),
-        }
+        usage = create_usage(prompt_count, completion_count, cached_count)
+        if "completion_tokens_details" in results[0]["usage"]:
+            details = [result["usage"]["completion_tokens_details"] for result in results]
+            usage["completion_tokens_details"] = {
+                "reasoning_tokens": sum(item["reasoning_tokens"] for item in details)
+            }
+        return results[0] | {"choices": [result["choices"][0] for result in results], "usage": usage}
 
 
 async def cancel_tasks(tasks: Collection[asyncio.Task[Any]]) -> None:
