@@ -11,12 +11,11 @@ from orbitmesh.api import limits
 from orbitmesh.api.errors import ApiError
 from orbitmesh.api.http.bodies import convert_fields, decode_fields
 from orbitmesh.api.openai import schemas
-from orbitmesh.api.openai.constraints import add_schema_instructions, choose_constraints
+from orbitmesh.api.openai.constraints import choose_constraints
 from orbitmesh.api.openai.formatting import ResponseOptions
+from orbitmesh.api.openai.prompt_encoder import PromptEncoder
 from orbitmesh.api.openai.responses_request import PARAMETER_BY_CHAT_PARAMETER, InputItem, ResponsesRequest
 from orbitmesh.api.openai.sampling_fields import create_sampling_options, offset_seed
-from orbitmesh.api.openai.template_fields import create_template_variables
-from orbitmesh.api.openai.truncation import DEFAULT_REPLY_SHARE, select_messages
 from orbitmesh.errors import UsageError
 from orbitmesh.model.sampling_options import MAX_PROMPT_LOGPROB_COUNT, SamplingOptions
 from orbitmesh.model.text.tokenizer import Tokenizer
@@ -47,13 +46,14 @@ class RequestParser:
         self._tokenizer = tokenizer
         self._context_limit = context_limit
         self._vocabulary_size = vocabulary_size
+        self._encoder = PromptEncoder(tokenizer, context_limit)
 
     def parse_completion(self, data: bytes, is_chat: bool, origin: Origin) -> Generation:
         fields = decode_fields(data)
         options = ResponseOptions(is_chat=is_chat)
         digest = _compute_digest(is_chat, fields)
         return self._parse_fields(
-            self._truncate_messages(fields) if is_chat else fields, options, origin, digest
+            self._encoder.truncate_messages(fields) if is_chat else fields, options, origin, digest
         )
 
     def convert_output(self, output: list[Any], token_ids: list[int]) -> list[InputItem]:
@@ -73,7 +73,7 @@ class RequestParser:
     ) -> Generation:
         try:
             chat_fields = request.create_chat_fields(request.create_conversation(earlier_messages))
-            chat_fields = self._truncate_messages(chat_fields)
+            chat_fields = self._encoder.truncate_messages(chat_fields)
             options = _create_response_options(request, chat_fields["messages"])
             generation = self._parse_fields(chat_fields, options, origin, compute_response_digest(request))
         except ApiError as error:
@@ -82,36 +82,6 @@ class RequestParser:
             PARAMETER_BY_CHAT_PARAMETER.get(name, name): text for name, text in generation.grammars.items()
         }
         return generation._replace(grammars=grammars)
-
-    def _truncate_messages(self, fields: dict[str, Any]) -> dict[str, Any]:
-        """Return the fields of a chat without the messages that its truncation drops."""
-        if fields.get("truncation") != "auto":
-            return fields
-        body = convert_fields(fields, schemas.ChatBody)
-        context_limit = self._context_limit
-        reply_count = (
-            body.max_completion_tokens or body.max_tokens or int(context_limit * DEFAULT_REPLY_SHARE)
-        )
-        max_prompt_length = context_limit - reply_count
-
-        def count_tokens(text: str) -> int:
-            is_too_long = len(text) > context_limit * limits.MAX_CHARACTERS_PER_TOKEN
-            return context_limit if is_too_long else len(self._tokenizer.encode_text(text, False))
-
-        def does_fit(indices: list[int]) -> bool:
-            selection = replace(body, messages=[body.messages[index] for index in indices])
-            try:
-                return len(self._encode_messages(selection, fields)) <= max_prompt_length
-            except ApiError as error:
-                if error.code != "context_length_exceeded":
-                    raise
-                return False
-
-        tool_count = count_tokens(msgspec.json.encode(fields.get("tools", [])).decode())
-        indices = select_messages(
-            body.messages, count_tokens, does_fit, context_limit, max_prompt_length - tool_count
-        )
-        return fields | {"messages": [fields["messages"][index] for index in indices]}
 
     def _parse_fields(
         self, fields: dict[str, Any], options: ResponseOptions, origin: Origin, body_digest: str
@@ -124,7 +94,7 @@ class RequestParser:
         if options.is_chat:
             schemas.reject_unsupported_values(fields, schemas.CHAT_NEUTRAL_VALUES)
             body = convert_fields(fields, schemas.ChatBody)
-            prompts: list[Any] = [self._encode_messages(body, fields)]
+            prompts: list[Any] = [self._encoder.encode_messages(body, fields)]
         else:
             schemas.reject_unsupported_values(fields, schemas.COMPLETION_NEUTRAL_VALUES)
             body = convert_fields(fields, schemas.CompletionBody)
@@ -172,7 +142,7 @@ class RequestParser:
         self, prompt: Any, body: schemas.GenerationBody, sampling: SamplingOptions, options: ResponseOptions
     ) -> StreamRequest:
         is_chat = options.is_chat
-        token_ids = self._encode_text(prompt, body) if isinstance(prompt, str) else prompt
+        token_ids = self._encoder.encode_text(prompt, body) if isinstance(prompt, str) else prompt
         self._check_token_ids(token_ids, "messages" if is_chat else "prompt")
         max_tokens = self._resolve_max_tokens(body, len(token_ids), options)
         if body.echo:
@@ -201,13 +171,13 @@ class RequestParser:
         fields = decode_fields(data)
         schemas.reject_unsupported_values(fields, schemas.PROMPT_NEUTRAL_VALUES)
         if "messages" in fields:
-            fields = self._truncate_messages(fields)
+            fields = self._encoder.truncate_messages(fields)
         body = convert_fields(fields, schemas.TokenizeBody)
         if body.messages is not None and body.prompt is None:
-            token_ids = self._encode_messages(body, fields)
+            token_ids = self._encoder.encode_messages(body, fields)
         elif body.prompt is not None and body.messages is None:
             schemas.reject_unsupported_values(fields, schemas.TEXT_PROMPT_NEUTRAL_VALUES)
-            token_ids = self._encode_text(body.prompt, body)
+            token_ids = self._encoder.encode_text(body.prompt, body)
         else:
             raise ApiError("invalid_value", "The body needs exactly one of prompt and messages.", "prompt")
         result = {"tokens": token_ids, "count": len(token_ids), "max_model_len": self._context_limit}
@@ -220,65 +190,11 @@ class RequestParser:
         self._check_token_ids(body.tokens, "tokens")
         return {"prompt": self._tokenizer.decode_tokens(body.tokens, body.skip_special_tokens)}
 
-    def _encode_messages(
-        self, options: schemas.ChatBody | schemas.TokenizeBody, fields: dict[str, Any]
-    ) -> list[int]:
-        if options.continue_final_message and options.add_generation_prompt:
-            message = "continue_final_message and add_generation_prompt are both true; set at most one."
-            raise ApiError("invalid_value", message, "continue_final_message")
-        messages = options.messages or []
-        calls = [call for message in messages for call in message.tool_calls or ()]
-        self._check_length(
-            sum(len(call.function.arguments) for call in calls), "messages"
-        )  # Before decoding.
-        turns = [message.create_template_input() for message in messages]
-        variables = create_template_variables(options, self._tokenizer)
-        # The template gets the tools as the client wrote them.
-        tools = fields.get("tools", []) if options.tool_choice != "none" else []
-        add_schema_instructions(turns, options.response_format, bool(tools))
-        values = [value for turn in turns for key, value in turn.items() if key != "role"]
-        values += [*tools, *variables.values()]
-        texts = [value if isinstance(value, str) else msgspec.json.encode(value).decode() for value in values]
-        self._check_length(sum(map(len, texts)), "messages")
-        # Each one is encoded by a separate call, and gives at least one token.
-        if sum(map(self._tokenizer.count_control_tokens, texts)) > self._context_limit:
-            message = f"messages spells more than {self._context_limit} control tokens; shorten it."
-            raise ApiError("context_length_exceeded", message, "messages")
-        try:
-            return self._tokenizer.encode_chat(
-                turns,
-                tools=tools,
-                variables=variables,
-                add_generation_prompt=(
-                    options.add_generation_prompt is not False and not options.continue_final_message
-                ),
-                continue_final_message=options.continue_final_message,
-                add_special_tokens=bool(options.add_special_tokens),
-            )
-        except UsageError as error:
-            raise ApiError("invalid_value", str(error), "messages") from None
-
-    def _encode_text(self, text: str, options: schemas.PromptOptions) -> list[int]:
-        self._check_length(len(text), "prompt")
-        try:
-            return self._tokenizer.encode_text(text, options.add_special_tokens is not False)
-        except UsageError as error:
-            raise ApiError("invalid_value", str(error), "prompt") from None
-
-    def _check_length(self, length: int, parameter: str) -> None:
-        max_length = self._context_limit * limits.MAX_CHARACTERS_PER_TOKEN
-        if length > max_length:
-            message = (
-                f"{parameter} has length {length}, which exceeds the limit of {max_length} "
-                f"for a context of {self._context_limit} tokens; shorten it."
-            )
-            raise ApiError("context_length_exceeded", message, parameter)
-
     def _check_token_ids(self, token_ids: Any, parameter: str) -> None:
         if not (isinstance(token_ids, list) and all(isinstance(token_id, int) for token_id in token_ids)):
             message = f"{parameter} mixes token ids with prompts; send one prompt, or a list of prompts."
             raise ApiError("invalid_value", message, parameter)
-        self._check_length(len(token_ids), parameter)
+        self._encoder.check_length(len(token_ids), parameter)
         vocabulary_size = self._vocabulary_size
         for token_id in token_ids:
             if not 0 <= token_id < vocabulary_size:
