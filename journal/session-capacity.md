@@ -29,15 +29,20 @@ One figure did not say what to buy. The capacity is now a count per resource, an
 
 | Option for the fleet size | Verdict |
 | --- | --- |
-| Scale the count by the load | Used only beyond 10,000 satellites. It cannot answer a capacity of 0, although shorter links cure some: with a budget of 0.5 s, `lumara` serves none, and 41 × 38 serve 656 (calculated). For 100 sessions it gives about 260 satellites, where the search stops at 506 |
+| Scale the count by the load | Used only beyond 10,000 satellites. It cannot answer a capacity of 0, although shorter links cure some: with a budget of 0.5 s, `lumara` serves none, and 41 × 38 serve 656 (calculated). For 100 sessions it gives about 260 satellites, where the search stops at 528 |
 | Bisect over all shells | Not built. Planning 10,000 satellites takes 4 s (measured), and the capacity is not monotonic, because lanes tile and the layout changes |
 | Plan the scaled shell, and correct it up to 7 times | Built. The answer is a shell that `plan` itself confirms. One trial is usually enough to grow |
 
 Element sets cannot be scaled, so their trials are Walker shells with the fleet's altitude and inclination. Slow boards at first took 22 s to be refused, on ever larger shells.
 A pair's arithmetic alone now rules them out. `plan` also chose the layout twice, and now does so once.
 
+With dead satellites, each fixed lane's repair first counted the memory of all other lanes again, and ranked every satellite for each expert. A trial of thousands of satellites
+then took minutes: `small` with 99% dead needed 228 s to be refused. The repairs now share one ledger, and try the member's substitute first, which gives 24 s. The plans of four
+scenarios are byte for byte the same, and `lumara-fast` with 5% dead is planned in 0.6 s instead of 2.7 (all measured once). Its search for 2,000 sessions is the slowest
+that remains, at 24 s, because the capacity jumps there.
+
 Measured once each, on one core of a busy host: `--sessions` takes 5 to 7 s on `small` and `strip`, 6 s for a million sessions on `lumara`, 13 s for 1,000 on OneWeb,
-and 23 s for that budget of 0.5 s. About 4 s of each are imports and the model's profile.
+and 19 s for that budget of 0.5 s. About 4 s of each are imports and the model's profile.
 
 ### Against the simulator
 

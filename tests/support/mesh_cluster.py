@@ -12,6 +12,7 @@ from orbitmesh.model.checkpoint.loading import Checkpoint
 from orbitmesh.model.steps import get_expert_layers
 from orbitmesh.placement.lanes.grid import ShellGrid
 from orbitmesh.placement.lanes.repair import LaneRepair
+from orbitmesh.placement.memory import MemoryLedger
 from orbitmesh.placement.plan import DecodeMode, LanePlan, Plan, Stage
 from orbitmesh.runtime.common.deployment import create_deployment
 from orbitmesh.runtime.simulator.impairments import Impairments
@@ -106,7 +107,10 @@ class MeshCluster(SteppedSimulation):
         """Return the planner's plan for lane without satellite, or None if no other satellite has room."""
         grid = ShellGrid(self.context.scenario, self.context.contact_plan)
         plan = self.get_current_plan()
-        return LaneRepair(plan, lane, grid, self.context.costs, frozenset([satellite])).create_lane()
+        other_lanes = MemoryLedger(self.context.costs, grid.satellite_count, plan[:lane] + plan[lane + 1 :])
+        return LaneRepair(
+            plan[lane], other_lanes, grid, self.context.costs, frozenset([satellite])
+        ).create_lane()
 
     def propose_lane(self, plan: LanePlan) -> None:
         """Propose plan to the leading controller, if there is one."""

@@ -13,8 +13,10 @@ from orbitmesh.scenario.nodes import NodeDirectory
 from orbitmesh.scenario.settings import MAX_SATELLITE_COUNT, MAX_SHELL_DIMENSION, Scenario
 
 MAX_TRIAL_COUNT = 7
-TOLERANCE = 1.08
-"""The search ends when the shell exceeds the smallest that could serve by at most this factor."""
+CAPACITY_TOLERANCE = 1.08
+"""The search ends at a shell whose capacity exceeds the sessions by at most this factor."""
+SIZE_TOLERANCE = 1.2
+"""The capacity jumps where the lanes' shape changes, so it also ends this near to an insufficient shell."""
 BLIND_GROWTH = 4
 """The factor by which a shell grows while it serves no session. It halves the length of the links."""
 _COVERAGE_SAMPLE_COUNT = 24
@@ -48,16 +50,14 @@ def estimate_fleet_size(
     for _ in range(MAX_TRIAL_COUNT):
         target = size * demand / add_margin(capacity) if capacity else size * BLIND_GROWTH
         if best:
-            surplus = min(
-                best.satellite_count / insufficient_size, (best.session_capacity or 0) / session_count
-            )
-            if surplus <= TOLERANCE:
+            has_tight_capacity = (best.session_capacity or 0) <= CAPACITY_TOLERANCE * session_count
+            if has_tight_capacity or best.satellite_count <= SIZE_TOLERANCE * insufficient_size:
                 break
             if not (capacity and insufficient_size < target < best.satellite_count):
                 target = math.sqrt(insufficient_size * best.satellite_count)
         elif capacity and target > MAX_SATELLITE_COUNT:
             break
-        settings = _scale_shell(forecast, min(target * math.sqrt(TOLERANCE), MAX_SATELLITE_COUNT))
+        settings = _scale_shell(forecast, min(target * math.sqrt(CAPACITY_TOLERANCE), MAX_SATELLITE_COUNT))
         if settings in tried_settings:
             break
         tried_settings.append(settings)

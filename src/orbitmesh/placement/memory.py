@@ -1,6 +1,7 @@
 """Accounting of weight and KV memory."""
 
-from collections.abc import Iterable
+from collections import defaultdict
+from collections.abc import Iterable, Set
 
 import numpy as np
 
@@ -17,14 +18,33 @@ class MemoryLedger:
     def __init__(self, costs: CostModel, satellite_count: int, lanes: Iterable[LanePlan] = ()) -> None:
         self.used_bytes = np.zeros(satellite_count)
         self._costs = costs
-        self._blocks: list[set[str]] = [set() for _ in range(satellite_count)]
+        self._blocks: list[Set[str]] = [frozenset()] * satellite_count
+        self._lane_blocks: defaultdict[int, dict[int, set[str]]] = defaultdict(dict)
+        """By satellite and lane."""
         for lane in lanes:
-            for satellite, block_ids in lane.satellite_blocks.items():
-                self.add_blocks(satellite, block_ids)
+            self.add_lane(lane)
+
+    def add_lane(self, lane: LanePlan) -> None:
+        for satellite, block_ids in lane.satellite_blocks.items():
+            self._lane_blocks[satellite][lane.lane] = block_ids
+            self.add_blocks(satellite, block_ids)
+
+    def remove_lane(self, lane: LanePlan) -> None:
+        """Leave only the blocks of the other lanes on the lane's satellites."""
+        for satellite in lane.satellite_blocks:
+            del self._lane_blocks[satellite][lane.lane]
+            self._blocks[satellite] = frozenset().union(*self._lane_blocks[satellite].values())
+            self.used_bytes[satellite] = get_total_bytes(self._blocks[satellite], self._costs)
+
+    def copy_blocks(self) -> "MemoryLedger":
+        """Return a ledger with the same blocks and no lanes, for tentative reservations."""
+        ledger = MemoryLedger(self._costs, 0)
+        ledger.used_bytes, ledger._blocks = self.used_bytes.copy(), self._blocks.copy()
+        return ledger
 
     def add_blocks(self, satellite: int, block_ids: set[str]) -> None:
         self.used_bytes[satellite] += get_total_bytes(block_ids - self._blocks[satellite], self._costs)
-        self._blocks[satellite] |= block_ids
+        self._blocks[satellite] = block_ids | self._blocks[satellite]  # A copy may share the previous set.
 
     def can_hold(self, satellite: int, block_ids: set[str]) -> bool:
         added_bytes = get_total_bytes(block_ids - self._blocks[satellite], self._costs)

@@ -15,7 +15,7 @@ from orbitmesh.placement.lanes.rebalance import ExpertMover, can_move_experts, i
 from orbitmesh.placement.lanes.repair import LaneRepair, find_cut_off_satellites, needs_repair
 from orbitmesh.placement.lanes.single_lane import SingleLanePlanner
 from orbitmesh.placement.layout_choice import LayoutChoice, choose_layout
-from orbitmesh.placement.memory import check_blocks_fit, fits_during_move
+from orbitmesh.placement.memory import MemoryLedger, check_blocks_fit, fits_during_move
 from orbitmesh.placement.plan import LanePlan, Plan
 from orbitmesh.scenario.costs import CostModel
 from orbitmesh.scenario.nodes import NodeDirectory
@@ -63,10 +63,13 @@ def _replace_satellites(
     """Return plan as a controller would repair it after the satellites have failed."""
     topology = Topology(scenario, contact_plan)
     cut_off = [find_cut_off_satellites(lane, contact_plan, satellites) for lane in plan]
-    for lane in range(len(plan)):
-        if needs_repair(plan[lane], cut_off[lane]):
-            repaired = LaneRepair(plan, lane, topology, costs, cut_off[lane]).create_lane() or plan[lane]
-            plan = (*plan[:lane], repaired, *plan[lane + 1 :])
+    ledger = MemoryLedger(costs, topology.satellite_count, plan)
+    for index, lane in enumerate(plan):
+        if needs_repair(lane, cut_off[index]):
+            ledger.remove_lane(lane)
+            repaired = LaneRepair(lane, ledger, topology, costs, cut_off[index]).create_lane() or lane
+            ledger.add_lane(repaired)
+            plan = (*plan[:index], repaired, *plan[index + 1 :])
     finder = BackupFinder(plan, topology)
     return tuple(
         msgspec.structs.replace(lane, backup_hosts=finder.find_backups(lane, cut_off[lane.lane]))
@@ -122,7 +125,8 @@ def revise_lane(
     topology = Topology(scenario, contact_plan)
     unavailable = failed_satellites | excluded_nodes.intersection(range(topology.satellite_count))
     if is_repair:
-        revised = LaneRepair(plan, lane, topology, costs, unavailable).create_lane() or current
+        other_lanes = MemoryLedger(costs, topology.satellite_count, plan[:lane] + plan[lane + 1 :])
+        revised = LaneRepair(current, other_lanes, topology, costs, unavailable).create_lane() or current
     elif can_rebalance:
         forecaster = LaneForecaster(contact_plan, costs, activations, scenario.service.overlap)
         token_time_s = forecaster.estimate_lane(current, time).token_time_s

@@ -10,7 +10,7 @@ from orbitmesh.orbit.contact_plan import ContactPlan
 from orbitmesh.orbit.geometry import FloatArray
 from orbitmesh.orbit.topology import Topology
 from orbitmesh.placement.memory import MemoryLedger, get_stage_block_ids
-from orbitmesh.placement.plan import HomeLayout, LanePlan, Plan, Stage
+from orbitmesh.placement.plan import HomeLayout, LanePlan, Stage
 from orbitmesh.placement.step_times import StepTimes
 from orbitmesh.scenario.costs import CostModel
 
@@ -57,14 +57,19 @@ class LaneRepair:
     """Derives a lane's plan from its home layout, keeping the present substitutes where they still work."""
 
     def __init__(
-        self, plan: Plan, lane: int, topology: Topology, costs: CostModel, failed_satellites: frozenset[int]
+        self,
+        lane: LanePlan,
+        other_lanes: MemoryLedger,
+        topology: Topology,
+        costs: CostModel,
+        failed_satellites: frozenset[int],
     ) -> None:
-        self._current = plan[lane]
+        self._current = lane
         self._home = get_home_plan(self._current)
         self._topology = topology
         self._layer_count = costs.shape.layer_count
         self._satellites = np.arange(topology.satellite_count)
-        self._ledger = MemoryLedger(costs, topology.satellite_count, plan[:lane] + plan[lane + 1 :])
+        self._ledger = other_lanes.copy_blocks()
         self._unavailable = set(failed_satellites)
         for satellite, block_ids in self._home.satellite_blocks.items():
             if satellite not in self._unavailable and self._ledger.can_hold(satellite, block_ids):
@@ -122,11 +127,17 @@ class LaneRepair:
         for index, host in enumerate(home_hosts):
             if host not in self._unavailable:
                 continue
-            ranks = self._rank_satellites(list(stage.members), hosts)
-            ranks[list(self._current.expert_hosts[layer][expert])] -= _PREFERENCE_S
-            if host in self._substitutes and self._substitutes[host] not in hosts:
-                ranks[self._substitutes[host]] = -2 * _PREFERENCE_S
-            substitute = self._reserve_blocks(ranks, {steps.get_expert_block_id(layer, expert)})
+            block_ids, substitute = {steps.get_expert_block_id(layer, expert)}, self._substitutes.get(host)
+            if (
+                substitute is not None
+                and substitute not in hosts
+                and self._ledger.can_hold(substitute, block_ids)
+            ):
+                self._ledger.add_blocks(substitute, block_ids)
+            else:
+                ranks = self._rank_satellites(list(stage.members), hosts)
+                ranks[list(self._current.expert_hosts[layer][expert])] -= _PREFERENCE_S
+                substitute = self._reserve_blocks(ranks, block_ids)
             if substitute is not None:
                 hosts.insert(index, substitute)
         return tuple(hosts)
