@@ -12,6 +12,7 @@ from orbitmesh.api.http.server import serve_api
 from orbitmesh.model.sampling_options import TokenLogprobs
 from orbitmesh.protocol.accounts import Account, AccountTable
 from orbitmesh.protocol.streams import StreamError, StreamRequest, Token, TraceEntry
+from orbitmesh.protocol.transactions import TransactionResult
 from orbitmesh.scenario.loading import load_scenario
 from orbitmesh.scenario.nodes import NodeDirectory
 from orbitmesh.station.streams.reply_text import ReplyDecoder
@@ -101,11 +102,15 @@ class FakeStation:
             model_identity=self.checkpoint.identity,
         )
         self.tokenizer = self.checkpoint.tokenizer
-        self.streams = self
+        self.streams = self.environment = self
         self.models = FirstModelOnly(self.checkpoint.config.name)
 
     def find_unavailable_reason(self):
         return None if self.is_healthy else "the test disabled the station"
+
+    def request_store(self, transactions, callback):
+        """The store has no batch to run."""
+        asyncio.get_running_loop().call_soon(callback, [TransactionResult(True, {})])
 
     def get_status(self):
         return {

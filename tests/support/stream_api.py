@@ -5,6 +5,7 @@ import contextlib
 import socket
 import sqlite3
 from functools import partial
+from types import SimpleNamespace
 from unittest.mock import patch
 
 import httpx
@@ -23,8 +24,14 @@ class HttpStation(FakeStation):
         super().__init__(cluster, node_id, checkpoint.identity)
         self.context = fake_station.FakeStation(checkpoint).context
         self.tokenizer = checkpoint.tokenizer
+        self.environment = self
+        self.clocks = SimpleNamespace(list_wall_times=lambda: [self.wall_time])
+        self.unavailable_reason = None
         self.client = self.loop = None
         self.max_running_count = None
+
+    def find_unavailable_reason(self):
+        return self.unavailable_reason
 
     def start_generation(self, stream_id, request, generated_token_ids, listener):
         is_full = sum(not generation.is_stopped for generation in self.generations) == self.max_running_count
@@ -43,6 +50,15 @@ class HttpStation(FakeStation):
                     generation.listener.handle_failed(StreamError(code, "failed"))
 
         self.loop.call_soon_threadsafe(fail_running)
+
+
+def call_in_loop(station, function, *arguments):
+    """Call function in the thread that owns the cluster, and return its result."""
+
+    async def call_function():
+        return function(*arguments)
+
+    return asyncio.run_coroutine_threadsafe(call_function(), station.loop).result()
 
 
 @contextlib.contextmanager

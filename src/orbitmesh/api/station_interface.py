@@ -6,7 +6,7 @@ from typing import Any, Protocol
 from orbitmesh.model.text.tokenizer import Tokenizer
 from orbitmesh.protocol.accounts import AccountTable
 from orbitmesh.protocol.context import NodeContext
-from orbitmesh.protocol.environment import Cancellable
+from orbitmesh.protocol.environment import Cancellable, Environment
 from orbitmesh.protocol.streams import RequestPredicate, StreamError, StreamListener, StreamRequest
 
 
@@ -39,6 +39,8 @@ class StreamService(Protocol):
 
     def renew_stream(self, stream_id: str) -> None: ...
 
+    def release_stream(self, stream_id: str, request: StreamRequest) -> None: ...
+
     def find_request(
         self, scope: str, idempotency_key: str, callback: Callable[[StreamRequest | StreamError | None], None]
     ) -> None: ...
@@ -50,7 +52,17 @@ class ModelService(Protocol):
     def find_model_name(self, model: str) -> str | None: ...
 
 
+class ClockService(Protocol):
+    def list_wall_times(self) -> list[float]: ...
+
+
 class StationInterface(Protocol):
+    @property
+    def environment(self) -> Environment: ...
+
+    @property
+    def clocks(self) -> ClockService: ...
+
     @property
     def models(self) -> ModelService: ...
 

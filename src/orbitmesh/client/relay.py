@@ -13,6 +13,7 @@ from orbitmesh.client.http_stations import ErrorBody, HttpStations, create_resum
 from orbitmesh.client.resumption import Ending, Outcome, ResumingClient, RetryPolicy, is_retryable_status
 from orbitmesh.protocol.environment import Cancellable
 from orbitmesh.protocol.http_codes import (
+    FILE_CONTENT_TYPE,
     OVERLOAD_RETRY_AFTER_S,
     RESULT_EVENTS_HEADER,
     STATUS_BY_CODE,
@@ -140,6 +141,8 @@ class RelayClient(ResumingClient):
         """A proxy can send a redirect or its own page with status 200. Truncated JSON raises DecodeError."""
         if self._request.method == "OPTIONS":  # The response to a CORS preflight is not JSON.
             return response.status < 300
+        if self._stream_path.startswith("/v1/files/") and response.content_type == FILE_CONTENT_TYPE:
+            return response.status == 200
         if self.stream_id is not None or (response.status, response.content_type) != (
             200,
             "application/json",

@@ -3,6 +3,7 @@
 RESULT_EVENTS_HEADER = "X-Result-Events"
 KEY_ENCODING_HEADER = "X-Idempotency-Key-Encoding"
 """With the value "percent", the bytes of Idempotency-Key are percent-encoded."""
+FILE_CONTENT_TYPE = "application/jsonl"
 RETRY_AFTER_S = 2
 OVERLOAD_RETRY_AFTER_S = 10
 """A slot is held for minutes, and each refusal costs the station a tokenization and two store writes."""
@@ -15,14 +16,20 @@ STATUS_BY_CODE = {
     "invalid_position": 400,
     "numeric_overflow": 400,
     "grammar_failed": 400,
+    "storage_limit_exceeded": 400,
+    "batch_cancelled": 400,
+    "batch_expired": 400,
     "invalid_api_key": 401,
     "insufficient_quota": 402,
     "unknown_url": 404,
     "model_not_found": 404,
     "stream_not_found": 404,
+    "file_not_found": 404,
+    "batch_not_found": 404,
     "method_not_allowed": 405,
     "model_changed": 410,
     "stream_damaged": 410,
+    "file_damaged": 410,
     "body_too_large": 413,
     "unsupported_encoding": 415,
     "idempotency_conflict": 422,

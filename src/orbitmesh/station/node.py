@@ -23,17 +23,18 @@ class Station:
         self.handle_frame = network.handle_frame
         self.handle_terrestrial = network.handle_terrestrial
         self.handle_link_change = network.handle_link_change
-        self._environment = environment
+        self.environment = environment
         self._generator = Generator(environment, context, network, self.accounts, deployment)
         self.models = self._generator.models
         self.changed_recorders = self._generator.changed_recorders
+        self.clocks = WallClocks(environment, network, context.scenario)
         self.streams = StreamManager(
             environment,
             context,
             self.tokenizer,
             self._generator,
             self.accounts,
-            WallClocks(environment, network, context.scenario),
+            self.clocks,
             network,
         )
 
@@ -45,7 +46,7 @@ class Station:
         if self._generator.is_drained:
             return "the station is drained"
         if not self.streams.is_store_reachable:
-            return self._environment.store_refusal or "the store does not confirm writes"
+            return self.environment.store_refusal or "the store does not confirm writes"
         return self._generator.health.find_unavailable_reason()
 
     def get_status(self) -> dict[str, Any]:

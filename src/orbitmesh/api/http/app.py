@@ -7,12 +7,15 @@ from fastapi.exceptions import RequestValidationError
 from starlette.exceptions import HTTPException
 from starlette.middleware.cors import CORSMiddleware
 
+from orbitmesh.api.batch.endpoints import BatchEndpoints
+from orbitmesh.api.batch.runner import BatchRunner
 from orbitmesh.api.endpoints import Endpoints
 from orbitmesh.api.errors import ApiError
 from orbitmesh.api.http.connection import EnterNode
 from orbitmesh.api.http.fair_sharing import LoopScheduler
 from orbitmesh.api.http.request_limiter import RequestLimiter
 from orbitmesh.api.station_interface import StationInterface
+from orbitmesh.protocol.checksums import DamagedValueError
 from orbitmesh.protocol.http_codes import RESULT_EVENTS_HEADER
 
 
@@ -22,8 +25,8 @@ def create_app(
     enter_node: EnterNode,
     time_scale: float,
     allowed_origins: Sequence[str],
-) -> FastAPI:
-    """Create the API of a station that runs on the same event loop."""
+) -> tuple[FastAPI, BatchRunner]:
+    """Create the API of a station that runs on the same event loop, and the runner of its batches."""
     endpoints = Endpoints(station, scheduler, enter_node, time_scale)
     app = FastAPI(openapi_url=None, redirect_slashes=False)
     for path in ("/v1/chat/completions", "/v1/completions"):
@@ -38,6 +41,8 @@ def create_app(
     app.api_route("/v1/models", methods=["GET", "HEAD"])(endpoints.list_models)
     app.post("/tokenize")(endpoints.tokenize_prompt)
     app.post("/detokenize")(endpoints.detokenize_tokens)
+    batch_endpoints = BatchEndpoints(station, endpoints)
+    batch_endpoints.add_routes(app)
     # HAProxy checks with OPTIONS by default, and uptime monitors with HEAD.
     app.api_route("/health", methods=["GET", "HEAD", "OPTIONS"])(endpoints.check_health)
     app.api_route("/metrics", methods=["GET", "HEAD"])(endpoints.render_metrics)
@@ -47,7 +52,7 @@ def create_app(
         endpoints.metrics.count_error(error.code)
         return error.create_response()
 
-    for exception_type in (ApiError, RequestValidationError, HTTPException, Exception):
+    for exception_type in (ApiError, DamagedValueError, RequestValidationError, HTTPException, Exception):
         app.add_exception_handler(exception_type, handle_exception)
     app.add_middleware(RequestLimiter, metrics=endpoints.metrics)
     if allowed_origins:
@@ -58,12 +63,14 @@ def create_app(
             allow_headers=["*"],
             expose_headers=["Retry-After", "X-Stream-Id", RESULT_EVENTS_HEADER],
         )
-    return app
+    return app, batch_endpoints.runner
 
 
 def _convert_exception(request: Request, exception: Exception) -> ApiError:
     if isinstance(exception, ApiError):
         return exception
+    if isinstance(exception, DamagedValueError):
+        return ApiError("file_damaged", f"The saved file or batch cannot be read: {exception}.")
     if isinstance(exception, RequestValidationError):
         detail = exception.errors()[0]
         parameter = detail["loc"][-1]

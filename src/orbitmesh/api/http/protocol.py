@@ -178,6 +178,11 @@ class LimitedHttpProtocol(H11Protocol, asyncio.BufferedProtocol):
         age_s: float = _TCP_INFO_LAST_DATA_RECV.unpack(info)[0] / 1000
         return min(age_s, self.loop.time() - self._response_end_time)
 
+    def restart_read_timeout(self) -> None:
+        timeout_s, self._read_timeout_s = self._read_timeout_s, None
+        if not self.transport.is_closing():
+            self._set_read_timeout(timeout_s)
+
     def _check_write_progress(self) -> None:
         if self.measure_blocked_time() >= limits.WRITE_TIMEOUT_S:
             set_reset_on_close(self.transport, True)
@@ -223,6 +228,7 @@ class LimitedHttpProtocol(H11Protocol, asyncio.BufferedProtocol):
             write_body=self.write_body,
             measure_blocked_time=self.measure_blocked_time,
             measure_request_age=self.measure_request_age,
+            restart_read_timeout=self.restart_read_timeout,
         )
         self._sockets.update_socket(self.transport, self._client, is_idle=True)
 

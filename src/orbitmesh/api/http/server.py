@@ -1,5 +1,6 @@
 """The HTTP server of a station."""
 
+import asyncio
 import socket
 import sys
 from collections.abc import Sequence
@@ -30,8 +31,12 @@ async def serve_api(
     """Serve until canceled."""
     sys.setswitchinterval(THREAD_SWITCH_INTERVAL_S)
     scheduler = LoopScheduler()
-    app = create_app(station, scheduler, enter_node, time_scale, allowed_origins)
-    await serve_limited_app(app, listening_socket, Authenticator(station.accounts), scheduler)
+    app, batch_runner = create_app(station, scheduler, enter_node, time_scale, allowed_origins)
+    batches = asyncio.create_task(batch_runner.run_batches())
+    try:
+        await serve_limited_app(app, listening_socket, Authenticator(station.accounts), scheduler)
+    finally:
+        batches.cancel()
 
 
 async def serve_limited_app(

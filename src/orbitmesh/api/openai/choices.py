@@ -2,7 +2,7 @@
 
 import asyncio
 import time
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 from contextlib import ExitStack
 from functools import partial
 from typing import Any
@@ -35,9 +35,15 @@ class ChoicesResponse(Response):
     """
 
     def __init__(
-        self, context: ResponseContext, client: str, streams: StreamService, generation: Generation
+        self,
+        context: ResponseContext,
+        client: str,
+        streams: StreamService,
+        generation: Generation,
+        handle_admitted: Callable[[], None] = lambda: None,
     ) -> None:
         super().__init__()
+        self._handle_admitted = handle_admitted
         self._context = context
         self._client = client
         self._streams = streams
@@ -46,7 +52,7 @@ class ChoicesResponse(Response):
         self._slots = asyncio.Semaphore(limits.MAX_RUNNING_CHOICE_COUNT)
         self._connections: dict[int, Connection] = {}
         """By choice index, the latest connection whose stream has started."""
-        self._saved_streams: dict[int, tuple[str, StreamRequest]] = {}
+        self.saved_streams: dict[int, tuple[str, StreamRequest]] = {}
         self._renewed_ids: set[str] = set()
         """The streams that were renewed in the current interval."""
         self._has_waited = False
@@ -78,6 +84,9 @@ class ChoicesResponse(Response):
 
     async def read_body(self) -> bytes:
         """Generate every choice, and return the JSON of the response. Raises ApiError."""
+        if len(self._requests) == 1:
+            result = await self._read_result(0)
+            return await self._context.worker.run_function(self._client, msgspec.json.encode, result)
         with ExitStack() as reservations:
             tasks = [
                 asyncio.create_task(self._read_choice(index, reservations))
@@ -98,13 +107,12 @@ class ChoicesResponse(Response):
     def _renew_streams(self) -> None:
         """Keep the finished choices, and so the Idempotency-Key, while another waits or generates."""
         if self._has_waited or any(connection.is_live for connection in self._connections.values()):
-            for stream_id, _ in self._saved_streams.values():
+            for stream_id, _ in self.saved_streams.values():
                 if stream_id not in self._renewed_ids:
                     self._renewed_ids.add(stream_id)
                     self._context.enter_node(self._streams.renew_stream, stream_id)
 
-    async def _read_choice(self, index: int, reservations: ExitStack) -> dict[str, Any]:
-        context = self._context
+    async def _read_result(self, index: int) -> dict[str, Any]:
         if index:
             await self._is_admitted.wait()
         async with self._slots:
@@ -112,6 +120,10 @@ class ChoicesResponse(Response):
                 self._has_waited = True
                 self._renew_streams()
                 await asyncio.sleep(limits.CHOICE_RETRY_DELAY_S)
+        return result
+
+    async def _read_choice(self, index: int, reservations: ExitStack) -> dict[str, Any]:
+        context, result = self._context, await self._read_result(index)
         choice = result["choices"][0] | {"index": index, "stream_id": result["id"]}
         choice |= {name: result.pop(name) for name in _CHOICE_FIELDS if name in result}
         data = await context.worker.run_function(self._client, msgspec.json.encode, choice)
@@ -120,17 +132,18 @@ class ChoicesResponse(Response):
 
     async def _read_stream(self, index: int) -> dict[str, Any] | None:
         """Return the result of choice index, or None if it has to wait for capacity."""
-        open_stream, age_s = self._create_opener(index), 0.0 if self._saved_streams else self._request_age_s
+        open_stream, age_s = self._create_opener(index), 0.0 if self.saved_streams else self._request_age_s
         with StreamReader(self._context, self._client, open_stream, request_age_s=age_s) as reader:
             connection = reader.connection
             connection.is_error_counted, connection.handle_live = False, self._renew_streams
             while not (connection.stream or connection.is_closed):
                 await connection.wait_for_change()
             if connection.stream:
-                self._connections[index], self._saved_streams[index] = connection, connection.stream
+                self._connections[index], self.saved_streams[index] = connection, connection.stream
                 self._check_model(index)
                 self._renew_streams()
                 self._is_admitted.set()
+                self._handle_admitted()
             await reader.wait_for_status(is_streaming=False)
             if self.count_tokens() > self._highest_token_count:
                 self._highest_token_count, self._progress_time = self.count_tokens(), time.monotonic()
@@ -138,11 +151,11 @@ class ChoicesResponse(Response):
 
     def _create_opener(self, index: int) -> StreamOpener:
         request = self._requests[index]
-        if index in self._saved_streams:
-            return partial(self._streams.resume_stream, self._saved_streams[index][0], request.scope, -1)
+        if index in self.saved_streams:
+            return partial(self._streams.resume_stream, self.saved_streams[index][0], request.scope, -1)
         if index == 0:
             return partial(self._streams.create_stream, request)
-        first_id, first = self._saved_streams[0]
+        first_id, first = self.saved_streams[0]
         # Requests that were saved without choice_count derived their choices' keys from the client's.
         key_prefix = first_id if first.choice_count > 1 else first.idempotency_key
         seed = (
@@ -161,7 +174,7 @@ class ChoicesResponse(Response):
 
     def _check_model(self, index: int) -> None:
         """A request that was saved without choice_count can have streams of two models."""
-        if self._saved_streams[index][1].model != self._saved_streams[0][1].model:
+        if self.saved_streams[index][1].model != self.saved_streams[0][1].model:
             message = f"Choices 0 and {index} were saved with different models; use a new Idempotency-Key."
             raise ApiError("model_changed", message)
 
@@ -179,10 +192,10 @@ class ChoicesResponse(Response):
 
     def _create_error_response(self, error: ApiError) -> Response:
         """After the admission, name the streams, whose tokens count in the usage."""
-        if not self._saved_streams:
+        if not self.saved_streams:
             return error.create_response()
         prefix = ID_PREFIXES["chat" if decode_options(self._requests[0]).is_chat else "completions"]
-        stream_ids = {index: prefix + stream_id for index, (stream_id, _) in self._saved_streams.items()}
+        stream_ids = {index: prefix + stream_id for index, (stream_id, _) in self.saved_streams.items()}
         response = error.create_response(stream_ids=list(map(stream_ids.get, range(len(self._requests)))))
         response.headers["X-Stream-Id"] = stream_ids[0]
         return response

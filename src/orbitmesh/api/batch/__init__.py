@@ -1,0 +1,1 @@
+"""OpenAI's Files and Batch API (docs/batches.md)."""

@@ -1,0 +1,93 @@
+"""Takes the batches that no station runs, and deletes what has expired."""
+
+import asyncio
+import random
+import secrets
+import time
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
+
+from orbitmesh.api.batch.records import Lease, create_lease, encode_entries
+from orbitmesh.api.batch.run import BatchRun, BatchServices, LeaseLostError
+from orbitmesh.api.errors import ApiError
+from orbitmesh.api.openai.choices import cancel_tasks
+from orbitmesh.protocol.transactions import Transaction
+from orbitmesh.station.streams.errors import report_exception
+
+POLL_INTERVAL_S = 1.0
+LEASE_TIMEOUT_S = 8.0
+"""A lease that has not changed for this long, by the observer's own clock, may be taken."""
+SWEEP_INTERVAL_S = 300.0
+
+
+class BatchRunner:
+    """Every station has one. Two runs of a batch are harmless: they share its streams, and only one saves."""
+
+    def __init__(self, services: BatchServices) -> None:
+        self._services = services
+        self._id = secrets.token_hex(8)
+        self._runs: dict[str, asyncio.Task[None]] = {}
+        """By batch id."""
+        self._first_seen_times: dict[Lease, float] = {}
+        self.is_poll_due = asyncio.Event()
+
+    async def run_batches(self) -> None:
+        """Run until canceled."""
+        sweeper = asyncio.create_task(self._sweep_periodically())
+        try:
+            while True:
+                with suppress(TimeoutError):
+                    await asyncio.wait_for(self.is_poll_due.wait(), POLL_INTERVAL_S)
+                self.is_poll_due.clear()
+                with _contain_exceptions():
+                    await self._poll_leases()
+        finally:
+            await cancel_tasks([sweeper, *self._runs.values()])
+
+    async def _poll_leases(self) -> None:
+        leases = [lease async for lease in self._services.store.iterate_records(Lease)]
+        now = time.monotonic()
+        self._first_seen_times = {lease: self._first_seen_times.get(lease, now) for lease in leases}
+        # A run whose lease is gone has just finished, or notices at its next write.
+        await cancel_tasks(
+            [self._runs[each.id] for each in leases if each.id in self._runs and each.owner != self._id]
+        )
+        self._runs = {batch_id: task for batch_id, task in self._runs.items() if not task.done()}
+        for lease in leases:
+            is_free = lease.owner in ("", self._id) or now - self._first_seen_times[lease] >= LEASE_TIMEOUT_S
+            with _contain_exceptions():
+                if not lease.is_stopped and self._services.store.has_passed(lease.expires_at):
+                    await self._services.batches.stop_batch(lease.scope, lease.id, "expired")
+                elif is_free and lease.id not in self._runs and self._services.can_run(lease):
+                    await self._take_lease(lease)
+
+    async def _take_lease(self, previous: Lease) -> None:
+        batch = await self._services.batches.get_batch(previous.scope, previous.id)
+        lease = create_lease(batch, self._id)
+        transaction = Transaction(conditions=previous.get_conditions(), writes=encode_entries(lease))
+        if (await self._services.store.execute(transaction)).succeeded:
+            self._runs[batch.id] = asyncio.create_task(_finish_run(BatchRun(self._services, batch, lease)))
+
+    async def _sweep_periodically(self) -> None:
+        while True:
+            await asyncio.sleep(SWEEP_INTERVAL_S * random.uniform(0.5, 1.0))
+            with _contain_exceptions():
+                await self._services.files.delete_expired_files()
+                await self._services.batches.delete_expired_batches()
+
+
+async def _finish_run(run: BatchRun) -> None:
+    with _contain_exceptions():
+        await run.run_batch()
+
+
+@contextmanager
+def _contain_exceptions() -> Iterator[None]:
+    """Log what is unexpected. All state is in the store, so a later poll or sweep repeats the work."""
+    try:
+        yield
+    except* (ApiError, LeaseLostError):
+        pass
+    except* Exception as group:
+        for exception in group.exceptions:
+            report_exception(exception)
