@@ -98,11 +98,19 @@ def test_only_the_first_host_asks_for_a_new_store_and_the_others_follow_it():
     assert choose_store("b", claims | {"a": opened, "c": None}) == opened
 
 
-@pytest.mark.parametrize(("revision", "is_conflict"), [(40, False), (41, True)])
-def test_copy_of_running_directories_conflicts_once_the_original_is_ahead_of_it(revision, is_conflict):
-    """SECOND_START is also the start after a rollback of every directory."""
-    claims = create_claim(STORE_ID, revision, FIRST_START), DIRECTORIES["current"]
-    assert bool(find_conflict(*claims)) == bool(find_conflict(*claims[::-1])) == is_conflict
+@pytest.mark.parametrize(
+    ("starts", "last_shared_revision"),
+    [
+        pytest.param((FIRST_START,), 40, id="copied-while-running"),
+        pytest.param((FIRST_START, ColdStart("abandoned")), 40, id="after-a-failed-start"),
+        pytest.param((), 1, id="served-by-an-earlier-release"),
+    ],
+)
+def test_copy_conflicts_once_it_is_ahead_of_a_start_that_it_lacks(starts, last_shared_revision):
+    for revision in (last_shared_revision, last_shared_revision + 1):
+        claims = create_claim(STORE_ID, revision, *starts), DIRECTORIES["current"]
+        is_conflict = revision > last_shared_revision
+        assert bool(find_conflict(*claims)) == bool(find_conflict(*claims[::-1])) == is_conflict
 
 
 def test_starts_that_never_served_cause_no_conflict():
@@ -110,8 +118,8 @@ def test_starts_that_never_served_cause_no_conflict():
     claims = [
         DIRECTORIES["current"],
         create_claim(STORE_ID, 45, FIRST_START, unfinished),
-        create_claim(STORE_ID, 45, FIRST_START, ColdStart("abandoned")),
-        create_claim(STORE_ID, 45),
+        create_claim(STORE_ID, 40, FIRST_START, ColdStart("abandoned")),
+        create_claim(STORE_ID, 1),
     ]
     assert not any(find_conflict(*pair) for pair in combinations(claims, 2))
     assert choose_store("a", {"a": claims[1]}).starts == (FIRST_START, unfinished)

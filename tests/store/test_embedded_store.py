@@ -7,20 +7,19 @@ import socket
 import sqlite3
 import stat
 from contextlib import closing
-from unittest.mock import MagicMock
 
 import pytest
 
 from orbitmesh.errors import UsageError
 from orbitmesh.protocol.transactions import Transaction
 from orbitmesh.runtime.host.state_directory import StateDirectory
-from orbitmesh.runtime.launcher.store.host_store import HostStore
 from orbitmesh.store.client import create_store_client
 from orbitmesh.store.embedded import client as embedded_client
 from orbitmesh.store.embedded import server
 from orbitmesh.store.embedded.sqlite import SqliteStore
 from orbitmesh.store.interface import StoreUnavailableError
 from orbitmesh.store.witness import Witness, read_evidence
+from tests.store.test_host_store import create_layout, open_host_store
 from tests.support.store_processes import EmbeddedStoreProcess, execute_with_retries, stop_process
 
 READ_ALL = Transaction(read_prefixes=("",))
@@ -226,13 +225,7 @@ def test_value_whose_type_is_damaged_keeps_its_bytes(database_path):
 
 
 def test_host_refuses_an_old_file_although_only_another_host_has_witnessed_the_commit(tmp_path, run):
-    nodes = MagicMock(stations=(), controllers=(), get_name=lambda _: "store-0")
-    layout = MagicMock(store="embedded", cluster_key=None)
-    layout.hosts = (layout.local_host,)
-    ports, options = MagicMock(etcd_members={}, store_url=""), MagicMock(store_id=None, store_tls=None)
-    layout.local_host.name = "a"
-    host_store = HostStore(nodes, layout, ports, StateDirectory(tmp_path), options)
-    run(host_store.open_store(host_store.choose_store()))
+    host_store = open_host_store(StateDirectory(tmp_path), create_layout(1))
 
     async def write_from_another_host(store):
         task, client = await start_local_server(store, Witness(host_store.commit_evidence))

@@ -28,7 +28,10 @@ def back_up_store(
         typer.Option("--accept-data-loss", help="With --offline: export data that lacks confirmed writes."),
     ] = False,
     store_id: Annotated[
-        str, typer.Option(metavar="ID", help="With --offline: another store than the one last served.")
+        str,
+        typer.Option(
+            metavar="ID", envvar="ORBITMESH_STORE_ID", help="The store to copy. Default: the one last served."
+        ),
     ] = "",
 ) -> None:
     """Copy the saved streams of a running cluster as of one moment, or those of a stopped host."""
@@ -40,10 +43,10 @@ def back_up_store(
         raise UsageError(f"--store-id is {store_id!r}; give the name of a directory in store-N")
     if offline:
         print(export_store(state_directory, file, store_id, accept_data_loss))
-    elif accept_data_loss or store_id:
-        raise UsageError("--accept-data-loss and --store-id need --offline")
+    elif accept_data_loss:
+        raise UsageError("--accept-data-loss needs --offline")
     else:
-        print(f"wrote {create_backup(state_directory, file)} entries to {file}")
+        print(f"wrote {create_backup(state_directory, file, store_id)} entries to {file}")
 
 
 def restore_store(

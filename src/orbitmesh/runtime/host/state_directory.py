@@ -55,6 +55,8 @@ class Manifest(msgspec.Struct):
     rollout_snapshot: RolloutSnapshot | None = None
     store_id: str = ""
     """The store that the last start found initialized, and whose plans the satellites' disks have."""
+    accepted_store_id: str = ""
+    """The id of the last restore that --accept-stale-store staged, which holds for that start only."""
     migrated_store_id: str = ""
     """The id that store_migration gave the store of an earlier version."""
     store_identity: ReleasedIdentity = ReleasedIdentity()
@@ -145,8 +147,9 @@ class StateDirectory:
         return self.path / PENDING_RESTORE_NAME
 
     def list_store_ids(self) -> set[str]:
-        """Return the ids of the stores that have data or a launcher's witness here."""
-        paths = [*self.path.glob("store-[0-9]/*"), *self.path.glob(f"{WITNESS_NAME}-*")]
+        """Return the ids of the stores that have data here, or have answered the launcher."""
+        paths = [path for path in self.path.glob(f"{WITNESS_NAME}-*") if read_evidence(path).revision]
+        paths += self.path.glob("store-[0-9]/*")
         names = {path.name.removeprefix(f"{WITNESS_NAME}-") for path in paths}
         return {name for name in names if re.fullmatch(STORE_ID_PATTERN, name)}
 

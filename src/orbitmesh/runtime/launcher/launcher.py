@@ -255,9 +255,11 @@ class Launcher:
         if state.manifest.rollout_deployment != cluster.plans.keys.deployment:
             state.manifest.rollout_deployment = ""
         with convert_full_disk_error(state.path):
-            store.save_start()
+            store.save_store_id()
         cluster.is_prepared = True
         await self._wait_for_prepared_hosts()
+        with convert_full_disk_error(state.path):
+            store.complete_start()
         start_delay_s = 2 * START_POLL_INTERVAL_S / clock.time_scale
         self._local_host.advance_time(cluster.deployment.scenario.emulation.start_time_s - start_delay_s)
         self._drained_nodes = await drains.restore_local_host()

@@ -17,7 +17,7 @@ from orbitmesh.store.witness import Evidence
 class ColdStart(msgspec.Struct, frozen=True, array_like=True):
     start_id: str
     revision: int | None = None
-    """The store's revision before any station served, or None until the host has reached the store."""
+    """The store's revision before any station served, or None until every host has joined this start."""
 
 
 class StoreClaim(msgspec.Struct, frozen=True):
@@ -52,15 +52,14 @@ def find_conflict(own: StoreClaim, peer: StoreClaim) -> str | None:
 
 
 def _has_own_writes(claim: StoreClaim, other: StoreClaim) -> bool:
-    """Return whether claim has served after the last cold start that it shares with other, and without it."""
+    """Return whether claim has writes that other's history lacks. Empty lists share a migration."""
     pairs = zip(claim.starts, other.starts, strict=False)
     shared_count = len(list(takewhile(lambda pair: pair[0].start_id == pair[1].start_id, pairs)))
-    if own_starts := claim.starts[shared_count:]:
-        return any(start.revision is not None for start in own_starts)
-    if not claim.starts or claim.starts[-1].revision is None:
-        return False
-    revisions = [start.revision for start in other.starts[shared_count:] if start.revision is not None]
-    return bool(revisions) and claim.evidence.revision > revisions[0]
+    own_revisions, other_revisions = (
+        [start.revision for start in each.starts[shared_count:] if start.revision is not None]
+        for each in (claim, other)
+    )
+    return bool(own_revisions or (other_revisions and claim.evidence.revision > other_revisions[0]))
 
 
 def choose_store(local_name: str, claims: Mapping[str, StoreClaim | None]) -> StoreClaim | None:

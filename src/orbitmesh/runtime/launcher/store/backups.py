@@ -15,9 +15,11 @@ from orbitmesh.store.retries import retry_store_call
 from orbitmesh.store.witness import Witness
 
 
-def create_backup(state_path: Path, backup_path: Path) -> int:
+def create_backup(state_path: Path, backup_path: Path, store_id: str = "") -> int:
     """Copy the store of the cluster that runs in state_path, and return the number of entries."""
     access = read_store_access(state_path)
+    if store_id not in ("", access.store_id):
+        raise UsageError(f"--store-id is {store_id}, and the cluster serves {access.store_id}; omit it")
     witness = Witness()
     witness.record_evidence(read_host_evidence(state_path, access.store_id))
     external_store_id = access.store_id if access.is_external else ""

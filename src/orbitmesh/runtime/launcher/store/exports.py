@@ -71,7 +71,8 @@ def export_store(state_path: Path, backup_path: Path, store_id: str, is_loss_acc
                 )
             with create_file_atomically(backup_path) as file:
                 entry_count = await write_backup(source.reader, file)
-            report = f"wrote {entry_count} entries to {backup_path} from {source.description}"
+            report = f"wrote {entry_count} entries of the store {store_id} to {backup_path}"
+            report += f" from {source.description}"
             return f"{report}, which {source.loss}" if source.loss else report
 
     return asyncio.run(export_source())
@@ -86,6 +87,8 @@ def stage_stale_store(state: StateDirectory, store: str, tls: TlsFiles | None) -
                 return
             with create_pending_restore(state) as (store_id, file):
                 await write_backup(source.reader, file)
+                state.manifest.accepted_store_id = store_id
+                state.save_manifest()
             loss = f"{source.description} {source.loss}"
             logger.warning("%s: %s; continuing in the new store %s", ACCEPT_OPTION, loss, store_id)
 

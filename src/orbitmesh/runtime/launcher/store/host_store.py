@@ -71,7 +71,10 @@ def prepare_store_files(layout: Layout, options: LaunchOptions, state: StateDire
             f"{REPLACEMENT_ADVICE}"
         )
     migrate_store(state, secrets.token_hex(8) if is_single_host else "")
-    if options.accept_stale_store and not state.get_pending_restore_path().exists() and state.find_store_id():
+    path = state.get_pending_restore_path()
+    if read_pending_store_id(path) == state.manifest.accepted_store_id:
+        path.unlink(missing_ok=True)  # That start has failed, and the current disk may be back.
+    if options.accept_stale_store and not path.exists() and state.find_store_id():
         stage_stale_store(state, layout.store, options.store_tls)
 
 
@@ -186,14 +189,11 @@ class HostStore:
             raise StoreUnavailableError("another host has yet to initialize it")
         raise UsageError(
             f"--store is {self._layout.store}: the store {self.get_store_id()} is empty or partly restored, "
-            f"and no host has its pending-restore; check --store, {RECOVERY_ADVICE}"
+            f"and no host has its pending-restore; check --store and --store-id, {RECOVERY_ADVICE}"
         )
 
-    def save_start(self) -> None:
+    def save_store_id(self) -> None:
         """Call once the store is initialized. Until then, deleting pending-restore cancels the restore."""
-        *starts, last_start = self._claim.starts
-        if last_start.revision is None:
-            self._save_starts((*starts, replace(last_start, revision=self._evidence.get_revision())))
         self._state.manifest.store_id = self._claim.store_id
         self._state.save_manifest()
         path = self._state.get_pending_restore_path()
@@ -203,6 +203,13 @@ class HostStore:
         elif path.exists():  # A later start without --store-id would switch to its store.
             path = path.replace(path.with_name(CANCELLED_RESTORE_NAME))
             logger.warning("cancelled the restore, whose store is not --store-id; its file is now %s", path)
+
+    def complete_start(self) -> None:
+        """Call before the stations serve. A start that some host has not joined is no cold start."""
+        *starts, last = self._claim.starts
+        peer_ids = [claim.starts[-1].start_id for claim in self._peer_claims.values() if claim.is_open]
+        if last.revision is None and peer_ids == [last.start_id] * (len(self._layout.hosts) - 1):
+            self._save_starts((*starts, replace(last, revision=self._evidence.get_revision())))
 
     def create_client(self, node: int | None = None) -> StoreClient:
         """Return the client of a station or controller, or else the launcher's."""
