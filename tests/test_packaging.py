@@ -37,7 +37,7 @@ def test_wheel_contains_every_source_and_data_file(tmp_path, monkeypatch):
         if path.is_file() and {"__pycache__", "_native"}.isdisjoint(path.parts)
     }
     assert names >= {
-        "orbitmesh/bench/templates/report.html",
+        "orbitmesh/bench/reports/templates/report.html",
         "orbitmesh/bench/workloads/chat.toml",
         "orbitmesh/dashboard/static/index.html",
         "orbitmesh/model/data/words.txt",
