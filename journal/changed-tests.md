@@ -152,3 +152,17 @@ Two testers who wrote none of these commits read their test changes. No timeout,
 
 `test_stream_keeps_a_blocked_seat_near_the_end_of_a_long_copy` did not change, but passes with `_has_time_to_move` disabled, also before 1fef41b. So it does not test that guard. This is not corrected.
 The mock that 3e6c2c3 made stricter had no second review.
+
+## Store ids
+
+The author of [the change](store-id.md) wrote this list. No timeout, limit or seed changed.
+
+| Tests | Change |
+|---|---|
+| The files `test_omitted_host`, `test_omitted_member`, `test_full_store_start`, `test_store_identity`, `test_upgraded_store` and `test_foreign_stores`, the earlier `test_host_store`, and the cases of generations, omissions and learners in `test_member_start`, `test_member_logs`, `test_etcd_faults`, `test_embedded_store` and `test_shutdown` | Deleted with the mechanisms that they tested |
+| The three expected failures of foreign and earlier directories | `test_agreement` crosses those directories, and `test_store_migration` has the one without an id |
+| The two of an omitted host | No start omits one. `test_returning_hosts` replaces a host, and lets it return with another store |
+| The one of a learner | That member list is refused, and `test_released_data` exports and restores it |
+| Three tests of etcd logs that are all old | The same message, as an error instead of a wait |
+| The tests of a restore in place | Replaced by `test_initialization` and `test_exports` |
+| `test_cluster_replays_and_continues_the_old_streams`, `test_aborted_preload_invalidates_the_previous_one` | Their constructed stores gained the two control keys that every release wrote |

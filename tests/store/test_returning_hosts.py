@@ -2,8 +2,6 @@
 
 import shutil
 import signal
-import subprocess
-import sys
 from contextlib import ExitStack
 
 import pytest
@@ -11,6 +9,7 @@ import pytest
 from orbitmesh.runtime.host.ports import find_free_ports
 from tests.runtime.test_hosts import CLUSTER_KEY, HOST_NAMES, write_cluster_file
 from tests.store.test_cluster_disks import create_stream, wait_for_replay
+from tests.support.backups import run_command
 from tests.support.cluster import RunningCluster, wait_until
 
 
@@ -40,11 +39,6 @@ def stop_hosts(hosts):
         host.stop(signal.SIGINT)
 
 
-def run_command(host, *arguments):
-    command = [sys.executable, "-m", "orbitmesh", *arguments, "--state-directory", host.state_directory]
-    subprocess.run(command, check=True)
-
-
 def read_store_files(host, store_id):
     paths = [path for path in host.state_directory.rglob("*") if store_id in str(path) and path.is_file()]
     return {path: (path.stat().st_size, path.stat().st_mtime_ns) for path in paths}
@@ -53,17 +47,16 @@ def read_store_files(host, store_id):
 def test_host_with_the_earlier_store_and_its_own_restore_changes_nothing(start_hosts, tmp_path):
     first, _, third = hosts = wait_for_hosts(start_hosts("--store=etcd"))
     earlier_id, restored_stream = first.get_status()["store_id"], create_stream(first)
-    run_command(first, "backup", tmp_path / "backup")
+    run_command("backup", tmp_path / "backup", first.state_directory)
     stop_hosts(hosts)
     for host in (third, first):
-        run_command(host, "restore", tmp_path / "backup")
+        store_id = run_command("restore", tmp_path / "backup", host.state_directory).split()[-1]
     earlier_files = [read_store_files(host, earlier_id) for host in hosts]
 
     for host in start_hosts(names="ab"):
         error = host.wait_for_start_error()
         assert earlier_id in error and "--store-id" in error
 
-    store_id = (first.state_directory / "pending-restore").read_bytes().split(b"\n")[0].split()[-1].decode()
     third.state_directory.rename(tmp_path / "lost")
     hosts = wait_for_hosts(start_hosts("--store=etcd", "--store-id", store_id))
     later_stream = create_stream(hosts[0])
@@ -76,6 +69,20 @@ def test_host_with_the_earlier_store_and_its_own_restore_changes_nothing(start_h
         assert wait_for_replay(hosts[2], stream) == stream["choices"]
     assert not (third.state_directory / "pending-restore").exists()
     assert all(earlier_files) and [read_store_files(host, earlier_id) for host in hosts] == earlier_files
+
+
+def test_export_of_one_host_is_restored_on_another_after_the_loss_of_all_members(start_hosts, tmp_path):
+    hosts = wait_for_hosts(start_hosts("--store=etcd"))
+    stream = create_stream(hosts[0])
+    stop_hosts(hosts[::-1])
+    run_command("backup", tmp_path / "backup", hosts[1].state_directory, "--offline", "--accept-data-loss")
+    for directory in tmp_path.glob("*/state/store-[0-2]"):
+        shutil.rmtree(directory)
+    store_id = run_command("restore", tmp_path / "backup", hosts[2].state_directory).split()[-1]
+    hosts = wait_for_hosts(start_hosts("--store-id", store_id))
+    assert wait_for_replay(hosts[0], stream) == stream["choices"]
+    assert not list(tmp_path.glob("*/state/pending-restore"))
+    stop_hosts(hosts)
 
 
 def test_old_embedded_store_waits_for_every_witness_although_a_peer_runs(start_hosts, tmp_path):

@@ -1,0 +1,83 @@
+# One history per store id
+
+## Problem
+
+Targeted tests of 6d5362c lost confirmed streams in four ways, silently, and three starts never ended. About 45 earlier bugs had been fixed in the same code, each by one more rule. A review found one cause:
+**a new history began inside the old store, and each start guessed which history was right.** An accepted loss, an omitted host or a restore started a *generation* in the same files, Raft group and certificate authority.
+Starts ranked generations by clock, majority and restore ids, and deleted the loser. [The disks lack the answer](bugs/indistinguishable-stores.md), so no further rule could work.
+
+## Design
+
+An id names one history, and is compared only for equality. It selects the data's path, the witnesses' files and every key. A start never omits a host, and a loss is accepted only by
+[creating a new store](restore.md) from a backup or an [export](offline-export.md). The witnesses and the comparison of three logs stay, since they let old disks catch up without an operator.
+
+`choose_store` is a pure function of what the hosts claim. The first host decides once all have answered, and the others follow any host that has opened the store. Only a host with the store's `pending-restore`
+initializes it, so unmounted volumes create no second history under a given id.
+
+| Question | The review's proposal | Built | Why |
+| --- | --- | --- | --- |
+| When the id is resolved | Before the ports, with its own HTTP route | In the existing exchange. Forked nodes read it from shared memory | No second server. `status` and the errors about keys and options work while a start waits |
+| Where the operator gives it | The cluster file | `--store-id` | A single host needs it too, after the loss of `state.json` |
+| An external etcd | A random incarnation that each request compares | A key prefix per id | Nothing is written first, and a restore needs no emptied etcd. Migrated stores keep their prefix, and compare their last generation |
+| A host that the cluster file has replaced | Keys from the store's URL | Keys from the id and the whole host list | It also covers a host without a member |
+| Clones | Not covered | A list of cold starts | See below |
+
+## Clones
+
+A copy of the directories has the same id. On 6d5362c, one directory of a clone that had served longer replaced the original's store, and a confirmed stream was a 404 (three real launchers).
+Binding the id to the cluster key, the addresses or the inodes would refuse key changes, moves and restored disks, which must work.
+
+So each host lists the store's cold starts, each with a random id and the revision at which it began. A copy has writes of its own if it completed a start that the other lacks, or has witnessed a revision beyond a start that it lacks.
+If both have, the hosts exit. Nothing is ranked or deleted. This also catches the current disk that returns after all others were rolled back and have served.
+
+## Wrong guesses
+
+All but the first were found on real processes, by a tester who wrote none of the code.
+
+| Guess | Failure | Correction |
+| --- | --- | --- |
+| Empty directories mean a new cluster | With an external etcd, they left its streams behind | They adopt its only store |
+| An empty list of starts proves nothing | A clone that 6d5362c had served passed as an old disk, and 3 of 3 streams were lost | Empty lists share the migration, and the revisions are compared |
+| A start is cold if no reply says otherwise | After pauses, the first host decided on an outdated reply. The lists diverged, and the hosts took each other for clones | A start gets its revision only once every host has joined it. A timeout on replies would only have narrowed the race |
+| A staged restore may wait for any later start | `--accept-stale-store` outlasted its failed start, and the current disk was then ignored | The next start discards that one |
+| An export needs no id | The documented procedure chose the longer log of an earlier store | `backup` reads `ORBITMESH_STORE_ID`, and prints the id |
+
+## Results
+
+Measured on real processes, with `small`, three launchers and etcd unless noted. The testers' scripts keep their assertions. Where one used `--accept-stale-store` on several hosts, it replaces the lost host with an empty directory instead.
+
+| Case | 6d5362c | Now |
+| --- | --- | --- |
+| A returning host has its own staged restore | Later streams deleted | An exit, or with `--store-id` all streams replay. Both stores |
+| [An old embedded store beside a stale peer](bugs/rejoin-skips-witness.md) | Served | Waits for the third host, and exits |
+| Two directories of a drill, or one of another cluster at the upgrade | The right data deleted | An exit |
+| A lost host returns after a start on a full, old store | Later writes replaced | An exit, or after a restore with `--store-id` all replay |
+| A host is lost during a start, or before it | No `ready` | Ready once it is replaced |
+| One host whose etcd is full and stale | No `ready` | Ready with the option, and after a restore |
+| One directory of a clone | A stream lost | An exit |
+| [A cleared `wipe` on a paused host](bugs/rejoining-host-repeats-wipe.md) | The log erased again | The log stays |
+
+Two random trials ran before the last four corrections:
+
+- 52 starts drew each host's directory from current, old, empty, foreign and earlier, with at least one current: 23 with etcd and 29 embedded. 30 replayed every confirmed stream, and 22 exited, each as predicted. No file of another store changed.
+- 15 cold starts with etcd each had two rounds of SIGKILL within 3 s of the agreement, and four lost a directory. All became ready with every stream.
+
+`tests/store/test_agreement.py` checks all 127 combinations of seven kinds of directories that include a current one, for both stores, with and without the option.
+
+**Size.** The id, the deletions and the migration removed 1,376 lines of source and added 879. The restore, the export and the corrections then used up that gain: 1,799 lines were added, and as many removed.
+The review had estimated 300 and 900.
+
+## What it costs
+
+- A cold start needs a replacement for a lost host, where an option sufficed.
+- Without `--store-id`, one directory from before a restore stops a start.
+- A restore needs room for two stores, and the operator deletes the earlier one.
+- Several hosts of 0.1.0 or 022d613 need `orbitmesh migrate` once each.
+
+## What no start can detect
+
+In each case, the files equal those of a cluster that must start:
+
+- All directories are rolled back together, or the only ones that are not empty are old. They equal a cluster that stopped then.
+- Without `--store-id`, every directory that is not empty is another cluster's. They equal that cluster after the loss of disks.
+- `orbitmesh migrate` names another cluster's directory. Nothing in those releases' files names a cluster.
