@@ -92,17 +92,37 @@ class Sampler:
         if self._biases:
             scores[list(self._biases)] += list(self._biases.values())
         if self.needs_history:
-            self._apply_history(scores, token_ids)
-        token_id = int(scores.argmax())
+            self._apply_penalties(scores, token_ids)
+        if options.grammar:
+            token_id = self._select_allowed_token(scores, token_ids)
+        else:
+            token_id = self._select_token(scores, len(token_ids))
+        has_logprobs = options.top_logprob_count is not None
+        return TokenChoice(token_id, self.compute_logprobs(logits, token_id) if has_logprobs else None)
+
+    def _select_allowed_token(self, scores: Scores, token_ids: NDArray[Any]) -> int:
+        source, reply_ids = self._get_mask_source(), token_ids[self.prompt_length :].tolist()
+        mask = source.compute_mask(reply_ids)
+        if (fallback_mask := source.compute_fallback_mask(reply_ids)) is not None:
+            unmasked_id = self._select_token(scores.copy(), len(token_ids))
+            if mask[unmasked_id]:
+                return unmasked_id
+            # The draw can reuse its noise: the Gumbel-max order of the others is independent of the winner.
+            mask = fallback_mask
+        scores[~mask] = -np.inf
+        return self._select_token(scores, len(token_ids))
+
+    def _select_token(self, scores: Scores, position: int) -> int:
+        """Overwrites scores."""
+        options, token_id = self.options, int(scores.argmax())
         if options.temperature:
             assert options.seed is not None
             if 0 < options.top_k < len(scores):
                 scores[scores < find_lowest_top_score(scores, options.top_k)] = -np.inf
             temperature, top_p, min_p = map(float, (options.temperature, options.top_p, options.min_p))
-            maximum, position = float(scores[token_id]), len(token_ids)
+            maximum = float(scores[token_id])
             token_id = draw_token(scores, maximum, temperature, top_p, min_p, options.seed, position)
-        has_logprobs = options.top_logprob_count is not None
-        return TokenChoice(token_id, self.compute_logprobs(logits, token_id) if has_logprobs else None)
+        return token_id
 
     def compute_logprobs(self, logits: FloatArray, token_id: int) -> TokenLogprobs:
         scores, count = self._scale_logits(logits), min(self.options.top_logprob_count or 0, len(logits))
@@ -123,11 +143,9 @@ class Sampler:
     def _scale_logits(self, logits: FloatArray) -> Scores:
         return np.divide(logits, self._config.logit_divisor, dtype=np.float64)
 
-    def _apply_history(self, scores: Scores, token_ids: NDArray[Any]) -> None:
+    def _apply_penalties(self, scores: Scores, token_ids: NDArray[Any]) -> None:
         options, reply_ids = self.options, token_ids[self.prompt_length :]
         penalty, seen_scores = options.repetition_penalty or 1.0, scores[token_ids]
         scores[token_ids] = np.where(seen_scores < 0, seen_scores * penalty, seen_scores / penalty)
         unique_ids, counts = np.unique(reply_ids, return_counts=True)
         scores[unique_ids] -= counts * options.frequency_penalty + options.presence_penalty
-        if options.grammar:
-            scores[~self._get_mask_source().compute_mask(reply_ids.tolist())] = -np.inf

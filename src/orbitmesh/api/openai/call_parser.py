@@ -13,6 +13,7 @@ from typing import NamedTuple
 from orbitmesh.model.text.call_formats import (
     CALL_FORMATS,
     CALL_SEPARATORS,
+    CANCELLATION,
     JSON_WHITESPACE,
     REASONING_END,
     REASONING_PREFIX_CHARACTERS,
@@ -59,9 +60,10 @@ class CallParser:
         self._markers = {*self._start_markers, self._end_marker, REASONING_START, REASONING_END}
         self._markers.update(skipped_markers)
         self._marker_prefixes = {marker[:end] for marker in self._markers for end in range(1, len(marker))}
+        self._incomplete_markers = self._format.list_incomplete_markers() if self._format else []
         self._skipped_markers = skipped_markers
         self._has_free_text = reasoning != "none"
-        states = {"none": self._read_content, "optional": self._read_prefix, "open": self._read_reasoning}
+        states = {"none": self._read_start, "optional": self._read_prefix, "open": self._read_reasoning}
         self._read_unit: Callable[[str], None] = states[reasoning]
         self._partial_marker = ""
         self._held_units: list[str] = []
@@ -119,6 +121,18 @@ class CallParser:
         self._release_units()
         self._read_unit = self._read_content
         self._read_content(unit)
+
+    def _read_start(self, unit: str) -> None:
+        """Read the start of a reply that is calls or JSON. Other content would make that JSON invalid."""
+        text = "".join(self._held_units).lstrip(JSON_WHITESPACE)
+        if unit == CANCELLATION and text:
+            self._held_units, self._read_unit = [], self._read_content
+        elif unit in self._start_markers and not text:
+            self._read_content(unit)
+        elif text + unit in self._incomplete_markers or (unit in JSON_WHITESPACE and not text):
+            self._held_units.append(unit)
+        else:
+            self._resume_content(unit)
 
     def _read_prefix(self, unit: str) -> None:
         if unit == REASONING_START:

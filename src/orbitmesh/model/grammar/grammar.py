@@ -2,6 +2,10 @@
 
 A grammar is a string in llguidance's Lark notation. Its mask depends only on the generated token ids, so
 any node can continue a constrained stream.
+
+A mask gives the probability of the forbidden tokens to the allowed ones. That must not decide whether a model
+calls a function. So where it can, the grammar has FALLBACK_TOKEN before the alternative without a call. If
+the model's unmasked choice is forbidden there, the mask after FALLBACK_TOKEN applies.
 """
 
 import json
@@ -24,6 +28,7 @@ from orbitmesh.model.grammar.exact_schema import (
 from orbitmesh.model.grammar.schema_rules import SchemaRules, ValueSchema, encode_json
 from orbitmesh.model.text.call_formats import (
     CALL_SEPARATORS,
+    CANCELLATION,
     JSON_WHITESPACE,
     REASONING_END,
     REASONING_PREFIX_CHARACTERS,
@@ -39,11 +44,14 @@ MAX_SCHEMA_DEPTH = 24
 """Nested JSON objects and arrays in the text of one schema."""
 MAX_CACHED_STATE_COUNT = 50_000
 """The lexer's states, besides one for each byte that a matcher has replayed."""
+FALLBACK_TOKEN = "<orbitmesh_fallback>"
+"""A special token that only the matcher has. Its id follows the model's, and no reply contains it."""
 
 # Forcing would allow only the tokenizer's own split of a literal, which its normalizer can alter.
 _HEADER = '%llguidance {"no_forcing": true}\n'
 _TEXT_RULE = r"TEXT: /(.|\n)*/"
 _SPACE_RULE = r"SPACE: /[ \t\r\n]{1,24}/"
+_LEADING_SPACE = r"/[ \n]{1,4}/?"
 _ANNOTATION_KEYWORDS = frozenset({"description", "title", "examples", "default", "$comment", "x-guidance"})
 _SCHEMA_KEYWORDS = frozenset({"items", "prefixItems", "additionalProperties", "anyOf", "allOf", "oneOf"})
 
@@ -59,18 +67,19 @@ def create_json_grammar(schema: Schema, start_rules: Sequence[str] = ("start: an
     return _create_grammar([*start_rules, "answer: json"], {}, schema)
 
 
-def create_start_rules(tokenizer: Tokenizer, reasoning: Reasoning) -> list[str]:
-    """Return the rules that precede the rule answer with a block of reasoning. The reply cannot end in it."""
+def create_start_rules(tokenizer: Tokenizer, reasoning: Reasoning, block_prefix: str = "") -> list[str]:
+    """Return the rules that precede the rule answer with a block of reasoning. The reply cannot end in it.
+
+    block_prefix is an expression for the text before an optional block.
+    """
     if reasoning == "none":
         return ["start: answer"]
     rules = [_TEXT_RULE, r"after_start: reasoning /\n{1,4}/? answer"]
     rules += _create_marker_rules(tokenizer, "reasoning", "TEXT", [REASONING_END])
     if reasoning == "open":
         return [*rules, "start: after_start"]
-    return [
-        *rules,
-        f"start: answer | ({' | '.join(_list_spellings(tokenizer, REASONING_START))}) after_start",
-    ]
+    spellings = " | ".join(_list_spellings(tokenizer, REASONING_START))
+    return [*rules, f"start: answer | {block_prefix}({spellings}) after_start"]
 
 
 def create_call_grammar(
@@ -101,11 +110,21 @@ def create_call_grammar(
         rules += [
             r'next_call: SPACE? "{" SPACE? "\"" call',
             f'first_call: ({start}) (SPACE? "[")? next_call',
-            "calls: first_call" + ' (SPACE? "," next_call | closing first_call)*' * allows_many_calls,
-            "answer: calls closing" + " | json" * allows_text,
-            *create_start_rules(tokenizer, reasoning),
+            "calls: first_call" + ' ((SPACE? ",")? next_call | closing first_call)*' * allows_many_calls,
+            f"call_reply: calls closing {FALLBACK_TOKEN}?",
+            *(_create_choice_rules(call_format) if allows_text else ["answer: call_reply"]),
+            *create_start_rules(tokenizer, reasoning, _LEADING_SPACE * allows_text),
         ]
     return _create_grammar(rules, functions, reply_schema if allows_text else None)
+
+
+def _create_choice_rules(call_format: CallFormat) -> list[str]:
+    """Return the rules of an answer that is calls or JSON. Prose can start as a marker does, as with <b>."""
+    return [
+        f"INCOMPLETE_MARKER: {' | '.join(map(json.dumps, call_format.list_incomplete_markers()))}",
+        f'cancelled_marker: INCOMPLETE_MARKER {FALLBACK_TOKEN}? "{CANCELLATION}"',
+        f"answer: {_LEADING_SPACE} (call_reply | ({FALLBACK_TOKEN} | cancelled_marker)? json)",
+    ]
 
 
 def _create_text_rules(
@@ -157,6 +176,8 @@ class MaskSource(Protocol):
 
     def compute_mask(self, token_ids: Sequence[int]) -> NDArray[np.bool_]: ...
 
+    def compute_fallback_mask(self, token_ids: Sequence[int]) -> NDArray[np.bool_] | None: ...
+
     def close(self) -> None: ...
 
 
@@ -173,6 +194,7 @@ class GrammarMatcher:
     def __init__(self, tokenizer: Tokenizer, vocabulary_size: int, grammar: str) -> None:
         """vocabulary_size is the model's. Ids that only pad it are never allowed."""
         self._vocabulary = load_vocabulary(tokenizer, vocabulary_size)
+        self._fallback_id = vocabulary_size
         self._tokenizer = tokenizer
         self._grammar = grammar
         self._compile_grammar(())
@@ -196,7 +218,7 @@ class GrammarMatcher:
         self._token_ids: list[int] = []
         self._checkpoint: tuple[LLMatcher, list[int]] = self._initial_matcher, []
         """The state after the latest replay of several tokens, to which a restarted run returns."""
-        self._raise_error()
+        _raise_error(self._matcher)
 
     def prepare_mask(self, token_ids: Sequence[int]) -> bool:
         return True
@@ -216,8 +238,25 @@ class GrammarMatcher:
             self._compile_grammar(token_ids)
             self._move_to(token_ids)
             biases = self._matcher.compute_logit_bias()
-        self._raise_error()
-        return np.frombuffer(biases, np.uint8).astype(np.bool_)
+        _raise_error(self._matcher)
+        return self._convert_biases(biases)
+
+    def compute_fallback_mask(self, token_ids: Sequence[int]) -> NDArray[np.bool_] | None:
+        """Return the part of compute_mask that starts no call, or None unless the model has that choice."""
+        self._move_to(token_ids)
+        if self._matcher.is_stopped() or not self._matcher.validate_tokens([self._fallback_id]):
+            return None
+        matcher = self._matcher.deep_copy()
+        matcher.consume_token(self._fallback_id)
+        biases = matcher.compute_logit_bias()
+        _raise_error(matcher)
+        mask = self._convert_biases(biases)
+        for token_id in np.flatnonzero(mask).tolist():  # After whitespace, the model would choose again.
+            mask[token_id] = not self._tokenizer.get_token_bytes(token_id).isspace()
+        return mask
+
+    def _convert_biases(self, biases: bytes) -> NDArray[np.bool_]:
+        return np.frombuffer(biases, np.uint8, self._fallback_id).astype(np.bool_)
 
     def is_complete(self, token_ids: Sequence[int]) -> bool:
         """Return whether token_ids satisfy the grammar and cannot be extended, except with EOS."""
@@ -230,7 +269,7 @@ class GrammarMatcher:
         if self._matcher.is_error():  # llguidance reports a lack of fuel as a forbidden token.
             self._compile_grammar(token_ids)
             yield from self._match_tokens(token_ids)
-        self._raise_error()
+        _raise_error(self._matcher)
 
     def _match_tokens(self, token_ids: Sequence[int]) -> Iterator[int]:
         if self._matcher.is_error() or not has_prefix(token_ids, self._token_ids):
@@ -251,14 +290,13 @@ class GrammarMatcher:
         for _ in self.consume_tokens(token_ids):
             pass
 
-    def _raise_error(self) -> None:
-        if self._matcher.is_error():
-            # The lines with a bar quote the grammar, and the first one starts with a position in it.
-            lines = [
-                line for line in self._matcher.get_error().splitlines() if not re.match(r"\s*\d*\s*\|", line)
-            ]
-            reason = re.sub(r"^at \d+\(\d+\): ", "", " ".join(lines).replace("<non-verbose/>", "").strip())
-            raise GrammarError(f"the schema cannot be enforced: {reason[:300]}")
+
+def _raise_error(matcher: LLMatcher) -> None:
+    if matcher.is_error():
+        # The lines with a bar quote the grammar, and the first one starts with a position in it.
+        lines = [line for line in matcher.get_error().splitlines() if not re.match(r"\s*\d*\s*\|", line)]
+        reason = re.sub(r"^at \d+\(\d+\): ", "", " ".join(lines).replace("<non-verbose/>", "").strip())
+        raise GrammarError(f"the schema cannot be enforced: {reason[:300]}")
 
 
 def has_prefix(token_ids: Sequence[int], prefix: list[int]) -> bool:
@@ -285,6 +323,8 @@ class _VocabularySource:
         self.tokens = [tokenizer.get_token_bytes(token_id) for token_id in range(vocabulary_size)]
         special_ids = tokenizer.special_ids | tokenizer.eos_token_ids
         self.special_token_ids = sorted(token_id for token_id in special_ids if token_id < vocabulary_size)
+        self.tokens.append(FALLBACK_TOKEN.encode())
+        self.special_token_ids.append(vocabulary_size)
 
     def __call__(self, data: bytes) -> list[int]:
         return self._tokenizer.encode_text(data.decode(), add_special_tokens=False)

@@ -59,6 +59,9 @@ class PooledMasks:
     def compute_mask(self, token_ids: Sequence[int]) -> NDArray[np.bool_]:
         return self._get_process(token_ids).compute_mask(token_ids)
 
+    def compute_fallback_mask(self, token_ids: Sequence[int]) -> NDArray[np.bool_] | None:
+        return self._get_process(token_ids).compute_fallback_mask(token_ids)
+
     def close(self) -> None:
         """A reused process is kept even after its replay, because the run may have waited for another's."""
         process, self._process = self._process, None

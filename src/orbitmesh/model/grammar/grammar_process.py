@@ -37,6 +37,9 @@ MASK_TIMEOUT_S = 3.0
 IDLE_TIMEOUT_S = 300.0
 """In wall-clock seconds. A child that gets no request for this long exits."""
 
+PackedMasks = tuple[bytes, bytes]
+"""The bits of the mask, and those of the fallback mask or none."""
+
 
 class GrammarProcess:
     """A MaskSource. OSError means that the host, and not the grammar, has caused a failure."""
@@ -49,8 +52,8 @@ class GrammarProcess:
         self._cpu_limit_s = cpu_limit_s
         self._token_ids: list[int] | None = None
         """Those of the latest request to the child, which gets one at a time."""
-        self._result: bytes | Exception | None = b""
-        """The mask's bits or an error. None while the child computes."""
+        self._result: PackedMasks | Exception | None = b"", b""
+        """The masks or an error. None while the child computes."""
         self.replayed_ids: list[int] = []
         """Those of the latest request that did not just add one token."""
         self._connection, child_connection = multiprocessing.Pipe()
@@ -88,23 +91,32 @@ class GrammarProcess:
         return self._result is not None
 
     def compute_mask(self, token_ids: Sequence[int]) -> NDArray[np.bool_]:
+        return self._unpack_mask(self._wait_for_masks(token_ids)[0])
+
+    def compute_fallback_mask(self, token_ids: Sequence[int]) -> NDArray[np.bool_] | None:
+        bits = self._wait_for_masks(token_ids)[1]
+        return self._unpack_mask(bits) if bits else None
+
+    def _wait_for_masks(self, token_ids: Sequence[int]) -> PackedMasks:
         while not self.prepare_mask(token_ids):
             if not self._connection.poll(MASK_TIMEOUT_S):
                 raise TimeoutError(f"the grammar's process did not answer within {MASK_TIMEOUT_S} s")
         if isinstance(self._result, Exception):
             raise self._result
         assert self._result is not None
-        bits = np.frombuffer(self._result, np.uint8)
-        return np.unpackbits(bits, count=self._vocabulary_size).view(np.bool_)
+        return self._result
+
+    def _unpack_mask(self, bits: bytes) -> NDArray[np.bool_]:
+        return np.unpackbits(np.frombuffer(bits, np.uint8), count=self._vocabulary_size).view(np.bool_)
 
     def close(self) -> None:
         """Does not wait for the child's end. multiprocessing reaps it when it starts another."""
         self._process.kill()
         self._connection.close()
 
-    def _receive_result(self) -> bytes | Exception:
+    def _receive_result(self) -> PackedMasks | Exception:
         try:
-            result: bytes | GrammarError = self._connection.recv()
+            result: PackedMasks | GrammarError = self._connection.recv()
             return result
         except (EOFError, OSError):
             self._process.join()
@@ -142,7 +154,8 @@ def _serve_masks(
                 lower_priority_if_slow()
                 start_time = time.process_time()
                 signal.setitimer(signal.ITIMER_PROF, cpu_limit_s + MAX_TOKEN_CPU_S * (index + 1))
-            connection.send(np.packbits(matcher.compute_mask(token_ids)).tobytes())
+            masks = matcher.compute_mask(token_ids), matcher.compute_fallback_mask(token_ids)
+            connection.send(tuple(b"" if mask is None else np.packbits(mask).tobytes() for mask in masks))
         except GrammarError as error:
             connection.send(error)
         lower_priority_if_slow()

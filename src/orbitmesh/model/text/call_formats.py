@@ -10,6 +10,8 @@ REASONING_PREFIX_CHARACTERS = " \n"
 JSON_WHITESPACE = " \t\r\n"
 CALL_SEPARATORS = JSON_WHITESPACE + "[,"
 """Only these can lie between a marker or a call and the next call."""
+CANCELLATION = ":"
+"""Ends an incomplete start marker before a JSON reply. No JSON starts with a marker's prefix and this."""
 
 Reasoning = Literal["none", "optional", "open"]
 """A reply cannot start with reasoning, can start with it, or continues reasoning that its prompt opens."""
@@ -23,6 +25,9 @@ class CallFormat:
     """The first is the one that the chat template names. Models of the family also write the others."""
     end_marker: str = ""
     """If set, each call has its own pair of markers. Otherwise one marker precedes a JSON array of calls."""
+
+    def list_incomplete_markers(self) -> list[str]:
+        return sorted({marker[:end] for marker in self.start_markers for end in range(1, len(marker))})
 
     def render_calls(self, calls: list[str]) -> str:
         """calls are JSON objects."""
