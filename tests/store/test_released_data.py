@@ -73,7 +73,8 @@ def test_backup_loads_into_the_other_store(tmp_path, release, source, store):
 def test_export_has_the_streams_of_the_backup(tmp_path, release, store):
     extract_archive(release, f"{store}-hosts", tmp_path)
     run_command("migrate", "released", tmp_path / "a/state")
-    run_command("backup", tmp_path / "export", tmp_path / "a/state", "--offline")
+    report = run_command("backup", tmp_path / "export", tmp_path / "a/state", "--offline")
+    assert ("export the other members' hosts too" in report) == (store == "etcd")
     assert read_stream_entries(tmp_path / "export") == read_stream_entries(tmp_path / "streams.backup") != {}
 
 

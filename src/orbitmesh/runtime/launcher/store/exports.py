@@ -25,6 +25,7 @@ from orbitmesh.runtime.launcher.store.store_copies import (
     open_external_store,
     open_sqlite_copy,
 )
+from orbitmesh.scenario.nodes import STORE_COUNT
 from orbitmesh.store.backup import StoreReader, is_store_initialized, write_backup
 from orbitmesh.store.etcd.log import LogPosition, read_log_position
 from orbitmesh.store.etcd.members import DATA_DIRECTORY_NAME
@@ -75,7 +76,11 @@ def export_store(state_path: Path, backup_path: Path, store_id: str, is_loss_acc
             report += f" from {source.description}"
             return f"{report}, which {source.loss}" if source.loss else report
 
-    return asyncio.run(export_source())
+    report = asyncio.run(export_source())
+    member_paths = {path.parent for path in _list_member_data(state, store_id)}
+    if 0 < len(member_paths) < STORE_COUNT:  # This host's witness can be as old as its log.
+        report += "\nexport the other members' hosts too, and restore the highest log term, and then index"
+    return report
 
 
 def stage_stale_store(state: StateDirectory, store: str, tls: TlsFiles | None) -> None:
@@ -131,10 +136,14 @@ def _find_data(state: StateDirectory, store_id: str) -> dict[Path, LogPosition |
     """Return the SQLite file, or else each etcd data directory with its position, most advanced first."""
     if paths := sorted(state.path.glob(f"store-[0-9]/{store_id}/{DATABASE_NAME}")):
         return {paths[0]: None}
-    paths = sorted(state.path.glob(f"store-[0-9]/{store_id}/{DATA_DIRECTORY_NAME}*"))
-    positions = {path: read_log_position(path) for path in paths if path.suffix != ".deleted"}
+    positions = {path: read_log_position(path) for path in _list_member_data(state, store_id)}
     paths = sorted(positions, key=positions.__getitem__, reverse=True)
     return {path: positions[path] for path in paths if positions[path].entry_index}
+
+
+def _list_member_data(state: StateDirectory, store_id: str) -> list[Path]:
+    paths = state.path.glob(f"store-[0-9]/{store_id}/{DATA_DIRECTORY_NAME}*")
+    return sorted(path for path in paths if path.suffix != ".deleted")
 
 
 async def _open_first_copy(
