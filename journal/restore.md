@@ -22,3 +22,13 @@ absent, and the last one creates it. That one condition makes a repeat, a late w
 Two restores of one backup start at the same epoch. They are different stores, and no stream passes from one to the other.
 
 **Rejected: inferring the model of a backup of 022d613 from its newest stream.** A rollout with no later stream would give the earlier model, silently.
+
+## Cost
+
+Measured once on real processes, on 4 cores of a host with a load average of 80 to 100. Each entry has 100 random bytes, and the times include about 2.5 s for the start of the command.
+
+| Store | Entries | `restore` | `up`, until `ready` | `backup` | `backup --offline` |
+| --- | --- | --- | --- | --- | --- |
+| Embedded | 500,000 | 3.2 s | 21.1 s | 5.9 s | 5.0 s |
+| etcd | 1,000 | 2.5 s | 7.8 s | 3.2 s | 4.3 s |
+| etcd | 500,000 | 3.1 s | 41.6 s | 16.5 s | 16.4 s |
