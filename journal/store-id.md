@@ -57,6 +57,8 @@ Measured on real processes, with `small`, three launchers and etcd unless noted.
 | One directory of a clone | A stream lost | An exit |
 | [A cleared `wipe` on a paused host](bugs/rejoining-host-repeats-wipe.md) | The log erased again | The log stays |
 
+The other scripts on restores, backups, disks and a full store hold too. So do the audit's disk rounds, 5 with etcd and 4 embedded, and its upgrade from each of the three releases.
+
 Two random trials ran before the last four corrections:
 
 - 52 starts drew each host's directory from current, old, empty, foreign and earlier, with at least one current: 23 with etcd and 29 embedded. 30 replayed every confirmed stream, and 22 exited, each as predicted. No file of another store changed.

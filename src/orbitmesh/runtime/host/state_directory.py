@@ -82,7 +82,8 @@ def read_store_access(path: Path) -> StoreAccess:
             return msgspec.json.decode((path / STORE_ACCESS_NAME).read_bytes(), type=StoreAccess)
     except (OSError, msgspec.DecodeError) as error:
         raise UsageError(
-            f"--state-directory is {path}: no cluster is running there ({error}); give that of `orbitmesh up`"
+            f"--state-directory is {path}: no cluster is running there ({error}); give that of "
+            "`orbitmesh up`, or add --offline"
         ) from error
 
 
