@@ -22,15 +22,33 @@ lost the argument. The same guard against aliases of keys also forbade `\u00f8` 
 - **A reply's required keys keep their order.** Programs put a `reasoning` key before an `answer` on purpose, and a model that has not seen the schema learns the keys only from the mask. Arguments have no order.
 - **Unlisted keys follow the required ones.** Otherwise a model that prefers another name never has to write the required key.
 - **An unknown keyword in a strict schema adds the whole `%json` as a second alternative.** It allows no further value, and llguidance refuses what it refused before, such as an overlapping `oneOf`.
-- **What the rules cannot express stays one `%json`,** in the schema's order: key patterns, counts of keys, tuples, anchors, and rules above 96 KiB. No such schema is refused for that reason.
+
+## The remaining schemas
+
+The first version left some schemas as one `%json`, in the schema's order, so the bug remained in them.
+
+| Schema | Now | Rejected |
+| --- | --- | --- |
+| Tuples, `$anchor` and `$id` | Rules, and an index of absolute URIs | |
+| `patternProperties` | An unlisted key is an intersection of regexes, or a `%json` string if nothing is excluded. pydantic's Rust regex matches the listed keys | Python's `re` has another dialect and no time limit. A terminal for each key and pattern cannot match a key with an escape |
+| `minProperties`, `maxProperties` | A count of the optional keys' bits, or a bounded repetition of unlisted keys. llguidance refuses a mix of both too | A counter for both needs right recursion, which fills the parser's row |
+| Over 64 required keys | They share a counter and keep their order. None can be lost, and optional keys are free | |
+| Rules above 96 KiB | Compressed. 1,450 different keys take 29 KB, 81 ms to create and 100 ms to compile (measured in one process, stand-in vocabulary) | A larger reserve in every frame |
+| A part that allows no value | It is omitted where it is optional | |
+| Anything else, if it has optional keys | A 400 if it is strict, and otherwise any object | Closing its objects loses the late key as silently |
+
+The costs, measured in the same way: 450 nested objects compile in 227 ms instead of 85, near the limit of 250. A chain of 300 references is refused. 32 patterns such as `\p{L}{150}` took 2.2 s in the station, so 16 are allowed.
 
 ## Checks
 
 A differential fuzzer compared the rules, the single `%json` and the `jsonschema` package on random schemas of depth 3. In 5,749 schemas and 344,940 values, the rules accepted no invalid value,
 and refused none that `%json` accepted.
 
-My first version refused 156 of 3,480 schemas that `%json` compiled: llguidance drops an optional part that allows no value, but only within one `%json`. Contradictions among `type`, `const` and `enum`
-now select the single `%json`, which leaves 7 of 2,432, such as `minItems: 1` with `items: false`. They get a 400.
+My first version refused 156 of 3,480 schemas that `%json` compiled: llguidance drops an optional part that allows no value, but only within one `%json`. The rules now find contradictions among `type`, `const`, `enum` and
+the bounds of objects with listed keys. Others, such as `minItems: 1` with `items: false`, get a 400.
+
+With tuples, anchors, patterns and counts, in 9,397 schemas and 281,910 values, the rules again accepted no invalid value and lost none. About 1% more schemas were refused, nearly all for such a contradiction, which the fuzzer draws often.
+It found that llguidance refuses the repetition `{0,0}`.
 
 A nested grammar does not ignore whitespace after its last lexeme, which a test with an indented call showed.
 

@@ -1,6 +1,7 @@
 """A grammar allows every valid reply that a model may have meant, and still no invalid one."""
 
 import json
+import re
 from itertools import permutations
 from random import Random
 
@@ -127,6 +128,15 @@ REFERENCE = {"$ref": "#/$defs/a~1b"}
         ({"type": "array", "items": REFERENCE, "minItems": 1, "maxItems": 2}, "[%s]"),
         ({"type": "object", "additionalProperties": REFERENCE}, '{"key": %s}'),
         ({"anyOf": [REFERENCE, {"$ref": "#"}]}, '{"value": {"value": %s}}'),
+        ({"prefixItems": [INTEGER, REFERENCE], "items": False}, "[1, %s]"),
+        ({"items": [INTEGER], "additionalItems": REFERENCE}, "[1, %s]"),
+        ({"patternProperties": {"^x": REFERENCE}, "additionalProperties": False}, r'{"x\\": %s}'),
+        (OBJECT | {"patternProperties": {"^x": INTEGER}}, "%s"),
+        ({"$ref": "#name", "$defs": {"a": OBJECT | {"$anchor": "name"}}}, "%s"),
+        ({"$ref": "a.json", "$defs": {"a": OBJECT | {"$id": "a.json"}}}, "%s"),
+        ({"$id": "urn:a", "$ref": "#/$defs/a~1b/items", "$defs": {"a/b": {"items": OBJECT}}}, "%s"),
+        (OBJECT | {"minProperties": 3, "additionalProperties": False}, "%s"),
+        ({"anyOf": [REFERENCE, False, {"enum": []}]}, "%s"),
     ],
 )
 def test_nested_objects_can_have_any_order(tiny_model, schema, template):
@@ -172,11 +182,53 @@ def test_object_can_have_more_keys_than_a_parameter_has_bits(tiny_model, require
     assert set(list_accepted_arguments(tiny_model, schema, valid + invalid)) == set(valid)
 
 
+def test_object_with_more_required_keys_than_bits_allows_a_late_optional_key(tiny_model):
+    keys = [f"k{index}" for index in range(70)]
+    schema = {"properties": dict.fromkeys(["a", *keys], INTEGER), "required": keys}
+    texts = [render_object([*keys, "a"]), render_object([*keys[1:], "a"])]
+    assert list_accepted_arguments(tiny_model, schema, texts) == texts[:1]
+
+
+@pytest.mark.parametrize(
+    ("keywords", "expected"),
+    [
+        ({"required": ["b"], "maxProperties": 2, "additionalProperties": False}, ["b", "ba", "cb"]),
+        ({"minProperties": 2, "additionalProperties": False}, ["ba", "cb", "cba"]),
+        ({"required": [*"abc"], "maxProperties": 4}, ["cba", "cbax"]),
+        ({"required": [*"abc"], "minProperties": 4}, ["cbax", "cbaxy"]),
+    ],
+)
+def test_count_of_keys_is_enforced_in_any_order(tiny_model, keywords, expected):
+    schema = {"properties": OBJECT["properties"]} | keywords
+    texts = [render_object(keys) for keys in ("", "b", "ba", "cb", "cba", "cbax", "cbaxy")]
+    assert list_accepted_arguments(tiny_model, schema, texts) == [render_object(keys) for keys in expected]
+
+
+@pytest.mark.parametrize("pattern", ["^a", "a$", "^(a|xa)$", r"^\d|a$", "[^]$b-z|^]", "^(?i:A)"])
+def test_key_pattern_applies_to_listed_and_unlisted_keys(tiny_model, pattern):
+    schema = {
+        "properties": {"a": INTEGER, "b": INTEGER},
+        "patternProperties": {pattern: {"minimum": 2}},
+        "additionalProperties": {"maximum": 1},
+    }
+    for key in ("a", "ax", "xa", "1", "x", "Ax"):
+        texts = [json.dumps({"b": 1, key: value}) for value in (1, 2)]
+        assert list_accepted_arguments(tiny_model, schema, texts) == [texts[bool(re.search(pattern, key))]]
+
+
+def test_schema_without_rules_for_any_order_is_refused_or_ignored(tiny_model):
+    schema, texts = OBJECT | {"patternProperties": {"(^x|^y)": INTEGER}}, [render_object("cba")]
+    assert list_accepted_arguments(tiny_model, schema, texts, is_strict=False) == texts
+    with pytest.raises(GrammarError, match="inner anchor"):
+        list_accepted_arguments(tiny_model, schema, texts)
+
+
 def test_schema_whose_rules_exceed_the_size_limit_is_still_enforced(tiny_model):
-    properties = {f"k{index}": {"const": index} for index in range(480)}
+    properties = {f"k{index}": {"const": index} for index in range(700)}
     grammar = create_json_grammar({"properties": properties, "additionalProperties": False})
     assert len(grammar) <= MAX_GRAMMAR_BYTES
-    assert [is_accepted(tiny_model, grammar, f'{{"k7": {value}}}') for value in (7, 8)] == [True, False]
+    texts = [json.dumps({"k99": 99, "k7": value}) for value in (7, 8)]
+    assert [is_accepted(tiny_model, grammar, text) for text in texts] == [True, False]
 
 
 @pytest.mark.parametrize("schema", [False, {"enum": []}, {"type": "object", "anyOf": [INTEGER]}])

@@ -70,6 +70,10 @@ _EXTRA_SCHEMA_BY_FORMAT: dict[str, dict[str, Any]] = {
 }
 
 
+class UnsupportedSchemaError(Exception):
+    """The rules for keys in any order cannot express the schema. The message says what to change."""
+
+
 def narrow_schema(
     schema: Any, problems: list[str], guard: AliasGuard = "none", draft: int = _LATEST_DRAFT
 ) -> Any:

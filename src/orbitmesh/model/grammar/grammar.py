@@ -8,8 +8,10 @@ calls a function. So where it can, the grammar has FALLBACK_TOKEN before the alt
 the model's unmasked choice is forbidden there, the mask after FALLBACK_TOKEN applies.
 """
 
+import base64
 import json
 import re
+import zlib
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from functools import lru_cache
 from typing import Any, Protocol
@@ -21,6 +23,7 @@ from numpy.typing import NDArray
 from orbitmesh.errors import UsageError
 from orbitmesh.model.grammar.exact_schema import (
     SCHEMA_MAP_KEYWORDS,
+    UnsupportedSchemaError,
     choose_alias_guard,
     find_earliest_draft,
     narrow_schema,
@@ -49,6 +52,7 @@ FALLBACK_TOKEN = "<orbitmesh_fallback>"
 
 # Forcing would allow only the tokenizer's own split of a literal, which its normalizer can alter.
 _HEADER = '%llguidance {"no_forcing": true}\n'
+_COMPRESSED_PREFIX = "zlib:"
 _TEXT_RULE = r"TEXT: /(.|\n)*/"
 _SPACE_RULE = r"SPACE: /[ \t\r\n]{1,24}/"
 _LEADING_SPACE = r"/[ \n]{1,4}/?"
@@ -196,7 +200,7 @@ class GrammarMatcher:
         self._vocabulary = load_vocabulary(tokenizer, vocabulary_size)
         self._fallback_id = vocabulary_size
         self._tokenizer = tokenizer
-        self._grammar = grammar
+        self._grammar = _decompress_grammar(grammar)
         self._compile_grammar(())
 
     def _compile_grammar(self, token_ids: Sequence[int]) -> None:
@@ -357,24 +361,41 @@ def _create_grammar(
             f"the schemas have {byte_count} bytes without their descriptions, "
             f"and the limit is {MAX_SCHEMA_BYTES}; send fewer or smaller ones"
         )
+    call_rules, reply_rules = SchemaRules(), SchemaRules()
+    try:
+        calls = " | ".join(
+            rf'{json.dumps(json.dumps(name))} "," "\"arguments\"" ":" {call_rules.add_schema(value)}'
+            for name, value in arguments.items()
+        )
+        rules = [
+            *rules,
+            *(f"json: {reply_rules.render_grammar(reply_rules.add_schema(value))}" for value in replies),
+        ]
+    except UnsupportedSchemaError as error:
+        raise GrammarError(f"the schema cannot be enforced: {error}") from None
+    if calls:
+        call = call_rules.render_grammar(f'":" ({calls})')
+        rules.append(rf'call: "name\"" {call} SPACE? "}}"')
+    return _compress_grammar(_HEADER + "\n".join(rules))
 
-    def render_grammar(allows_any_order: bool) -> str:
-        all_rules = list(rules)
-        if arguments:
-            call_rules = SchemaRules(allows_any_order)
-            calls = " | ".join(
-                rf'{json.dumps(json.dumps(name))} "," "\"arguments\"" ":" {call_rules.add_schema(value)}'
-                for name, value in arguments.items()
-            )
-            call = call_rules.render_grammar(f'":" ({calls})')
-            all_rules.append(rf'call: "name\"" {call} SPACE? "}}"')
-        for value in replies:
-            reply_rules = SchemaRules(allows_any_order)
-            all_rules.append(f"json: {reply_rules.render_grammar(reply_rules.add_schema(value))}")
-        return _HEADER + "\n".join(all_rules)
 
-    grammar = render_grammar(allows_any_order=True)
-    return grammar if len(grammar) <= MAX_GRAMMAR_BYTES else render_grammar(allows_any_order=False)
+def _compress_grammar(grammar: str) -> str:
+    """The rules can be over ten times as long as their schemas, and must fit in a frame."""
+    if len(grammar.encode()) <= MAX_GRAMMAR_BYTES:
+        return grammar
+    grammar = _COMPRESSED_PREFIX + base64.b64encode(zlib.compress(grammar.encode())).decode()
+    if len(grammar) > MAX_GRAMMAR_BYTES:
+        raise GrammarError(
+            f"the schemas' rules have {len(grammar)} bytes after compression, "
+            f"and the limit is {MAX_GRAMMAR_BYTES}; use fewer unions"
+        )
+    return grammar
+
+
+def _decompress_grammar(grammar: str) -> str:
+    if not grammar.startswith(_COMPRESSED_PREFIX):
+        return grammar
+    return zlib.decompress(base64.b64decode(grammar.removeprefix(_COMPRESSED_PREFIX))).decode()
 
 
 def _prepare_schema(schema: Schema, is_strict: bool, keeps_required_order: bool) -> ValueSchema:

@@ -2,18 +2,25 @@
 
 llguidance's %json allows only the schema's order. A model that writes a key late then loses it, or gets an
 unlisted key with a similar spelling. So objects, and the arrays, unions and references that lead to them, are
-rules here. A rule's parameter has a bit for each key that has been written. Every other value is a %json.
+rules here. Every other value is a %json.
 """
 
 import json
 import re
-from collections.abc import Iterator, Sequence
+import reprlib
+from collections.abc import Callable, Iterator, Sequence
+from itertools import chain, product
 from typing import Any, NamedTuple
-from urllib.parse import unquote
 
-from orbitmesh.model.grammar.exact_schema import allows_key_aliases
+from pydantic_core import SchemaValidator
 
-PARAMETER_BIT_COUNT = 64
+from orbitmesh.model.grammar.exact_schema import UnsupportedSchemaError, allows_key_aliases
+from orbitmesh.model.grammar.key_patterns import compile_key_pattern, render_key_terminal
+from orbitmesh.model.grammar.member_rules import Members, render_members
+from orbitmesh.model.grammar.schema_references import SchemaReferences
+
+MAX_KEY_PATTERN_COUNT = 16
+"""The different patterns in one grammar that are matched against listed keys. Each is compiled here."""
 MAX_VISITED_BYTES = 2**20
 """Of the subschemas in one grammar. Unions within an intersection multiply them."""
 
@@ -44,15 +51,16 @@ _CONTAINER_TYPE_BY_KEYWORD: dict[str, type | tuple[type, ...]] = {
     "properties": dict,
     "required": list,
     "additionalProperties": (dict, bool),
-    "items": dict,
+    "patternProperties": dict,
+    "minProperties": int,
+    "maxProperties": int,
+    "prefixItems": list,
+    "items": (dict, bool, list),
+    "additionalItems": (dict, bool),
     "minItems": int,
     "maxItems": int,
 }
 """The keywords that the rules enforce, and the Python types of their values."""
-_UNEXPANDED_KEYWORDS = frozenset(
-    {"const", "enum", "patternProperties", "minProperties", "maxProperties", "prefixItems"}
-)
-"""The other keywords that llguidance enforces on an object or an array."""
 _DOCUMENT_KEYWORDS = frozenset({"$defs", "definitions", "$schema", "$id", "id", "$anchor"})
 
 
@@ -64,40 +72,72 @@ class ValueSchema(NamedTuple):
     keeps_required_order: bool
 
 
-class _UnsupportedSchemaError(Exception):
-    """Only one %json can enforce the schema, or report what is wrong with it."""
+class _NoValueError(Exception):
+    """The subschema allows no value."""
 
 
 class SchemaRules:
     """Collects the rules of a nested grammar, which ignores whitespace between its lexemes."""
 
-    def __init__(self, allows_any_order: bool) -> None:
-        self._allows_any_order = allows_any_order
+    def __init__(self) -> None:
         self._rules: list[str] = []
         self._name_by_leaf: dict[str, str] = {}
+        self._matcher_by_pattern: dict[str, SchemaValidator] = {}
         self._visited_bytes = 0
         # The following describe the schema that add_schema is reading.
         self._value = ValueSchema({}, False, False, False)
+        self._references = SchemaReferences({})
         self._name_by_subschemas: dict[str, str] = {}
-        self._has_nested_id = self._needs_validation = False
+        self._needs_validation = False
 
     def render_grammar(self, start: str) -> str:
         leaves = [f"{name}: %json {leaf}" for leaf, name in self._name_by_leaf.items()]
         return "\n".join(["%lark {", *_HEADER_RULES, f"start: {start}", *self._rules, *leaves, "}"])
 
     def add_schema(self, value: ValueSchema) -> str:
-        """Return the expression that matches the schema's values."""
-        schema, rule_count, leaves = value.narrowed_schema, len(self._rules), dict(self._name_by_leaf)
+        """Return the expression that matches the schema's values.
+
+        Raise UnsupportedSchemaError if it is strict, and one %json could lose a key that is written late.
+        """
+        schema = value.narrowed_schema
         self._value, self._name_by_subschemas, self._needs_validation = value, {}, False
-        self._has_nested_id = bool(re.search(r'"\$?id":"', encode_json(list(schema.values()))))
-        if self._allows_any_order:
-            try:
-                name = self._add_value([schema])
-                # The second alternative adds no value. Its compilation raises the errors of other keywords.
-                return f"({name} | {self._add_leaf(schema)})" if self._needs_validation else name
-            except (_UnsupportedSchemaError, RecursionError):
-                self._rules, self._name_by_leaf = self._rules[:rule_count], leaves
-        return self._add_leaf(schema)
+        try:
+            name = self._try_rules(self._add_root)
+        except UnsupportedSchemaError:
+            if not _has_optional_keys(schema):
+                return self._add_leaf(schema)
+            if value.is_strict:
+                raise
+            name, self._needs_validation = self._add_leaf({"type": "object"}), True
+        if name is None:
+            return self._add_leaf(schema)  # Its compilation reports the contradiction.
+        # The second alternative adds no value. Its compilation raises the errors of other keywords.
+        return f"({name} | {self._add_leaf(schema)})" if self._needs_validation else name
+
+    def _add_root(self) -> str:
+        try:
+            self._references = SchemaReferences(self._value.narrowed_schema)
+        except ValueError:
+            raise UnsupportedSchemaError("an $id or a $ref is not a URI; correct it") from None
+        try:
+            return self._add_value([self._references.schema])
+        except RecursionError:
+            raise UnsupportedSchemaError("a chain of $ref is circular or too long; shorten it") from None
+
+    def _try_rules(self, add_rules: Callable[..., str], *arguments: Any) -> str | None:
+        """Return None if the rules allow no value. After any failure, remove what add_rules has added."""
+        rule_count = len(self._rules)
+        sizes = [(names, len(names)) for names in (self._name_by_leaf, self._name_by_subschemas)]
+        try:
+            return add_rules(*arguments)
+        except (_NoValueError, UnsupportedSchemaError) as error:
+            del self._rules[rule_count:]
+            for names, size in sizes:
+                while len(names) > size:
+                    names.popitem()
+            if isinstance(error, _NoValueError):
+                return None
+            raise
 
     def _add_leaf(self, schema: dict[str, Any]) -> str:
         options: dict[str, Any] = {"whitespace_pattern": _WHITESPACE_PATTERN}
@@ -112,9 +152,12 @@ class SchemaRules:
 
     def _add_intersection_leaf(self, schemas: list[dict[str, Any]]) -> str:
         schema = {"allOf": schemas} if len(schemas) > 1 else next(iter(schemas), {})
-        # Alone, it would lack the definitions. If it allows no value, it compiles only as an optional part.
-        if '"$ref":"' in encode_json(schema) or not _may_have_value(schemas):
-            raise _UnsupportedSchemaError
+        if not _may_have_value(schemas):  # llguidance compiles it only as an optional part of one %json.
+            raise _NoValueError
+        if _has_reference(schema):  # Alone, it would lack the definitions.
+            raise UnsupportedSchemaError(
+                "a schema with const, enum or a malformed keyword contains a $ref; inline its target"
+            )
         return self._add_leaf(schema)
 
     def _add_value(self, subschemas: Sequence[Any]) -> str:
@@ -138,30 +181,34 @@ class SchemaRules:
         else:
             ((keyword, options),) = union.items()
             other_parts = [part for part in parts if part is not union]
-            alternatives = [self._add_value([*other_parts, option]) for option in options]
+            alternatives = [self._try_rules(self._add_value, [*other_parts, option]) for option in options]
             keywords = {keyword} - {"anyOf"}
-        if not alternatives:
-            raise _UnsupportedSchemaError
+        if not any(alternatives):
+            raise _NoValueError
         self._needs_validation |= self._value.is_strict and bool(keywords)
-        self._rules[index] = f"{name}: {' | '.join(alternatives)}"
+        self._rules[index] = f"{name}: {' | '.join(filter(None, alternatives))}"
         return name
 
     def _count_bytes(self, byte_count: int) -> None:
         self._visited_bytes += byte_count
         if self._visited_bytes > MAX_VISITED_BYTES:
-            raise _UnsupportedSchemaError
+            raise UnsupportedSchemaError(
+                f"the expansion of $ref and unions exceeds {MAX_VISITED_BYTES} bytes; use fewer of them"
+            )
 
     def _split_schema(self, schema: Any) -> Iterator[dict[str, Any]]:
         """Yield schemas without allOf and $ref, whose intersection is schema. A union stands alone."""
         if schema is True:
             return
+        if schema is False:
+            raise _NoValueError
         if not isinstance(schema, dict):
-            raise _UnsupportedSchemaError
+            raise UnsupportedSchemaError(f"{reprlib.repr(schema)} is not a schema; use an object")
         part = {key: value for key, value in schema.items() if key not in _DOCUMENT_KEYWORDS}
         self._count_bytes(len(encode_json(part)))
         lists = {key: part.pop(key) for key in ("allOf", *_UNION_KEYWORDS) if key in part}
         if not all(isinstance(value, list) for value in lists.values()):
-            raise _UnsupportedSchemaError
+            raise UnsupportedSchemaError(f"the value of {' or '.join(lists)} is not an array; use one")
         subschemas = lists.pop("allOf", [])
         if "$ref" in part:
             subschemas = [self._resolve_reference(part.pop("$ref")), *subschemas]
@@ -172,103 +219,177 @@ class SchemaRules:
         yield from ({key: value} for key, value in lists.items())
 
     def _resolve_reference(self, reference: Any) -> Any:
-        """Only a JSON pointer from the root is resolved. A nested $id can change its base."""
-        if self._has_nested_id or not (isinstance(reference, str) and re.match("#(/|$)", reference)):
-            raise _UnsupportedSchemaError
-        target: Any = self._value.narrowed_schema
-        try:
-            for segment in unquote(reference).split("/")[1:]:
-                key = segment.replace("~1", "/").replace("~0", "~")
-                target = target[int(key) if isinstance(target, list) and key.isdigit() else key]
-        except (LookupError, TypeError, ValueError):
-            raise _UnsupportedSchemaError from None
+        if (target := self._references.find_target(str(reference))) is None:
+            name = str(reference).rpartition("/")[2]
+            raise UnsupportedSchemaError(
+                f"the $ref to {reprlib.repr(name)} has no target; define it in $defs"
+            )
         return target
 
-    def _list_type_alternatives(self, name: str, parts: list[dict[str, Any]]) -> list[str]:
+    def _list_type_alternatives(self, name: str, parts: list[dict[str, Any]]) -> list[str | None]:
         types = _intersect_types(parts)
         alternatives = []
         if "object" in types:
-            alternatives.append(self._render_object(name, parts))
+            alternatives.append(self._try_rules(self._render_object, name, parts))
         if "array" in types:
-            alternatives.append(self._render_array(parts))
+            alternatives.append(self._try_rules(self._render_array, name, parts))
         if scalar_types := [item for item in types if item not in ("object", "array")]:
             scalar_parts = [
-                {key: value for key, value in part.items() if key not in _CONTAINER_TYPE_BY_KEYWORD}
+                {
+                    key: value
+                    for key, value in part.items()
+                    if key not in _CONTAINER_TYPE_BY_KEYWORD and not _has_reference(value)
+                }
                 for part in parts
             ]
             leaves = [{"type": scalar_types}, *filter(None, scalar_parts)]
             alternatives.append(self._add_intersection_leaf(leaves))
         return alternatives
 
-    def _render_array(self, parts: list[dict[str, Any]]) -> str:
-        min_count = max(part.get("minItems", 0) for part in parts)
-        max_count = min((part["maxItems"] for part in parts if "maxItems" in part), default=None)
-        if min_count < 0 or (max_count is not None and max_count < max(min_count, 1)):
-            raise _UnsupportedSchemaError
-        item = self._add_value([part.get("items", True) for part in parts])
-        repetition = f"{{{max(min_count - 1, 0)},{'' if max_count is None else max_count - 1}}}"
-        items = item if max_count == 1 else f'{item} ("," {item}){repetition}'
-        return f'"[" ({items}){"" if min_count else "?"} "]"'
+    def _render_array(self, name: str, parts: list[dict[str, Any]]) -> str:
+        min_count, max_count = _intersect_counts(parts, "Items")
+        tuples = [_split_items(part) for part in parts]
+        prefix_length = max(1, *(len(prefix) for prefix, _ in tuples))
+        items: list[str] = []
+        for index in range(prefix_length + 1):  # The last item stands for all after the prefix.
+            schemas = [prefix[index] if index < len(prefix) else rest for prefix, rest in tuples]
+            if index == max_count or (item := self._try_rules(self._add_value, schemas)) is None:
+                max_count = index
+                break
+            items.append(item)
+        if max_count is not None and max_count < min_count:
+            raise _NoValueError
+        tail = ""
+        if len(items) > prefix_length:
+            upper_bound = "" if max_count is None else max_count - prefix_length
+            tail = f'("," {items.pop()}){{{max(min_count - prefix_length, 0)},{upper_bound}}}'
+        for index in range(len(items) - 1, 0, -1):
+            self._rules.append(f'{name}i{index}: ("," {items[index]} {tail}){"?" * (index >= min_count)}')
+            tail = f"{name}i{index}"
+        return f'"[" ({items[0]} {tail}){"?" * (not min_count)} "]"' if items else '"[" "]"'
 
     def _render_object(self, name: str, parts: list[dict[str, Any]]) -> str:
-        """Unlisted keys come after the required ones, so that a model cannot put those off forever."""
         required_keys = dict.fromkeys(key for part in parts for key in part.get("required", ()))
         keys = dict.fromkeys([*(key for part in parts for key in part.get("properties", ())), *required_keys])
-        if len(required_keys) > PARAMETER_BIT_COUNT:
-            return self._add_intersection_leaf([*parts, {"type": "object"}])
-        literals = {key: json.dumps(json.dumps(key, ensure_ascii=False)) for key in keys}
-        unlisted_schemas = [part.get("additionalProperties", True) for part in parts]
-        members = []
-        for key in sorted(keys, key=lambda key: key not in required_keys):
-            schemas = [
-                part.get("properties", {}).get(key, unlisted_schema)
-                for part, unlisted_schema in zip(parts, unlisted_schemas, strict=True)
-            ]
-            if key in required_keys or False not in schemas:
-                members.append(f'{literals[key]} ":" {self._add_value(schemas)}')
-        members, repeatable_members = members[:PARAMETER_BIT_COUNT], members[PARAMETER_BIT_COUNT:]
-        if False not in unlisted_schemas:
-            exclusion = f" & ~({' | '.join(literals.values())})" if literals else ""
-            self._rules.append(f"{name.upper()}: KEY{exclusion}")
-            repeatable_members.append(f'{name.upper()} ":" {self._add_value(unlisted_schemas)}')
-        return f'"{{" {self._render_members(name, members, len(required_keys), repeatable_members)} "}}"'
+        min_count, max_count = _intersect_counts(parts, "Properties", len(required_keys))
+        members = Members([], [], [], self._value.keeps_required_order, min_count, max_count)
+        for key in keys:
+            schemas = [schema for part in parts for schema in self._list_key_schemas(part, key)]
+            if key in required_keys:
+                members.required.append(f'{_render_key(key)} ":" {self._add_value(schemas)}')
+            elif max_count != 0 and (value := self._try_rules(self._add_value, schemas)):
+                members.optional.append(f'{_render_key(key)} ":" {value}')
+        if max_count != 0:
+            members.unlisted.extend(self._list_unlisted_members(name, parts, list(keys)))
+        if not members.unlisted and min_count > len(members.optional):
+            raise _NoValueError
+        if (min_count or max_count is not None) and not members.can_count:
+            if self._value.is_strict:
+                raise UnsupportedSchemaError(
+                    "minProperties and maxProperties need either only required keys, or "
+                    "additionalProperties: false and at most 64 keys; change the object"
+                )
+            members = members._replace(min_count=0, max_count=None)
+        return f'"{{" {render_members(name, members, self._rules)} "}}"'
 
-    def _render_members(
-        self, name: str, members: list[str], required_count: int, repeatable_members: list[str]
-    ) -> str:
-        """The first required_count of members are required, and each of members occurs at most once."""
-        repeatable, listed, after_repeatable, after_listed = (name + suffix for suffix in "rmna")
-        if repeatable_members:
-            self._rules.append(f"{repeatable}: {' | '.join(repeatable_members)}")
-        run = f'{repeatable} ("," {repeatable})*'
-        if not members:
-            return f"({run})?" * bool(repeatable_members)
-        has_required = f" %if is_ones([0:{required_count}])" * bool(required_count)
-        continuations = f'""{has_required} | "," {listed}::_ %if not(is_ones([0:{len(members)}]))'
-        first_members = f"{listed}::0"
-        if repeatable_members:
-            self._rules.append(f"{after_repeatable}::_ : {continuations}")
-            continuations = f'{after_repeatable}::_ | "," {run} {after_repeatable}::_{has_required}'
-            first_members += f" | {run} {after_repeatable}::0" * (not required_count)
-        alternatives = []
-        for bit, member in enumerate(members):
-            is_ordered = self._value.keeps_required_order and bit < required_count
-            condition = f"bit_count_eq([0:{required_count}], {bit})" if is_ordered else f"bit_clear({bit})"
-            alternatives.append(f"{member} {after_listed}::set_bit({bit}) %if {condition}")
-        self._rules += [f"{after_listed}::_ : {continuations}", f"{listed}::_ : {' | '.join(alternatives)}"]
-        return f"({first_members}){'' if required_count else '?'}"
+    def _list_key_schemas(self, part: dict[str, Any], key: str) -> list[Any]:
+        schemas = [part["properties"][key]] if key in part.get("properties", ()) else []
+        schemas += [
+            schema for pattern, schema in _get_key_patterns(part).items() if self._matches_key(pattern, key)
+        ]
+        return schemas or [part.get("additionalProperties", True)]
+
+    def _matches_key(self, pattern: str, key: str) -> bool:
+        if pattern not in self._matcher_by_pattern:
+            if len(self._matcher_by_pattern) == MAX_KEY_PATTERN_COUNT:
+                raise UnsupportedSchemaError(
+                    f"over {MAX_KEY_PATTERN_COUNT} patternProperties stand beside listed keys; use fewer"
+                )
+            self._matcher_by_pattern[pattern] = compile_key_pattern(pattern)
+        return self._matcher_by_pattern[pattern].isinstance_python(key)
+
+    def _list_unlisted_members(
+        self, name: str, parts: list[dict[str, Any]], keys: list[str]
+    ) -> Iterator[str]:
+        """In each of parts, an unlisted key matches one pattern or none."""
+        # The compilation of the whole schema refuses patterns that overlap.
+        self._needs_validation |= any(len(_get_key_patterns(part)) > 1 for part in parts)
+        choices = [
+            [
+                *(([pattern], [], schema) for pattern, schema in _get_key_patterns(part).items()),
+                ([], list(_get_key_patterns(part)), part.get("additionalProperties", True)),
+            ]
+            for part in parts
+        ]
+        for index, choice in enumerate(product(*choices)):
+            inclusions, exclusions, schemas = zip(*choice, strict=True)
+            included, excluded = ([*chain(*lists)] for lists in (inclusions, exclusions))
+            self._count_bytes(len(encode_json([included, excluded, keys])))
+            if (value := self._try_rules(self._add_value, schemas)) is None:
+                continue
+            if len(included) == 1 and not (
+                excluded or any(self._matches_key(included[0], key) for key in keys)
+            ):
+                terminal = self._add_leaf({"type": "string", "pattern": included[0]})  # It allows escapes.
+            else:
+                terminal = f"{name.upper()}_{index}"
+                text = render_key_terminal(included, excluded) if included or excluded else "KEY"
+                exclusion = f" & ~({' | '.join(map(_render_key, keys))})" if keys else ""
+                self._rules.append(f"{terminal}: {text}{exclusion}")
+            yield f'{terminal} ":" {value}'
 
 
 def encode_json(value: Any) -> str:
     return json.dumps(value, separators=(",", ":"))
 
 
+def _render_key(key: str) -> str:
+    return json.dumps(json.dumps(key, ensure_ascii=False))
+
+
+def _has_reference(schema: Any) -> bool:
+    return '"$ref":"' in encode_json(schema)
+
+
+def _has_optional_keys(schema: Any) -> bool:
+    if isinstance(schema, dict):
+        properties, required = schema.get("properties"), schema.get("required")
+        required_keys = required if isinstance(required, list) else []
+        if isinstance(properties, dict) and properties.keys() - set(map(str, required_keys)):
+            return True
+        schema = list(schema.values())
+    return isinstance(schema, list) and any(map(_has_optional_keys, schema))
+
+
+def _get_key_patterns(schema: dict[str, Any]) -> dict[str, Any]:
+    patterns: dict[str, Any] = schema.get("patternProperties", {})
+    return patterns
+
+
+def _split_items(schema: dict[str, Any]) -> tuple[list[Any], Any]:
+    """Return the schemas of an array's first items, and that of the others."""
+    items = schema.get("items", True)
+    if isinstance(items, list):
+        return items, schema.get("additionalItems", True)
+    return schema.get("prefixItems", []), items
+
+
+def _intersect_counts(schemas: list[dict[str, Any]], noun: str, offset: int = 0) -> tuple[int, int | None]:
+    """Return the bounds of the keywords min<noun> and max<noun>, less offset."""
+    min_count = max(offset, *(schema.get(f"min{noun}", 0) for schema in schemas))
+    max_count = min((schema[f"max{noun}"] for schema in schemas if f"max{noun}" in schema), default=None)
+    if max_count is not None and max_count < min_count:
+        raise _NoValueError
+    return min_count - offset, None if max_count is None else max_count - offset
+
+
 def _is_expandable(schema: dict[str, Any]) -> bool:
     return (
-        schema.keys().isdisjoint(_UNEXPANDED_KEYWORDS)
+        schema.keys().isdisjoint(("const", "enum"))
         and all(
             isinstance(value, _CONTAINER_TYPE_BY_KEYWORD.get(key, object)) for key, value in schema.items()
         )
+        and all(schema.get(key, 0) >= 0 for key, kind in _CONTAINER_TYPE_BY_KEYWORD.items() if kind is int)
         and all(isinstance(key, str) for key in schema.get("required", ()))
         and all(item in _TYPES for item in _list_types(schema))
     )
@@ -279,11 +400,18 @@ def _may_have_value(schemas: list[dict[str, Any]]) -> bool:
     types = _intersect_types(schemas)
     value_lists = [[schema["const"]] for schema in schemas if "const" in schema]
     value_lists += [schema["enum"] for schema in schemas if isinstance(schema.get("enum"), list)]
+    value_lists = json.loads(encode_json(value_lists), parse_float=_parse_number)
     text_sets = [
-        {encode_json(value) for value in values if _TYPE_BY_CLASS[type(value)] in types}
+        {json.dumps(value, sort_keys=True) for value in values if _TYPE_BY_CLASS[type(value)] in types}
         for values in value_lists
     ]
     return bool(set.intersection(*text_sets) if text_sets else types)
+
+
+def _parse_number(text: str) -> float:
+    """JSON Schema does not distinguish 1.0 from 1."""
+    number = float(text)
+    return int(number) if number.is_integer() else number
 
 
 def _intersect_types(schemas: list[dict[str, Any]]) -> list[str]:
