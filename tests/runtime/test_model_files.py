@@ -70,3 +70,20 @@ def test_released_model_stays_intact_for_a_node_that_has_mapped_it(next_model, t
     files.retain_models([])
     assert files.find_catalog(MODEL) is None and not any(tmp_path.iterdir())
     assert catalog.get_digest("head") == next_model.catalog.get_digest("head")
+
+
+def test_another_store_deletes_no_weights_of_the_earlier_one(tiny_model, next_model, tmp_path):
+    model = next_model.identity.weights_digest
+
+    def start_store(previous_id, store_id):
+        files = ModelFiles(tiny_model.catalog, tmp_path)
+        files.switch_store(previous_id, store_id)
+        files.load_saved_models()
+        return files
+
+    start_store("", "earlier").add_catalog(model, next_model.catalog)
+    restored = start_store("earlier", "restored")
+    assert restored.has_model(model)
+    restored.retain_models([])
+    assert not start_store("restored", "restored").has_model(model)
+    assert start_store("restored", "earlier").has_model(model)

@@ -122,5 +122,21 @@ def test_starts_that_never_served_cause_no_conflict():
         create_claim(STORE_ID, 1),
     ]
     assert not any(find_conflict(*pair) for pair in combinations(claims, 2))
-    assert choose_store("a", {"a": claims[1]}).starts == (FIRST_START, unfinished)
     assert choose_store("a", {"a": claims[2], "b": claims[0]}).starts[:2] == (FIRST_START, SECOND_START)
+
+
+def test_copies_that_share_an_interrupted_start_conflict_once_both_have_served():
+    def serve_copy(revision):
+        claim = create_claim(STORE_ID, 20, FIRST_START, ColdStart("interrupted"))
+        *starts, last = choose_store("a", {"a": claim}).starts
+        return create_claim(STORE_ID, revision, *starts, replace(last, revision=25))
+
+    assert find_conflict(serve_copy(100), serve_copy(200))
+
+
+def test_failed_starts_neither_grow_the_list_nor_make_an_old_directory_conflict():
+    claim = DIRECTORIES["current"]
+    for _ in range(100):
+        claim = replace(claim, starts=choose_store("a", {"a": claim}).starts)
+    assert len(claim.starts) < 20 and claim.starts[:2] == (FIRST_START, SECOND_START)
+    assert not find_conflict(claim, DIRECTORIES["old"])

@@ -8,8 +8,9 @@ from msgspec.structs import replace
 from typer.testing import CliRunner
 
 from orbitmesh.cli.main import create_app
+from orbitmesh.errors import UsageError
 from orbitmesh.runtime.host.cluster_file import Host
-from orbitmesh.runtime.host.state_directory import StateDirectory
+from orbitmesh.runtime.host.state_directory import ReleasedIdentity, StateDirectory
 from orbitmesh.runtime.launcher.store.agreement import ColdStart, StoreClaim
 from orbitmesh.runtime.launcher.store.host_store import HostStore, prepare_store_files
 from orbitmesh.runtime.launcher.store.restores import stage_restore
@@ -48,6 +49,16 @@ def test_directory_does_not_keep_a_mistyped_id_of_an_external_store(tmp_path):
     state = StateDirectory(tmp_path)
     open_host_store(state, create_layout(1, "etcd://127.0.0.1:1"), "aaaaaaaa")
     assert state.find_store_id() == ""
+
+
+def test_migrated_external_store_has_one_id(tmp_path):
+    state, layout = StateDirectory(tmp_path), create_layout(2, "etcd://127.0.0.1:1")
+    state.manifest.preloaded_digest, state.manifest.store = "ab", layout.store
+    state.manifest.store_identity = ReleasedIdentity("cd")
+    prepare_store_files(layout, MagicMock(accept_stale_store=False), state)
+    assert state.find_store_id() == "v1-external-0"
+    with pytest.raises(UsageError, match="no host's --state-directory has that store"):
+        open_host_store(state, layout, "v1-cd-0")
 
 
 def test_accepted_loss_holds_for_one_start_and_a_restore_until_it_is_loaded(tmp_path):

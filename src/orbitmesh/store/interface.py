@@ -12,6 +12,8 @@ RECOVERY_ADVICE = (
 )
 MIGRATED_ID_PREFIX = "v1-"
 """A store of an earlier release has the id v1-NAME-GENERATION. Its generation never changes again."""
+EXTERNAL_STORE_NAME = "external"
+"""The NAME of any such store in an external etcd, which holds only one."""
 STORE_NAME_PATTERN = "[a-z0-9-]{1,40}"
 STORE_ID_PATTERN = f"[0-9a-f]{{8,32}}|{MIGRATED_ID_PREFIX}{STORE_NAME_PATTERN}-[0-9]{{1,19}}"
 

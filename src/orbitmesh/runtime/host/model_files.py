@@ -89,6 +89,17 @@ class ModelFiles(ModelLibrary):
             sync_directory(self._directory)
             self._add_sealed_file(model, sealed_file)
 
+    def switch_store(self, previous_id: str, store_id: str) -> None:
+        """Keep the files of the previous store as links in a subdirectory, and take back those of store_id.
+
+        Call before load_saved_models. A file may be the only copy of its weights. Raises OSError.
+        """
+        if previous_id not in ("", store_id):
+            _link_models(self._directory, self._directory / previous_id)
+        if store_id and (directory := self._directory / store_id).exists():
+            _link_models(directory, self._directory)
+            shutil.rmtree(directory)
+
     def load_saved_models(self) -> None:
         """Call before the nodes start, because a satellite deletes the blocks that it cannot verify."""
         for path in self._directory.glob(f"*{self._suffix}"):
@@ -137,6 +148,14 @@ class ModelFiles(ModelLibrary):
 
     def _get_path(self, model: str) -> Path:
         return self._directory / f"{model}{self._suffix}"
+
+
+def _link_models(source_directory: Path, target_directory: Path) -> None:
+    for path in list(source_directory.glob("*")):
+        if FILE_NAME_PATTERN.fullmatch(path.name) and not (target_directory / path.name).exists():
+            target_directory.mkdir(exist_ok=True)
+            (target_directory / path.name).hardlink_to(path)
+            sync_directory(target_directory)
 
 
 def _verify_digest(name: str, file: BinaryIO) -> None:

@@ -12,7 +12,7 @@ from orbitmesh.errors import UsageError
 from orbitmesh.runtime.common.disks import sync_directory
 from orbitmesh.runtime.host.state_directory import DATABASE_NAME, WITNESS_NAME, StateDirectory
 from orbitmesh.store.etcd.members import DATA_DIRECTORY_NAME
-from orbitmesh.store.interface import MIGRATED_ID_PREFIX
+from orbitmesh.store.interface import EXTERNAL_STORE_NAME, MIGRATED_ID_PREFIX
 from orbitmesh.store.witness import read_witness_file
 
 _GENERATION_FILE_PREFIX = "generation-"
@@ -31,7 +31,8 @@ def migrate_store(state: StateDirectory, name: str) -> None:
         # Version 3 marked each member that had caught up, and earlier versions marked none.
         data[path] = _read_member_generation(path) or (0 if manifest.store_identity.store_id else None)
     if not manifest.store_id and (manifest.preloaded_digest or witnesses or data):
-        if not (name := manifest.store_identity.store_id or name):
+        name = EXTERNAL_STORE_NAME if "://" in manifest.store else manifest.store_identity.store_id or name
+        if not name:
             raise UsageError(
                 f"--state-directory is {state.path}: an earlier release wrote it, and it does not name its "
                 "cluster; check that it belongs to this one, and run `orbitmesh migrate NAME` on it, with "

@@ -79,6 +79,7 @@ def run_launcher(scenario: Scenario, options: LaunchOptions) -> None:
         prepare_store_files(layout, options, state)
         ports = HostPorts(nodes, layout, options, state)
         host_store = HostStore(nodes, layout, ports, state, options)
+        model_files.switch_store(state.manifest.store_id, host_store.get_claim().store_id)
     check_memory(deployment, layout.local_nodes)
     if state.manifest.preloaded_digest != layout.get_preload_digest(deployment.get_digest()):
         check_disk(deployment, options.state_directory)

@@ -13,6 +13,7 @@ from orbitmesh.store.etcd.gateway import EtcdGateway
 from orbitmesh.store.etcd.log import LogPosition
 from orbitmesh.store.etcd.tls import TlsFiles
 from orbitmesh.store.interface import (
+    EXTERNAL_STORE_NAME,
     MIGRATED_ID_PREFIX,
     STORE_ID_PATTERN,
     StaleStoreError,
@@ -176,7 +177,7 @@ async def _read_pages(gateway: EtcdGateway, revision: int, root: str) -> AsyncIt
 
 
 async def list_store_ids(gateway: EtcdGateway) -> list[str]:
-    """Return the ids of the stores in an external etcd. That of an earlier release gets the name external."""
+    """Return the ids of the stores in an external etcd."""
     store_ids: list[str] = []
     generation, (start, end) = 0, get_key_range(KEY_ROOT)
     while True:
@@ -188,7 +189,7 @@ async def list_store_ids(gateway: EtcdGateway) -> list[str]:
         if (KEY_ROOT + key).encode() == _GENERATION_KEY:  # It precedes _ENTRY_PREFIX.
             generation = int(value)
         elif key.startswith(_ENTRY_PREFIX):
-            store_ids.append(f"{MIGRATED_ID_PREFIX}external-{generation}")
+            store_ids.append(f"{MIGRATED_ID_PREFIX}{EXTERNAL_STORE_NAME}-{generation}")
         elif re.fullmatch(STORE_ID_PATTERN, name):
             store_ids.append(name)
         _, start = get_key_range(f"{KEY_ROOT}{name}/")

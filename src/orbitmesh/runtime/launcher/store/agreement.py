@@ -6,12 +6,15 @@ copies that have both confirmed writes of their own disagree too. journal/store-
 
 import secrets
 from collections.abc import Mapping
-from itertools import combinations, takewhile
+from itertools import combinations
 
 import msgspec
 
 from orbitmesh.errors import UsageError
 from orbitmesh.store.witness import Evidence
+
+MAX_UNFINISHED_START_COUNT = 8
+"""A host that is absent may have completed one of the latest. A crash loop must not grow the list."""
 
 
 class ColdStart(msgspec.Struct, frozen=True, array_like=True):
@@ -53,13 +56,16 @@ def find_conflict(own: StoreClaim, peer: StoreClaim) -> str | None:
 
 def _has_own_writes(claim: StoreClaim, other: StoreClaim) -> bool:
     """Return whether claim has writes that other's history lacks. Empty lists share a migration."""
-    pairs = zip(claim.starts, other.starts, strict=False)
-    shared_count = len(list(takewhile(lambda pair: pair[0].start_id == pair[1].start_id, pairs)))
-    own_revisions, other_revisions = (
-        [start.revision for start in each.starts[shared_count:] if start.revision is not None]
-        for each in (claim, other)
-    )
-    return bool(own_revisions or (other_revisions and claim.evidence.revision > other_revisions[0]))
+    other_revisions = _list_unknown_revisions(other, claim)
+    is_ahead = bool(other_revisions) and claim.evidence.revision > min(other_revisions)
+    return is_ahead or bool(_list_unknown_revisions(claim, other))
+
+
+def _list_unknown_revisions(claim: StoreClaim, other: StoreClaim) -> list[int]:
+    """Return the revisions of the completed starts of claim that other has not joined."""
+    known_ids = {start.start_id for start in other.starts}
+    starts = (start for start in claim.starts if start.start_id not in known_ids)
+    return [start.revision for start in starts if start.revision is not None]
 
 
 def choose_store(local_name: str, claims: Mapping[str, StoreClaim | None]) -> StoreClaim | None:
@@ -85,12 +91,11 @@ def choose_store(local_name: str, claims: Mapping[str, StoreClaim | None]) -> St
     if local_name != next(iter(claims)):
         return None
     starts = max((claim.starts for claim in known.values()), key=_rank_starts)
-    if not starts or starts[-1].revision is not None:
-        starts += (ColdStart(secrets.token_hex(8)),)
-    return StoreClaim(store_id, starts=starts)
+    dropped = [start for start in starts if start.revision is None][:-MAX_UNFINISHED_START_COUNT]
+    starts = tuple(start for start in starts if start not in dropped)
+    return StoreClaim(store_id, starts=(*starts, ColdStart(secrets.token_hex(8))))
 
 
 def _rank_starts(starts: tuple[ColdStart, ...]) -> tuple[int, int]:
     """The list with the latest completed start comes first, and then the longest."""
-    completed = (index for index, start in enumerate(starts) if start.revision is not None)
-    return max(completed, default=-1), len(starts)
+    return max((start.revision or 0 for start in starts), default=0), len(starts)

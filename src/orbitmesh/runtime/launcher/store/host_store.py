@@ -45,7 +45,12 @@ from orbitmesh.store.etcd.maintenance import MemberMaintainer
 from orbitmesh.store.etcd.members import EtcdMember, MemberDisk, MemberReport, get_quota_bytes
 from orbitmesh.store.etcd.start import RETRY_DELAY_S, MemberStarter, StaleLogsError, UnprovenStartError
 from orbitmesh.store.etcd.tls import get_host_files, write_host_credentials
-from orbitmesh.store.interface import ACCEPT_OPTION, RECOVERY_ADVICE, StoreUnavailableError
+from orbitmesh.store.interface import (
+    ACCEPT_OPTION,
+    EXTERNAL_STORE_NAME,
+    RECOVERY_ADVICE,
+    StoreUnavailableError,
+)
 from orbitmesh.store.retries import retry_store_call
 from orbitmesh.store.witness import EvidenceTable, Witness
 
@@ -70,7 +75,8 @@ def prepare_store_files(layout: Layout, options: LaunchOptions, state: StateDire
             "`orbitmesh backup --offline` and `orbitmesh restore`. A lost host needs neither: "
             f"{REPLACEMENT_ADVICE}"
         )
-    migrate_store(state, secrets.token_hex(8) if is_single_host else "")
+    name = secrets.token_hex(8) if is_single_host else ""
+    migrate_store(state, EXTERNAL_STORE_NAME if "://" in layout.store else name)
     path = state.get_pending_restore_path()
     if read_pending_store_id(path) == state.manifest.accepted_store_id:
         path.unlink(missing_ok=True)  # That start has failed, and the current disk may be back.
@@ -309,9 +315,11 @@ class HostStore:
             data = (state.path / f"{STARTS_NAME}-{store_id}").read_bytes()
             starts = msgspec.json.decode(data, type=tuple[ColdStart, ...])
         pending_id = read_pending_store_id(state.get_pending_restore_path())
+        # Every name would open a migrated external store, each with witnesses of its own.
+        is_external = self._is_external and store_id.split("-")[1:-1] in ([], [EXTERNAL_STORE_NAME])
         return StoreClaim(
             store_id,
-            has_store=self._is_external
+            has_store=is_external
             or store_id in {pending_id, state.manifest.store_id, *state.list_store_ids()},
             has_pending_restore=store_id == pending_id,
             evidence=read_host_evidence(state.path, store_id),
