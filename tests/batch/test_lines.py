@@ -72,6 +72,20 @@ def test_bad_lines_get_their_own_errors(client):
     assert errors == {number: expected for number, (_, expected) in enumerate(lines, 1) if expected}
 
 
+def test_line_gets_no_other_model_than_the_listed_one_that_it_names(stations, client):
+    name = client.models.list().data[0].id
+    content = b"\n".join(encode_line(each, {"model": each, "prompt": "a"}) for each in (name, "gpt-4o"))
+    for station in stations:
+        station.unavailable_reason = "the test disabled the station"
+    batch = submit_batch(client, content)
+    for station in stations:
+        station.models.list_names, station.unavailable_reason = lambda: ["next"], None
+    batch = wait_for_end(client, batch.id)
+    assert [result["custom_id"] for result in read_results(client, batch.output_file_id)] == ["gpt-4o"]
+    (result,) = read_results(client, batch.error_file_id)
+    assert (result["custom_id"], result["error"]["code"]) == (name, "model_changed")
+
+
 def test_exhausted_quota_is_the_error_of_a_line(stations, client):
     for station in stations:
         station.refusal = "insufficient_quota"

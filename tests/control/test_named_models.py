@@ -6,18 +6,19 @@ import pytest
 
 from orbitmesh.model.checkpoint.identity import FIRST_MODEL
 from orbitmesh.protocol.streams import StreamRequest
-from tests.control.test_rollouts import BANDS, LANES, get_progress, wait_for_phase
+from tests.control.test_rollouts import BANDS, LANES, get_progress, wait_for_end, wait_for_phase
 from tests.support.mesh_client import MeshConnection, create_token_ids
 from tests.support.mesh_cluster import start_mesh
 
 
-def open_named_stream(cluster, name):
+def open_named_stream(cluster, name, **fields):
     request = StreamRequest(
         prompt_token_ids=tuple(create_token_ids(4)),
         max_tokens=2,
         ignore_eos=True,
         return_trace=True,
         model_name=name,
+        **fields,
     )
     stream = MeshConnection(cluster, request, 0)
     cluster.call_node(stream.station, cluster.get_node(stream.station).streams.create_stream, request, stream)
@@ -61,6 +62,20 @@ def test_listed_name_selects_its_model(tiny_model, next_model, overrides, is_nam
         ("unlisted", new_model),
         *((name, model) for name in shared_names for model in (FIRST_MODEL, new_model)),
     }
+
+
+def test_required_name_of_a_replaced_model_only_replays(tiny_model, next_model):
+    cluster, name = start_mesh(tiny_model, None, *LANES), tiny_model.config.name
+    first = open_named_stream(cluster, name, requires_named_model=True, idempotency_key="a")
+    first.wait_for_end()
+    cluster.deploy_model(replace(next_model, config=replace(next_model.config, name="next")))
+    wait_for_end(cluster)
+    repeated, refused = (
+        open_named_stream(cluster, name, requires_named_model=True, idempotency_key=key) for key in "ab"
+    )
+    cluster.run_for(5)
+    assert (repeated.stream_id, repeated.error, len(repeated.tokens)) == (first.stream_id, None, 2)
+    assert (refused.stream_id, refused.error.code) == (None, "model_changed")
 
 
 def test_station_that_has_not_read_the_rollout_refuses_a_name(tiny_model, next_model):

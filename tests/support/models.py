@@ -38,6 +38,9 @@ class FirstModelOnly:
     def is_served(self, model: str) -> bool:
         return model == FIRST_MODEL
 
+    def is_selectable(self, name: str) -> bool:
+        return name in self.list_names()
+
     def choose_model(self, request: object) -> str:
         return FIRST_MODEL
 

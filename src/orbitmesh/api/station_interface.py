@@ -47,6 +47,9 @@ class StreamService(Protocol):
 
 
 class ModelService(Protocol):
+    @property
+    def is_loaded(self) -> bool: ...
+
     def list_names(self) -> list[str]: ...
 
     def find_model_name(self, model: str) -> str | None: ...

@@ -66,6 +66,8 @@ class StreamRequest(msgspec.Struct, frozen=True, kw_only=True):
     """The id of the stream's model, which the station sets when it creates or reads the stream."""
     model_name: str = ""
     """The request's model field, which selects model. It is not saved."""
+    requires_named_model: bool = False
+    """Refuse a new stream if model_name selects no model, instead of choosing one. It is not saved."""
     choice_index: int = 0
     """The stream's index among its request's choices. The admission of choice 0 admits the request."""
     choice_count: int = 1

@@ -50,13 +50,13 @@ class BatchStore:
         self._store = store
         self._files = files
 
-    async def create_batch(self, body: BatchBody, origin: Origin) -> BatchRecord:
+    async def create_batch(self, body: BatchBody, origin: Origin, model_names: list[str]) -> BatchRecord:
         if body.endpoint not in ENDPOINT_BY_URL:
             message = f"endpoint is {body.endpoint[:100]!r}; use one of {', '.join(ENDPOINT_BY_URL)}."
             raise ApiError("unsupported_value", message, "endpoint")
         digest = hashlib.sha256(msgspec.msgpack.encode(body, order="deterministic")).hexdigest()
         return await self._store.create_record(
-            BatchRecord, origin, digest, partial(self._prepare_batch, body, origin.scope)
+            BatchRecord, origin, digest, partial(self._prepare_batch, body, origin.scope, model_names)
         )
 
     async def get_batch(self, scope: str, batch_id: str) -> BatchRecord:
@@ -94,7 +94,9 @@ class BatchStore:
             if batch.finished_at is not None and (is_excess or self._store.has_passed(batch.retained_until)):
                 await self._store.execute(Transaction(delete_prefixes=batch.list_prefixes()))
 
-    async def _prepare_batch(self, body: BatchBody, scope: str) -> tuple[BatchRecord, Transaction]:
+    async def _prepare_batch(
+        self, body: BatchBody, scope: str, model_names: list[str]
+    ) -> tuple[BatchRecord, Transaction]:
         input_file = await self._files.get_file(scope, body.input_file_id, "input_file_id")
         if input_file.purpose != "batch":
             message = f"input_file_id has the purpose {input_file.purpose!r}; upload a file for 'batch'."
@@ -126,6 +128,7 @@ class BatchStore:
             input_file=input_file,
             output_file=output_file,
             error_file=error_file,
+            model_names=tuple(model_names),
         )
         records = (create_lease(batch), replace(input_file, last_batch_id=batch_id), output_file, error_file)
         return batch, Transaction(conditions=input_file.get_conditions(), writes=encode_entries(*records))

@@ -18,10 +18,12 @@ from orbitmesh.api.batch.run import BatchServices
 from orbitmesh.api.batch.runner import BatchRunner
 from orbitmesh.api.batch.uploads import receive_upload
 from orbitmesh.api.endpoints import Endpoints, get_origin
+from orbitmesh.api.errors import ApiError
 from orbitmesh.api.http.authentication import authenticate_request
 from orbitmesh.api.http.bodies import convert_fields, decode_fields
 from orbitmesh.api.http.responses import BufferedResponse
 from orbitmesh.api.station_interface import StationInterface
+from orbitmesh.station.streams.replay import MODELS_UNKNOWN
 
 Cursor = Annotated[str, Query(max_length=64)]
 
@@ -102,7 +104,9 @@ class BatchEndpoints:
             body = await self._context.worker.run_function(
                 origin.scope, lambda: convert_fields(decode_fields(data), BatchBody), deadline=deadline
             )
-        batch = await self._batches.create_batch(body, origin)
+        if not self._station.models.is_loaded:
+            raise ApiError(MODELS_UNKNOWN.code, MODELS_UNKNOWN.message)
+        batch = await self._batches.create_batch(body, origin, self._station.models.list_names())
         self.runner.is_poll_due.set()
         return JSONResponse(format_batch(batch))
 

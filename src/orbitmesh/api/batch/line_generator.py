@@ -83,7 +83,12 @@ class LineGenerator:
         deadline = time.monotonic() + limits.PARSE_QUEUE_TIMEOUT_S
         generation, _ = await self._parse(ENDPOINT_BY_URL[batch.url], line.body, origin, deadline)
         requests = [
-            replace(request, service_tier="flex", retained_until=batch.expires_at)
+            replace(
+                request,
+                service_tier="flex",
+                retained_until=batch.expires_at,
+                requires_named_model=request.model_name in batch.model_names,
+            )
             for request in generation.requests
         ]
         return generation._replace(requests=requests)

@@ -106,6 +106,8 @@ class BatchRecord(ClientRecord, frozen=True, kw_only=True):
     input_file: FileRecord
     output_file: FileRecord
     error_file: FileRecord
+    model_names: tuple[str, ...] = ()
+    """Those listed at the batch's creation. A line that has one of them gets that model or an error."""
     next_line_number: int = 1
     pending_line_numbers: tuple[int, ...] = ()
     """The lines before next_line_number that have no result."""

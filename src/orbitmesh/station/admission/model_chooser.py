@@ -67,6 +67,9 @@ class ModelChooser:
         own_names = [name if counts[name] == 1 else full_name for name, full_name in names]
         return own_names + [name for name, count in counts.items() if count > 1]
 
+    def is_selectable(self, name: str) -> bool:
+        return any(name in names for names in self._name_selectable_models().values())
+
     def has_open_lane(self, model: str) -> bool:
         directory = self._directory
         if not directory.is_rollout_pending:

@@ -27,10 +27,15 @@ class StreamCreation:
         registry: StreamRegistry,
         request: StreamRequest,
         connection: StreamConnection,
+        refusal: StreamError | None = None,
         key_conditions: Conditions | None = None,
         saved_stream: SavedStream | None = None,
     ) -> None:
-        """key_conditions defaults to a free key. saved_stream is a pending stream that request repeats."""
+        """refusal is the result unless the Idempotency-Key names a stream that has begun.
+
+        key_conditions defaults to a free key. saved_stream is a pending stream that request repeats.
+        """
+        self._refusal = refusal
         self._services = services
         self._registry = registry
         self._request = request
@@ -90,8 +95,8 @@ class StreamCreation:
 
     def _start_generation(self) -> None:
         generator, environment = self._services.generator, self._services.environment
-        if not generator.models.is_served(self._record.request.model):
-            environment.call_at(environment.now, self.handle_failed, MODEL_RETIRED)
+        if self._refusal or not generator.models.is_served(self._record.request.model):
+            environment.call_at(environment.now, self.handle_failed, self._refusal or MODEL_RETIRED)
             return
         try:
             self._generation = generator.start_generation(
@@ -176,5 +181,5 @@ class StreamCreation:
         KeyLookup(
             *arguments,
             self._idempotency_key,
-            lambda conditions, stream: StreamCreation(*arguments, conditions, stream).start(),
+            lambda conditions, stream: StreamCreation(*arguments, self._refusal, conditions, stream).start(),
         ).read_owner(result.values)

@@ -90,13 +90,16 @@ class StreamManager:
         if request.model_name and not models.is_loaded:
             self._environment.call_at(self._environment.now, connection.fail, MODELS_UNKNOWN)
             return connection
-        request = replace(
-            request, model=models.choose_model(request) if model is None else model, model_name=""
-        )
+        refusal = None
+        if model is None and request.requires_named_model and not models.is_selectable(request.model_name):
+            message = f"A rollout has replaced the model {request.model_name!r}; name a listed one."
+            refusal = StreamError("model_changed", message)
+        model = models.choose_model(request) if model is None else model
+        request = replace(request, model=model, model_name="", requires_named_model=False)
         if request.sampling.temperature and request.sampling.seed is None:
             seed = self._services.environment.random.getrandbits(63)
             request = replace(request, sampling=replace(request.sampling, seed=seed))
-        StreamCreation(self._services, self, request, connection).start()
+        StreamCreation(self._services, self, request, connection, refusal).start()
         return connection
 
     def resume_stream(
