@@ -177,6 +177,7 @@ def test_a_prompt_can_open_the_reasoning(station, client):
 def test_reasoning_can_be_omitted_or_left_in_the_content(station, client):
     for fields, expected_content in [
         ({"include_reasoning": False}, "blue"),
+        ({"reasoning": {"exclude": True}}, "blue"),
         ({"separate_reasoning": False, "skip_special_tokens": False}, BLOCK + "blue"),
     ]:
         message = client.post(CHAT_PATH, json=BODY | fields).json()["choices"][0]["message"]

@@ -36,6 +36,7 @@ def test_each_spelling_turns_reasoning_on_and_off(tiny_model_directory, tmp_path
             for fields in [
                 {"reasoning_effort": effort},
                 {"reasoning": {"effort": effort}},
+                {"reasoning": {"enabled": effort != "none"}},
                 {"chat_template_kwargs": {"enable_thinking": effort != "none"}},
                 {"chat_template_kwargs": {"thinking": effort != "none", "enable_thinking": None}},
                 {"chat_template_kwargs": {"reasoning_effort": effort}},

@@ -80,6 +80,20 @@ def test_files_and_batches_do_not_exist_for_another_key(stations, client):
             call()
 
 
+def test_upload_after_a_deletion_creates_a_file_while_a_batch_reads_the_deleted_one(stations, client):
+    options = {"extra_headers": {"Idempotency-Key": "key"}}
+    for station in stations:
+        station.unavailable_reason = "the test disabled the station"
+    deleted_id = upload_file(client, encode_lines(1), **options).id
+    batch = client.batches.create(input_file_id=deleted_id, endpoint=COMPLETIONS_URL, completion_window="24h")
+    client.files.delete(deleted_id)
+    file_id = upload_file(client, encode_lines(1), **options).id
+    assert client.files.content(file_id).content == encode_lines(1)
+    stations[0].unavailable_reason = None
+    assert wait_for_end(client, batch.id).request_counts.completed == 1
+    assert upload_file(client, encode_lines(1), **options).id == file_id
+
+
 def test_repeated_posts_with_an_idempotency_key_create_one_object(clients):
     options = {"extra_headers": {"Idempotency-Key": "key"}}
     (file_id,) = {upload_file(client, encode_lines(1), **options).id for client in clients}

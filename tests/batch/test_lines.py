@@ -1,6 +1,7 @@
 """Each line of an input file gets one result."""
 
 import codecs
+import json
 
 import pytest
 
@@ -45,7 +46,10 @@ def test_bad_lines_get_their_own_errors(client):
     lines = [
         (encode_line("good"), None),
         (b"", None),
-        (b'{"custom_id": "cut", "bo', (None, "invalid_json", None)),
+        (b'{"custom_id": "cut", "bo', ("cut", "invalid_json", None)),
+        (b'{"body": {"temperature": NaN}, "custom_id": "nan"}', ("nan", "invalid_json", None)),
+        (encode_line("surrogate", {"prompt": "\ud83d"}), ("surrogate", "invalid_json", None)),
+        (encode_line("\ud83d"), (None, "invalid_json", None)),
         (b"[1]", (None, "invalid_json", None)),
         (b'{"custom_id": "caf\xe9"}', (None, "invalid_json", None)),
         (b'{"body": ' + b"[" * 100_000, (None, "invalid_json", None)),
@@ -58,7 +62,7 @@ def test_bad_lines_get_their_own_errors(client):
             encode_line("long", {"prompt": "a", "max_tokens": 10**6}),
             ("long", "context_length_exceeded", "prompt"),
         ),
-        (encode_line("large", {"prompt": "a" * 2 * MAX_BODY_BYTES}), (None, "body_too_large", None)),
+        (encode_line("large", {"prompt": "a" * 2 * MAX_BODY_BYTES}), ("large", "body_too_large", None)),
         (b'{"custom_id": "short", "body": {"prompt": "a"}}', None),
     ]
     batch = wait_for_end(client, submit_batch(client, b"\r\n".join(text for text, _ in lines)).id)
@@ -84,6 +88,14 @@ def test_line_gets_no_other_model_than_the_listed_one_that_it_names(stations, cl
     assert [result["custom_id"] for result in read_results(client, batch.output_file_id)] == ["gpt-4o"]
     (result,) = read_results(client, batch.error_file_id)
     assert (result["custom_id"], result["error"]["code"]) == (name, "model_changed")
+
+
+def test_result_is_one_line_for_splitlines(client):
+    text = "a\x85b\u2028c\u2029d"
+    content = encode_line(text, {"prompt": text, "echo": True, "max_tokens": 1})
+    batch = wait_for_end(client, submit_batch(client, content).id)
+    (result,) = map(json.loads, client.files.content(batch.output_file_id).iter_lines())
+    assert result["custom_id"] == text and get_texts(result["response"]["body"])[0].startswith(text)
 
 
 def test_exhausted_quota_is_the_error_of_a_line(stations, client):

@@ -129,7 +129,9 @@ def test_last_lane_waits_for_a_stream_that_loses_its_station(tiny_model, next_mo
     cluster.deploy_model(next_model)
     wait_for_phase(cluster, "emptying", len(cluster.initial_plan) - 1)
     cluster.run_for(RESUME_GRACE_PERIOD_S + 5)
-    assert stream.end_time is None and "last streams" in get_progress(cluster)["waiting_reason"]
+    assert (
+        stream.end_time is None and "outgoing model's last streams" in get_progress(cluster)["waiting_reason"]
+    )
     cluster.inject("kill", [stream.station], 1)
     cluster.run_for(RESUME_GRACE_PERIOD_S - 10)
     resumed = stream.resume(1)

@@ -88,7 +88,7 @@ class RolloutDriver:
             return [LaneRecord(plan) for plan in group]
         is_last = self._is_last_group(group)
         if ready_s < (RESUME_GRACE_PERIOD_S if is_last else 0):
-            self.waiting_reason = "the old model's last streams must end" if is_last else None
+            self.waiting_reason = "the outgoing model's last streams must end" if is_last else None
         elif self._confirm_other_lane(group):
             return [replace(record, phase="switching") for record in closed]
         return []
@@ -114,14 +114,14 @@ class RolloutDriver:
         if any(plan.model == model for plan in others) or self._is_last_group(group):
             return None
         if any(plan.model == model for plan in serving):
-            return f"no other lane could serve the old model while lane {lane} switches"
+            return f"no other lane could serve the outgoing model while lane {lane} switches"
         return None
 
     def _find_overload(self, group: list[LanePlan]) -> str | None:
         model, counts = group[0].model, self._loads.count_streams()
         others = self._list_other_lanes(group, self._unready_satellites)
         if 0 < get_stream_limit(others, model, counts) < counts[model]:
-            return f"the old model's {counts[model]} streams still need lane {group[0].lane}"
+            return f"the outgoing model's {counts[model]} streams still need lane {group[0].lane}"
         return None
 
     def _confirm_other_lane(self, group: list[LanePlan]) -> bool:

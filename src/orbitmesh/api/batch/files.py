@@ -91,8 +91,12 @@ class FileStore:
                     conditions=saved.get_conditions(), delete_prefixes=saved.list_prefixes()
                 )
             elif saved.state == "ready":
-                writes = encode_entries(replace(saved, state="deleted"))
-                deletion = Transaction(conditions=saved.get_conditions(), writes=writes)
+                # The upload's Idempotency-Key is free at once, as after any other deletion.
+                deletion = Transaction(
+                    conditions=saved.get_conditions(),
+                    writes=encode_entries(replace(saved, state="deleted", request_key="")),
+                    delete_prefixes=(saved.request_key,) if saved.request_key else (),
+                )
             else:
                 return
             if (await self._store.execute(deletion)).succeeded:

@@ -2,6 +2,9 @@
 
 import codecs
 import io
+import json
+import re
+from contextlib import suppress
 from typing import Any, NamedTuple
 
 import msgspec
@@ -19,6 +22,9 @@ ENDPOINT_BY_URL: dict[str, Endpoint] = {
 }
 _IGNORED_FIELDS = ("stream", "stream_options", "background")
 """They describe a connection, and cannot change a reply."""
+_LEADING_CUSTOM_ID = re.compile(rb'\s*\{\s*"custom_id"\s*:\s*"(?:[^"\\]|\\.)*+"')
+_UNICODE_LINE_BREAKS = "\x85\u2028\u2029"
+"""JSON allows them in a string, but str.splitlines, which clients use, splits at them."""
 
 
 class LineSplitter:
@@ -73,13 +79,13 @@ class InputParser:
         custom_id = None
         try:
             envelope = _decode_envelope(text)
-            custom_id = _get_custom_id(envelope)
+            custom_id = _validate_custom_id(envelope.custom_id)
             if (first_number := self._line_numbers.setdefault(custom_id, number)) != number:
                 message = f"custom_id repeats that of line {first_number}; give each line its own."
                 raise ApiError("invalid_value", message, "custom_id")
             return InputLine(number, custom_id, self._get_body(envelope))
         except ApiError as error:
-            return InputLine(number, custom_id, error.with_traceback(None))
+            return InputLine(number, custom_id or _recover_custom_id(text), error.with_traceback(None))
 
     def _get_body(self, envelope: _Envelope) -> bytes:
         for name, value, expected in (("method", envelope.method, "POST"), ("url", envelope.url, self._url)):
@@ -110,14 +116,24 @@ def _decode_envelope(text: bytes) -> _Envelope:
         raise ApiError("invalid_json", message) from None
 
 
-def _get_custom_id(envelope: _Envelope) -> str:
-    if not (isinstance(envelope.custom_id, str) and 0 < len(envelope.custom_id) <= limits.MAX_NAME_LENGTH):
+def _validate_custom_id(custom_id: Any) -> str:
+    if not (isinstance(custom_id, str) and 0 < len(custom_id) <= limits.MAX_NAME_LENGTH):
         message = (
-            f"custom_id is {envelope.custom_id!r:.100}; "
-            f"use a string of 1 to {limits.MAX_NAME_LENGTH} characters."
+            f"custom_id is {custom_id!r:.100}; use a string of 1 to {limits.MAX_NAME_LENGTH} characters."
         )
         raise ApiError("invalid_value", message, "custom_id")
-    return envelope.custom_id
+    return custom_id
+
+
+def _recover_custom_id(text: bytes) -> str | None:
+    """Read a line that is cut after a leading custom_id, or that has Python's NaN or a lone surrogate."""
+    match = _LEADING_CUSTOM_ID.match(text)
+    with suppress(ApiError, ValueError, RecursionError):
+        if isinstance(fields := json.loads(match[0] + b"}" if match else text), dict):
+            custom_id = _validate_custom_id(fields.get("custom_id"))
+            custom_id.encode()  # Raises for a lone surrogate.
+            return custom_id
+    return None
 
 
 class LineResult(NamedTuple):
@@ -163,4 +179,7 @@ def _encode_result(
 ) -> bytes:
     result_id = f"batch_req_{batch_id.removeprefix('batch_')}_{line.number}"
     fields = {"id": result_id, "custom_id": line.custom_id, "response": response, "error": error}
-    return msgspec.json.encode(fields) + b"\n"
+    text = msgspec.json.encode(fields)
+    for character in _UNICODE_LINE_BREAKS:
+        text = text.replace(character.encode(), b"\\u%04x" % ord(character))
+    return text + b"\n"

@@ -115,7 +115,7 @@ class RequestParser:
             call_format=constraints.call_format,
             reasoning=constraints.reasoning,
             reasoning_block=constraints.reasoning_block,
-            includes_reasoning=body.include_reasoning,
+            includes_reasoning=body.include_reasoning and not body.reasoning.exclude,
             omits_reply=body.max_tokens == 0 and not body.max_completion_tokens,
         )
         requests: list[StreamRequest] = []

@@ -31,7 +31,7 @@ PROMPT_NEUTRAL_VALUES: NeutralValues = {
 }
 TEXT_PROMPT_NEUTRAL_VALUES: NeutralValues = {
     "chat_template_kwargs": ({},),
-    "reasoning": ({}, {"effort": "none"}),
+    "reasoning": ({}, {"effort": "none"}, {"enabled": False}),
     "reasoning_effort": ("none",),
     "tool_choice": ("none", "auto"),
     "tools": ([],),
@@ -192,6 +192,9 @@ ToolChoice = Literal["none", "auto", "required"] | NamedToolChoice
 
 class ReasoningOptions(msgspec.Struct, frozen=True):
     effort: ReasoningEffort | None = None
+    # These two are OpenRouter's. A response repeats them only if they were sent.
+    enabled: bool | msgspec.UnsetType | None = msgspec.UNSET
+    exclude: bool | msgspec.UnsetType | None = msgspec.UNSET
     # Not implemented, so only their defaults are valid.
     context: Literal["auto"] | None = None
     mode: Literal["standard"] | None = None

@@ -22,9 +22,11 @@ def create_template_variables(body: schemas.PromptOptions, tokenizer: Tokenizer)
     effort_parameter = "reasoning" if body.reasoning.effort else "reasoning_effort"
     effort = body.reasoning.effort or body.reasoning_effort
     switches = _collect_switches(variables) | ({effort_parameter: effort != "none"} if effort else {})
+    parameter = effort_parameter if effort else _KWARGS_PARAMETER
+    if isinstance(body.reasoning.enabled, bool):
+        switches["reasoning.enabled"], parameter = body.reasoning.enabled, "reasoning"
     if not switches:
         return variables
-    parameter = effort_parameter if effort else _KWARGS_PARAMETER
     if len(set(switches.values())) > 1:
         message = f"{' and '.join(switches)} turn reasoning both on and off; send one of them."
         raise ApiError("invalid_value", message, parameter)
