@@ -39,6 +39,10 @@ All but the first were found on real processes, by a tester who wrote none of th
 | Empty directories mean a new cluster | With an external etcd, they left its streams behind | They adopt its only store |
 | An empty list of starts proves nothing | A clone that 6d5362c had served passed as an old disk, and 3 of 3 streams were lost | Empty lists share the migration, and the revisions are compared |
 | A start is cold if no reply says otherwise | After pauses, the first host decided on an outdated reply. The lists diverged, and the hosts took each other for clones | A start gets its revision only once every host has joined it. A timeout on replies would only have narrowed the race |
+| The next start may reuse the id of an interrupted one | Copies from that moment shared it, and the original passed as an old disk of the clone | Every start draws an id. Lists are compared as sets, and keep 8 unfinished entries |
+| Only `store-N` belongs to a store | A restored store deleted the only copy of the earlier one's deployed weights | They stay as links in `models/ID` |
+| A migrated store may have any name | In an external etcd, each name opened it with other witnesses | Its name is always `external` |
+| A host that has joined counts as preloaded | After all three had rejoined with empty directories, a cold start on bands took 240 to 270 s | The next cold start preloads it |
 | A staged restore may wait for any later start | `--accept-stale-store` outlasted its failed start, and the current disk was then ignored | The next start discards that one |
 | An export needs no id | The documented procedure chose the longer log of an earlier store | `backup` reads `ORBITMESH_STORE_ID`, and prints the id |
 
@@ -59,14 +63,14 @@ Measured on real processes, with `small`, three launchers and etcd unless noted.
 
 The other scripts on restores, backups, disks and a full store hold too. So do the audit's disk rounds, 5 with etcd and 4 embedded, and its upgrade from each of the three releases.
 
-Two random trials ran before the last four corrections:
+Two random trials ran before the tester's corrections:
 
 - 52 starts drew each host's directory from current, old, empty, foreign and earlier, with at least one current: 23 with etcd and 29 embedded. 30 replayed every confirmed stream, and 22 exited, each as predicted. No file of another store changed.
 - 15 cold starts with etcd each had two rounds of SIGKILL within 3 s of the agreement, and four lost a directory. All became ready with every stream.
 
 `tests/store/test_agreement.py` checks all 127 combinations of seven kinds of directories that include a current one, for both stores, with and without the option.
 
-**Size.** The id, the deletions and the migration removed 1,376 lines of source and added 879. The restore, the export and the corrections then used up that gain: 1,799 lines were added, and as many removed.
+**Size.** The id, the deletions and the migration removed 1,376 lines of source and added 879. The restore, the export and the corrections then used up that gain: about 1,860 lines were added in all, and 1,820 removed.
 The review had estimated 300 and 900.
 
 ## What it costs

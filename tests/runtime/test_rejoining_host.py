@@ -2,11 +2,12 @@
 
 import asyncio
 import math
-from unittest.mock import MagicMock
+from unittest.mock import AsyncMock, MagicMock
 
 import pytest
 
 from orbitmesh.emulation.faults import FaultRecord
+from orbitmesh.runtime.host.state_directory import Manifest
 from orbitmesh.runtime.launcher import local_host
 from orbitmesh.runtime.launcher.launcher import Launcher
 
@@ -40,3 +41,25 @@ def test_start_does_not_await_a_station_that_sees_only_an_unreachable_host():
     context.nodes.stations = [10, 11, 12]
     context.contact_plan.get_ground_links.return_value = [(10, 0, 0), (11, 1, 0), (11, 2, 0), (12, 2, 0)]
     assert Launcher._find_uncovered_stations(launcher) == {12}
+
+
+def test_next_cold_start_preloads_a_host_that_joined_with_an_empty_directory():
+    manifest = Manifest()
+
+    def start_host(is_rejoining):
+        """Return whether the satellite's disk was wiped, and whether it was preloaded."""
+        launcher = MagicMock(
+            _wait_for_store=AsyncMock(), _wait_for_prepared_hosts=AsyncMock(side_effect=EOFError)
+        )
+        launcher._programs.state.manifest, launcher._programs.store.open_store = manifest, AsyncMock()
+        launcher._cluster.clock.is_started, launcher._cluster.deployment.context.nodes.satellites = (
+            is_rejoining,
+            [0],
+        )
+        launcher._layout.configure_mock(local_nodes=frozenset([0]), get_preload_digest=lambda _: "digest")
+        with pytest.raises(EOFError):
+            asyncio.run(Launcher._start_cluster(launcher, None, AsyncMock()))
+        return launcher._programs.wipe_disk.called, *launcher._local_host.start_nodes.call_args.args
+
+    starts = [start_host(is_rejoining) for is_rejoining in (True, True, False, False)]
+    assert starts == [(False, False), (False, False), (True, True), (False, False)]

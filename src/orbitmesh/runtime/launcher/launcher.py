@@ -55,6 +55,8 @@ SAMPLE_INTERVAL_S = 1.0
 WAIT_WARNING_INTERVAL_S = 15.0
 INCOMPLETE_PRELOAD = "incomplete"
 """A Manifest.preloaded_digest that matches no deployment."""
+SKIPPED_PRELOAD = "skipped"
+"""That of a host that joined running hosts, whose satellites may still lack most of their blocks."""
 CLEANUP_TIMEOUT_S = 5.0
 """How long a stopping launcher waits for its tasks and threads. A model's download cannot be canceled."""
 
@@ -234,8 +236,9 @@ class Launcher:
             await store.open_store(chosen)
         is_rejoining = clock.is_started
         digest = self._layout.get_preload_digest(cluster.deployment.get_digest())
-        has_other_plans = state.manifest.store_id not in ("", store.get_store_id())
-        if has_other_plans or state.manifest.preloaded_digest not in ("", digest):
+        should_wipe = state.manifest.store_id not in ("", store.get_store_id())  # It had other plans.
+        should_wipe |= not is_rejoining and state.manifest.preloaded_digest == SKIPPED_PRELOAD
+        if should_wipe or state.manifest.preloaded_digest not in ("", digest):
             state.manifest.preloaded_digest = INCOMPLETE_PRELOAD
             self._save_manifest()
         if should_preload := not is_rejoining and state.manifest.preloaded_digest != digest:
@@ -243,7 +246,7 @@ class Launcher:
             self._local_host.start_stores()
             await self._wait_for_store()
             await rollouts.prepare_preload()
-        if has_other_plans:
+        if should_wipe:
             for satellite in self._layout.local_nodes.intersection(
                 cluster.deployment.context.nodes.satellites
             ):
@@ -251,7 +254,8 @@ class Launcher:
         self._local_host.start_nodes(should_preload)
         await wait_until(self._local_host.have_nodes_prepared, "the node processes")
         await self._wait_for_store()
-        state.manifest.preloaded_digest = digest
+        is_preloaded = should_preload or state.manifest.preloaded_digest == digest
+        state.manifest.preloaded_digest = digest if is_preloaded else SKIPPED_PRELOAD
         state.manifest.store = self._layout.store
         if state.manifest.rollout_deployment != cluster.plans.keys.deployment:
             state.manifest.rollout_deployment = ""
