@@ -18,9 +18,9 @@ The earlier reproduction asked only a question that needs a call. After cecc0ff,
 
 **A batch that names a model can be answered by another.** Its lines named the listed model, and a rollout followed.
 Of 228 replies, 168 came from the new model, with status 200 and the new name in `model`. Each line resolves the name
-when it starts, and an unlisted name selects the current model. This was open at aa11123.
+when it starts, and an unlisted name selects the current model. It was [fixed](bugs/batch-changes-model.md) after this check.
 
-Smaller finds, which were open then too:
+Smaller finds. All but `service_tier` were fixed afterwards, [the string](bugs/string-cannot-end.md) and [the others](bugs/batch-results-and-keys.md):
 
 - A result file has a reply's U+2028 and U+0085 unescaped. `str.splitlines` made 9 pieces of 3 results.
 - A line with `NaN` or a lone surrogate in its body, or above 1 MiB, has its number but no `custom_id` in its error.

@@ -17,6 +17,7 @@ from orbitmesh.model.grammar.grammar import (
     MaskSourceFactory,
     load_vocabulary,
 )
+from orbitmesh.model.grammar.token_healing import HEALING_PREFIX, find_allowed_prefix, index_tokens
 from orbitmesh.model.kernels.arithmetic import FloatArray
 from orbitmesh.model.kernels.sampling_kernels import (
     Scores,
@@ -50,6 +51,7 @@ def prepare_sampling(config: ModelConfig, tokenizer: Tokenizer) -> None:
     """Compile the kernels and index the vocabulary, so that forked processes share both."""
     options = SamplingOptions(temperature=1.0, top_k=1, seed=0, top_logprob_count=0)
     Sampler(config, tokenizer, options, 1).choose_token(np.zeros(2, np.float32), np.zeros(1, np.int64))
+    index_tokens(tokenizer, config.shape.vocabulary_size)
     with suppress(GrammarError):  # A station refuses every grammar for such a model.
         load_vocabulary(tokenizer, config.shape.vocabulary_size)
 
@@ -103,12 +105,17 @@ class Sampler:
     def _select_allowed_token(self, scores: Scores, token_ids: NDArray[Any]) -> int:
         source, reply_ids = self._get_mask_source(), token_ids[self.prompt_length :].tolist()
         mask = source.compute_mask(reply_ids)
+        unmasked_id = self._select_token(scores.copy(), len(token_ids))
         if (fallback_mask := source.compute_fallback_mask(reply_ids)) is not None:
-            unmasked_id = self._select_token(scores.copy(), len(token_ids))
             if mask[unmasked_id]:
                 return unmasked_id
             # The draw can reuse its noise: the Gumbel-max order of the others is independent of the winner.
             mask = fallback_mask
+        elif (
+            self.options.grammar.startswith(HEALING_PREFIX)
+            and (prefix_id := find_allowed_prefix(self._tokenizer, unmasked_id, mask)) is not None
+        ):
+            return prefix_id
         scores[~mask] = -np.inf
         return self._select_token(scores, len(token_ids))
 

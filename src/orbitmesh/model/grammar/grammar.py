@@ -29,6 +29,7 @@ from orbitmesh.model.grammar.exact_schema import (
     narrow_schema,
 )
 from orbitmesh.model.grammar.schema_rules import SchemaRules, ValueSchema, encode_json
+from orbitmesh.model.grammar.token_healing import HEALING_PREFIX
 from orbitmesh.model.text.call_formats import (
     CALL_SEPARATORS,
     CANCELLATION,
@@ -200,7 +201,7 @@ class GrammarMatcher:
         self._vocabulary = load_vocabulary(tokenizer, vocabulary_size)
         self._fallback_id = vocabulary_size
         self._tokenizer = tokenizer
-        self._grammar = _decompress_grammar(grammar)
+        self._grammar = _decode_grammar(grammar)
         self._compile_grammar(())
 
     def _compile_grammar(self, token_ids: Sequence[int]) -> None:
@@ -376,14 +377,15 @@ def _create_grammar(
     if calls:
         call = call_rules.render_grammar(f'":" ({calls})')
         rules.append(rf'call: "name\"" {call} SPACE? "}}"')
-    return _compress_grammar(_HEADER + "\n".join(rules))
+    return _encode_grammar(_HEADER + "\n".join(rules))
 
 
-def _compress_grammar(grammar: str) -> str:
-    """The rules can be over ten times as long as their schemas, and must fit in a frame."""
-    if len(grammar.encode()) <= MAX_GRAMMAR_BYTES:
-        return grammar
-    grammar = _COMPRESSED_PREFIX + base64.b64encode(zlib.compress(grammar.encode())).decode()
+def _encode_grammar(rules: str) -> str:
+    """rules can be over ten times as long as their schemas, and are compressed if a frame requires that."""
+    if len((grammar := HEALING_PREFIX + rules).encode()) > MAX_GRAMMAR_BYTES:
+        grammar = (
+            HEALING_PREFIX + _COMPRESSED_PREFIX + base64.b64encode(zlib.compress(rules.encode())).decode()
+        )
     if len(grammar) > MAX_GRAMMAR_BYTES:
         raise GrammarError(
             f"the schemas' rules have {len(grammar)} bytes after compression, "
@@ -392,7 +394,8 @@ def _compress_grammar(grammar: str) -> str:
     return grammar
 
 
-def _decompress_grammar(grammar: str) -> str:
+def _decode_grammar(grammar: str) -> str:
+    grammar = grammar.removeprefix(HEALING_PREFIX)
     if not grammar.startswith(_COMPRESSED_PREFIX):
         return grammar
     return zlib.decompress(base64.b64decode(grammar.removeprefix(_COMPRESSED_PREFIX))).decode()
