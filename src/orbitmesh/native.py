@@ -30,7 +30,8 @@ COMPILED_MODULES = {
     "satellite/bands": "held_runs node",
     "satellite/bands/decode": "decoder group_pass group_repair pass_memory pass_output pass_queue "
     "pass_runner routes share_exchange",
-    "satellite/bands/prefill": "worker",
+    "satellite/bands/prefill": "entrance prefill_run progress prompt_order retransmission stop_compute "
+    "stops worker",
     "satellite/kv": "kv_cache row_transfer",
     "satellite/lanes": "compute decode_queue executor expert_server expert_step forwarding partners "
     "remote_experts runner sharded_runner sharding solo_runner state turns",

@@ -21,7 +21,7 @@ SITUATIONS = frozenset(
         *(f"{kind} stream {event}" for kind in ("sampled", "constrained") for event in ("slides", "resumes")),
         *("third member joins", "third member leaves", "third member dies"),
         *("lost scheduler", "two schedulers"),
-        *("killed worker", "paused worker", "duplicated chunk", "replaced worker", "two pipelines"),
+        *("killed worker", "paused worker", "duplicated chunk", "replaced worker"),
     }
 )
 
@@ -98,7 +98,6 @@ class BandCoverage:
             self.counts["share over a detour"] += not network.is_link_usable(destination)
         elif isinstance(message, WorkerChain) and isinstance(message.request, HoldRows):
             self.counts["replaced worker"] += any(message.request.prefill.earlier_workers)
-            self.counts["two pipelines"] += len(message.request.prefill.workers) > 1
         elif isinstance(message, Placements) and message.placements:
             self._record_scheduler(network._environment.node_id)
         return call()

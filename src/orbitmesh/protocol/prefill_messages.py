@@ -73,15 +73,18 @@ class PrefillChunk(LazyMessage):
     """The version of the PrefillPlan by which the sender chose the receiver."""
     position: int
     end_position: int
-    task: int
-    yield_s: float
+    task: int = 0
+    yield_s: float = 0.0
     """From the entrance: on a board, the chunk ranks as if it had arrived this much later."""
-    first_quarter: int
-    end_quarter: int
+    first_quarter: int = 0
+    end_quarter: int = 0
     """With first_quarter, the quarters that a QUARTER_TASK adds. Both are 0 for other tasks."""
-    states: bytes
+    return_count: int = 0
+    """A QUARTER_TASK whose two workers have both moved may find the new one without its quarters. While this
+    is odd, it belongs to the worker of the layer's ATTENTION_TASK, which then holds them."""
+    states: bytes = b""
     """The hidden states. For a QUARTER_TASK, they are followed by the sums of the other quarters."""
-    rows: bytes
+    rows: bytes = b""
     """For an ATTENTION_TASK, the positions' KV rows."""
 
     def get_extra_bytes(self, costs: CostModel) -> int:

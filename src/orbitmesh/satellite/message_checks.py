@@ -4,6 +4,7 @@ from collections.abc import Sequence
 from typing import Final
 
 from orbitmesh.placement.bands.group_model import DELAY_COUNT
+from orbitmesh.placement.bands.pipeline_shape import TASKS_PER_LAYER
 from orbitmesh.protocol.context import NodeContext
 from orbitmesh.protocol.decode_messages import GroupHandoff
 from orbitmesh.protocol.holder_messages import HoldRows
@@ -49,7 +50,8 @@ class MessageChecks:
             source_layers <= layers
             if plan is None
             else source_layers == layers
-            and {len(pipeline) for pipeline in plan.workers} == {2 * len(layers)}
+            and len(plan.workers) == TASKS_PER_LAYER * len(layers)
+            and plan.rank.weight > 0
             and len(plan.earlier_workers) in (0, len(layers))
             and plan.chunk_size > 0 <= plan.start_position
         )

@@ -239,7 +239,7 @@ class HeldRuns:
             run.activity_time = self._environment.now
             for layer, data in mirror.rows.items():
                 run.stream.layers[layer].write_rows(mirror.position, data)
-            if run.request.prefill is None and run.get_row_count(run.request.layers) < mirror.position:
+            if run.get_row_count(run.request.layers) < mirror.position:
                 self.fetch_rows(run, mirror.position, run.request.layers, [sender])
 
     def _report_absence(self, sender: int, decline: PassDeclined) -> None:
@@ -250,8 +250,7 @@ class HeldRuns:
     def _handle_close(self, station: int, request: CloseRun) -> None:
         """A station closes one worker only if it has forgotten the run, and so the other workers."""
         run = self.runs.get(request.run_id)
-        pipelines = run.request.prefill.workers if run and run.request.prefill else ()
-        workers = dict.fromkeys([worker for pipeline in pipelines for worker in pipeline])
+        workers = dict.fromkeys(run.request.prefill.workers if run and run.request.prefill else ())
         self._handle_chain(station, WorkerChain(station, request, tuple(workers), self._environment.now))
 
     def _apply_close(self, request: CloseRun) -> None:

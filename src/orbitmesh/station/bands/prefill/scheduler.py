@@ -28,7 +28,7 @@ class PrefillScheduler:
 
     def adopt_stream(self, stream: ScheduledStream, placement: Placement) -> bool:
         """Continue with an earlier scheduler's workers. Return False if one is outside the cell."""
-        if not self._cell.has_satellites(placement.workers):
+        if not self._cell.has_satellites([placement.workers]):
             return False
         stream.prefill = PrefillAssignment(
             placement.workers, placement.job_number, placement.prefill_deadline

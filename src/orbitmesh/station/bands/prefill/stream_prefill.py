@@ -41,13 +41,13 @@ class StreamPrefill:
         """Start a job on the placement's workers, or follow their changes. Return whether it has finished."""
         workers = placement.workers if placement.job_number == self.job_number else ()
         if workers and self._job is None:
-            self._job = self._create_job(workers, placement.prefill_deadline)
+            self._job = self._create_job(workers)
         if (job := self._job) is None:
             return False
         if not self._is_job_needed(job, placement):
             return True
         if workers:
-            failed_workers = job.find_workers(self._services.lost_satellites).difference(*workers)
+            failed_workers = job.find_workers(self._services.lost_satellites).difference(workers)
             self._record_failover(failed_workers)
             self._replicas.restart_copies(failed_workers)
             job.replace_workers(workers, self._services.lost_satellites)
@@ -120,15 +120,14 @@ class StreamPrefill:
             and not self._replicas.have_members_rows(placement, row_count)
         )
 
-    def _create_job(self, workers: Workers, deadline: float) -> PrefillJob:
+    def _create_job(self, workers: Workers) -> PrefillJob:
         owner, source = self._owner, self._replicas.source
         owner.record_activity()
         start_position = source.row_count if source else 0
         self.cached_count = min(self.cached_count, start_position)
         if self._first_job_token_count != len(owner.token_ids):
             self._first_job_token_count, self._first_job_position = len(owner.token_ids), start_position
-        runs, context, token_ids = self._services.runs, self._services.context, owner.token_ids[:-1]
-        return PrefillJob(runs, context, owner, token_ids, source, workers, deadline, self._handle_reply)
+        return PrefillJob(self._services, owner, owner.token_ids[:-1], source, workers, self._handle_reply)
 
     def _record_copy(self, job: PrefillJob, satellite: int, row_count: int) -> None:
         if job.progress.record_count(satellite, row_count):

@@ -1,6 +1,5 @@
 """The shape of a prompt's pipelines, and the choice of the satellites that compute their layers."""
 
-import math
 from collections.abc import Callable, Sequence
 
 import numpy as np
@@ -11,6 +10,7 @@ from orbitmesh.placement.plan import NO_QUARTER, LanePlan
 from orbitmesh.protocol.context import NodeContext
 from orbitmesh.protocol.prefill_messages import Workers
 from orbitmesh.protocol.scheduler_messages import StreamRequirements
+from orbitmesh.station.bands.prefill.chunk_size import choose_chunk_size
 from orbitmesh.station.bands.prefill.worker_search import (
     NO_ROUTE_COST,
     NO_WORKER,
@@ -21,13 +21,6 @@ from orbitmesh.station.bands.prefill.worker_search import (
 from orbitmesh.station.bands.scheduler.fleet_view import FleetView
 from orbitmesh.station.bands.scheduler.row_budget import RowBudget
 
-POSITIONS_PER_PIPELINE = 150
-"""p pipelines compute up to p * p times this many positions. Each one sends its rows to all the others."""
-CHUNKS_PER_POSITION = 6
-"""A pipeline has about this many chunks for each position of a chunk. Larger chunks need fewer frames, and
-fill the pipeline later."""
-MAX_CHUNK_INTERVAL_S = 1.0
-"""On a slow link, a larger chunk could not show progress before the prefill's timeout."""
 FRAME_COST = 0.25
 """A frame that travels for one second longer costs as much as a prompt that ends this much later."""
 SWITCH_HOP_COUNT = 100
@@ -44,14 +37,6 @@ SHARE_EXPONENT = 2
 """A free seat is soon taken, so its board time counts for less."""
 MIN_IDLE_SHARE = 1e-4
 """The board of a full lane gives prefill almost nothing. Above 0, such boards can still be compared."""
-
-
-def choose_chunk_size(context: NodeContext, position_count: float) -> int:
-    """position_count is that of one pipeline."""
-    size = context.scenario.service.prefill_chunk_size or math.sqrt(position_count / CHUNKS_PER_POSITION)
-    costs = context.costs
-    position_s = costs.get_prefill_interval(2 * costs.state_bytes + costs.kv_row_bytes)
-    return min(max(round(min(size, MAX_CHUNK_INTERVAL_S // position_s)), 1), costs.frame_row_count // 2)
 
 
 class WorkerChooser:
@@ -128,8 +113,8 @@ class WorkerChooser:
             layers = self._layers + ~self._is_first
             finished_counts = np.array(requirements.finished_counts).take(layers, mode="clip")
         count = requirements.prefill_count + int(finished_counts[-1])
-        pipeline_count = len(workers) or math.ceil(math.sqrt(count / POSITIONS_PER_PIPELINE))
-        chunk_size = choose_chunk_size(self._context, count / pipeline_count)
+        pipeline_count = 1
+        chunk_size = choose_chunk_size(self._context, count, 0.0)
         counts = (count - finished_counts) / pipeline_count
         position_times = self._time_position(requirements.context_length - count // 2)
         stops = self._stops.copy()
@@ -144,7 +129,7 @@ class WorkerChooser:
         row_counts = requirements.context_length - 1 - count + finished_counts
         job_key, copied_counts = (requirements.key, pipeline_count), np.zeros(chosen.shape) + row_counts
         if workers:
-            chosen[:] = np.array(workers)[:, 2 * self._layers + ~self._is_first]
+            chosen[:] = np.array(workers)[3 * self._layers + 2 * ~self._is_first]
             copied_counts = self._previous_copied_counts.get(job_key, copied_counts)
         else:
             # A layer's rows travel to the lane, and a cached prefix's from there too.
@@ -183,8 +168,7 @@ class WorkerChooser:
         firsts = chosen[:, self._first_stops]
         successors = chosen[:, self._second_stops]
         seconds = np.where(self._missing_quarters[firsts] == NO_QUARTER, firsts, successors)
-        pipelines = np.stack([firsts, seconds], axis=-1).reshape(pipeline_count, -1).tolist()
-        return tuple(map(tuple, pipelines)), remaining_s
+        return tuple(np.stack([firsts, firsts, seconds], axis=-1).ravel().tolist()), remaining_s
 
     def _time_position(self, position: int) -> FloatArray:
         """Return the board time of one position at each stop. The last layer only makes its rows."""

@@ -1,0 +1,107 @@
+"""One prompt on a pipeline of two stops per layer, whose stops move as it runs."""
+
+from random import Random
+
+import pytest
+
+from orbitmesh.model.sampling_options import SamplingOptions
+from orbitmesh.placement.bands.pipeline_shape import StopTime, create_pipeline_shape
+from orbitmesh.placement.plan import NO_QUARTER
+from orbitmesh.protocol.holder_messages import WorkerChain
+from orbitmesh.protocol.prefill_messages import PrefillChunk
+from orbitmesh.protocol.run_messages import PrefillProgress
+from orbitmesh.satellite.bands.prefill.progress import REPORT_INTERVAL_S
+from orbitmesh.station.bands.prefill.job import SILENCE_TIMEOUT_S
+from tests.support.mesh_client import create_token_ids, filter_messages, open_stream, record_messages
+from tests.support.mesh_cluster import BANDS, SLICED_BANDS, start_mesh
+from tests.support.pipelines import count_jobs, list_plans, override_workers
+
+
+def draw_workers(cluster, depth, random):
+    """Return a valid pipeline of distinct satellites of the first two bands."""
+    bands = cluster.initial_plan[:2]
+    quarters = {
+        member: (ring, quarter)
+        for band in bands
+        for ring, stage in enumerate(band.stages)
+        for member, quarter in zip(stage.members, stage.missing_quarters, strict=True)
+    }
+    has_whole_experts = bands[0].stages[0].missing_quarters[0] == NO_QUARTER
+    shape, stops = create_pipeline_shape(bands[0].layer_stage_indexes, depth, has_whole_experts), []
+    for ring, needs_other_quarter in zip(shape.stop_rings, shape.needs_other_quarter, strict=True):
+        candidates = [key for key in quarters if quarters[key][0] == ring and key not in stops]
+        if needs_other_quarter:
+            candidates = [key for key in candidates if quarters[key] != quarters[stops[-1]]]
+        stops.append(random.choice(candidates))
+    return shape.list_workers(stops)
+
+
+def start_pipeline(checkpoint, monkeypatch, settings, depth=2):
+    """Return the cluster, and a list whose last item has the workers of every prompt."""
+    cluster = start_mesh(checkpoint, None, *settings)
+    pipelines = [draw_workers(cluster, depth, Random(0))]
+    override_workers(monkeypatch, lambda *_: pipelines[-1])
+    return cluster, pipelines
+
+
+@pytest.mark.parametrize("depth", [1, 2])
+@pytest.mark.parametrize("settings", [BANDS, SLICED_BANDS], ids=["whole", "sliced"])
+def test_prompt_advances_by_one_chunk_per_stop_time(tiny_model, monkeypatch, settings, depth):
+    cluster, (workers,) = start_pipeline(tiny_model, monkeypatch, settings, depth)
+    times = []
+
+    def record_time(_network, destination, message):
+        if isinstance(message, PrefillChunk) and message.task == 3 * 3 - (workers[8] == workers[9]):
+            times.append(cluster.now)
+        return True
+
+    filter_messages(monkeypatch, record_time)
+    open_stream(cluster, create_token_ids(81), 2).check_reply()
+    interval_s = (times[-1] - times[0]) / (len(times) - 1)
+    assert interval_s * len(times) == pytest.approx(80 * 0.028 / depth, rel=0.03)
+    assert interval_s == pytest.approx(StopTime(cluster.context.costs, workers).get_interval(40, 1), rel=0.02)
+
+
+@pytest.mark.parametrize("depths", [(2,), (1, 2)])
+def test_stops_that_all_move_lose_and_repeat_little(tiny_model, monkeypatch, depths):
+    """Some chunks then find the new worker of their quarters without them."""
+    cluster, pipelines = start_pipeline(tiny_model, monkeypatch, SLICED_BANDS)
+    chunks, chains = record_messages(monkeypatch, PrefillChunk), record_messages(monkeypatch, WorkerChain)
+    stream, random = open_stream(cluster, create_token_ids(401), 2), Random(1)
+    while not stream.tokens:
+        cluster.run_for(0.5)
+        pipelines.append(draw_workers(cluster, random.choice(depths), random))
+    stream.check_reply()
+    assert count_jobs(chains) == 1 and len({plan.workers for plan in list_plans(chains)}) > 8
+    assert any(chunk.return_count for chunk in chunks)
+    assert all(plan.awaited_position < 0 for plan in list_plans(chains))
+    assert cluster.sum_statuses("prefill_pass_total", cluster.nodes.satellites) <= 200 * 8 * 1.05
+    ranges = [chunk for chunk in chunks if chunk.task == 0]
+    assert len(ranges) < len(pipelines) and all(chunk.end_position == 400 for chunk in ranges)
+
+
+@pytest.mark.parametrize("depth", [1, 2])
+def test_prompt_log_probabilities_need_the_last_layers_quarters(tiny_model, monkeypatch, depth):
+    cluster, _ = start_pipeline(tiny_model, monkeypatch, SLICED_BANDS, depth)
+    chunks = record_messages(monkeypatch, PrefillChunk)
+    sampling = SamplingOptions(top_logprob_count=1, returns_prompt_logprobs=True)
+    open_stream(cluster, create_token_ids(20), 2, sampling=sampling).check_reply()
+    assert sum(chunk.end_position - chunk.position for chunk in chunks if chunk.task == 11) == 19
+
+
+def test_lost_chunk_is_sent_again_while_the_earlier_layers_still_report(tiny_model, monkeypatch):
+    cluster, _ = start_pipeline(tiny_model, monkeypatch, SLICED_BANDS)
+    reports, times = record_messages(monkeypatch, PrefillProgress), []
+
+    def drop_first_attempt(_network, _destination, message):
+        is_chosen = isinstance(message, PrefillChunk) and (message.position, message.task) == (20, 7)
+        if is_chosen:
+            times.append(cluster.now)
+        return not is_chosen or len(times) > 1
+
+    filter_messages(monkeypatch, drop_first_attempt)
+    stream = open_stream(cluster, create_token_ids(401), 1)
+    cluster.wait_until(lambda: len(times) == 2, 10)
+    assert times[1] - times[0] < REPORT_INTERVAL_S + SILENCE_TIMEOUT_S + 0.3
+    assert max(report.position for report in reports) < 300
+    stream.check_reply()
