@@ -1,5 +1,6 @@
 """The order in which an entrance admits the chunks of its prompts."""
 
+import math
 from collections.abc import Sequence
 from typing import Final
 
@@ -65,7 +66,7 @@ class PromptOrder:
         chosen.admission_time = now
         time = self._account_times.get(chosen.account, self._virtual_time)
         self._account_times[chosen.account] = time + chosen.next_count / chosen.rank.weight
-        self._virtual_time += chosen.next_count / sum(head.rank.weight for head in heads)
+        self._virtual_time += chosen.next_count / math.fsum(head.rank.weight for head in heads)
         return chosen
 
     def _get_finish_time(self, prompt: WaitingPrompt) -> float:
