@@ -6,7 +6,7 @@ import pytest
 
 from orbitmesh.protocol.prefix_messages import PrefillLocation
 from orbitmesh.protocol.scheduler_messages import StationRequirements
-from orbitmesh.station.bands.prefill.worker_choice import WorkerChooser
+from orbitmesh.station.bands.prefill.prompt import Prompt
 from orbitmesh.station.bands.scheduler import scheduler_host
 from tests.support.cluster import SCHEDULER_ERROR_TEXT
 from tests.support.mesh_client import create_token_ids, open_stream, record_messages
@@ -47,7 +47,7 @@ def test_exception_in_a_pass_replaces_the_scheduler_and_ends_no_connection(tiny_
     running = open_stream(cluster, create_token_ids(3), 80, station_index=2)
     running.wait_for_tokens(2)
     with monkeypatch.context() as context:
-        context.setattr(WorkerChooser, "place_job", raise_error)
+        context.setattr(Prompt, "choose_workers", raise_error)
         refused = open_stream(cluster, create_token_ids(20, seed=1), 2)
         refused.wait_for_end(5)
     assert refused.error.code == "overloaded" and "math domain error" in caplog.text

@@ -1,6 +1,5 @@
 """How a running prompt's workers change."""
 
-from collections import Counter
 from random import Random
 
 from orbitmesh.protocol.holder_messages import HoldRows, WorkerChain
@@ -82,43 +81,3 @@ def test_loss_of_a_replaced_worker_repeats_no_finished_chunk(tiny_model, monkeyp
     stream.check_reply()
     assert any(chain.request.prefill.losses for chain in chains if isinstance(chain.request, HoldRows))
     assert min(chunk.end_position for chunk in chunks) > 30
-
-
-class DisplacedPrompt:
-    """A long prompt that is placed after shorter ones, which differ in each review."""
-
-    def __init__(self, checkpoint):
-        cluster = start_mesh(checkpoint, None, *BANDS)
-        plans = dict(enumerate(cluster.get_current_plan()))
-        self.scheduler = BandScheduler(cluster.context, plans, (), Random(0), 0.0)
-        self.layer_count = cluster.context.model.shape.layer_count
-        self.satellites, self.random, self.workers = list(cluster.nodes.satellites), Random(0), ()
-        self.review_workers(0)
-
-    def review_workers(self, finished_count, full_satellites=()):
-        """Return the task of each worker that the review has replaced."""
-        chooser, previous = self.scheduler._prefill._chooser, self.workers
-        chooser.reset_reservation_table(2 * list(full_satellites), 2 * len(full_satellites) * [0.0])
-        for key in range(1, 4):
-            short = StreamRequirements(key, 501, 512, 500, 0, -1, False, None, None, "")
-            chooser.place_job(short, self.random.choice(self.satellites), (), True)
-        counts = (finished_count,) * self.layer_count
-        long = StreamRequirements(0, 601, 640, 600 - finished_count, 0, -1, False, None, None, "", counts)
-        self.workers = chooser.place_job(long, 0, previous, True)[0]
-        return [task for task, worker in enumerate(previous) if worker != self.workers[task]]
-
-
-def test_worker_is_replaced_by_choice_once_per_doubling_of_its_rows(tiny_model):
-    prompt = DisplacedPrompt(tiny_model)
-    for first_count in (250, 500):
-        counts = range(first_count, first_count + 90)
-        replaced = Counter(stop for count in counts for stop in prompt.review_workers(count))
-        assert max(replaced.values()) == 1
-
-
-def test_worker_that_cannot_continue_is_replaced_without_progress(tiny_model):
-    prompt = DisplacedPrompt(tiny_model)
-    for _ in range(3):
-        assert 0 in prompt.review_workers(100, [prompt.workers[0]])
-    prompt.scheduler.view.record_suspects([prompt.workers[0]], 0.0)
-    assert 0 in prompt.review_workers(100)

@@ -19,7 +19,6 @@ class Placement(msgspec.Struct, frozen=True, array_like=True, gc=False):
     job_number: int
     is_vacant: bool
     """False while another lane still computes on the groups' boards."""
-    prefill_deadline: float
     has_detour: bool = False
     """Whether a group of the lane has working members, and no working link between them."""
 

@@ -66,7 +66,7 @@ class BandScheduler:
             self._cell.budget.remove_stream(key)
         for requirements in message.streams:
             if (known := streams.get(requirements.key)) is None:
-                streams[requirements.key] = self._adopt_stream(station, requirements)
+                streams[requirements.key] = self._adopt_stream(station, requirements, now)
                 continue
             if requirements.ready_holders != known.requirements.ready_holders:
                 self._allocator.invalidate_groups(lane.band for lane in (known.lane, known.next_lane) if lane)
@@ -107,13 +107,13 @@ class BandScheduler:
             if stream.placement and stream.placement != stream.requirements.placement
         }
 
-    def _adopt_stream(self, station: int, requirements: StreamRequirements) -> ScheduledStream:
+    def _adopt_stream(self, station: int, requirements: StreamRequirements, now: float) -> ScheduledStream:
         """Continue with an earlier scheduler's placement, if all its satellites are in the cell."""
         stream, placement = ScheduledStream(station, requirements), requirements.placement
         if (
             placement
             and self._cell.has_satellites(placement.lane.groups)
-            and self._prefill.adopt_stream(stream, placement)
+            and self._prefill.adopt_stream(stream, placement, now)
         ):
             self._allocator.adopt_stream(stream, placement)
         return stream
