@@ -70,7 +70,6 @@ class StopRunner:
         new_chunks = [chunk for chunk in chunks if (chunk.position, chunk.task) not in run.seen_keys]
         for chunk in new_chunks:
             run.seen_keys.add((chunk.position, chunk.task))
-            run.held.activity_time = self._environment.now
         self._route_chunks(run, new_chunks)
 
     def close_run(self, run: PrefillRun) -> None:
@@ -185,7 +184,6 @@ class StopRunner:
     def _finish_operation(self, run: PrefillRun, stop: Stop, chunk: PrefillChunk, result: StopResult) -> None:
         held = run.held
         self.operation_total += 1
-        held.activity_time = self._environment.now
         if result.logprobs:
             self._network.send(held.station, PromptLogprobs(held.run_id, chunk.position, result.logprobs))
         has_attended = result.task > get_attention_task(stop.layer)

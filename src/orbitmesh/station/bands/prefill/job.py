@@ -152,7 +152,7 @@ class PrefillJob:
             self._send_plan(list(self._receivers), is_repeated=True, awaited_position=self.row_count)
 
     def renew_leases(self, now: float) -> None:
-        """A worker whose layer is finished has no traffic, and would close the run and forget its work."""
+        """Chunks renew no lease, so that workers stop a prompt that its station has forgotten."""
         if now > self._renewal_time + LEASE_RENEWAL_S:
             self._renewal_time = now
             self._send_plan(list(self._receivers), is_repeated=True)
