@@ -112,7 +112,12 @@ def test_last_report_of_a_dropped_worker_does_not_end_its_layers_rebuild(tiny_mo
 
 @pytest.mark.parametrize("copy_s", [0, 0.5])
 def test_lost_earlier_worker_costs_only_the_rows_that_were_not_copied(tiny_model, monkeypatch, copy_s):
-    cluster = start_mesh(tiny_model, None, *BANDS)
+    """The owner also makes the layer's rows, so no other worker can send them again."""
+    cluster, moves = start_mesh(tiny_model, None, *BANDS), []
+    override_workers(
+        monkeypatch,
+        lambda _, item: moves[0] if moves else move_layer(item.workers, 2, list_owners(item.workers)[2]),
+    )
     reports, chains = record_messages(monkeypatch, PrefillProgress), record_messages(monkeypatch, WorkerChain)
     stream = open_stream(cluster, create_token_ids(141), 1)
     cluster.wait_until(lambda: any(report.row_count > 60 for report in reports), 30)
@@ -120,7 +125,7 @@ def test_lost_earlier_worker_costs_only_the_rows_that_were_not_copied(tiny_model
     owner = get_owner(chains, 2)
     successor = find_unused_satellite(cluster, owner, plan.workers)
     new_workers = move_layer(plan.workers, 2, successor)
-    override_workers(monkeypatch, lambda *_: new_workers)
+    moves.append(new_workers)
     cluster.wait_until(lambda: list_plans(chains)[-1].workers == new_workers, 2)
     cluster.run_for(copy_s)
     isolate_worker(cluster, owner)
@@ -158,7 +163,7 @@ def test_lost_chunk_is_sent_again(tiny_model, monkeypatch, token_count, position
     def should_send(_network, _destination, message):
         if isinstance(message, WorkerChain):
             chains.append(message)
-        if isinstance(message, PrefillChunk) and message.position == position and message.task in (5, 6):
+        if isinstance(message, PrefillChunk) and message.position == position and message.task == 5:
             attempts.append(message)
             return len(attempts) > 1
         return True
