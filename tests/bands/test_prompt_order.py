@@ -90,5 +90,13 @@ def test_every_prompt_gets_a_minimum_share():
 def test_later_boards_prefer_short_prompts_and_the_lower_tier():
     driver = EntranceDriver()
     prompts = [driver.add_prompt(0, 10), driver.add_prompt(1, 7000), driver.add_prompt(2, 10, tier=1)]
-    short_s, long_s, flex_s = (prompt.get_yield_time() for prompt in prompts)
+    short_s, long_s, flex_s = (prompt.get_yield_time(prompts) for prompt in prompts)
     assert 0 < short_s < long_s < flex_s == MAX_YIELD_S
+
+
+def test_later_boards_prefer_the_key_with_less_work_for_its_weight():
+    driver = EntranceDriver()
+    ranks = [{"scope": "heavy", "weight": 3.0}, {"scope": "one"}, {"scope": "two"}, {"scope": "two"}]
+    prompts = [driver.add_prompt(0, 200, **rank) for rank in ranks]
+    heavy_s, one_s, two_s, _ = (prompt.get_yield_time(prompts) for prompt in prompts)
+    assert heavy_s < one_s < two_s

@@ -105,3 +105,26 @@ def test_lost_chunk_is_sent_again_while_the_earlier_layers_still_report(tiny_mod
     assert times[1] - times[0] < REPORT_INTERVAL_S + SILENCE_TIMEOUT_S + 0.3
     assert max(report.position for report in reports) < 300
     stream.check_reply()
+
+
+def test_entrance_orders_prompts_by_tier_and_length_and_starves_none(tiny_model, monkeypatch):
+    """The flex prompt waits for 11 s, which exceeds the progress timeout."""
+    cluster, _ = start_pipeline(tiny_model, monkeypatch, SLICED_BANDS)
+    chains = record_messages(monkeypatch, WorkerChain)
+    long = open_stream(cluster, create_token_ids(800), 1)
+    flex = open_stream(cluster, create_token_ids(60, 1), 1, service_tier="flex")
+    cluster.run_for(2)
+    short, start_time = open_stream(cluster, create_token_ids(30, 2), 1), cluster.now
+    for stream in (short, long, flex):
+        stream.check_reply()
+    assert short.times[0] < start_time + 1.5 and start_time + 9 < long.times[0] < flex.times[0]
+    assert count_jobs(chains) == 3
+
+
+def test_keys_share_a_pipeline_equally(tiny_model, monkeypatch):
+    cluster, _ = start_pipeline(tiny_model, monkeypatch, SLICED_BANDS)
+    others = [open_stream(cluster, create_token_ids(150, seed), 1, scope="many") for seed in range(1, 7)]
+    cluster.run_for(1)
+    stream = open_stream(cluster, create_token_ids(300), 1, scope="one")
+    stream.check_reply()
+    assert sum(bool(other.tokens) for other in others) in (1, 2, 3)

@@ -64,11 +64,13 @@ class Entrance:
             prompt.waiting.next_count = first.end_position - first.position
             prompt.waiting.unstarted_count = last.end_position - first.position
         now = self._environment.now
-        waiting = self._order.admit_chunk([prompt.waiting for prompt in ready], now)
+        candidates = [prompt.waiting for prompt in ready]
+        waiting = self._order.admit_chunk(candidates, now)
         chosen = self._prompts[waiting.run_id]
         chunk = chosen.stop.chunks[0]
         # The station sees no progress while the first chunk waits.
-        chunk.yield_s = waiting.get_yield_time() if chunk.position > chosen.run.plan.start_position else 0.0
+        is_first = chunk.position == chosen.run.plan.start_position
+        chunk.yield_s = 0.0 if is_first else waiting.get_yield_time(candidates)
         interval_s = self._get_stop_time(chosen).get_interval(chunk.position, waiting.next_count)
         self._admission_time = now + interval_s + get_pacing_delay(interval_s, self._environment.lateness_s)
         self._start_operation(chosen.run, chosen.stop)

@@ -15,7 +15,7 @@ MAX_LOOKAHEAD_COUNT: Final = 128
 MAX_YIELD_S: Final = 2.5
 """The limit of PrefillChunk.yield_s. Without one, a chunk could starve on a board that is too slow."""
 HALF_YIELD_COUNT: Final = 100
-"""The unstarted positions of a prompt that yields for half of MAX_YIELD_S."""
+"""The unstarted positions of a lone prompt that yields for half of MAX_YIELD_S."""
 
 Account = tuple[int, str]
 """(tier, scope)"""
@@ -37,9 +37,14 @@ class WaitingPrompt:
         """Return its order within its account."""
         return not self.rank.is_resume, self.arrival_time + DEADLINE_PER_POSITION_S * self.unstarted_count
 
-    def get_yield_time(self) -> float:
-        share = 1.0 if self.rank.tier else self.unstarted_count / (self.unstarted_count + HALF_YIELD_COUNT)
-        return MAX_YIELD_S * share
+    def get_yield_time(self, prompts: Sequence["WaitingPrompt"]) -> float:
+        """Return PrefillChunk.yield_s. A slower board then follows the order of prompts, which include it."""
+        if self.rank.tier:
+            return MAX_YIELD_S
+        peers = [prompt for prompt in prompts if prompt.account == self.account]
+        count = sum(min(prompt.unstarted_count, self.unstarted_count) for prompt in peers)
+        load: float = count * max(prompt.rank.weight for prompt in prompts) / self.rank.weight
+        return MAX_YIELD_S * load / (load + HALF_YIELD_COUNT)
 
 
 class PromptOrder:
