@@ -16,6 +16,8 @@ from orbitmesh.station.prefill_progress import PrefillProgressFilter
 
 SILENCE_TIMEOUT_S = 2.0
 """If the first unfinished chunk has no report for this long, a plan, a chunk or a report may be lost."""
+CHAIN_LENGTH = 8
+"""A request for all workers travels in chains of this many, each of which takes one long route."""
 
 
 class PrefillJob:
@@ -57,7 +59,8 @@ class PrefillJob:
         """Every satellite that has been sent a plan."""
         self._rebuilt_layers: set[int] = set()
         """Those that have ever been in lost_layers."""
-        self._send_plan(workers)
+        # One chain stays ahead of the first chunk, and starts the copies of the history in layer order.
+        self._send_plan(workers, chain_length=len(workers))
 
     @property
     def row_count(self) -> int:
@@ -90,8 +93,8 @@ class PrefillJob:
             self._plan = replace(self._plan, lost_layers=tuple(set(self._plan.lost_layers) - {layer}))
 
     def list_workers(self) -> list[int]:
-        """They include the replaced ones, which may still hold rows."""
-        return list(self._receivers)
+        """Return them in the pipeline's order, and then the replaced ones, which may still hold rows."""
+        return list(dict.fromkeys((*self._plan.workers, *self._receivers)))
 
     def find_workers(self, satellites: Iterable[int]) -> set[int]:
         return set(self._plan.workers).intersection(satellites)
@@ -119,17 +122,17 @@ class PrefillJob:
         for layer, (old, new) in enumerate(zip(list_owners(plan.workers), list_owners(workers), strict=True)):
             if old != new:
                 earlier[layer] = tuple(dict.fromkeys((old, *earlier[layer])))
-        receivers: list[int] = []
-        for task, (old, new) in enumerate(zip(plan.workers, workers, strict=True)):
-            if old != new:
-                # The old worker has stopped taking rows when the new one asks for them.
-                receivers += [old, new, *workers[:task][-1:]]
         self._plan = replace(plan, version=plan.version + 1, workers=workers, earlier_workers=tuple(earlier))
         if lost:
             self._record_losses(lost, plan)
-            # An earlier chain may have ended at a lost worker.
-            receivers = [*self._list_rebuilders(), *receivers, *self._receivers]
-        self._send_plan([key for key in receivers if key not in lost])
+        tasks = [task for task, worker in enumerate(workers) if worker != plan.workers[task]]
+        receivers = {
+            key for task in tasks for key in (plan.workers[task], *workers[max(task - 1, 0) : task + 1])
+        }
+        # Old and new workers may be far apart, so a chain would reach the last ones seconds later.
+        self._send_plan(sorted(receivers - lost), chain_length=1)
+        if lost:
+            self._send_plan(key for key in self.list_workers() if key not in receivers)
 
     def rebuild_layers(self, layers: set[int], lost_satellites: set[int]) -> None:
         """The workers of layers lack their finished rows, as after a restart. Each layer gets one attempt."""
@@ -144,28 +147,25 @@ class PrefillJob:
             plan = self._plan
             self._plan = replace(plan, version=plan.version + 1)
             self._record_losses(workers, plan)
-            self._send_plan([*self._list_rebuilders(), *sorted(workers), *self._receivers])
+            self._send_plan(sorted(workers), chain_length=1)
+            self._send_plan(key for key in self.list_workers() if key not in workers)
 
     def repeat_plan_if_silent(self, now: float) -> None:
         if now > self._report_time + SILENCE_TIMEOUT_S:
             self._report_time, self._plan = now, replace(self._plan, version=self._plan.version + 1)
-            self._send_plan(list(self._receivers), is_repeated=True, awaited_position=self.row_count)
+            self._send_plan(self.list_workers(), is_repeated=True, awaited_position=self.row_count)
 
     def renew_leases(self, now: float) -> None:
         """Chunks renew no lease, so that workers stop a prompt that its station has forgotten."""
         if now > self._renewal_time + LEASE_RENEWAL_S:
             self._renewal_time = now
-            self._send_plan(list(self._receivers), is_repeated=True)
+            self._send_plan(self.list_workers(), is_repeated=True)
 
     def close(self, lost_satellites: Collection[int], is_handover: bool) -> None:
-        """The chain ends at the first worker that it cannot reach, so lost_satellites come last."""
+        """A chain ends at the first worker that it cannot reach, so lost_satellites come last."""
         self._directory.close_run(self.run_id)
-        workers = sorted(self._receivers, key=lambda worker: worker in lost_satellites)
-        self._send_chain(CloseRun(self.run_id, is_handover), workers)
-
-    def _list_rebuilders(self) -> list[int]:
-        """Return the workers of the lost layers, which need the plan before the resent chunks."""
-        return [self._plan.list_holders(layer)[0] for layer in self._plan.lost_layers]
+        workers = sorted(self.list_workers(), key=lambda worker: worker in lost_satellites)
+        self._send_chains(CloseRun(self.run_id, is_handover), workers, CHAIN_LENGTH)
 
     def _record_losses(self, lost: set[int], previous_plan: PrefillPlan) -> None:
         plan = self._plan
@@ -183,20 +183,25 @@ class PrefillJob:
         self._rebuilt_layers.update(self._plan.lost_layers)
 
     def _send_plan(
-        self, workers: Iterable[int], is_repeated: bool = False, awaited_position: int = -1
+        self,
+        workers: Iterable[int],
+        chain_length: int = CHAIN_LENGTH,
+        is_repeated: bool = False,
+        awaited_position: int = -1,
     ) -> None:
         receivers = dict.fromkeys(workers)
         self._receivers |= receivers
         rank = replace(self._plan.rank, age_s=self._directory.environment.now - self._start_time)
         plan = replace(self._plan, rank=rank, awaited_position=awaited_position, is_repeated=is_repeated)
         request = replace(self._request, request_number=plan.version + 1, prefill=plan)
-        self._send_chain(request, receivers)
+        self._send_chains(request, list(receivers), chain_length)
 
-    def _send_chain(self, request: HoldRows | CloseRun, workers: Iterable[int]) -> None:
-        first, *others = workers
+    def _send_chains(self, request: HoldRows | CloseRun, workers: list[int], chain_length: int) -> None:
         environment = self._directory.environment
-        chain = WorkerChain(environment.node_id, request, tuple(others), environment.now)
-        self._directory.network.send(first, chain)
+        for index in range(0, len(workers), chain_length):
+            first, *others = workers[index : index + chain_length]
+            chain = WorkerChain(environment.node_id, request, tuple(others), environment.now)
+            self._directory.network.send(first, chain)
 
 
 def _find_lost_layers(plan: PrefillPlan, lost_satellites: set[int]) -> set[int]:
