@@ -128,3 +128,15 @@ def test_keys_share_a_pipeline_equally(tiny_model, monkeypatch):
     stream = open_stream(cluster, create_token_ids(300), 1, scope="one")
     stream.check_reply()
     assert sum(bool(other.tokens) for other in others) in (1, 2, 3)
+
+
+def test_moved_stops_get_their_plan_together(tiny_model, monkeypatch):
+    cluster, pipelines = start_pipeline(tiny_model, monkeypatch, SLICED_BANDS)
+    chains = record_messages(monkeypatch, WorkerChain)
+    stream = open_stream(cluster, create_token_ids(200), 1)
+    cluster.wait_until(lambda: chains, 5)
+    pipelines.append(draw_workers(cluster, 2, Random(1)))
+    stream.check_reply()
+    changes = [chain for chain in chains if chain.request.request_number == 2]
+    assert len(changes) == len({*pipelines[0], *pipelines[1]})
+    assert not any(chain.next_workers for chain in changes)

@@ -188,7 +188,7 @@ def test_layer_after_a_rebuilt_one_can_be_lost_too(tiny_model, monkeypatch):
     """Its input is the part of the first rebuild that was deferred."""
     cluster = start_mesh(tiny_model, None, *BANDS)
     reports, chains = record_messages(monkeypatch, PrefillProgress), record_messages(monkeypatch, WorkerChain)
-    stream = open_stream(cluster, create_token_ids(151), 1)
+    stream = open_stream(cluster, create_token_ids(301), 1)
     cluster.wait_until(lambda: any(report.row_count > 30 for report in reports), 30)
     for layer in (2, 3):
         isolate_worker(cluster, get_owner(chains, layer))
