@@ -29,7 +29,7 @@ OWNER_MOVE_COST_S = 0.008
 STOP_MOVE_COST_S = 0.0024
 """Moving a stop with rows, or one without, costs as much as this hop delay."""
 IDLE_MOVE_FACTOR = 0.1
-"""The moves of a pipeline without prompts cause no message."""
+"""A pipeline without prompts gives way to the others."""
 RESERVE_SHARE = 0.16
 """A pipeline opens or deepens only if this share of a full one's stops remains spare, so that it lasts."""
 TYPICAL_POSITION_COUNT = 64
@@ -157,13 +157,12 @@ class PipelineLayout:
                 for ring, ring_kinds in enumerate(kinds)
             )
 
+        pipelines[:] = [item for item in pipelines if item.depth] or pipelines[:1]
         while pipelines and pipelines[0].depth and count_unused() < 0:
             smallest = min(pipelines, key=lambda item: (item.depth, item.backlog_s))
             smallest.depth -= 1
             if not smallest.depth and len(pipelines) > 1:
                 pipelines.remove(smallest)
-        if len(pipelines) > 1:
-            pipelines[:] = [item for item in pipelines if item.depth] or pipelines[:1]
         stop_count = len(self._ring_stops[self._full_depth][0][0])
         while True:
             smallest = min(pipelines, key=lambda item: item.depth, default=Pipeline(region, self._full_depth))

@@ -4,26 +4,41 @@ from collections.abc import Iterable
 
 import numpy as np
 
+from orbitmesh.orbit.geometry import FloatArray
+from orbitmesh.orbit.link_graph import IntArray
 from orbitmesh.placement.bands.pipeline_shape import ATTENTION_TASK, TASKS_PER_LAYER
 from orbitmesh.protocol.prefill_messages import Workers
 from orbitmesh.satellite.bands.prefill.prompt_order import DEADLINE_PER_POSITION_S
-from orbitmesh.station.bands.prefill.boards import MIN_IDLE_SHARE, NO_MEMORY_COST, Boards
-from orbitmesh.station.bands.prefill.layout import TYPICAL_POSITION_COUNT, Pipeline
+from orbitmesh.station.bands.prefill.boards import NO_MEMORY_COST, Boards
+from orbitmesh.station.bands.prefill.layout import Pipeline
 from orbitmesh.station.bands.scheduler.cell import Cell
 from orbitmesh.station.bands.scheduler.scheduled_stream import ScheduledStream
 
+TRANSFER_COST_S = 2.0
+"""A running prompt changes all its workers only to save more than this, beyond the copy of their rows."""
+MOVE_COST_S = 0.05
+"""The same for one worker."""
+
 
 class Prompt:
-    def __init__(self, stream: ScheduledStream, position_s: float, now: float) -> None:
+    """It starts on its pipeline's workers, and keeps each one for as long as nothing else needs the board.
+
+    The pipeline's later prompts may have other stops on those boards. The entrance paces them together.
+    """
+
+    def __init__(
+        self, cell: Cell, boards: Boards, stream: ScheduledStream, position_s: float, now: float
+    ) -> None:
         """position_s is the stop time of one of its positions at the full depth."""
         self.stream = stream
         self.pipeline: Pipeline | None = None
-        self.is_seat_due = False
-        """Whether it will end so soon that its lane's members are no longer spares."""
+        self.lends_seat = False
+        """Whether it waits so long that its lane's members count as spares."""
+        self._cell, self._boards = cell, boards
         self._position_s = position_s
         self._arrival_time = now
-        self._planned_workers: Workers = ()
-        """Its workers before the substitutions for lack of memory."""
+        self._depth = -1
+        """That of the pipeline when the prompt took its workers, or -1 if it has yet to."""
         self.update_progress()
 
     def update_progress(self) -> None:
@@ -33,64 +48,78 @@ class Prompt:
         self.unstarted_count = max(requirements.prefill_count + counts[-1] - max(counts), 0)
         self.work_s = self._position_s * self.unstarted_count
         self.deadline = self._arrival_time + DEADLINE_PER_POSITION_S * self.unstarted_count
+        self.sort_key = (not requirements.is_resume, self.deadline)
+
+    def join_pipeline(self, pipeline: Pipeline, keeps_workers: bool = False) -> None:
+        self.pipeline, self._depth = pipeline, pipeline.depth if keeps_workers else -1
 
     def get_queue_time(self, prompts: Iterable["Prompt"]) -> float:
         """Return the work of prompts that precedes this one, and the time by which it delays the others."""
         scope = self.stream.requirements.scope
         return sum(
             other.work_s
-            if other.deadline < self.deadline and other.stream.requirements.scope == scope
+            if other.sort_key < self.sort_key and other.stream.requirements.scope == scope
             else min(other.work_s, self.work_s)
             for other in prompts
             if other is not self
         )
 
-    def choose_workers(self, cell: Cell, boards: Boards) -> Workers:
-        """Return the pipeline's workers, except in the finished layers, and where the rows do not fit."""
-        assert self.pipeline is not None
-        requirements, present = self.stream.requirements, self.stream.prefill.workers
-        planned, is_failing = self.pipeline.workers, False
-        if present:
-            keys = np.array(present)
-            is_working = cell.view.get_usable()[keys] & (
-                boards.components[keys] == self.pipeline.region.component
-            )
-            if requirements.finished_counts:
-                counts = np.array(requirements.finished_counts)
-                is_kept = counts >= requirements.prefill_count + counts[-1]
-                is_kept[:-1] &= is_kept[1:]  # A layer's last quarters follow its report.
-                is_kept &= is_working.reshape(-1, TASKS_PER_LAYER).all(axis=1)
-                planned = tuple(np.where(is_kept.repeat(TASKS_PER_LAYER), keys, planned).tolist())
-            is_failing = not set(requirements.full_satellites).isdisjoint(present) or (
-                planned != present
-                and ((keys != planned) & ~(is_working & (boards.idle_shares[keys] > MIN_IDLE_SHARE))).any()
-            )
-        if present and not is_failing and planned in (present, self._planned_workers):
-            return present
-        self._planned_workers = planned
-        return self._substitute_workers(cell, boards, planned)
+    def get_copy_time(self) -> float:
+        """Return the link time of one layer's rows."""
+        costs, row_count = self._cell.context.costs, self.stream.requirements.context_length
+        return costs.get_transmission_time(costs.kv_row_bytes) * (row_count - self.unstarted_count)
 
-    def _substitute_workers(self, cell: Cell, boards: Boards, planned: Workers) -> Workers:
-        """Replace each worker without the memory by a near one that has it, and the same blocks."""
+    def choose_workers(self, pipeline_loads: FloatArray) -> Workers:
+        """pipeline_loads has each satellite's use by the pipelines, which is 1 for a stop of a busy one."""
         assert self.pipeline is not None
-        requirements, present = self.stream.requirements, self.stream.prefill.workers
-        free_counts, workers = cell.budget.count_fitting_layers(requirements), list(planned)
-        for task, worker in enumerate(planned):
-            holds_rows, holder = task % TASKS_PER_LAYER == ATTENTION_TASK, present[task] if present else -1
-            lacks_room = holds_rows and worker != holder and free_counts[worker] <= 0
-            if lacks_room or worker in requirements.full_satellites:
-                stop_counts = np.bincount(
-                    workers[ATTENTION_TASK::TASKS_PER_LAYER], minlength=len(free_counts)
-                )
-                stop_counts[worker] = 0
-                costs = TYPICAL_POSITION_COUNT * self._position_s * (1 + stop_counts) / boards.idle_shares**2
-                costs += boards.get_delays(worker) + NO_MEMORY_COST * (free_counts <= 0)
-                if holder >= 0 and holder not in requirements.full_satellites:
-                    costs[holder] = self._position_s / boards.idle_shares[holder] ** 2
-                costs += boards.get_penalties(self.pipeline.region)
-                costs[(boards.rings != boards.rings[worker]) | (boards.kinds != boards.kinds[worker])] = (
-                    np.inf
-                )
-                workers[task] = int(costs.argmin())
-            free_counts[workers[task]] -= holds_rows and workers[task] != holder
-        return tuple(workers)
+        pipeline, boards, requirements = self.pipeline, self._boards, self.stream.requirements
+        planned = np.array(pipeline.workers)
+        present = np.array(self.stream.prefill.workers) if self.stream.prefill.workers else planned
+        is_working = self._cell.view.get_usable() & (boards.components == pipeline.region.component)
+        is_finished, workers = self._find_finished_tasks(is_working[present]), present.copy()
+        is_long = self.work_s > TRANSFER_COST_S + self.get_copy_time()
+        if self._depth < 0 or (pipeline.depth > self._depth and is_long):
+            workers, self._depth = np.where(is_finished, present, planned), pipeline.depth
+        elif self.unstarted_count and pipeline.workers[0] not in requirements.full_satellites:
+            workers[0] = planned[0]
+        has_rows = (workers == present) & bool(self.stream.prefill.workers)
+        if has_rows.all() and np.array_equal(workers, planned) and not requirements.full_satellites:
+            return self.stream.prefill.workers
+        loads = np.where(boards.is_spare, pipeline_loads, 1.0)
+        loads[planned] = ~boards.is_spare[planned]
+        loads[planned[0]] += 1
+        free_counts = self._cell.budget.count_fitting_layers(requirements)
+        is_owner = np.arange(len(workers)) % TASKS_PER_LAYER == ATTENTION_TASK
+        np.subtract.at(free_counts, workers[is_owner & ~has_rows], 1)
+        lacks_room = is_owner & ~has_rows & (free_counts[workers] < 0)
+        lacks_room |= np.isin(workers, requirements.full_satellites)
+        is_contested = (workers != planned) & ~is_finished & ((loads[workers] >= 1) | ~is_working[workers])
+        for worker in dict.fromkeys(workers[lacks_room | is_contested].tolist()):
+            is_moved = (workers == worker) & (lacks_room | is_contested)
+            layer_count = int((is_moved & is_owner).sum())
+            others = np.unique(workers[~(is_moved | is_finished)])
+            costs = self._get_costs(worker, loads + np.bincount(others, minlength=len(loads)), layer_count)
+            is_full = free_counts < layer_count
+            is_full[list(requirements.full_satellites)], is_full[worker] = True, lacks_room[is_moved].any()
+            workers[is_moved] = substitute = (costs + NO_MEMORY_COST * is_full).argmin()
+            free_counts[substitute] -= layer_count
+        return tuple(workers.tolist())
+
+    def _find_finished_tasks(self, is_working: np.ndarray) -> np.ndarray:
+        """Return whether each task's layer has no work left. is_working is by task."""
+        requirements = self.stream.requirements
+        if not requirements.finished_counts:
+            return np.zeros_like(is_working)
+        counts: IntArray = np.array(requirements.finished_counts)
+        is_finished = counts >= requirements.prefill_count + counts[-1]
+        is_finished[:-1] &= is_finished[1:]  # A layer's last quarters follow its report.
+        return np.asarray(is_finished.repeat(TASKS_PER_LAYER) & is_working)
+
+    def _get_costs(self, worker: int, loads: FloatArray, layer_count: int) -> FloatArray:
+        """Return the time that the prompt would need with each satellite in place of worker."""
+        assert self.pipeline is not None
+        boards, work_s = self._boards, self._position_s * max(self.stream.requirements.prefill_count, 1)
+        costs = work_s * (1 + loads) / boards.idle_shares**2 + 2 * boards.get_delays(worker)
+        costs[worker] -= MOVE_COST_S + layer_count * self.get_copy_time()
+        costs[(boards.rings != boards.rings[worker]) | (boards.kinds != boards.kinds[worker])] = np.inf
+        return costs + boards.get_penalties(self.pipeline.region)

@@ -6,12 +6,12 @@ from itertools import chain
 
 import numpy as np
 
-from orbitmesh.protocol.prefill_messages import list_owners
+from orbitmesh.protocol.prefill_messages import Workers, list_owners
 from orbitmesh.protocol.scheduler_messages import Placement
 from orbitmesh.station.bands.prefill.boards import Boards, Region
 from orbitmesh.station.bands.prefill.chunk_size import choose_chunk_size
 from orbitmesh.station.bands.prefill.layout import Pipeline, PipelineLayout
-from orbitmesh.station.bands.prefill.prompt import Prompt
+from orbitmesh.station.bands.prefill.prompt import TRANSFER_COST_S, Prompt
 from orbitmesh.station.bands.scheduler.cell import Cell
 from orbitmesh.station.bands.scheduler.recovery_limit import RecoveryLimit
 from orbitmesh.station.bands.scheduler.scheduled_stream import PrefillAssignment, ScheduledStream
@@ -19,15 +19,16 @@ from orbitmesh.station.bands.scheduler.scheduled_stream import PrefillAssignment
 LAYOUT_INTERVAL_S = 0.25
 """The layout follows the spares this often, and at once if a prompt would have a stop that is not one."""
 SEAT_LEAD_S = 2.0
-"""A lane's members remain spares until a prompt's last chunk is predicted to start within this time."""
+MIN_LENDING_WAIT_S = 4.0
+"""The lane of a prompt that waits longer counts as spares, until SEAT_LEAD_S before its last chunk starts."""
 COPY_COST = 0.02
 """The cost of copying one position's rows over one second of route delay, in seconds."""
 COLUMN_DELAY_S = 0.02
 """A copy along a ring shares its links with pairs, so each column counts as this much more delay."""
 TRAILING_ROW_COUNT = 16
 """The new rows whose copy to the lane is not hidden behind the prefill."""
-TRANSFER_COST_S = 2.0
-"""A waiting prompt changes to an idle pipeline only to save more than this."""
+IDLE_PIPELINE_LOAD = 0.2
+"""A prompt prefers an unused spare to a stop of an idle pipeline, which may soon have work."""
 
 
 class PrefillScheduler:
@@ -49,7 +50,8 @@ class PrefillScheduler:
         if placement.workers:
             self._prompts[stream] = prompt = self._create_prompt(stream, now)
             if stream.requirements.prefill_count:
-                prompt.pipeline = self._layout.adopt_pipeline(stream.requirements.model, placement.workers)
+                pipeline = self._layout.adopt_pipeline(stream.requirements.model, placement.workers)
+                prompt.join_pipeline(pipeline, keeps_workers=True)
         return True
 
     def get_position_time(self) -> float:
@@ -72,14 +74,17 @@ class PrefillScheduler:
             self._layout.update_pipelines(set(regions.values()))
             self._update_queues()
             yield
-        for prompt in sorted(prompts, key=lambda item: item.deadline):
+        for prompt in sorted(prompts, key=lambda item: item.sort_key):
             if prompt.pipeline not in self._queues or prompt.pipeline.region != regions[prompt]:
                 self._join_pipeline(prompt, self._choose_pipeline(prompt, regions[prompt])[0])
                 yield
         if is_review:
             self._transfer_prompt()
+        loads = np.zeros(len(self._boards.rings))
+        for pipeline, queue in self._queues.items():
+            loads[list(pipeline.workers)] = 1.0 if queue else IDLE_PIPELINE_LOAD
         for prompt in prompts:
-            self._update_stream(prompt, now)
+            self._update_stream(prompt, prompt.choose_workers(loads), now)
 
     def _update_prompts(self, streams: list[ScheduledStream], now: float) -> None:
         """A partition makes many streams lose their rows at once, so those get workers in turn."""
@@ -108,15 +113,12 @@ class PrefillScheduler:
     def _create_prompt(self, stream: ScheduledStream, now: float) -> Prompt:
         length, count = stream.requirements.context_length, stream.requirements.prefill_count
         size = choose_chunk_size(self._cell.context, count, 0.0)
-        return Prompt(stream, self._layout.stop_time.get_interval(length - count // 2, size) / size, now)
+        position_s = self._layout.stop_time.get_interval(length - count // 2, size) / size
+        return Prompt(self._cell, self._boards, stream, position_s, now)
 
     def _update_boards(self, streams: list[ScheduledStream]) -> None:
         busy_lanes = (item.lane for item in streams if item.lane and not item.requirements.prefill_count)
-        due_lanes = [
-            stream.lane
-            for stream, prompt in self._prompts.items()
-            if (prompt.is_seat_due if prompt.pipeline else prompt.work_s <= SEAT_LEAD_S)
-        ]
+        due_lanes = (stream.lane for stream, prompt in self._prompts.items() if not prompt.lends_seat)
         self._boards.update_boards(busy_lanes, filter(None, chain(due_lanes, (s.next_lane for s in streams))))
 
     def _find_region(self, prompt: Prompt) -> Region:
@@ -173,7 +175,7 @@ class PrefillScheduler:
     def _join_pipeline(self, prompt: Prompt, pipeline: Pipeline) -> None:
         if prompt.pipeline and prompt in self._queues.get(prompt.pipeline, ()):
             self._queues[prompt.pipeline].remove(prompt)
-        prompt.pipeline = pipeline
+        prompt.join_pipeline(pipeline)
         self._queues[pipeline].append(prompt)
 
     def _transfer_prompt(self) -> None:
@@ -189,14 +191,15 @@ class PrefillScheduler:
             time_s, prompt, present = max(times, key=lambda item: item[0])
             if time_s > TRANSFER_COST_S:
                 pipeline, cost_s = self._choose_pipeline(prompt, present.region)
-                if cost_s + TRANSFER_COST_S < time_s:
+                if cost_s + TRANSFER_COST_S + prompt.get_copy_time() < time_s and pipeline is not present:
                     self._join_pipeline(prompt, pipeline)
 
-    def _update_stream(self, prompt: Prompt, now: float) -> None:
+    def _update_stream(self, prompt: Prompt, workers: Workers, now: float) -> None:
         assert prompt.pipeline is not None
-        stream, workers = prompt.stream, prompt.choose_workers(self._cell, self._boards)
+        stream, own_s = prompt.stream, prompt.pipeline.slowdown * prompt.work_s
         remaining_s = self._get_time(prompt, prompt.pipeline) if prompt.work_s else 0.0
-        prompt.is_seat_due |= remaining_s <= SEAT_LEAD_S
+        prompt.lends_seat |= remaining_s - own_s > MIN_LENDING_WAIT_S
+        prompt.lends_seat &= remaining_s > SEAT_LEAD_S
         stream.prefill.end_time = now + remaining_s
         self._cell.budget.add_workers(stream.requirements, workers)
         if workers != stream.prefill.workers:
