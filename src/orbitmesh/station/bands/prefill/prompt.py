@@ -11,6 +11,7 @@ from orbitmesh.protocol.prefill_messages import Workers
 from orbitmesh.satellite.bands.prefill.prompt_order import DEADLINE_PER_POSITION_S
 from orbitmesh.station.bands.prefill.boards import NO_MEMORY_COST, Boards
 from orbitmesh.station.bands.prefill.layout import Pipeline
+from orbitmesh.station.bands.scheduler.backlog import WaitingWork
 from orbitmesh.station.bands.scheduler.cell import Cell
 from orbitmesh.station.bands.scheduler.scheduled_stream import ScheduledStream
 
@@ -18,6 +19,8 @@ TRANSFER_COST_S = 2.0
 """A running prompt changes all its workers only to save more than this, beyond the copy of their rows."""
 MOVE_COST_S = 0.05
 """The same for one worker."""
+LANE_LOAD = 0.5
+"""The member of a lane that does not decode yet counts as this share of another pipeline's stop."""
 
 
 class Prompt:
@@ -64,6 +67,10 @@ class Prompt:
             if other is not self
         )
 
+    def describe_work(self, now: float) -> WaitingWork:
+        item = self.stream.requirements
+        return WaitingWork(item.scope, item.weight, self.work_s, self.deadline - now, item.is_resume)
+
     def get_copy_time(self) -> float:
         """Return the link time of one layer's rows."""
         costs, row_count = self._cell.context.costs, self.stream.requirements.context_length
@@ -85,15 +92,17 @@ class Prompt:
         has_rows = (workers == present) & bool(self.stream.prefill.workers)
         if has_rows.all() and np.array_equal(workers, planned) and not requirements.full_satellites:
             return self.stream.prefill.workers
-        loads = np.where(boards.is_spare, pipeline_loads, 1.0)
-        loads[planned] = ~boards.is_spare[planned]
-        loads[planned[0]] += 1
+        loads = pipeline_loads.copy()
+        loads[planned], loads[planned[0]] = 0, 1
+        loads += LANE_LOAD * ~boards.is_spare
         free_counts = self._cell.budget.count_fitting_layers(requirements)
         is_owner = np.arange(len(workers)) % TASKS_PER_LAYER == ATTENTION_TASK
         np.subtract.at(free_counts, workers[is_owner & ~has_rows], 1)
         lacks_room = is_owner & ~has_rows & (free_counts[workers] < 0)
         lacks_room |= np.isin(workers, requirements.full_satellites)
-        is_contested = (workers != planned) & ~is_finished & ((loads[workers] >= 1) | ~is_working[workers])
+        is_contested = (
+            (workers != planned) & ~is_finished & ((loads[workers] >= LANE_LOAD) | ~is_working[workers])
+        )
         for worker in dict.fromkeys(workers[lacks_room | is_contested].tolist()):
             is_moved = (workers == worker) & (lacks_room | is_contested)
             layer_count = int((is_moved & is_owner).sum())

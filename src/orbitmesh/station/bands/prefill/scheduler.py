@@ -7,11 +7,12 @@ from itertools import chain
 import numpy as np
 
 from orbitmesh.protocol.prefill_messages import Workers, list_owners
-from orbitmesh.protocol.scheduler_messages import Placement
+from orbitmesh.protocol.scheduler_messages import Placement, StreamRequirements
 from orbitmesh.station.bands.prefill.boards import Boards, Region
 from orbitmesh.station.bands.prefill.chunk_size import choose_chunk_size
 from orbitmesh.station.bands.prefill.layout import Pipeline, PipelineLayout
 from orbitmesh.station.bands.prefill.prompt import TRANSFER_COST_S, Prompt
+from orbitmesh.station.bands.scheduler.backlog import MAX_SLACK_S, Backlog, WaitingWork
 from orbitmesh.station.bands.scheduler.cell import Cell
 from orbitmesh.station.bands.scheduler.recovery_limit import RecoveryLimit
 from orbitmesh.station.bands.scheduler.scheduled_stream import PrefillAssignment, ScheduledStream
@@ -27,6 +28,7 @@ COLUMN_DELAY_S = 0.02
 """A copy along a ring shares its links with pairs, so each column counts as this much more delay."""
 TRAILING_ROW_COUNT = 16
 """The new rows whose copy to the lane is not hidden behind the prefill."""
+SHORT_POSITION_COUNT = 32
 IDLE_PIPELINE_LOAD = 0.2
 """A prompt prefers an unused spare to a stop of an idle pipeline, which may soon have work."""
 
@@ -41,6 +43,8 @@ class PrefillScheduler:
         self._layout_time = -math.inf
         self._prompts: dict[ScheduledStream, Prompt] = {}
         self._queues: dict[Pipeline, list[Prompt]] = {}
+        self._postponed: list[StreamRequirements] = []
+        """The resumes that wait for the recovery limit."""
 
     def adopt_stream(self, stream: ScheduledStream, placement: Placement, now: float) -> bool:
         """Continue with an earlier scheduler's workers. Return False if one is outside the cell."""
@@ -54,10 +58,19 @@ class PrefillScheduler:
                 prompt.join_pipeline(pipeline, keeps_workers=True)
         return True
 
-    def get_position_time(self) -> float:
-        """Return the time that all pipelines together need for one position."""
+    def get_backlog(self, now: float) -> Backlog:
+        prompts = [prompt.describe_work(now) for prompt in self._prompts.values() if prompt.unstarted_count]
+        position_s = self._layout.stop_time.get_interval(0, 1)
+        prompts += [
+            WaitingWork(item.scope, item.weight, position_s * item.prefill_count, MAX_SLACK_S, is_resume=True)
+            for item in self._postponed
+        ]
         speed = sum(1 / pipeline.slowdown for pipeline in self._layout.pipelines)
-        return self._layout.stop_time.get_interval(0, 1) / (speed or 1.0)
+        return Backlog(prompts, speed or 1.0, SHORT_POSITION_COUNT * position_s)
+
+    def list_pipelines(self) -> list[tuple[int, ...]]:
+        """Return the satellites of each pipeline, in the order of their first stops."""
+        return [tuple(dict.fromkeys(pipeline.workers)) for pipeline in self._layout.pipelines]
 
     def schedule(self, streams: list[ScheduledStream], now: float) -> Iterator[None]:
         """streams are all those with a lane. Yields after each search."""
@@ -109,6 +122,7 @@ class PrefillScheduler:
                 stream.prefill.job_number = stream.requirements.job_number
                 prompts[stream] = self._create_prompt(stream, now)
         self._prompts = prompts
+        self._postponed = [stream.requirements for stream in waiting if stream not in prompts]
 
     def _create_prompt(self, stream: ScheduledStream, now: float) -> Prompt:
         length, count = stream.requirements.context_length, stream.requirements.prefill_count

@@ -90,10 +90,12 @@ class BandScheduler:
             yield
         streams = [stream for stream in streams if stream.lane]
         yield from self._prefill.schedule(streams, now)
-        position_s = self._prefill.get_position_time()
-        position_count = sum(stream.requirements.prefill_count for stream in streams)
-        self._allocator.update_idle_board_cost(position_s * position_count, now)
-        self._admission.update_offer(streams, position_s)
+        backlog = self._prefill.get_backlog(now)
+        self._allocator.update_idle_board_cost(backlog.get_duration(), now)
+        self._admission.update_offer(streams, backlog)
+
+    def list_pipelines(self) -> list[tuple[int, ...]]:
+        return self._prefill.list_pipelines()
 
     def create_message(self, station: int, placements: dict[int, Placement]) -> Placements:
         return self._admission.create_message(station, placements)
