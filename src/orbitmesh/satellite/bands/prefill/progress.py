@@ -36,7 +36,8 @@ class ProgressReporter:
     def repeat_reports(self, run: PrefillRun) -> None:
         """Call after each new plan, because the station may lack the reports that end the job."""
         for layer, position in run.finished_positions.items():
-            if layer == self._last_layer or layer in run.plan.lost_layers:
+            is_finished = position == len(run.held.request.token_ids)
+            if is_finished and (layer == self._last_layer or layer in run.plan.lost_layers):
                 self._send_progress(run, layer, position)
 
     def _send_progress(self, run: PrefillRun, layer: int, position: int) -> None:
