@@ -21,6 +21,7 @@ COMPILED_MODULES = {
     "model": "steps",
     "model/kernels": "model_kernels",
     "orbit": "contact_plan imported_links satellite_links sgp4_links",
+    "protocol": "chunk_format codec",
     "routing": "bulk_queue channel counters forwarder frames link link_functions network routes",
     "runtime/common": "host_clock",
     "runtime/drivers": "ground_driver process_driver satellite_driver",

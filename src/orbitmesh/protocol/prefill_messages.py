@@ -112,4 +112,5 @@ class MissingChunks(LazyMessage):
     keys: list[tuple[int, int]]
 
 
-PrefillMessage = PrefillChunk | SentChunks | MissingChunks
+PrefillMessage = SentChunks | MissingChunks
+"""A PrefillChunk has its own encoding (chunk_format.py)."""

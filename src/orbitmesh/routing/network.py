@@ -22,9 +22,6 @@ from orbitmesh.routing.relay import ChannelTable
 
 MessageType = TypeVar("MessageType", bound=Message)
 DECODE_ERRORS: Final = (msgspec.DecodeError, UnicodeDecodeError)
-# mypyc reads a Final from a C variable, and any other global from the module's dictionary.
-_encode_message: Final = encode_message
-_decode_message: Final = decode_message
 
 
 class Network:
@@ -83,7 +80,7 @@ class Network:
         if destination == self._node_id:
             self._environment.call_at(self._environment.now, self._dispatch_message, destination, message)
             return
-        payload = _encode_message(message)
+        payload = encode_message(message)
         if self._is_terrestrial(destination):
             self._environment.send_terrestrial(destination, payload)
             return
@@ -103,7 +100,7 @@ class Network:
 
         extra_bytes is the result of message.get_extra_bytes, which the caller may have cached.
         """
-        packet = Packet(self._node_id, neighbor, _encode_message(message), extra_bytes, is_lazy=is_lazy)
+        packet = Packet(self._node_id, neighbor, encode_message(message), extra_bytes, is_lazy=is_lazy)
         self._usable_links[neighbor].channel.send_packet(packet, ready_time)
 
     def send_to_stations(self, message: Message) -> None:
@@ -117,7 +114,7 @@ class Network:
 
         All are lost if the nearest satellite has failed, so a retry should use send.
         """
-        payloads = {destination: _encode_message(message) for destination, message in messages.items()}
+        payloads = {destination: encode_message(message) for destination, message in messages.items()}
         if sum(map(len, payloads.values())) <= self._costs.frame_payload_bytes:
             self.send(min(payloads, key=self.get_route_delay), Bundle(payloads))
         else:
@@ -201,7 +198,7 @@ class Network:
 
     def deliver_payload(self, source: int, payload: bytes) -> None:
         try:
-            message = _decode_message(payload)
+            message = decode_message(payload)
         except DECODE_ERRORS:
             self._counters.malformed_frames += 1
             return

@@ -31,6 +31,7 @@ from orbitmesh.runtime.host.shared_memory import SharedMemory
 from orbitmesh.runtime.transport.datagrams import DatagramEndpoint
 from orbitmesh.satellite.bands.decode.pass_memory import compile_pass_function
 from orbitmesh.satellite.bands.node import BandSatellite
+from orbitmesh.satellite.bands.prefill.stop_compute import compile_stop_function
 from orbitmesh.satellite.lanes.node import Satellite
 
 _DEADLINE_DUE: Final = wait_loop.DEADLINE_DUE
@@ -55,6 +56,7 @@ def compile_wait_loop(deployment: Deployment) -> Any:
     compile_transmitter_functions()
     if deployment.context.group_model is not None:
         compile_pass_function(deployment.context.model.block_dtype)
+        compile_stop_function(deployment.context.model.block_dtype)
         time_burst(
             (0.0, 0.0, 0.0), 0.0, 0.0, 0, (0.0,) * FRAME_COUNT, (0.0,) * FRAME_COUNT, 1, np.empty(FRAME_COUNT)
         )

@@ -1,144 +1,193 @@
-"""The arithmetic of a stop's tasks, and their board time."""
+"""The interpreter's access to stop_function.py, and the embedding and scores at a pipeline's two ends."""
 
-from typing import Final
+from array import array
+from bisect import bisect_left
+from functools import cache, lru_cache
+from typing import Any, Final
 
+import numba
 import numpy as np
+from msgspec.structs import replace
 
+from orbitmesh.errors import NumericRangeError
 from orbitmesh.model import steps
-from orbitmesh.model.kernels.arithmetic import Block, FixedArray
-from orbitmesh.model.kernels.model_kernels import EXPERT_SLICE_COUNT
+from orbitmesh.model.checkpoint.blocks import BlockCatalog
+from orbitmesh.model.kernels.arithmetic import Block
+from orbitmesh.model.kernels.model_kernels import specialize_operation
 from orbitmesh.model.sampling_options import TokenLogprobs
-from orbitmesh.placement.bands.pipeline_shape import QUARTER_TASK, ROWS_TASK, TASKS_PER_LAYER, TaskTimes
+from orbitmesh.placement.bands.pipeline_shape import TASKS_PER_LAYER, TaskTimes
+from orbitmesh.pointers import create_struct, get_address
+from orbitmesh.protocol.chunk_format import CHUNK_HEADER_BYTES, encode_chunk, read_chunk
 from orbitmesh.protocol.context import NodeContext
 from orbitmesh.protocol.environment import Environment
 from orbitmesh.protocol.prefill_messages import PrefillChunk
-from orbitmesh.satellite.bands.prefill.prefill_run import PrefillRun
+from orbitmesh.protocol.step_loan import BYTES_TYPE, compile_loan_function
+from orbitmesh.satellite.bands.prefill import stop_function
+from orbitmesh.satellite.bands.prefill.prefill_run import PrefillRun, get_attention_task, get_next_layer
 from orbitmesh.satellite.run_sampler import RunSampler
 from orbitmesh.satellite.weights.block_store import MissingBlockError
 from orbitmesh.satellite.weights.inventory import Inventory
+from orbitmesh.scenario.costs import CostModel
 
-QUARTER_COUNT: Final = steps.QUARTER_COUNT
+_STOP_BYTES: Final[int] = stop_function.STOP_DTYPE.itemsize
+_pack_stop: Final = create_struct(stop_function.STOP_DTYPE).pack_into
+_OVERFLOW_NAMES: Final = {
+    stop_function.ATTENTION_OVERFLOW: "attention",
+    stop_function.ROUTER_OVERFLOW: "router",
+    stop_function.EXPERT_OVERFLOW: "expert",
+}
+
+
+@cache
+def compile_stop_function(block_dtype: np.dtype[Any]) -> tuple[Any, Any]:
+    """Return the C function, and the interpreter's entry point. A launcher calls this before it forks."""
+    is_float32 = block_dtype == np.float32
+    function = stop_function.compute_float32_stop if is_float32 else stop_function.compute_bfloat16_stop
+    entry_point = specialize_operation(stop_function.call_stop_function, numba.int64, BYTES_TYPE)
+    return compile_loan_function(function), entry_point
+
+
+@lru_cache(maxsize=1)
+def _list_quarter_positions(costs: CostModel, position_count: int) -> list[int]:
+    times, positions = TaskTimes(costs), range(position_count)
+    return [
+        bisect_left(positions, -count, key=lambda position: -times.count_attention_quarters(position))
+        for count in range(1, steps.QUARTER_COUNT - 1)
+    ]
+
+
+def _create_worker_record(context: NodeContext) -> Any:
+    costs, model, board = context.costs, context.model, context.scenario.board
+    record = np.zeros(1, stop_function.WORKER_DTYPE)
+    for name, value in {
+        "function": compile_stop_function(model.block_dtype)[0].address,
+        "parameters": context.kernels.parameters.ctypes.data,
+        "frequencies": context.kernels.frequencies.ctypes.data,
+        "layer_count": model.shape.layer_count,
+        "quarter_positions": _list_quarter_positions(costs, model.max_position_count),
+        "rows_work": costs.get_projection_work("key", "value"),
+        "attention_work": costs.get_projection_work("query", "output"),
+        "core_work": costs.get_attention_core_work(1),
+        "router_work": costs.get_router_work(1),
+        "expert_work": costs.get_expert_work(1),
+        "flops_per_s": board.gflops * 1e9,
+        "memory_bytes_per_s": board.memory_bandwidth_gb_s * 1e9,
+        "link_interval_s": costs.get_prefill_interval(1),
+        "full_state_bytes": costs.state_bytes,
+        "full_row_bytes": costs.kv_row_bytes,
+        "state_bytes": context.kernels.allocate_partial(1).nbytes,
+        "row_bytes": context.kernels.allocate_rows(1).nbytes,
+    }.items():
+        record[name] = value
+    return record
 
 
 class StopResult:
     """It stays private until the operation ends."""
 
-    def __init__(self, task: int, state: FixedArray) -> None:
-        self.task = task
-        """The next one."""
-        self.state = state
-        """As PrefillChunk.states."""
-        self.first_quarter = 0
-        self.end_quarter = 0
-        self.rows = b""
-        """The KV rows that a ROWS_TASK has made."""
+    def __init__(self, output: PrefillChunk, duration_s: float) -> None:
+        self.output: Final = output
+        self.duration_s = duration_s
         self.logprobs: list[TokenLogprobs] | None = None
-        self.duration_s = 0.0
 
 
 class StopComputer:
     def __init__(self, environment: Environment, context: NodeContext, inventory: Inventory) -> None:
         self._environment = environment
+        self._node_id: int = environment.node_id
         self._context = context
-        self._kernels = context.kernels
         self._costs = context.costs
         self._inventory = inventory
-        self._task_times = TaskTimes(context.costs)
+        self._layer_count: int = context.model.shape.layer_count
+        self._call_function: Any = compile_stop_function(context.model.block_dtype)[1]
+        self._block_masks = array("q", [0] * self._layer_count)
+        self._block_change_count = -1
+        self._catalog: BlockCatalog | None = None
+        """Keeps the record's weights alive."""
+        self._record = _create_worker_record(context)
+        self._record["block_masks"] = get_address(self._block_masks)
+        self._worker_address: int = self._record.ctypes.data
+        state_bytes, row_bytes = self._record[["state_bytes", "row_bytes"]].item()
+        self.position_bytes: Final[int] = state_bytes + max(state_bytes, row_bytes)
+        """The most that one position of a chunk has."""
+        self._memory = bytearray()
+        """A stop's record and its output."""
+        self._address = 0
 
     def compute_stop(self, run: PrefillRun, chunk: PrefillChunk, end_task: int) -> StopResult:
         """Compute the tasks from chunk.task to end_task. Raise MissingBlockError or NumericRangeError."""
-        costs, shape, count = self._costs, self._context.model.shape, chunk.end_position - chunk.position
-        if chunk.task:
-            state = np.frombuffer(chunk.states, np.int64).reshape(-1, shape.hidden_size)
-            result = StopResult(chunk.task, state)
-        else:
+        costs, count, embedding_s = self._costs, chunk.end_position - chunk.position, 0.0
+        if not chunk.task:
             token_ids = run.held.request.token_ids[chunk.position : chunk.end_position]
-            result = StopResult(0, self._kernels.embed_tokens(self._get_block("embedding"), token_ids))
-            result.duration_s = costs.get_duration(costs.get_embedding_work(count))
-        while result.task < end_task:
-            layer, kind = divmod(result.task, TASKS_PER_LAYER)
-            result.task += 1
-            if kind == ROWS_TASK:
-                self._make_rows(result, layer, chunk.position)
-            elif kind == QUARTER_TASK:
-                self._add_quarters(result, layer, chunk.first_quarter, chunk.end_quarter)
-            elif result.task < run.end_task:
-                self._run_attention(run, result, layer, chunk.position, result.task < end_task)
-        if result.task == TASKS_PER_LAYER * shape.layer_count:
-            self._score_chunk(run, result, chunk)
+            states = self._context.kernels.embed_tokens(self._get_block("embedding"), token_ids)
+            chunk = replace(chunk, states=states.tobytes())
+            embedding_s = costs.get_duration(costs.get_embedding_work(count))
+        byte_count = _STOP_BYTES + CHUNK_HEADER_BYTES + count * self.position_bytes
+        if byte_count > len(self._memory):
+            self._memory = bytearray(byte_count)
+            self._address = get_address(self._memory)
+        self.write_stop(self._memory, 0, run, chunk.task, end_task, self._address + _STOP_BYTES)
+        outcome: tuple[int, float] = self._call_function(self._address, encode_chunk(chunk))
+        status, duration_s = outcome
+        if status in _OVERFLOW_NAMES:
+            raise NumericRangeError(_OVERFLOW_NAMES[status])
+        if status:
+            raise MissingBlockError(f"a block of the tasks {chunk.task} to {end_task - 1}")
+        result = StopResult(read_chunk(self._memory, _STOP_BYTES), embedding_s + duration_s)
+        if end_task == TASKS_PER_LAYER * self._layer_count:
+            self._score_chunk(run, result)
         return result
 
-    def holds_quarters(self, layer: int, first: int, end: int) -> bool:
-        for quarter in range(first, end):
-            if self._inventory.get_block(steps.get_quarter_block_id(layer, quarter)) is None:
-                return False
-        return True
-
-    def _make_rows(self, result: StopResult, layer: int, position: int) -> None:
-        costs, count = self._costs, len(result.state)
-        block = self._get_block(steps.get_attention_block_id(layer))
-        rows = self._kernels.allocate_rows(position + count)
-        self._kernels.write_rows(block, result.state, position, rows)
-        result.rows = rows[position:].tobytes()
-        result.duration_s += costs.get_duration(costs.get_projection_work("key", "value", count=count))
-
-    def _run_attention(
-        self, run: PrefillRun, result: StopResult, layer: int, position: int, has_quarter_task: bool
+    def write_stop(
+        self, memory: bytearray, offset: int, run: PrefillRun, task: int, end_task: int, output_address: int
     ) -> None:
-        """The host projects the keys and values again, to the bits that the board has from ROWS_TASK."""
-        costs, count = self._costs, len(result.state)
-        block, rows = self._get_block(steps.get_attention_block_id(layer)), run.held.stream.layers[layer].rows
-        group_count = self._context.model.shape.head_group_count
-        output = self._kernels.run_attention(block, result.state, position, rows, 0, group_count)
-        state = result.state + output
-        core_work = costs.get_attention_core_work(count * (position + (count + 1) / 2))
-        result.duration_s += costs.get_duration(costs.get_projection_work("query", "output", count=count))
-        result.duration_s += costs.get_duration(core_work)
-        if has_quarter_task:
-            result.state = state + self._run_quarters(result, state, layer, 0, QUARTER_COUNT)
-            result.task += 1
+        """Write a STOP_DTYPE record, which is valid until the next change of the plan or of a block."""
+        self._follow_blocks()
+        layer = get_next_layer(task)
+        receiver: int = run.plan.workers[end_task] if end_task < run.end_task else -1
+        _pack_stop(
+            memory,
+            offset,
+            self._worker_address,
+            run.plan.version,
+            end_task,
+            run.end_task,
+            -1 if receiver == self._node_id else receiver,
+            run.held.stream.layers[layer].address if end_task > get_attention_task(layer) else 0,
+            output_address,
+            0.0,
+        )
+
+    def holds_quarters(self, layer: int, first: int, end: int) -> bool:
+        self._follow_blocks()
+        mask = (1 << end) - (1 << first)
+        return self._block_masks[layer] & mask == mask
+
+    def _follow_blocks(self) -> None:
+        inventory = self._inventory
+        if self._block_change_count == inventory.block_change_count:
             return
-        own_count = self._task_times.count_attention_quarters(position)
-        if self.holds_quarters(layer, 0, 1):
-            total = self._run_quarters(result, state, layer, 0, own_count)
-            result.first_quarter, result.end_quarter = own_count, QUARTER_COUNT
-        else:
-            total = self._run_quarters(result, state, layer, QUARTER_COUNT - own_count, QUARTER_COUNT)
-            result.first_quarter, result.end_quarter = 0, QUARTER_COUNT - own_count
-        result.state = np.concatenate([state, total])
+        self._block_change_count, self._catalog = inventory.block_change_count, inventory.catalog
+        if (catalog := self._catalog) is not None:
+            self._record["weights"] = catalog.weights.ctypes.data
+            self._record["offsets"] = catalog.offsets.ctypes.data
+        for layer in range(self._layer_count):
+            bits = {
+                steps.get_quarter_block_id(layer, index): 1 << index for index in range(steps.QUARTER_COUNT)
+            }
+            bits[steps.get_attention_block_id(layer)] = stop_function.ATTENTION_BLOCK
+            bits[steps.get_router_block_id(layer)] = stop_function.ROUTER_BLOCK
+            held_bits = [bit for block_id, bit in bits.items() if inventory.get_block(block_id) is not None]
+            self._block_masks[layer] = sum(held_bits)
 
-    def _add_quarters(self, result: StopResult, layer: int, first: int, end: int) -> None:
-        count = len(result.state) // 2
-        state = result.state[:count]
-        result.state = state + result.state[count:] + self._run_quarters(result, state, layer, first, end)
-
-    def _score_chunk(self, run: PrefillRun, result: StopResult, chunk: PrefillChunk) -> None:
-        request = run.held.request
+    def _score_chunk(self, run: PrefillRun, result: StopResult) -> None:
+        request, output = run.held.request, result.output
         assert request.sampling is not None
-        token_ids = (*request.token_ids[1:], run.plan.next_token_id)[chunk.position : chunk.end_position]
+        token_ids = (*request.token_ids[1:], run.plan.next_token_id)[output.position : output.end_position]
+        states = np.frombuffer(output.states, np.int64).reshape(len(token_ids), -1)
         sampler = RunSampler(self._environment, self._context, request.sampling, run.held.stream)
-        result.logprobs = sampler.score_tokens(self._get_block("head"), result.state, token_ids)
+        result.logprobs = sampler.score_tokens(self._get_block("head"), states, token_ids)
         result.duration_s += self._costs.get_duration(self._costs.get_head_work(1.0, len(token_ids)))
-
-    def _run_quarters(
-        self, result: StopResult, state: FixedArray, layer: int, first: int, end: int
-    ) -> FixedArray:
-        """Return the sum of those quarters of the chosen experts, and add its board time to result."""
-        for quarter in range(first, end):
-            self._get_block(steps.get_quarter_block_id(layer, quarter))
-        kernels, costs, size = self._kernels, self._costs, EXPERT_SLICE_COUNT // QUARTER_COUNT
-        normalized, gates = kernels.run_router(self._get_block(steps.get_router_block_id(layer)), state)
-        total = kernels.allocate_partial(len(state))
-        result.duration_s += costs.get_duration(costs.get_router_work(len(state)))
-        catalog = self._inventory.catalog
-        assert catalog is not None
-        for expert, row_count in enumerate(kernels.count_expert_rows(gates)):
-            if row_count:
-                block = catalog.get_block(steps.get_expert_block_id(layer, expert))
-                kernels.run_expert(block, normalized, gates, expert, first * size, end * size, total)
-                work = costs.get_expert_work(row_count, (end - first) / QUARTER_COUNT)
-                result.duration_s += costs.get_duration(work)
-        return total
 
     def _get_block(self, block_id: str) -> Block:
         block = self._inventory.get_block(block_id)

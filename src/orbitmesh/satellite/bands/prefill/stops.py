@@ -3,10 +3,8 @@
 from functools import partial
 from typing import Final
 
-from msgspec.structs import replace
-
 from orbitmesh.errors import NumericRangeError
-from orbitmesh.placement.bands.pipeline_shape import ATTENTION_TASK, TASKS_PER_LAYER
+from orbitmesh.placement.bands.pipeline_shape import TASKS_PER_LAYER
 from orbitmesh.protocol.context import NodeContext
 from orbitmesh.protocol.environment import Environment
 from orbitmesh.protocol.prefill_messages import PrefillChunk
@@ -42,7 +40,6 @@ class StopRunner:
         self.operation_total = 0
         self._environment = environment
         self._node_id: int = environment.node_id
-        self._costs = context.costs
         self._flops_per_s: float = context.scenario.board.gflops * 1e9
         self._network = network
         self._held = held
@@ -162,7 +159,7 @@ class StopRunner:
         stop.running_chunk, stop.start_time = chunk, self._environment.now
         # The station sees no progress while a lost layer repeats its work.
         priority = stop.start_time + (0.0 if stop.layer in run.plan.lost_layers else chunk.yield_s)
-        work = (max(result.duration_s, self._get_link_interval(run, chunk, result)) * self._flops_per_s, 0.0)
+        work = (result.duration_s * self._flops_per_s, 0.0)
         stop.operation = self._environment.run_operation(
             work, priority, self._finish_operation, run, stop, chunk, result
         )
@@ -172,35 +169,15 @@ class StopRunner:
         stop.chunks.clear()
         self._advance_stop(run, stop)
 
-    def _get_link_interval(self, run: PrefillRun, chunk: PrefillChunk, result: StopResult) -> float:
-        """A link's queue is first in, first out. Paced chunks wait on the board, where prompts take turns."""
-        if result.task == run.end_task or run.plan.workers[result.task] == self._node_id:
-            return 0.0
-        byte_count = len(result.state) * self._costs.state_bytes
-        if result.task % TASKS_PER_LAYER == ATTENTION_TASK:
-            byte_count += (chunk.end_position - chunk.position) * self._costs.kv_row_bytes
-        return self._costs.get_prefill_interval(byte_count)
-
     def _finish_operation(self, run: PrefillRun, stop: Stop, chunk: PrefillChunk, result: StopResult) -> None:
         held = run.held
         self.operation_total += 1
         if result.logprobs:
             self._network.send(held.station, PromptLogprobs(held.run_id, chunk.position, result.logprobs))
-        has_attended = result.task > get_attention_task(stop.layer)
-        if has_attended:
-            if result.rows:
-                held.stream.layers[stop.layer].write_rows(chunk.position, result.rows)
+        if result.output.task > get_attention_task(stop.layer):
+            held.stream.layers[stop.layer].mark_present(chunk.position, chunk.end_position - chunk.position)
             self._reporter.record_chunk(run, stop.layer, chunk.end_position, stop.start_time)
         stop.operation = stop.running_chunk = None
-        if result.task < run.end_task:
-            output = replace(
-                chunk,
-                task=result.task,
-                first_quarter=result.first_quarter,
-                end_quarter=result.end_quarter,
-                states=result.state.tobytes(),
-                rows=b"" if has_attended else result.rows,
-                return_count=0,
-            )
-            self.add_chunks(run, [output])
+        if result.output.task < run.end_task:
+            self.add_chunks(run, [result.output])
         self._advance_stop(run, stop)
