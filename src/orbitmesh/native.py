@@ -25,7 +25,7 @@ COMPILED_MODULES = {
     "routing": "bulk_queue channel counters forwarder frames link link_functions network routes",
     "runtime/common": "host_clock",
     "runtime/drivers": "ground_driver process_driver satellite_driver",
-    "runtime/simulator": "calendar_queue event_loop impairments piece_check",
+    "runtime/simulator": "calendar_queue event_loop impairments piece_check stop_check",
     "runtime/transport": "datagrams host_transport inbox",
     "satellite": "board message_checks",
     "satellite/bands": "held_runs node",

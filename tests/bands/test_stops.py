@@ -5,43 +5,15 @@ from random import Random
 import pytest
 
 from orbitmesh.model.sampling_options import SamplingOptions
-from orbitmesh.placement.bands.pipeline_shape import StopTime, create_pipeline_shape
-from orbitmesh.placement.plan import NO_QUARTER
+from orbitmesh.placement.bands.pipeline_shape import StopTime
 from orbitmesh.protocol.holder_messages import WorkerChain
 from orbitmesh.protocol.prefill_messages import PrefillChunk
 from orbitmesh.protocol.run_messages import PrefillProgress
 from orbitmesh.satellite.bands.prefill.progress import REPORT_INTERVAL_S
 from orbitmesh.station.bands.prefill.job import SILENCE_TIMEOUT_S
 from tests.support.mesh_client import create_token_ids, filter_messages, open_stream, record_messages
-from tests.support.mesh_cluster import BANDS, SLICED_BANDS, start_mesh
-from tests.support.pipelines import count_jobs, list_plans, override_workers
-
-
-def draw_workers(cluster, depth, random):
-    """Return a valid pipeline of distinct satellites of the first two bands."""
-    bands = cluster.initial_plan[:2]
-    quarters = {
-        member: (ring, quarter)
-        for band in bands
-        for ring, stage in enumerate(band.stages)
-        for member, quarter in zip(stage.members, stage.missing_quarters, strict=True)
-    }
-    has_whole_experts = bands[0].stages[0].missing_quarters[0] == NO_QUARTER
-    shape, stops = create_pipeline_shape(bands[0].layer_stage_indexes, depth, has_whole_experts), []
-    for ring, needs_other_quarter in zip(shape.stop_rings, shape.needs_other_quarter, strict=True):
-        candidates = [key for key in quarters if quarters[key][0] == ring and key not in stops]
-        if needs_other_quarter:
-            candidates = [key for key in candidates if quarters[key] != quarters[stops[-1]]]
-        stops.append(random.choice(candidates))
-    return shape.list_workers(stops)
-
-
-def start_pipeline(checkpoint, monkeypatch, settings, depth=2):
-    """Return the cluster, and a list whose last item has the workers of every prompt."""
-    cluster = start_mesh(checkpoint, None, *settings)
-    pipelines = [draw_workers(cluster, depth, Random(0))]
-    override_workers(monkeypatch, lambda *_: pipelines[-1])
-    return cluster, pipelines
+from tests.support.mesh_cluster import BANDS, SLICED_BANDS
+from tests.support.pipelines import count_jobs, draw_workers, list_plans, start_pipeline
 
 
 @pytest.mark.parametrize("depth", [1, 2])

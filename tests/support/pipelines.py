@@ -1,11 +1,15 @@
 """Chooses a prompt's workers in place of the scheduler."""
 
+from random import Random
+
 from msgspec.structs import replace
 
-from orbitmesh.placement.bands.pipeline_shape import TASKS_PER_LAYER
+from orbitmesh.placement.bands.pipeline_shape import TASKS_PER_LAYER, create_pipeline_shape
+from orbitmesh.placement.plan import NO_QUARTER
 from orbitmesh.protocol.holder_messages import HoldRows
 from orbitmesh.protocol.prefill_messages import list_owners
 from orbitmesh.station.bands.prefill.stream_prefill import StreamPrefill
+from tests.support.mesh_cluster import start_mesh
 
 
 def override_workers(monkeypatch, choose_workers):
@@ -18,6 +22,33 @@ def override_workers(monkeypatch, choose_workers):
         return advance_job(prefill, placement)
 
     monkeypatch.setattr(StreamPrefill, "advance_job", advance_with_workers)
+
+
+def draw_workers(cluster, depth, random):
+    """Return a valid pipeline of distinct satellites of the first two bands."""
+    bands = cluster.initial_plan[:2]
+    quarters = {
+        member: (ring, quarter)
+        for band in bands
+        for ring, stage in enumerate(band.stages)
+        for member, quarter in zip(stage.members, stage.missing_quarters, strict=True)
+    }
+    has_whole_experts = bands[0].stages[0].missing_quarters[0] == NO_QUARTER
+    shape, stops = create_pipeline_shape(bands[0].layer_stage_indexes, depth, has_whole_experts), []
+    for ring, needs_other_quarter in zip(shape.stop_rings, shape.needs_other_quarter, strict=True):
+        candidates = [key for key in quarters if quarters[key][0] == ring and key not in stops]
+        if needs_other_quarter:
+            candidates = [key for key in candidates if quarters[key] != quarters[stops[-1]]]
+        stops.append(random.choice(candidates))
+    return shape.list_workers(stops)
+
+
+def start_pipeline(checkpoint, monkeypatch, settings, depth=2):
+    """Return the cluster, and a list whose last item has the workers of every prompt."""
+    cluster = start_mesh(checkpoint, None, *settings)
+    pipelines = [draw_workers(cluster, depth, Random(0))]
+    override_workers(monkeypatch, lambda *_: pipelines[-1])
+    return cluster, pipelines
 
 
 def move_layer(workers, layer, satellite):

@@ -54,6 +54,10 @@ class Network:
         self._send_routine_packet: RoutinePacketSender | None = None
         self._message_handlers: dict[type[Message], list[Callable[[int, Any], None]]] = {}
         self._link_handlers: list[Callable[[int, bool], None]] = []
+        self.send_observer: Callable[[int, Message], None] | None = None
+        """For the simulator, which sees each destination and message of send."""
+        self.intercept_payload: Callable[[bytes], bool] | None = None
+        """For the simulator, which sees each payload for this node first, and returns True to take it."""
         self.subscribe(Bundle, self._unpack_bundle)
 
     def subscribe(self, message_type: type[MessageType], handler: Callable[[int, MessageType], None]) -> None:
@@ -77,6 +81,8 @@ class Network:
         is_repeated suits a small message that a token waits for (Packet.is_repeated). is_lazy treats
         the message as a LazyMessage.
         """
+        if self.send_observer is not None:
+            self.send_observer(destination, message)
         if destination == self._node_id:
             self._environment.call_at(self._environment.now, self._dispatch_message, destination, message)
             return
@@ -197,6 +203,8 @@ class Network:
             self._counters.dropped_packets += 1
 
     def deliver_payload(self, source: int, payload: bytes) -> None:
+        if self.intercept_payload is not None and self.intercept_payload(payload):
+            return
         try:
             message = decode_message(payload)
         except DECODE_ERRORS:
