@@ -3,6 +3,7 @@
 import ctypes
 from array import array
 from collections.abc import Callable, Mapping
+from math import inf
 from typing import Any, Final, TypeVar
 
 import msgspec
@@ -15,10 +16,11 @@ from orbitmesh.protocol.message import Bundle, LazyMessage, Message
 from orbitmesh.routing.channel import RoutinePacketSender
 from orbitmesh.routing.counters import RoutingCounters
 from orbitmesh.routing.forwarder import Forwarder
-from orbitmesh.routing.frames import Packet, decode_packet
+from orbitmesh.routing.frames import Packet, decode_packet, encode_packet
 from orbitmesh.routing.link import Link
 from orbitmesh.routing.link_functions import compile_link_functions
 from orbitmesh.routing.relay import ChannelTable
+from orbitmesh.routing.route_cache import RouteCache
 
 MessageType = TypeVar("MessageType", bound=Message)
 DECODE_ERRORS: Final = (msgspec.DecodeError, UnicodeDecodeError)
@@ -43,6 +45,7 @@ class Network:
         self._forwarder = Forwarder(
             environment, context, self._usable_links, self.is_neighbor_silent, self._counters
         )
+        self.route_cache: Final = RouteCache()
         self._functions = compile_link_functions()
         self._channel_links: dict[int, Link] = {}
         """By the address of their channel."""
@@ -144,6 +147,7 @@ class Network:
 
     def avoid_satellites(self, satellites: frozenset[int]) -> None:
         """Use no link of satellites in new routes, until the next call."""
+        self.route_cache.clear()
         self._forwarder.avoid_satellites(satellites)
 
     def is_neighbor_silent(self, neighbor: int) -> bool:
@@ -178,6 +182,14 @@ class Network:
         for link in self._links.values():
             link.channel.send_routine_packet = send_routine_packet
         return self._table_address
+
+    def cache_route(self, destination: int) -> None:
+        """Add the route that send would give a LazyMessage to route_cache, if there is one."""
+        packet = Packet(self._node_id, destination, b"", 0, is_lazy=True)
+        link = self._usable_links.get(destination)
+        route = self._forwarder.choose_lasting_route(packet) if link is None else (link, inf)
+        if route is not None:
+            self.route_cache.add_route(destination, route[1], route[0].channel.address, encode_packet(packet))
 
     def handle_deadlines(self) -> None:
         for link in list(self._links.values()):
@@ -260,6 +272,8 @@ class Network:
     def _handle_link_state(self, link: Link, undelivered_packets: list[Packet]) -> None:
         neighbor, is_usable = link.neighbor, link.is_usable
         was_usable = neighbor in self._usable_links
+        if is_usable != was_usable:
+            self.route_cache.clear()
         if is_usable:
             self._usable_links[neighbor] = link
             self._forwarder.retry_held_packets()

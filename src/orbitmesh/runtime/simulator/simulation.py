@@ -24,6 +24,7 @@ from orbitmesh.runtime.common.status import NodeStatus, StatusBuilder
 from orbitmesh.runtime.simulator.event_loop import EventLoop, PassBorrower
 from orbitmesh.runtime.simulator.impairments import Impairments
 from orbitmesh.runtime.simulator.piece_check import PieceCheck
+from orbitmesh.runtime.simulator.stop_borrower import StopBorrower
 from orbitmesh.runtime.simulator.stop_check import StopCheck
 from orbitmesh.satellite.bands.node import BandSatellite
 from orbitmesh.scenario.settings import Scenario
@@ -262,7 +263,11 @@ class Simulation:
             check.attach_node(node)
             stop_check.attach_node(node)
             self.piece_checks[node_id], self.stop_checks[node_id] = check, stop_check
-        self.borrowers[node_id] = PassBorrower(self._loop, environment, node, check, self._take_loans)
+        self.borrowers[node_id] = borrower = PassBorrower(
+            self._loop, environment, node, check, self._take_loans
+        )
+        if self._take_loans:
+            borrower.stops = StopBorrower(environment, node, self.context.costs, stop_check)
         return node
 
     def _kill_node(self, node: int) -> None:

@@ -52,6 +52,13 @@ class BandSatellite:
         """Take the pass back. The node's clock is at the loan's last event."""
         self._decoder.runner.return_pass()
 
+    def lend_stops(self) -> int:
+        """Return the address of a stop loan, or 0."""
+        return self._worker.lender.lend_stops()
+
+    def return_stops(self) -> None:
+        self._worker.lender.return_stops()
+
     def get_status(self) -> dict[str, Any]:
         return {
             **self.network.get_status(),
@@ -60,6 +67,7 @@ class BandSatellite:
             **self._decoder.get_status(),
             "pass_count": self._decoder.pass_count + self._worker.chunk_count,
             "prefill_pass_total": self._worker.chunk_total,
+            "lent_prefill_pass_total": self._worker.lender.operation_total,
         }
 
     def _follow_model(self) -> None:

@@ -32,6 +32,10 @@ class Stop:
         self.operation: Cancellable | None = None
         self.start_time = 0.0
         """When operation was submitted."""
+        self.version = 0
+        """That of the plan under which it was submitted."""
+        self.end_position = 0
+        """The furthest of all chunks that it has had."""
         self.awaited_count = 0
         """The number of rows for which it last registered a callback."""
         self.fetch_timer: Cancellable | None = None
@@ -48,6 +52,7 @@ class Stop:
         while index and self.chunks[index - 1].position > chunk.position:
             index -= 1
         self.chunks.insert(index, chunk)
+        self.end_position = max(self.end_position, chunk.end_position)
 
 
 class PrefillRun:
@@ -75,13 +80,19 @@ class PrefillRun:
     def find_end_task(self, chunk: PrefillChunk, satellite: int) -> int:
         """Return the end of the tasks that satellite computes in one operation, within one layer's rows."""
         attention_task = get_attention_task(get_next_layer(chunk.task))
-        limit = min(attention_task + 2, self.end_task)
+        end_task = self.find_ordinary_end_task(chunk.task, satellite)
         if chunk.task < attention_task and chunk.end_position <= self.plan.finished_position:
-            limit = min(limit, attention_task)  # Its rows may be all that is needed.
-        task: int = chunk.task + 1
+            return min(end_task, attention_task)  # Its rows may be all that is needed.
+        return end_task
+
+    def find_ordinary_end_task(self, first_task: int, satellite: int) -> int:
+        limit, task = min(get_attention_task(get_next_layer(first_task)) + 2, self.end_task), first_task + 1
         while task < limit and self.plan.workers[task] == satellite:
             task += 1
         return task
+
+    def record_finished_position(self, layer: int, end_position: int) -> None:
+        self.finished_positions[layer] = max(end_position, self.finished_positions.get(layer, 0))
 
     def is_needed(self, chunk: PrefillChunk) -> bool:
         """A finished chunk only makes the rows that a lost layer lacks. The last one also reports its end."""

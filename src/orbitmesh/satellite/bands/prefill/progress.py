@@ -21,15 +21,25 @@ class ProgressReporter:
         self._last_layer = layer_count - 1
         self._spacing = -(-layer_count // REPORTING_LAYER_COUNT)
 
+    def is_reporting(self, layer: int) -> bool:
+        return not layer or not (self._last_layer - layer) % self._spacing
+
+    def get_report_time(self, run: PrefillRun, layer: int) -> float:
+        """Return when the layer's next report is due."""
+        return run.report_times.get(layer, -math.inf) + REPORT_INTERVAL_S
+
     def record_chunk(self, run: PrefillRun, layer: int, end_position: int, start_time: float) -> None:
-        """Some layers, and slow ones, report their first chunk, their last, and one in each interval."""
+        """Some layers, and slow ones, report their first chunk, their last, and one in each interval.
+
+        A stop loan leaves these chunks to the interpreter, by the same rule (stop_queue.py).
+        """
         now = self._environment.now
-        run.finished_positions[layer] = max(end_position, run.finished_positions.get(layer, 0))
-        is_reporting = not layer or not (self._last_layer - layer) % self._spacing
-        if not (is_reporting or layer in run.plan.lost_layers or now > start_time + REPORT_INTERVAL_S):
+        run.record_finished_position(layer, end_position)
+        if not (
+            self.is_reporting(layer) or layer in run.plan.lost_layers or now > start_time + REPORT_INTERVAL_S
+        ):
             return
-        is_due = now >= run.report_times.get(layer, -math.inf) + REPORT_INTERVAL_S
-        if is_due or end_position == len(run.held.request.token_ids):
+        if now >= self.get_report_time(run, layer) or end_position == len(run.held.request.token_ids):
             run.report_times[layer] = now
             self._send_progress(run, layer, end_position)
 

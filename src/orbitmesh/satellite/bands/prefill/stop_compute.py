@@ -139,7 +139,7 @@ class StopComputer:
         return result
 
     def write_stop(
-        self, memory: bytearray, offset: int, run: PrefillRun, task: int, end_task: int, output_address: int
+        self, memory: Any, offset: int, run: PrefillRun, task: int, end_task: int, output_address: int
     ) -> None:
         """Write a STOP_DTYPE record, which is valid until the next change of the plan or of a block."""
         self._follow_blocks()

@@ -43,8 +43,8 @@ class StopRunner:
         self._flops_per_s: float = context.scenario.board.gflops * 1e9
         self._network = network
         self._held = held
-        self._computer = StopComputer(environment, context, inventory)
-        self._reporter = ProgressReporter(environment, network, context.model.shape.layer_count)
+        self.computer = StopComputer(environment, context, inventory)
+        self.reporter = ProgressReporter(environment, network, context.model.shape.layer_count)
         self._sender = ChunkSender(network, runs, self.add_chunks)
         self._entrance = Entrance(environment, context, self._prepare_stop, self._start_operation)
 
@@ -58,9 +58,9 @@ class StopRunner:
             stop.chunks = [chunk for chunk in stop.chunks if run.get_worker(chunk) == self._node_id]
         self._route_chunks(run, chunks)
         for stop in list(run.stops.values()):
-            self._advance_stop(run, stop)
+            self.advance_stop(run, stop)
         self._sender.resend_lost_chunks(run)
-        self._reporter.repeat_reports(run)
+        self.reporter.repeat_reports(run)
 
     def add_chunks(self, run: PrefillRun, chunks: list[PrefillChunk]) -> None:
         """Take those of chunks that are no duplicates."""
@@ -76,7 +76,7 @@ class StopRunner:
                 stop.fetch_timer.cancel()
             stop.fetch_timer = None
             stop.chunks.clear()
-            self._advance_stop(run, stop)
+            self.advance_stop(run, stop)
         run.deferred_chunks.clear()
         run.sent_chunks.clear()
 
@@ -101,15 +101,15 @@ class StopRunner:
         if outgoing:
             self._sender.send_chunks(run, outgoing)
         for stop in stops.values():
-            self._advance_stop(run, stop)
+            self.advance_stop(run, stop)
 
     def _must_return(self, chunk: PrefillChunk) -> bool:
         if chunk.return_count >= MAX_RETURN_COUNT:
             return False
         layer = chunk.task // TASKS_PER_LAYER
-        return not self._computer.holds_quarters(layer, chunk.first_quarter, chunk.end_quarter)
+        return not self.computer.holds_quarters(layer, chunk.first_quarter, chunk.end_quarter)
 
-    def _advance_stop(self, run: PrefillRun, stop: Stop) -> None:
+    def advance_stop(self, run: PrefillRun, stop: Stop) -> None:
         if not stop.task:
             self._entrance.update_prompt(run, stop)
         elif stop.operation is None and self._prepare_stop(run, stop):
@@ -129,7 +129,7 @@ class StopRunner:
             return True
         if stop.awaited_count != chunk.position:
             stop.awaited_count = chunk.position
-            rows.wait_for_rows(chunk.position, partial(self._advance_stop, run, stop))
+            rows.wait_for_rows(chunk.position, partial(self.advance_stop, run, stop))
         if stop.fetch_timer is None:
             self._fetch_rows(run, stop, MIN_FETCH_INTERVAL_S)
         return False
@@ -148,7 +148,7 @@ class StopRunner:
     def _start_operation(self, run: PrefillRun, stop: Stop) -> None:
         chunk, run_id = stop.chunks.pop(0), run.held.run_id
         try:
-            result = self._computer.compute_stop(run, chunk, run.find_end_task(chunk, self._node_id))
+            result = self.computer.compute_stop(run, chunk, run.find_end_task(chunk, self._node_id))
         except MissingBlockError:
             self._fail_stop(run, stop, RunRejected(run_id, 0))
             return
@@ -156,28 +156,28 @@ class StopRunner:
             reason = StreamError("numeric_overflow", str(error))
             self._fail_stop(run, stop, RunFailed(run_id, chunk.position, reason))
             return
-        stop.running_chunk, stop.start_time = chunk, self._environment.now
+        stop.running_chunk, stop.start_time, stop.version = chunk, self._environment.now, run.plan.version
         # The station sees no progress while a lost layer repeats its work.
         priority = stop.start_time + (0.0 if stop.layer in run.plan.lost_layers else chunk.yield_s)
         work = (result.duration_s * self._flops_per_s, 0.0)
         stop.operation = self._environment.run_operation(
-            work, priority, self._finish_operation, run, stop, chunk, result
+            work, priority, self.finish_operation, run, stop, chunk, result
         )
 
     def _fail_stop(self, run: PrefillRun, stop: Stop, report: RunRejected | RunFailed) -> None:
         self._network.send(run.held.station, report)
         stop.chunks.clear()
-        self._advance_stop(run, stop)
+        self.advance_stop(run, stop)
 
-    def _finish_operation(self, run: PrefillRun, stop: Stop, chunk: PrefillChunk, result: StopResult) -> None:
+    def finish_operation(self, run: PrefillRun, stop: Stop, chunk: PrefillChunk, result: StopResult) -> None:
         held = run.held
         self.operation_total += 1
         if result.logprobs:
             self._network.send(held.station, PromptLogprobs(held.run_id, chunk.position, result.logprobs))
         if result.output.task > get_attention_task(stop.layer):
             held.stream.layers[stop.layer].mark_present(chunk.position, chunk.end_position - chunk.position)
-            self._reporter.record_chunk(run, stop.layer, chunk.end_position, stop.start_time)
+            self.reporter.record_chunk(run, stop.layer, chunk.end_position, stop.start_time)
         stop.operation = stop.running_chunk = None
         if result.output.task < run.end_task:
             self.add_chunks(run, [result.output])
-        self._advance_stop(run, stop)
+        self.advance_stop(run, stop)

@@ -13,6 +13,7 @@ from orbitmesh.routing.network import Network
 from orbitmesh.satellite.bands.held_runs import HeldRun, HeldRuns
 from orbitmesh.satellite.bands.prefill.prefill_run import PrefillRun
 from orbitmesh.satellite.bands.prefill.prompt_order import MAX_YIELD_S
+from orbitmesh.satellite.bands.prefill.stop_lender import StopLender
 from orbitmesh.satellite.bands.prefill.stops import StopRunner
 from orbitmesh.satellite.kv.run_lease import RUN_LEASE_S
 from orbitmesh.satellite.weights.inventory import Inventory
@@ -36,6 +37,7 @@ class PrefillWorker:
         self._layer_count: int = context.model.shape.layer_count
         self._runs: dict[int, PrefillRun] = {}
         self._stops = StopRunner(environment, context, network, inventory, held, self._runs)
+        self.lender = StopLender(environment, network, self._runs, self._stops)
         self._early_messages: deque[PrefillChunk] = deque(maxlen=MAX_EARLY_MESSAGE_COUNT)
         """They have overtaken their PrefillPlan."""
         held.open_handlers.append(self._open_run)
@@ -49,7 +51,7 @@ class PrefillWorker:
 
     @property
     def chunk_total(self) -> int:
-        return self._stops.operation_total
+        return self._stops.operation_total + self.lender.operation_total
 
     def _open_run(self, held: HeldRun) -> None:
         plan, run = held.request.prefill, self._runs.get(held.run_id)
