@@ -53,6 +53,8 @@ class Boards:
         self.has_whole_experts = bool(view.missing_quarters.flat[0] == NO_QUARTER)
         self.idle_shares: FloatArray = np.ones(view.satellite_count)
         self.is_spare = np.zeros(view.satellite_count, bool)
+        self.is_pinned = np.zeros(view.satellite_count, bool)
+        """Whether it is a stop of a pipeline with prompts. Only PipelineLayout writes it."""
         self.components: IntArray = np.full(view.satellite_count, -1)
         """-1 for a lost satellite."""
         self._link_delays: FloatArray | None = None
@@ -93,6 +95,10 @@ class Boards:
         other_bands = [band for band, plan in cell.plans.items() if plan.model != region.model]
         penalties[cell.view.members[other_bands]] = NO_BLOCKS_COST
         return np.asarray(penalties)
+
+    def find_equivalents(self, satellite: int) -> np.ndarray:
+        """Return whether each satellite holds the same blocks, if it has the same model."""
+        return np.asarray((self.rings == self.rings[satellite]) & (self.kinds == self.kinds[satellite]))
 
     def get_delays(self, satellite: int) -> FloatArray:
         """Return the route delays from satellite, with one second where there is no route."""

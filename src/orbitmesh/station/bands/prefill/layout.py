@@ -2,6 +2,7 @@
 
 from collections import Counter
 from dataclasses import dataclass
+from itertools import chain
 
 import numpy as np
 
@@ -34,6 +35,10 @@ RESERVE_SHARE = 0.16
 """A pipeline opens or deepens only if this share of a full one's stops remains spare, so that it lasts."""
 TYPICAL_POSITION_COUNT = 64
 """Weighs a pipeline's stop time against its hops."""
+SHIFT_STALL_S = 0.1
+"""A shift of a pipeline's stops stalls it for this long, plus the copy of a layer's rows."""
+SHIFT_FACTOR = 3.0
+"""Busy pipelines shift once their replaced stops have added this multiple of that stall to their hops."""
 SHARED_MOVE_FACTOR = 2.0
 """A stop of a shared pipeline moves only to a board that is this many times faster."""
 
@@ -47,7 +52,9 @@ class Pipeline:
     slowdown: float = 1.0
     """Its stop time, relative to that of the full depth."""
     backlog_s: float = 0.0
-    """The time that the full depth would need for its prompts. Only PrefillScheduler writes it."""
+    """The time that the full depth would need for its prompts. PrefillScheduler writes it, and copy_s."""
+    copy_s: float = 0.0
+    """The link time of the rows that one of its owners holds."""
 
 
 class PipelineLayout:
@@ -77,6 +84,8 @@ class PipelineLayout:
         ]
         """By depth and ring."""
         self._spares: dict[Region, Spares] = {}
+        self._detour_s = 0.0
+        """The hop delay that replacements have added since the last layout without a pinned pipeline."""
 
     def adopt_pipeline(self, model: str, workers: Workers) -> Pipeline:
         """Return the pipeline of an earlier scheduler's prompt, which may differ from it in a few stops."""
@@ -99,34 +108,80 @@ class PipelineLayout:
         no_spares: Spares = ((),) * self._cell.ring_count
         spares = dict.fromkeys(sorted(required_regions), no_spares)
         spares |= self._boards.list_spares()
+        if spares == self._spares and all(pipeline.depth for pipeline in self.pipelines):
+            return
         groups: dict[Region, list[Pipeline]] = {region: [] for region in spares}
         for pipeline in self.pipelines:
             counts = Counter(self._boards.components[list(pipeline.workers)].tolist())
             component = max(counts, key=lambda key: (key >= 0, counts[key]))
             pipeline.region = Region(pipeline.region.model, component)
             groups.get(pipeline.region, []).append(pipeline)
+        stall_s = sum(SHIFT_STALL_S + item.copy_s for item in self.pipelines if item.backlog_s)
+        if may_shift := self._detour_s >= SHIFT_FACTOR * stall_s:
+            self._detour_s = 0.0
+        self._boards.is_pinned[:] = False
+        self.pipelines, self._spares = [], spares
         for region, pipelines in groups.items():
-            if spares[region] != self._spares.get(region) or not pipelines:
-                self._update_region(region, pipelines, [np.array(keys, np.int64) for keys in spares[region]])
-            if not pipelines[0].depth:
-                self._share_boards(pipelines[0])
-        self.pipelines, self._spares = [item for group in groups.values() for item in group], spares
+            is_free = np.zeros(len(self._boards.rings), bool)
+            is_free[list(chain(*spares[region]))] = True
+            busy = [item for item in pipelines if item.backlog_s and item.depth and not may_shift]
+            pinned = self._pin_pipelines(busy, is_free)
+            others = [item for item in pipelines if item not in pinned]
+            free_spares = [
+                np.array([key for key in keys if is_free[key]], np.int64) for keys in spares[region]
+            ]
+            self._resize_pipelines(region, others, free_spares)
+            if others[0].depth:
+                self._arrange_pipelines(others, free_spares)
+            elif pinned:
+                others = []
+            else:
+                self._share_boards(others[0])
+            self.pipelines += pinned + others
 
-    def _update_region(self, region: Region, pipelines: list[Pipeline], spares: list[IntArray]) -> None:
-        self._resize_pipelines(region, pipelines, spares)
-        if not pipelines[0].depth:
-            return
+    def _pin_pipelines(self, pipelines: list[Pipeline], is_free: np.ndarray) -> list[Pipeline]:
+        """Return those of pipelines that keep their stops, or get a replacement, and take these from is_free.
+
+        A shift of its stops would make every prompt of a pipeline wait for copies of its rows.
+        """
+        boards, pinned = self._boards, []
+        pipelines.sort(key=lambda item: (-item.depth, -item.backlog_s))
+        kinds = 2 * boards.rings + boards.kinds
+        free_counts = np.bincount(kinds[is_free], minlength=2 * self._cell.ring_count)
+        for pipeline in pipelines:
+            stops = self._list_stops(pipeline)
+            counts = np.bincount(kinds[stops], minlength=len(free_counts))
+            if (counts <= free_counts).all():
+                free_counts -= counts
+                is_kept = is_free[stops]
+                is_free[stops] = False
+                pinned.append((pipeline, stops, is_kept))
+        for pipeline, stops, is_kept in pinned:
+            for index in np.flatnonzero(~is_kept):
+                neighbors = stops[max(index - 1, 0) : index + 2]
+                delays = np.sum([boards.get_delays(key) for key in neighbors if key != stops[index]], axis=0)
+                stops[index] = np.where(is_free & (kinds == kinds[stops[index]]), delays, np.inf).argmin()
+                is_free[stops[index]] = False
+                self._detour_s += max(delays[stops[index]] - 2 * self.hop_s, 0.0)
+            boards.is_pinned[stops] = True
+            self._set_stops(pipeline, stops)
+        return [pipeline for pipeline, _, _ in pinned]
+
+    def _set_stops(self, pipeline: Pipeline, stops: IntArray) -> None:
+        pipeline.workers = self._shapes[pipeline.depth].list_workers(stops.tolist())
+        pipeline.slowdown = self._intervals[pipeline.depth] / self._intervals[self._full_depth]
+
+    def _arrange_pipelines(self, pipelines: list[Pipeline], spares: list[IntArray]) -> None:
         stops = [self._list_stops(pipeline) for pipeline in pipelines]
         graph, link_delays = self._cell.context.contact_plan.graph, self._cell.view.get_link_delays()
+        move_factors = np.array([1 if item.backlog_s else IDLE_MOVE_FACTOR for item in pipelines])
         entry_delays = np.zeros((len(pipelines), len(self._boards.rings)))
         for ring, keys in enumerate(spares):
             indexes, templates = zip(*(self._ring_stops[item.depth][ring] for item in pipelines), strict=True)
             counts, records = [len(item) for item in indexes], np.concatenate(templates, dtype=STOP_DTYPE)
             owners = np.repeat(np.arange(len(pipelines)), counts)
             records["satellite"] = np.concatenate([a[b] for a, b in zip(stops, indexes, strict=True)])
-            records["move_cost_s"] *= np.array([1 if p.backlog_s else IDLE_MOVE_FACTOR for p in pipelines])[
-                owners
-            ]
+            records["move_cost_s"] *= move_factors[owners]
             records["entry_index"] = np.where(records["entry_index"] < 0, -1, owners)
             hop_delays = search_hop_delays(graph, link_delays, keys)
             satellites = assign_stops(keys, self._boards.kinds[keys], hop_delays, entry_delays, records)
@@ -135,8 +190,7 @@ class PipelineLayout:
                 if ring + 1 < len(spares):
                     entry_delays[index] = self._boards.get_delays(stops[index][indexes[index].max()])
         for pipeline, satellites in zip(pipelines, stops, strict=True):
-            pipeline.workers = self._shapes[pipeline.depth].list_workers(satellites.tolist())
-            pipeline.slowdown = self._intervals[pipeline.depth] / self._intervals[self._full_depth]
+            self._set_stops(pipeline, satellites)
 
     def _resize_pipelines(self, region: Region, pipelines: list[Pipeline], spares: list[IntArray]) -> None:
         """Sort pipelines along spares, and change their number and depths until they just fit."""

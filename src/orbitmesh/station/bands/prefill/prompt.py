@@ -15,20 +15,8 @@ from orbitmesh.station.bands.scheduler.backlog import WaitingWork
 from orbitmesh.station.bands.scheduler.cell import Cell
 from orbitmesh.station.bands.scheduler.scheduled_stream import ScheduledStream
 
-TRANSFER_COST_S = 2.0
-"""A running prompt changes all its workers only to save more than this, beyond the copy of their rows."""
-MOVE_COST_S = 0.05
-"""The same for one worker."""
-LANE_LOAD = 0.5
-"""The member of a lane that does not decode yet counts as this share of another pipeline's stop."""
-
 
 class Prompt:
-    """It starts on its pipeline's workers, and keeps each one for as long as nothing else needs the board.
-
-    The pipeline's later prompts may have other stops on those boards. The entrance paces them together.
-    """
-
     def __init__(
         self, cell: Cell, boards: Boards, stream: ScheduledStream, position_s: float, now: float
     ) -> None:
@@ -40,8 +28,6 @@ class Prompt:
         self._cell, self._boards = cell, boards
         self._position_s = position_s
         self._arrival_time = now
-        self._depth = -1
-        """That of the pipeline when the prompt took its workers, or -1 if it has yet to."""
         self.update_progress()
 
     def update_progress(self) -> None:
@@ -52,9 +38,6 @@ class Prompt:
         self.work_s = self._position_s * self.unstarted_count
         self.deadline = self._arrival_time + DEADLINE_PER_POSITION_S * self.unstarted_count
         self.sort_key = (not requirements.is_resume, self.deadline)
-
-    def join_pipeline(self, pipeline: Pipeline, keeps_workers: bool = False) -> None:
-        self.pipeline, self._depth = pipeline, pipeline.depth if keeps_workers else -1
 
     def get_queue_time(self, prompts: Iterable["Prompt"]) -> float:
         """Return the work of prompts that precedes this one, and the time by which it delays the others."""
@@ -76,59 +59,43 @@ class Prompt:
         costs, row_count = self._cell.context.costs, self.stream.requirements.context_length
         return costs.get_transmission_time(costs.kv_row_bytes) * (row_count - self.unstarted_count)
 
-    def choose_workers(self, pipeline_loads: FloatArray) -> Workers:
-        """pipeline_loads has each satellite's use by the pipelines, which is 1 for a stop of a busy one."""
+    def choose_workers(self) -> Workers:
+        """Return the pipeline's workers, except in the finished layers, and where the rows do not fit."""
         assert self.pipeline is not None
-        pipeline, boards, requirements = self.pipeline, self._boards, self.stream.requirements
-        planned = np.array(pipeline.workers)
-        present = np.array(self.stream.prefill.workers) if self.stream.prefill.workers else planned
-        is_working = self._cell.view.get_usable() & (boards.components == pipeline.region.component)
-        is_finished, workers = self._find_finished_tasks(is_working[present]), present.copy()
-        is_long = self.work_s > TRANSFER_COST_S + self.get_copy_time()
-        if self._depth < 0 or (pipeline.depth > self._depth and is_long):
-            workers, self._depth = np.where(is_finished, present, planned), pipeline.depth
-        elif self.unstarted_count and pipeline.workers[0] not in requirements.full_satellites:
-            workers[0] = planned[0]
-        has_rows = (workers == present) & bool(self.stream.prefill.workers)
-        if has_rows.all() and np.array_equal(workers, planned) and not requirements.full_satellites:
-            return self.stream.prefill.workers
-        loads = pipeline_loads.copy()
-        loads[planned], loads[planned[0]] = 0, 1
-        loads += LANE_LOAD * ~boards.is_spare
+        requirements, present = self.stream.requirements, self.stream.prefill.workers
+        if present == self.pipeline.workers and not requirements.full_satellites:
+            return present
+        workers, holders = np.array(self.pipeline.workers), np.array(present or [-1])
+        penalties = self._boards.get_penalties(self.pipeline.region)
+        workers = np.where(self._find_finished_tasks(penalties[holders] == 0), holders, workers)
+        needs_room = (np.arange(len(workers)) % TASKS_PER_LAYER == ATTENTION_TASK) & (workers != holders)
         free_counts = self._cell.budget.count_fitting_layers(requirements)
-        is_owner = np.arange(len(workers)) % TASKS_PER_LAYER == ATTENTION_TASK
-        np.subtract.at(free_counts, workers[is_owner & ~has_rows], 1)
-        lacks_room = is_owner & ~has_rows & (free_counts[workers] < 0)
-        lacks_room |= np.isin(workers, requirements.full_satellites)
-        is_contested = (
-            (workers != planned) & ~is_finished & ((loads[workers] >= LANE_LOAD) | ~is_working[workers])
-        )
-        for worker in dict.fromkeys(workers[lacks_room | is_contested].tolist()):
-            is_moved = (workers == worker) & (lacks_room | is_contested)
-            layer_count = int((is_moved & is_owner).sum())
-            others = np.unique(workers[~(is_moved | is_finished)])
-            costs = self._get_costs(worker, loads + np.bincount(others, minlength=len(loads)), layer_count)
-            is_full = free_counts < layer_count
-            is_full[list(requirements.full_satellites)], is_full[worker] = True, lacks_room[is_moved].any()
-            workers[is_moved] = substitute = (costs + NO_MEMORY_COST * is_full).argmin()
-            free_counts[substitute] -= layer_count
+        for task in np.flatnonzero(needs_room | np.isin(workers, requirements.full_satellites)).tolist():
+            if free_counts[workers[task]] <= 0:
+                holder = present[task] if present else -1
+                workers[task] = self._find_substitute(workers, task, holder, penalties, free_counts > 0)
+            free_counts[workers[task]] -= needs_room[task]
         return tuple(workers.tolist())
 
     def _find_finished_tasks(self, is_working: np.ndarray) -> np.ndarray:
         """Return whether each task's layer has no work left. is_working is by task."""
         requirements = self.stream.requirements
         if not requirements.finished_counts:
-            return np.zeros_like(is_working)
+            return np.zeros(1, bool)
         counts: IntArray = np.array(requirements.finished_counts)
         is_finished = counts >= requirements.prefill_count + counts[-1]
         is_finished[:-1] &= is_finished[1:]  # A layer's last quarters follow its report.
         return np.asarray(is_finished.repeat(TASKS_PER_LAYER) & is_working)
 
-    def _get_costs(self, worker: int, loads: FloatArray, layer_count: int) -> FloatArray:
-        """Return the time that the prompt would need with each satellite in place of worker."""
-        assert self.pipeline is not None
-        boards, work_s = self._boards, self._position_s * max(self.stream.requirements.prefill_count, 1)
-        costs = work_s * (1 + loads) / boards.idle_shares**2 + 2 * boards.get_delays(worker)
-        costs[worker] -= MOVE_COST_S + layer_count * self.get_copy_time()
-        costs[(boards.rings != boards.rings[worker]) | (boards.kinds != boards.kinds[worker])] = np.inf
-        return costs + boards.get_penalties(self.pipeline.region)
+    def _find_substitute(
+        self, workers: IntArray, task: int, holder: int, penalties: FloatArray, has_room: np.ndarray
+    ) -> int:
+        """Return the fastest satellite with the blocks of workers[task]. holder is the present one, or -1."""
+        boards, requirements, worker = self._boards, self.stream.requirements, workers[task]
+        loads = np.bincount(np.unique(workers), minlength=len(has_room)) + boards.is_pinned
+        loads[worker] = 0
+        costs = self._position_s * requirements.prefill_count * (1 + loads) / boards.idle_shares**2
+        costs += 2 * boards.get_delays(worker) + NO_MEMORY_COST * ~has_room
+        if holder >= 0 and holder not in requirements.full_satellites:
+            costs[holder] = self._position_s * requirements.prefill_count / boards.idle_shares[holder] ** 2
+        return int(np.where(boards.find_equivalents(worker), costs + penalties, np.inf).argmin())

@@ -11,7 +11,7 @@ from orbitmesh.protocol.scheduler_messages import Placement, StreamRequirements
 from orbitmesh.station.bands.prefill.boards import Boards, Region
 from orbitmesh.station.bands.prefill.chunk_size import choose_chunk_size
 from orbitmesh.station.bands.prefill.layout import Pipeline, PipelineLayout
-from orbitmesh.station.bands.prefill.prompt import TRANSFER_COST_S, Prompt
+from orbitmesh.station.bands.prefill.prompt import Prompt
 from orbitmesh.station.bands.scheduler.backlog import MAX_SLACK_S, Backlog, WaitingWork
 from orbitmesh.station.bands.scheduler.cell import Cell
 from orbitmesh.station.bands.scheduler.recovery_limit import RecoveryLimit
@@ -29,8 +29,8 @@ COLUMN_DELAY_S = 0.02
 TRAILING_ROW_COUNT = 16
 """The new rows whose copy to the lane is not hidden behind the prefill."""
 SHORT_POSITION_COUNT = 32
-IDLE_PIPELINE_LOAD = 0.2
-"""A prompt prefers an unused spare to a stop of an idle pipeline, which may soon have work."""
+TRANSFER_COST_S = 2.0
+"""A running prompt changes its pipeline only to save more than this, beyond the copy of its rows."""
 
 
 class PrefillScheduler:
@@ -54,8 +54,7 @@ class PrefillScheduler:
         if placement.workers:
             self._prompts[stream] = prompt = self._create_prompt(stream, now)
             if stream.requirements.prefill_count:
-                pipeline = self._layout.adopt_pipeline(stream.requirements.model, placement.workers)
-                prompt.join_pipeline(pipeline, keeps_workers=True)
+                prompt.pipeline = self._layout.adopt_pipeline(stream.requirements.model, placement.workers)
         return True
 
     def get_backlog(self, now: float) -> Backlog:
@@ -93,11 +92,8 @@ class PrefillScheduler:
                 yield
         if is_review:
             self._transfer_prompt()
-        loads = np.zeros(len(self._boards.rings))
-        for pipeline, queue in self._queues.items():
-            loads[list(pipeline.workers)] = 1.0 if queue else IDLE_PIPELINE_LOAD
         for prompt in prompts:
-            self._update_stream(prompt, prompt.choose_workers(loads), now)
+            self._update_stream(prompt, prompt.choose_workers(), now)
 
     def _update_prompts(self, streams: list[ScheduledStream], now: float) -> None:
         """A partition makes many streams lose their rows at once, so those get workers in turn."""
@@ -152,6 +148,7 @@ class PrefillScheduler:
                 self._queues[prompt.pipeline].append(prompt)
         for pipeline, prompts in self._queues.items():
             pipeline.backlog_s = sum(max(prompt.work_s, self._layout.hop_s) for prompt in prompts)
+            pipeline.copy_s = sum(prompt.get_copy_time() for prompt in prompts)
 
     def _needs_layout(self, regions: dict[Prompt, Region]) -> bool:
         return any(
@@ -189,7 +186,7 @@ class PrefillScheduler:
     def _join_pipeline(self, prompt: Prompt, pipeline: Pipeline) -> None:
         if prompt.pipeline and prompt in self._queues.get(prompt.pipeline, ()):
             self._queues[prompt.pipeline].remove(prompt)
-        prompt.join_pipeline(pipeline)
+        prompt.pipeline = pipeline
         self._queues[pipeline].append(prompt)
 
     def _transfer_prompt(self) -> None:
