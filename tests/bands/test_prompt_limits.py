@@ -56,7 +56,7 @@ def test_huge_prompts_leave_admission_open_while_a_pipeline_is_free():
 
 def test_slow_hosts_stretch_the_wait():
     loads = [predict_loads((10, "a", 1, 2, -1), slowdown=slowdown)[0]["a"] for slowdown in (1, 3)]
-    assert loads == pytest.approx([0.25, 0.75])
+    assert loads == pytest.approx([5 / MAX_WAIT_S, 15 / MAX_WAIT_S])
 
 
 def test_backlog_of_one_key_closes_no_other():
@@ -65,10 +65,10 @@ def test_backlog_of_one_key_closes_no_other():
 
 
 def test_key_with_more_weight_may_have_a_longer_backlog():
-    loads, _ = predict_loads((24, "a", 1, 2, 0), (24, "b", 3, 2, 0))
+    loads, _ = predict_loads((18, "a", 1, 2, 0), (18, "b", 3, 2, 0))
     assert loads["a"] > 1 > loads["b"]
 
 
 def test_many_keys_with_one_prompt_each_close_admission_for_a_new_key():
-    prompts = [(1, str(index), 1, 2, 0) for index in range(170)]
-    assert predict_loads(*prompts[:150])[1] < 1 < predict_loads(*prompts)[1]
+    prompts = [(1, str(index), 1, 2, 0) for index in range(130)]
+    assert predict_loads(*prompts[:110])[1] < 1 < predict_loads(*prompts)[1]

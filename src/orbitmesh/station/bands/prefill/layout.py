@@ -151,7 +151,10 @@ class PipelineLayout:
         for pipeline in pipelines:
             stops = self._list_stops(pipeline)
             counts = np.bincount(kinds[stops], minlength=len(free_counts))
-            if (counts <= free_counts).all():
+            # An adopted pipeline may have the workers of a shared one, or of a prompt's finished layers.
+            needs_other = np.array(self._shapes[pipeline.depth].needs_other_quarter[1:], bool)
+            is_valid = len(set(stops.tolist())) == len(stops) and np.diff(kinds[stops])[needs_other].all()
+            if is_valid and (counts <= free_counts).all():
                 free_counts -= counts
                 is_kept = is_free[stops]
                 is_free[stops] = False

@@ -15,6 +15,9 @@ from orbitmesh.station.bands.scheduler.backlog import WaitingWork
 from orbitmesh.station.bands.scheduler.cell import Cell
 from orbitmesh.station.bands.scheduler.scheduled_stream import ScheduledStream
 
+MAX_STARTED_PER_LAYER = 4
+"""More positions between the first and the last layer are queued at a slow stop, and count as unstarted."""
+
 
 class Prompt:
     def __init__(
@@ -34,7 +37,8 @@ class Prompt:
         """Call after a change of the stream's requirements."""
         requirements = self.stream.requirements
         counts = requirements.finished_counts or (0,)
-        self.unstarted_count = max(requirements.prefill_count + counts[-1] - max(counts), 0)
+        started_count = min(max(counts) - counts[-1], MAX_STARTED_PER_LAYER * len(counts))
+        self.unstarted_count = max(requirements.prefill_count - started_count, 0)
         self.work_s = self._position_s * self.unstarted_count
         self.deadline = self._arrival_time + DEADLINE_PER_POSITION_S * self.unstarted_count
         self.sort_key = (not requirements.is_resume, self.deadline)
@@ -80,12 +84,14 @@ class Prompt:
     def _find_finished_tasks(self, is_working: np.ndarray) -> np.ndarray:
         """Return whether each task's layer has no work left. is_working is by task."""
         requirements = self.stream.requirements
-        if not requirements.finished_counts:
+        if not (requirements.finished_counts and self.stream.prefill.workers):
             return np.zeros(1, bool)
         counts: IntArray = np.array(requirements.finished_counts)
         is_finished = counts >= requirements.prefill_count + counts[-1]
         is_finished[:-1] &= is_finished[1:]  # A layer's last quarters follow its report.
-        return np.asarray(is_finished.repeat(TASKS_PER_LAYER) & is_working)
+        # The workers of a layer hold complementary quarters, so they stay or go together.
+        is_finished &= is_working.reshape(-1, TASKS_PER_LAYER).all(axis=1)
+        return is_finished.repeat(TASKS_PER_LAYER)
 
     def _find_substitute(
         self, workers: IntArray, task: int, holder: int, penalties: FloatArray, has_room: np.ndarray

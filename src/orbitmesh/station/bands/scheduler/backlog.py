@@ -6,9 +6,9 @@ from typing import NamedTuple
 
 import numpy as np
 
-MAX_WAIT_S = 20.0
+MAX_WAIT_S = 15.0
 """A key gets no slot while a new prompt, or one of its admitted ones, is predicted to wait longer."""
-MAX_SLACK_S = 40.0
+MAX_SLACK_S = 45.0
 """A long prompt may also wait until its deadline, but only this much longer."""
 
 
