@@ -37,7 +37,9 @@ TYPICAL_POSITION_COUNT = 64
 """Weighs a pipeline's stop time against its hops."""
 SHIFT_STALL_S = 0.1
 """A shift of a pipeline's stops stalls it for this long, plus the copy of a layer's rows."""
-SHIFT_FACTOR = 3.0
+QUEUE_STALL_SHARE = 0.05
+"""A stall also lengthens the queue, and so counts as longer by this share of the pipeline's backlog."""
+SHIFT_FACTOR = 2.0
 """Busy pipelines shift once their replaced stops have added this multiple of that stall to their hops."""
 SHARED_MOVE_FACTOR = 2.0
 """A stop of a shared pipeline moves only to a board that is this many times faster."""
@@ -116,7 +118,11 @@ class PipelineLayout:
             component = max(counts, key=lambda key: (key >= 0, counts[key]))
             pipeline.region = Region(pipeline.region.model, component)
             groups.get(pipeline.region, []).append(pipeline)
-        stall_s = sum(SHIFT_STALL_S + item.copy_s for item in self.pipelines if item.backlog_s)
+        stall_s = sum(
+            SHIFT_STALL_S + item.copy_s + QUEUE_STALL_SHARE * item.backlog_s
+            for item in self.pipelines
+            if item.backlog_s
+        )
         if may_shift := self._detour_s >= SHIFT_FACTOR * stall_s:
             self._detour_s = 0.0
         self._boards.is_pinned[:] = False

@@ -91,7 +91,7 @@ class Prompt:
         is_finished[:-1] &= is_finished[1:]  # A layer's last quarters follow its report.
         # The workers of a layer hold complementary quarters, so they stay or go together.
         is_finished &= is_working.reshape(-1, TASKS_PER_LAYER).all(axis=1)
-        return is_finished.repeat(TASKS_PER_LAYER)
+        return np.repeat(is_finished, TASKS_PER_LAYER)
 
     def _find_substitute(
         self, workers: IntArray, task: int, holder: int, penalties: FloatArray, has_room: np.ndarray
