@@ -10,7 +10,7 @@ from orbitmesh.placement.bands.pipeline_shape import ATTENTION_TASK, TASKS_PER_L
 from orbitmesh.protocol.prefill_messages import Workers
 from orbitmesh.satellite.bands.prefill.prompt_order import DEADLINE_PER_POSITION_S
 from orbitmesh.station.bands.prefill.boards import NO_MEMORY_COST, Boards
-from orbitmesh.station.bands.prefill.layout import Pipeline
+from orbitmesh.station.bands.prefill.pipeline import Pipeline
 from orbitmesh.station.bands.scheduler.backlog import WaitingWork
 from orbitmesh.station.bands.scheduler.cell import Cell
 from orbitmesh.station.bands.scheduler.scheduled_stream import ScheduledStream

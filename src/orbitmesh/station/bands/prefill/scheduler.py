@@ -10,7 +10,8 @@ from orbitmesh.protocol.prefill_messages import Workers, list_owners
 from orbitmesh.protocol.scheduler_messages import Placement, StreamRequirements
 from orbitmesh.station.bands.prefill.boards import Boards, Region
 from orbitmesh.station.bands.prefill.chunk_size import choose_chunk_size
-from orbitmesh.station.bands.prefill.layout import Pipeline, PipelineLayout
+from orbitmesh.station.bands.prefill.layout import PipelineLayout
+from orbitmesh.station.bands.prefill.pipeline import Pipeline, PipelineDepths
 from orbitmesh.station.bands.prefill.prompt import Prompt
 from orbitmesh.station.bands.scheduler.backlog import MAX_SLACK_S, Backlog, WaitingWork
 from orbitmesh.station.bands.scheduler.cell import Cell
@@ -29,6 +30,7 @@ COLUMN_DELAY_S = 0.02
 TRAILING_ROW_COUNT = 16
 """The new rows whose copy to the lane is not hidden behind the prefill."""
 SHORT_POSITION_COUNT = 32
+"""For admission, every prompt has at least this many positions."""
 TRANSFER_COST_S = 2.0
 """A running prompt changes its pipeline only to save more than this, beyond the copy of its rows."""
 
@@ -39,7 +41,8 @@ class PrefillScheduler:
     def __init__(self, cell: Cell) -> None:
         self._cell = cell
         self._boards = Boards(cell)
-        self._layout = PipelineLayout(cell, self._boards)
+        self._depths = PipelineDepths(cell, self._boards.has_whole_experts)
+        self._layout = PipelineLayout(cell, self._boards, self._depths)
         self._layout_time = -math.inf
         self._prompts: dict[ScheduledStream, Prompt] = {}
         self._queues: dict[Pipeline, list[Prompt]] = {}
@@ -59,7 +62,7 @@ class PrefillScheduler:
 
     def get_backlog(self, now: float) -> Backlog:
         prompts = [prompt.describe_work(now) for prompt in self._prompts.values() if prompt.unstarted_count]
-        position_s = self._layout.stop_time.get_interval(0, 1)
+        position_s = self._depths.stop_time.get_interval(0, 1)
         prompts += [
             WaitingWork(item.scope, item.weight, position_s * item.prefill_count, MAX_SLACK_S, is_resume=True)
             for item in self._postponed
@@ -123,7 +126,7 @@ class PrefillScheduler:
     def _create_prompt(self, stream: ScheduledStream, now: float) -> Prompt:
         length, count = stream.requirements.context_length, stream.requirements.prefill_count
         size = choose_chunk_size(self._cell.context, count, 0.0)
-        position_s = self._layout.stop_time.get_interval(length - count // 2, size) / size
+        position_s = self._depths.stop_time.get_interval(length - count // 2, size) / size
         return Prompt(self._cell, self._boards, stream, position_s, now)
 
     def _update_boards(self, streams: list[ScheduledStream]) -> None:
@@ -147,7 +150,7 @@ class PrefillScheduler:
             if prompt.pipeline in self._queues and prompt.stream.requirements.prefill_count:
                 self._queues[prompt.pipeline].append(prompt)
         for pipeline, prompts in self._queues.items():
-            pipeline.backlog_s = sum(max(prompt.work_s, self._layout.hop_s) for prompt in prompts)
+            pipeline.backlog_s = sum(max(prompt.work_s, self._depths.hop_s) for prompt in prompts)
             pipeline.copy_s = sum(prompt.get_copy_time() for prompt in prompts)
 
     def _needs_layout(self, regions: dict[Prompt, Region]) -> bool:
@@ -175,7 +178,7 @@ class PrefillScheduler:
             owners = list(list_owners(pipeline.workers))
             costs[pipeline] = (
                 self._get_time(prompt, pipeline) * (1 + lacks_room[owners].any())
-                + self._layout.hop_s * len(set(pipeline.workers))
+                + self._depths.hop_s * len(set(pipeline.workers))
                 + float(copy_costs[owners].mean())
             )
         return min(costs.items(), key=lambda item: item[1])
