@@ -47,7 +47,7 @@ Under load, clients sent sampled streams with keys, disconnected, resumed, repea
 | 6 | The directories are cloned after an interrupted start | 3 of 3 lost, and the clone's 12 served | Both copies completed the same start id | e5b2ec2 |
 | 7 | A restore from before a rollout whose source is deleted | The earlier store never serves again | `models/` was shared, and the new store deleted the only copy | e5b2ec2 |
 | 8 | A migrated store in an external etcd is rolled back | One of its ids refuses, and another serves: 3 streams absent | Each name opened it, with witnesses of its own | e5b2ec2 |
-| 9 | Hosts rejoin in turn with empty directories, each after the previous `ready` | Service stops. A restart of everything takes over 240 s, against 30 s with empty directories | A rejoining host is ready with about 1% of its blocks, and records a preload that never ran | None yet |
+| 9 | Hosts rejoin in turn with empty directories, each after the previous `ready` | Service stops. A restart of everything takes over 240 s, against 30 s with empty directories | A rejoining host is ready with about 1% of its blocks, and records a preload that never ran | c84a133 preloads at the next cold start. Replacing hosts in turn still needs a wait, which the docs name |
 | 10 | All three etcd databases are truncated | `up` restarts the members, and neither serves nor exits in 50 s | A crash of etcd is always retried | None yet |
 
 Faults 1, 2, 4 and 6 are the four losses, and 1b, 5 and 7 the three outages. The minor faults 3 and 8 were fixed too.

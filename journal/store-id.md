@@ -68,6 +68,8 @@ Two random trials ran before the tester's corrections:
 - 52 starts drew each host's directory from current, old, empty, foreign and earlier, with at least one current: 23 with etcd and 29 embedded. 30 replayed every confirmed stream, and 22 exited, each as predicted. No file of another store changed.
 - 15 cold starts with etcd each had two rounds of SIGKILL within 3 s of the agreement, and four lost a directory. All became ready with every stream.
 
+After the corrections, 14 more such starts with etcd and 10 more rounds of kills gave no fault.
+
 `tests/store/test_agreement.py` checks all 127 combinations of seven kinds of directories that include a current one, for both stores, with and without the option.
 
 **Size.** The id, the deletions and the migration removed 1,376 lines of source and added 879. The restore, the export and the corrections then used up that gain: about 1,860 lines were added in all, and 1,820 removed.
