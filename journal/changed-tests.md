@@ -166,3 +166,29 @@ The author of [the change](store-id.md) wrote this list. No timeout, limit or se
 | Three tests of etcd logs that are all old | The same message, as an error instead of a wait |
 | The tests of a restore in place | Replaced by `test_initialization` and `test_exports` |
 | `test_cluster_replays_and_continues_the_old_streams`, `test_aborted_preload_invalidates_the_previous_one` | Their constructed stores gained the two control keys that every release wrote |
+
+## Review of 49eef28 to 91010f5
+
+The independent review read every changed or deleted test in that range, and wrote none of them. `audit/` is unchanged, and no remaining fault test has another limit, timing or seed.
+Generations, omitted hosts, learners, restores in place and the release of an `Idempotency-Key` are gone by design. Most other changes only rename. Nobody else has read the tests below.
+
+| No longer guarded, or looser | Now |
+|---|---|
+| A restore keeps the epoch counter | [A regression](bugs/second-restore-reuses-epochs.md), with an expected failure |
+| The fence against an earlier store's or a replaced host's processes | `test_store_isolation` tries their certificates on a real member. It fails if the keys omit the id |
+| A start refuses an unused or partly restored store | The same file has three cases, which fail without the check |
+| Another store's files stay unopened and unchanged. `test_agreement` has no files, and applies `--store-id` itself | The same file has 12 combinations of real directories, with and without the option, and a foreign `store-0`. It fails if the directory's id overrides the option |
+| A restore waits for a full store | A test with a mock, which fails without the retry. No test restores into a real full etcd |
+| A rolled-back etcd refuses reads and writes | Again in `test_rollback_of_every_disk_is_refused`, which also checks that nothing was written |
+| A deployed model outlasts the loss of its source and the store together. `test_rollout_hosts` now keeps the source during the restore | A third case of `test_deployed_model_continues` |
+| `test_moved_members` called the check directly | It creates the `HostStore`, and fails if that omits the check |
+| A released directory's witness is read; a grammar has the quoted key | Both are asserted again |
+
+| Former expected failure | Equivalent |
+|---|---|
+| A foreign directory at the upgrade | It covered only the migration. `test_store_isolation` has the original three hosts, and requires the exit |
+| Most hosts have the earlier store | `test_agreement` requires the exit |
+| One earlier directory after a restore | It counts as empty only with `--store-id`, and otherwise stops the start, by design |
+| A full store outranks an omitted host | It had none. The fence needs no write, and is now tested, though not on a full store |
+| A learner blocks a voter | A refusal by design, followed by an export with every stream |
+| A host is lost after the first member has started | It had none. The same faults are now followed by the host's replacement, and a read |

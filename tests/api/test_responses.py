@@ -137,7 +137,7 @@ def test_typed_result_and_options(station, strict_client):
         {"ship": "7"},
         0.5,
     )
-    assert (sampling.temperature, sampling.seed) == (0.5, 3) and "name" in sampling.grammar
+    assert (sampling.temperature, sampling.seed) == (0.5, 3) and r'"\"name\""' in sampling.grammar
 
 
 @pytest.mark.parametrize(

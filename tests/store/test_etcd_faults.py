@@ -21,7 +21,7 @@ from orbitmesh.store.etcd import maintenance as etcd_maintenance
 from orbitmesh.store.etcd.log import LogPosition, read_log_position
 from orbitmesh.store.etcd.members import QUOTA_VARIABLE, MemberDisk, MemberReport, create_command
 from orbitmesh.store.etcd.start import StaleLogsError, choose_source
-from orbitmesh.store.interface import StoreFullError, StoreUnavailableError
+from orbitmesh.store.interface import StaleStoreError, StoreFullError, StoreUnavailableError
 from orbitmesh.store.retries import retry_store_call
 from orbitmesh.store.witness import Evidence, Witness
 from tests.support.store_processes import EtcdCluster, execute_with_retries, pause_process, stop_process
@@ -273,6 +273,15 @@ def test_rollback_of_every_disk_is_refused(cluster, client, run):
     for member in cluster.members:
         with pytest.raises(StaleLogsError, match="every member's disk is old or empty"):
             run(cluster.wait_for_proof(member))
+
+    cluster.witness = Witness()  # The members start, as if only the client had witnessed the last write.
+    run(cluster.start_all_members())
+    for transaction in (READ_ALL, Transaction(writes={"refused": b"1"})):
+        with pytest.raises(StaleStoreError, match="rolled back or emptied"):
+            run(retry_store_call(lambda transaction=transaction: client.execute([transaction])))
+    new_client = create_store_client(cluster.url, None, cluster.tls)
+    assert read_keys(run, new_client) == {"first"}
+    run(new_client.close())
 
 
 @pytest.mark.parametrize("seed", SEEDS)

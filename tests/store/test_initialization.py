@@ -20,6 +20,7 @@ from orbitmesh.scenario.loading import load_scenario
 from orbitmesh.station.streams.records import SavedToken, encode_struct
 from orbitmesh.store.backup import is_store_initialized
 from orbitmesh.store.embedded.sqlite import SqliteStore
+from orbitmesh.store.interface import StoreFullError
 from tests.control.test_drains import set_drained_nodes
 from tests.control.test_rollouts import BANDS, LANES, list_held_models, wait_for_end, wait_for_phase
 from tests.support.backups import (
@@ -107,6 +108,20 @@ def test_interrupted_restore_is_repeated_and_its_late_writes_change_nothing(stat
     store.execute(sent_transactions)
     initialize(client)
     assert read_entries(store) == later_entries
+
+
+def test_restore_waits_while_the_store_is_full(state, initialize, tmp_path, monkeypatch):
+    store, errors = SqliteStore(":memory:"), [StoreFullError("the store is full")] * 3
+    monkeypatch.setattr("orbitmesh.runtime.launcher.store.initialization.FULL_STORE_RETRY_DELAY_S", 0)
+    stage_restore(state, write_entries(STREAM_ENTRIES, tmp_path / "backup"))
+
+    async def execute_unless_full(transactions):
+        if errors and transactions[0].writes:
+            raise errors.pop()
+        return store.execute(transactions)
+
+    initialize(SimpleNamespace(execute=execute_unless_full))
+    assert not errors and read_entries(store, "streams/") == STREAM_ENTRIES
 
 
 def test_damaged_or_oversized_backup_is_refused_before_any_write(state, initialize, tmp_path):

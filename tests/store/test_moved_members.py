@@ -3,9 +3,9 @@
 import pytest
 
 from orbitmesh.errors import UsageError
-from orbitmesh.runtime.host.ports import check_member_addresses
 from orbitmesh.runtime.host.state_directory import StateDirectory
 from orbitmesh.store.etcd.members import EtcdMember
+from tests.store.test_store_isolation import create_host_store
 
 
 @pytest.mark.parametrize("indexes", [(0, 1, 2), (0, 2)])
@@ -17,7 +17,7 @@ def test_cluster_file_that_moves_every_member_is_refused_unless_the_store_is_new
 
     def check_address(address, store_id):
         members = [EtcdMember(f"store-{i}", address, 5000 + 2 * i, 5001 + 2 * i) for i in range(3)]
-        check_member_addresses(members, state.find_single_host_etcd_port(store_id))
+        create_host_store(state, store_id=store_id, members=members)
 
     check_address("127.0.0.1", "used")
     with pytest.raises(UsageError, match="moves all three"):

@@ -1,12 +1,15 @@
 """The state directories and backups that 8b50e60 (release 0.1.0), 022d613 and 6d5362c wrote open whole."""
 
 import json
+import shutil
 import signal
 from contextlib import ExitStack
 
 import httpx
 import pytest
 
+from orbitmesh.runtime.host.state_directory import StateDirectory, read_host_evidence
+from orbitmesh.runtime.host.store_migration import migrate_store
 from orbitmesh.store.backup import read_backup
 from tests.runtime.test_hosts import CLUSTER_KEY, HOST_NAMES
 from tests.store.test_cluster_disks import get_start_error
@@ -37,6 +40,14 @@ def test_directory_of_one_host_opens(tmp_path, release, store):
     extract_archive(release, store, tmp_path)
     with start_cluster(tmp_path, MODEL_DIRECTORY, *RETENTION_OPTIONS) as cluster:
         check_released_streams(cluster, tmp_path)
+
+
+@pytest.mark.parametrize("release", ["022d613", "6d5362c"])
+@STORES
+def test_migration_keeps_the_witnessed_revision(tmp_path, release, store):
+    state = StateDirectory(extract_archive(release, store, tmp_path) / "state")
+    migrate_store(state, "released")
+    assert read_host_evidence(state.path, state.find_store_id()).revision > 0
 
 
 @RELEASES
@@ -87,11 +98,14 @@ def test_etcd_with_a_learner_is_exported_and_restored(tmp_path):
         check_released_streams(cluster, tmp_path)
 
 
-@pytest.mark.parametrize(("release", "is_restored"), [("022d613", False), ("6d5362c", True)])
-def test_deployed_model_continues(tmp_path, release, is_restored):
+@pytest.mark.parametrize(("release", "backup_format"), [("022d613", None), ("6d5362c", 1), ("6d5362c", 2)])
+def test_deployed_model_continues(tmp_path, release, backup_format):
     """The model's source is gone, so only the state directory has its weights."""
     extract_archive(release, "embedded-rollout", tmp_path)
-    if is_restored:
+    if backup_format == 2:
+        run_command("backup", tmp_path / "streams.backup", tmp_path / "state", "--offline")
+        shutil.rmtree(tmp_path / "state/store-0")
+    if backup_format:
         run_command("restore", tmp_path / "streams.backup", tmp_path / "state")
     deployed = json.loads((tmp_path / "streams.json").read_bytes())["streams"]["deployed"]
     with start_cluster(tmp_path, MODEL_DIRECTORY, *ROLLOUT_OPTIONS) as cluster:
