@@ -1,8 +1,11 @@
 """A batch on real processes."""
 
+import shutil
+
 import httpx
 
 from orbitmesh.model.reference import ReferenceDecoder
+from tests.support.backups import run_command
 from tests.support.batches import (
     create_client,
     encode_line,
@@ -46,3 +49,19 @@ def test_batch_outlasts_its_station_and_a_restart_and_is_billed_once(
         body = create_body(int(result["custom_id"]))
         expected = ReferenceDecoder(tiny_model).decode(body["prompt"], body["max_tokens"], True)
         assert result["response"]["body"]["choices"][0]["token_ids"] == expected.token_ids
+
+
+def test_restored_backup_has_the_files_and_continues_the_batch(tmp_path, tiny_model_directory):
+    content = encode_line("0", create_body(0)) + b"\n" + encode_line("1", create_body(3))
+    with start_cluster(tmp_path, tiny_model_directory) as cluster:
+        client = create_client(cluster.station_urls[0])
+        batch = submit_batch(client, content)
+        wait_until(lambda: client.batches.retrieve(batch.id).request_counts.completed)
+        run_command("backup", tmp_path / "backup", cluster.state_directory)
+    shutil.rmtree(cluster.state_directory)
+    run_command("restore", tmp_path / "backup", cluster.state_directory)
+    with start_cluster(tmp_path, tiny_model_directory) as cluster:
+        client = create_client(cluster.station_urls[0])
+        assert client.files.content(batch.input_file_id).content == content
+        batch = wait_for_end(client, batch.id, 120)
+        assert (batch.error_file_id, list_custom_ids(client, batch)) == (None, [0, 1])
