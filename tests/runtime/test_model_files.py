@@ -72,11 +72,11 @@ def test_released_model_stays_intact_for_a_node_that_has_mapped_it(next_model, t
     assert catalog.get_digest("head") == next_model.catalog.get_digest("head")
 
 
-def test_another_store_deletes_no_weights_of_the_earlier_one(tiny_model, next_model, tmp_path):
+def test_another_store_deletes_no_weights_of_the_earlier_one(next_model, tmp_path):
     model = next_model.identity.weights_digest
 
     def start_store(previous_id, store_id):
-        files = ModelFiles(tiny_model.catalog, tmp_path)
+        files = ModelFiles(next_model.catalog, tmp_path)
         files.switch_store(previous_id, store_id)
         files.load_saved_models()
         return files
