@@ -63,3 +63,20 @@ def test_next_cold_start_preloads_a_host_that_joined_with_an_empty_directory():
 
     starts = [start_host(is_rejoining) for is_rejoining in (True, True, False, False)]
     assert starts == [(False, False), (False, False), (True, True), (False, False)]
+
+
+def test_wait_for_blocks_ends_once_each_satellite_that_can_fetch_has_been_complete():
+    """Satellite 2 is killed, 3 is isolated, no plan names 4, and 5 belongs to another host."""
+    complete, incomplete = ({"epochs": [[0, 1]], "incomplete_epochs": epochs} for epochs in ([], [[0, 1]]))
+    details = {0: [complete], 1: [{}, {"epochs": [], "incomplete_epochs": []}, incomplete, complete]}
+    launcher = Launcher.__new__(Launcher)
+    launcher._layout = MagicMock(local_nodes=frozenset(range(5)))
+    cluster = launcher._cluster = MagicMock()
+    cluster.deployment.context.nodes.satellites = range(6)
+    cluster.plans.records = {0: MagicMock(**{"plan.satellite_blocks": [0, 1, 2, 3, 5]})}
+    host = launcher._local_host = MagicMock()
+    host.faults.get_node_state = lambda node: "killed" if node == 2 else "running"
+    host.faults.get_link_faults = lambda node: MagicMock(is_isolated=node == 3)
+    host.get_node_status = lambda node: MagicMock(**{"report.details": details.get(node, [{}]).pop(0)})
+    asyncio.run(asyncio.wait_for(launcher._wait_for_blocks(), 60))
+    assert details == {0: [], 1: []}

@@ -271,6 +271,8 @@ class Launcher:
         await wait_until(self._are_nodes_ready, "the stations to be able to serve", self._get_unready_reason)
         cluster.ready_time = cluster.get_time()
         cluster.sample_counters()
+        if not is_preloaded:
+            await self._wait_for_blocks()
         address, port = self._programs.ports.admin_address
         stations, uncovered = cluster.deployment.context.nodes.stations, self._find_uncovered_stations()
         for station in sorted(uncovered):
@@ -286,6 +288,33 @@ class Launcher:
             f"dashboard at http://{address}:{port}/",
             flush=True,
         )
+
+    async def _wait_for_blocks(self) -> None:
+        """The host already relays and serves, but its satellites cannot yet replace those of another host.
+
+        Each satellite must be complete only once, because later plans assign further blocks.
+        """
+        nodes = self._cluster.deployment.context.nodes
+        awaited = set(self._layout.local_nodes.intersection(nodes.satellites))
+
+        def have_satellites_fetched() -> bool:
+            records = self._cluster.plans.records.values()
+            holders = {satellite for record in records for satellite in record.plan.satellite_blocks}
+            awaited.intersection_update([node for node in awaited & holders if self._is_fetching(node)])
+            return not awaited
+
+        await wait_until(
+            have_satellites_fetched,
+            "the satellites to fetch their blocks",
+            lambda: f": {len(awaited)} remain, such as {nodes.get_name(min(awaited))}",
+        )
+
+    def _is_fetching(self, satellite: int) -> bool:
+        """A satellite without a plan lacks no block yet. One that a fault stops or isolates cannot fetch."""
+        faults, details = self._local_host.faults, self._local_host.get_node_status(satellite).report.details
+        if faults.get_node_state(satellite) != "running" or faults.get_link_faults(satellite).is_isolated:
+            return False
+        return not details.get("epochs") or bool(details["incomplete_epochs"])
 
     def _save_manifest(self) -> None:
         with convert_full_disk_error(self._programs.options.state_directory):
