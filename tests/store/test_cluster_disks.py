@@ -14,6 +14,9 @@ import pytest
 
 from orbitmesh.runtime.common.disks import TEMPORARY_NAME
 from orbitmesh.store.etcd.gateway import EtcdGateway
+from orbitmesh.store.etcd.log import LogPosition
+from orbitmesh.store.etcd.members import MemberReport
+from orbitmesh.store.etcd.start import find_blocking_members
 from orbitmesh.store.etcd.tls import TlsFiles
 from tests.support.cluster import RunningCluster, start_cluster, wait_until
 
@@ -135,6 +138,33 @@ def test_satellite_with_a_full_disk_keeps_running(tmp_path, tiny_model_directory
 def etcd_cluster(tmp_path, tiny_model_directory):
     with start_cluster(tmp_path, tiny_model_directory, "--store", "etcd") as cluster:
         yield cluster
+
+
+def test_damaged_etcd_databases_end_the_start_until_they_are_moved_away(tmp_path, tiny_model_directory):
+    with start_cluster(tmp_path, tiny_model_directory, "--store", "etcd") as cluster:
+        create_stream(cluster)
+        directories = [get_store_directory(cluster, f"store-{index}") for index in range(3)]
+    for directory in directories:
+        os.truncate(directory / "etcd/member/snap/db", 9000)
+    error = get_start_error(tmp_path, tiny_model_directory)
+    assert f"/{directories[0].name}" in error and "move that data out" in error
+    for directory in directories:
+        directory.rename(tmp_path / directory.parent.name)
+    assert "--accept-stale-store" in get_start_error(tmp_path, tiny_model_directory)
+
+
+@pytest.mark.parametrize(
+    ("log_indexes", "failing_names", "expected_names"),
+    [((9, 9, 9), "a", ""), ((9, 9, 8), "a", ""), ((9, 8, 8), "a", "a"), ((9, 9, 9), "ab", "ab")],
+)
+def test_failing_members_block_a_start_only_without_a_current_quorum(
+    log_indexes, failing_names, expected_names
+):
+    reports = {
+        name: MemberReport(False, LogPosition(1, index), LogPosition(), is_failing=name in failing_names)
+        for name, index in zip("abc", log_indexes, strict=True)
+    }
+    assert find_blocking_members(reports) == list(expected_names)
 
 
 def test_stale_etcd_members_do_not_outvote_the_intact_one(etcd_cluster):

@@ -1,7 +1,5 @@
 """Restores under `orbitmesh up`, on one host and on several."""
 
-import pytest
-
 from orbitmesh.protocol.lane_records import LAST_EPOCH_KEY, add_checksums
 from orbitmesh.runtime.launcher.store.initialization import EPOCH_GAP
 from tests.store.test_cluster_disks import create_stream, replay_stream, wait_for_replay
@@ -29,7 +27,6 @@ def test_restore_creates_a_store_with_later_epochs_and_keeps_the_earlier_one(tmp
         assert wait_for_replay(cluster, later_stream) == later_stream["choices"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only the backup's counter gives the epoch")
 def test_second_restore_of_one_backup_reuses_no_epoch_of_the_directory(tmp_path, tiny_model_directory):
     backup_path, epochs = write_entries(add_checksums({LAST_EPOCH_KEY: b"7"}), tmp_path / "backup"), []
     for placement in ("mesh", "pipeline"):

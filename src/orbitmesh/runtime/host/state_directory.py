@@ -55,6 +55,8 @@ class Manifest(msgspec.Struct):
     rollout_snapshot: RolloutSnapshot | None = None
     store_id: str = ""
     """The store that the last start found initialized, and whose plans the satellites' disks have."""
+    last_epoch: int = 0
+    """The highest epoch counter that any start has found. A restore continues above it."""
     accepted_store_id: str = ""
     """The id of the last restore that --accept-stale-store staged, which holds for that start only."""
     migrated_store_id: str = ""

@@ -46,6 +46,8 @@ class MemberReport(msgspec.Struct, frozen=True):
     previous_position: LogPosition
     proposed_peer_urls: frozenset[str] = frozenset()
     """The addresses in a running member's log, which it lists only once it has replayed them."""
+    is_failing: bool = False
+    """Whether etcd has exited repeatedly from the member's own data, in a launch that has not served."""
 
     @property
     def best_position(self) -> LogPosition:

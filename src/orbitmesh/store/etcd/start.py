@@ -31,6 +31,8 @@ from orbitmesh.store.interface import RECOVERY_ADVICE, StaleStoreError, StoreUna
 from orbitmesh.store.witness import Evidence, EvidenceTable
 
 RETRY_DELAY_S = 0.2
+COPY_OPTION = "--initial-cluster-state=existing"
+"""Is in the command of a member that starts empty, and copies another member's data."""
 
 
 class UnprovenStartError(Exception):
@@ -68,6 +70,15 @@ def choose_source(name: str, reports: Mapping[str, MemberReport], evidence: Evid
         error_type = LockPriorityError if names.index(name) < names.index(behind[0]) else UnprovenStartError
         raise error_type(f"its log is behind that of {holder}; waiting for {behind[0]} to catch up first")
     return running[0]
+
+
+def find_blocking_members(reports: Mapping[str, MemberReport]) -> list[str]:
+    """Return the failing members if they prevent a quorum. Otherwise they will copy the others' data."""
+    best = max(report.best_position for report in reports.values())
+    failing = [name for name, report in reports.items() if report.is_failing]
+    intact = [report for report in reports.values() if not report.is_failing]
+    has_source = any(report.best_position == best for report in intact)
+    return [] if has_source and len(intact) > len(failing) else failing
 
 
 @dataclass(frozen=True)
@@ -122,7 +133,7 @@ class MemberStarter:
             return self._prepare_copy(entries)
         self.disk.activate_best_data()
         peer_urls = {each.name: each.peer_url for each in self.members}
-        return _get_cluster_options(peer_urls, "new")  # etcd ignores them unless its disk is empty.
+        return [_get_cluster_option(peer_urls), "--initial-cluster-state=new"]  # Only for an empty disk.
 
     def _prepare_copy(self, entries: Sequence[dict[str, Any]]) -> list[str]:
         self.disk.deactivate_data()
@@ -130,7 +141,7 @@ class MemberStarter:
         peer_urls = {
             each.name: entry["peerURLs"][0] for each in self.members if (entry := find_entry(entries, each))
         }
-        return _get_cluster_options(peer_urls, "existing")
+        return [_get_cluster_option(peer_urls), COPY_OPTION]
 
     async def _are_peers_serving(self) -> bool:
         """Return whether both have applied all that is committed. Raises StaleStoreError.
@@ -265,6 +276,5 @@ async def update_peer_url(gateway: EtcdGateway, member: EtcdMember) -> list[dict
     return entries
 
 
-def _get_cluster_options(peer_urls: Mapping[str, str], state: str) -> list[str]:
-    peers = ",".join(f"{name}={url}" for name, url in peer_urls.items())
-    return [f"--initial-cluster={peers}", f"--initial-cluster-state={state}"]
+def _get_cluster_option(peer_urls: Mapping[str, str]) -> str:
+    return "--initial-cluster=" + ",".join(f"{name}={url}" for name, url in peer_urls.items())

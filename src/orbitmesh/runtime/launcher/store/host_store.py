@@ -33,9 +33,9 @@ from orbitmesh.runtime.host.state_directory import (
 from orbitmesh.runtime.host.store_migration import migrate_store
 from orbitmesh.runtime.launcher.store.agreement import ColdStart, StoreClaim, choose_store, find_conflict
 from orbitmesh.runtime.launcher.store.exports import stage_stale_store
-from orbitmesh.runtime.launcher.store.initialization import initialize_store
+from orbitmesh.runtime.launcher.store.initialization import initialize_store, read_last_epoch
 from orbitmesh.runtime.launcher.store.restores import read_pending_store_id, stage_restore
-from orbitmesh.scenario.nodes import NodeDirectory
+from orbitmesh.scenario.nodes import STORE_COUNT, NodeDirectory
 from orbitmesh.store.backup import is_store_initialized
 from orbitmesh.store.client import DeferredStoreClient, StoreClient, create_store_client
 from orbitmesh.store.embedded.sqlite import SqliteStore
@@ -43,7 +43,14 @@ from orbitmesh.store.etcd.client import list_store_ids
 from orbitmesh.store.etcd.gateway import EtcdGateway
 from orbitmesh.store.etcd.maintenance import MemberMaintainer
 from orbitmesh.store.etcd.members import EtcdMember, MemberDisk, MemberReport, get_quota_bytes
-from orbitmesh.store.etcd.start import RETRY_DELAY_S, MemberStarter, StaleLogsError, UnprovenStartError
+from orbitmesh.store.etcd.start import (
+    COPY_OPTION,
+    RETRY_DELAY_S,
+    MemberStarter,
+    StaleLogsError,
+    UnprovenStartError,
+    find_blocking_members,
+)
 from orbitmesh.store.etcd.tls import get_host_files, write_host_credentials
 from orbitmesh.store.interface import (
     ACCEPT_OPTION,
@@ -61,6 +68,8 @@ MEMBER_REPORT_TIMEOUT_S = 10.0
 EVIDENCE_SYNC_INTERVAL_S = 1.0
 WAIT_WARNING_DELAY_S = 5.0
 MAX_NAMED_HOST_COUNT = 8
+MAX_MEMBER_EXIT_COUNT = 4
+"""An intact member can exit too, if it starts empty while the others hold their first election."""
 STARTS_NAME = "store-starts"
 CANCELLED_RESTORE_NAME = "cancelled-restore"
 REPLACEMENT_ADVICE = "if one is lost, give its entry in --cluster to a launcher with an empty directory"
@@ -111,6 +120,9 @@ class HostStore:
         """The embedded store's last commit. It is not in _evidence, whose revisions need no further sync."""
         self._shared_texts = SharedSlots(2, str)
         """For the forked processes: the id of the open store, and the result of describe_missing_hosts."""
+        self._start_counts = SharedSlots(STORE_COUNT, int)
+        """By member index, the consecutive starts from its own data in this launch."""
+        self._has_served = False
         self.maintainers: dict[str, MemberMaintainer] = {}
         self._witness: Witness | None = None
         self._has_opened = asyncio.Event()
@@ -181,6 +193,7 @@ class HostStore:
 
     async def ensure_initialized(self, store: StoreClient, deployment: Deployment) -> None:
         """Only a host with the store's pending restore initializes it. Raises StoreUnavailableError."""
+        await self._check_failing_members()
         if self._claim.has_pending_restore:
             quota_bytes = get_quota_bytes() if self._members else None
             path = self._state.get_pending_restore_path()
@@ -190,6 +203,9 @@ class HostStore:
             claim.has_pending_restore for claim in self._peer_claims.values()
         )
         if await is_store_initialized(store):
+            self._has_served = True
+            manifest = self._state.manifest
+            manifest.last_epoch = max(manifest.last_epoch, await read_last_epoch(store))
             return
         if is_expected:
             raise StoreUnavailableError("another host has yet to initialize it")
@@ -260,9 +276,14 @@ class HostStore:
             self._check_witnesses,
         )
         try:
-            return asyncio.run(starter.wait_for_proof(_create_reason_logger(member.name, report_reason)))[0]
+            command, _ = asyncio.run(
+                starter.wait_for_proof(_create_reason_logger(member.name, report_reason))
+            )
         except StaleLogsError as error:
             raise UsageError(f"--store is {self._layout.store}: {error}") from error
+        start_count = 0 if COPY_OPTION in command else self._get_start_count(member) + 1
+        self._start_counts.write_value(self._members.index(member), start_count)
+        return command
 
     async def maintain_store(self) -> None:
         """Maintain the local members and keep the evidence durable, in the launcher, until cancelled."""
@@ -355,7 +376,29 @@ class HostStore:
         return _decode_report(reply)
 
     async def _read_report(self, member: EtcdMember) -> MemberReport:
-        return await asyncio.to_thread(self._get_disk(member).read_report)
+        report = await asyncio.to_thread(self._get_disk(member).read_report)
+        return replace(report, is_failing=self._is_failing(member))
+
+    def _get_start_count(self, member: EtcdMember) -> int:
+        return self._start_counts.read_value(self._members.index(member)) or 0
+
+    def _is_failing(self, member: EtcdMember) -> bool:
+        return not self._has_served and self._get_start_count(member) > MAX_MEMBER_EXIT_COUNT
+
+    async def _check_failing_members(self) -> None:
+        """Raise UsageError if no restart can help. Only etcd can tell whether its database is intact."""
+        if not any(map(self._is_failing, self._members)):
+            return
+        replies = await asyncio.gather(*map(self._request_report, self._members))
+        reports = {member.name: reply for member, reply in zip(self._members, replies, strict=True) if reply}
+        if len(reports) == len(self._members) and (names := find_blocking_members(reports)):
+            directories = ", ".join(f"{name}/{self.get_store_id()}" for name in names)
+            raise UsageError(
+                f"--store is {self._layout.store}: etcd has exited {MAX_MEMBER_EXIT_COUNT} times from the "
+                f"data in {directories}, and there is no quorum without it. If its errors above show damage, "
+                "put an intact copy back, or move that data out of the --state-directory: the next start "
+                "copies another member, or says how to continue if none has the confirmed writes"
+            )
 
     def _get_disk(self, member: EtcdMember) -> MemberDisk:
         directory = self._state.get_store_directory(member.name, self.get_store_id())

@@ -40,7 +40,7 @@ from orbitmesh.store.retries import retry_store_call
 logger = logging.getLogger(__name__)
 
 EPOCH_GAP = 1_000_000
-"""Skips the epochs that the earlier store allocated after the backup, which clients may have seen."""
+"""Skips the epochs that the earlier store allocated after the backup or its last start."""
 FULL_STORE_TIMEOUT_S = 300.0
 """How long a write waits for a full etcd to reclaim space, as after a start with a higher quota."""
 FULL_STORE_RETRY_DELAY_S = 0.5
@@ -71,10 +71,16 @@ async def initialize_store(
         last_epoch = int(payloads.get(LAST_EPOCH_KEY, 0)) or await asyncio.to_thread(
             find_last_epoch, read_backup(path)
         )
-        plan = assign_epoch(snapshot.assign_models(plan), last_epoch + EPOCH_GAP)
+        plan = assign_epoch(snapshot.assign_models(plan), max(last_epoch, manifest.last_epoch) + EPOCH_GAP)
         for page in chain(read_backup(path), [added_entries]):
             await _execute_writes(store, list(_create_page_transactions(page)))
     await _execute_writes(store, [create_initial_transaction(plan, keys)])
+
+
+async def read_last_epoch(store: StoreClient) -> int:
+    """Return 0 if the counter is damaged. Raises StoreUnavailableError."""
+    (result,) = await store.execute([Transaction(read_prefixes=(LAST_EPOCH_KEY,))])
+    return int(verify_values(result.values)[0].get(LAST_EPOCH_KEY, 0))
 
 
 def _read_control_entries(path: Path, quota_bytes: int | None) -> dict[str, bytes]:
