@@ -12,7 +12,7 @@ from orbitmesh.satellite.weights.inventory import PRELOAD_FILE
 from orbitmesh.store.embedded.sqlite import SqliteStore
 from tests.model.test_identity import update_json
 from tests.runtime.test_hosts import CLUSTER_KEY, write_cluster_file
-from tests.support.cluster import RunningCluster, wait_until
+from tests.support.cluster import HOST_PORTS, RunningCluster, wait_until
 from tests.support.released_streams import CONTROL_ENTRIES
 
 TWO_PLANES = ("--set=constellation.plane_count=2", "--set=constellation.raan_spread_deg=10")
@@ -21,7 +21,7 @@ TWO_PLANES = ("--set=constellation.plane_count=2", "--set=constellation.raan_spr
 def test_host_with_another_chat_template_is_refused(tiny_model_directory, tmp_path):
     other_directory = shutil.copytree(tiny_model_directory, tmp_path / "model")
     update_json(other_directory / "tokenizer_config.json", chat_template="{{ messages }}")
-    cluster_file = write_cluster_file(tmp_path, find_free_ports(64, range(12_000, 16_000)))
+    cluster_file = write_cluster_file(tmp_path, find_free_ports(64, HOST_PORTS))
     with ExitStack() as stack:
         hosts = []
         for name, directory in (("a", tiny_model_directory), ("b", other_directory)):

@@ -7,11 +7,11 @@ import httpx
 
 from orbitmesh.runtime.host.ports import find_free_ports
 from tests.runtime.test_hosts import CLUSTER_KEY, HOST_NAMES, write_cluster_file
-from tests.support.cluster import REQUEST_TIMEOUT_S, RunningCluster, wait_until
+from tests.support.cluster import HOST_PORTS, REQUEST_TIMEOUT_S, RunningCluster, wait_until
 
 
 def test_concurrent_clears_restore_no_target(tmp_path, tiny_model_directory):
-    path = write_cluster_file(tmp_path, find_free_ports(32, range(12_000, 16_000)))
+    path = write_cluster_file(tmp_path, find_free_ports(32, HOST_PORTS))
     settings = ("--set=constellation.plane_count=3", "--set=constellation.raan_spread_deg=15")
     names = ["sat-00-01", "sat-00-03", "sat-00-05", "sat-00-07"]
     with ExitStack() as stack:

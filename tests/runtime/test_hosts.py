@@ -21,7 +21,7 @@ from orbitmesh.runtime.host.host_assignment import assign_nodes, create_layout
 from orbitmesh.runtime.host.options import LaunchOptions
 from orbitmesh.runtime.host.ports import find_free_ports
 from orbitmesh.scenario.loading import load_scenario
-from tests.support.cluster import READY_TIMEOUT_S, RunningCluster, wait_until
+from tests.support.cluster import HOST_PORTS, READY_TIMEOUT_S, RunningCluster, wait_until
 
 CLUSTER_KEY = "a shared secret for tests"
 HOST_NAMES = ("a", "b", "c")
@@ -104,7 +104,7 @@ def test_unsafe_or_incomplete_options_are_refused(tmp_path, changes, message):
     [("ORBITMESH_CLUSTER_KEY", "has another cluster key"), ("ORBITMESH_API_KEY", "has other API keys")],
 )
 def test_hosts_whose_keys_differ_are_refused(tmp_path, tiny_model_directory, variable, message):
-    cluster_file = write_cluster_file(tmp_path, find_free_ports(32, range(12_000, 16_000)))
+    cluster_file = write_cluster_file(tmp_path, find_free_ports(32, HOST_PORTS))
     keys = {"ORBITMESH_CLUSTER_KEY": CLUSTER_KEY, "ORBITMESH_API_KEY": "key"}
     with ExitStack() as stack:
         hosts = [
@@ -124,7 +124,7 @@ def test_hosts_whose_keys_differ_are_refused(tmp_path, tiny_model_directory, var
 
 
 def test_cluster_survives_the_drain_and_the_replacement_of_a_host(tmp_path, tiny_model_directory):
-    cluster_file = write_cluster_file(tmp_path, find_free_ports(32, range(12_000, 16_000)))
+    cluster_file = write_cluster_file(tmp_path, find_free_ports(32, HOST_PORTS))
     with ExitStack() as stack:
 
         def start_host(name):
@@ -178,6 +178,7 @@ def test_cluster_survives_the_drain_and_the_replacement_of_a_host(tmp_path, tiny
 
         pids = {child.pid for child in psutil.Process(third.process.pid).children(recursive=True)}
         names = [node["name"] for node in first.get_status()["nodes"] if node["pid"] in pids]
+        details = {name: third.get_node(name)["details"] for name in names}
         unreachable_count = len(names)
         assert unreachable_count >= 12 + 3
         first.inject_fault("kill", nodes=names[:1])
@@ -189,6 +190,8 @@ def test_cluster_survives_the_drain_and_the_replacement_of_a_host(tmp_path, tiny
         third = start_host("c")
         third.wait_until_ready()
         assert third.get_status()["time"] > times[3]
+        block_counts = [third.get_node(name)["details"].get("block_count") for name in names[1:]]
+        assert block_counts == [details[name].get("block_count") for name in names[1:]]
         wait_until(lambda: get_state_counts(first) == {"running": 55, "killed": 1})
         wait_until(lambda: first.get_status()["migrated_bytes"] > 0)
         second.inject_fault("kill", nodes=["store-0"])

@@ -9,7 +9,7 @@ from orbitmesh.runtime.launcher.store.backups import create_backup
 from tests.runtime.test_hosts import CLUSTER_KEY, write_cluster_file
 from tests.runtime.test_rollout_processes import create_completion, replay_completion, start_cluster
 from tests.support.backups import run_command
-from tests.support.cluster import REQUEST_TIMEOUT_S, wait_until
+from tests.support.cluster import HOST_PORTS, REQUEST_TIMEOUT_S, wait_until
 
 SETTINGS = (
     "constellation.plane_count=2",
@@ -53,7 +53,7 @@ def test_deployed_model_outlasts_the_store_and_reaches_new_hosts(tiny_model, nex
     shutil.rmtree(directory / "next-model")
 
     (directory / "state" / "state.json").write_bytes(b"")
-    cluster_file = write_cluster_file(directory, find_free_ports(32, range(12_000, 16_000)))
+    cluster_file = write_cluster_file(directory, find_free_ports(32, HOST_PORTS))
 
     def start_host(name):
         arguments = [*ARGUMENTS, "--cluster", str(cluster_file), "--host", name]

@@ -3,19 +3,24 @@
 import json
 import shutil
 import signal
+import tarfile
+import tomllib
 from contextlib import ExitStack
+from pathlib import Path
 
 import httpx
 import pytest
 
+from orbitmesh.runtime.host.ports import NON_EPHEMERAL_PORTS
 from orbitmesh.runtime.host.state_directory import StateDirectory, read_host_evidence
 from orbitmesh.runtime.host.store_migration import migrate_store
 from orbitmesh.store.backup import read_backup
 from tests.runtime.test_hosts import CLUSTER_KEY, HOST_NAMES
 from tests.store.test_cluster_disks import get_start_error
 from tests.support.backups import run_command
-from tests.support.cluster import RunningCluster, start_cluster
+from tests.support.cluster import HOST_PORTS, RunningCluster, start_cluster
 from tests.support.released_directories import (
+    DATA_DIRECTORY,
     RETENTION_OPTIONS,
     ROLLOUT_SETTINGS,
     check_released_streams,
@@ -32,6 +37,29 @@ def read_stream_entries(path):
     """Omit what a station may have changed between the backup and the stop."""
     entries = {key: value for page in read_backup(path) for key, value in page.items()}
     return {key: value for key, value in entries.items() if "/tokens/" in key or key.endswith("/request")}
+
+
+def list_fixed_addresses(path):
+    """Return each (address, port) that a start of the archive may bind. A host uses fewer than 64 ports."""
+    with tarfile.open(path) as archive:
+        for member in archive:
+            if member.name == "cluster.toml":
+                hosts = tomllib.load(archive.extractfile(member))["hosts"]
+                return [(host["address"], host["base_port"] + index) for host in hosts for index in range(64)]
+            if member.name == "state/state.json":
+                port = json.load(archive.extractfile(member))["etcd_port"]
+                return [("127.0.0.1", port + index) for index in range(6 if port else 0)]
+    pytest.fail(f"{path} has neither cluster.toml nor state/state.json")
+
+
+def test_fixed_ports_collide_with_no_other_test():
+    """etcd records its addresses, so they cannot be redrawn. Only one test may start each such archive."""
+    addresses = [each for path in DATA_DIRECTORY.glob("*/*.tar.xz") for each in list_fixed_addresses(path)]
+    assert len(set(addresses)) == len(addresses) > 0
+    first, last = map(int, Path("/proc/sys/net/ipv4/ip_local_port_range").read_text().split())
+    for candidates in (HOST_PORTS, NON_EPHEMERAL_PORTS, range(first, last)):
+        # A search returns the first of up to 64 ports.
+        assert not {port for _, port in addresses}.intersection(range(candidates.start, candidates.stop + 64))
 
 
 @RELEASES

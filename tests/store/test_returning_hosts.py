@@ -10,12 +10,12 @@ from orbitmesh.runtime.host.ports import find_free_ports
 from tests.runtime.test_hosts import CLUSTER_KEY, HOST_NAMES, write_cluster_file
 from tests.store.test_cluster_disks import create_stream, wait_for_replay
 from tests.support.backups import run_command
-from tests.support.cluster import RunningCluster, wait_until
+from tests.support.cluster import HOST_PORTS, RunningCluster, wait_until
 
 
 @pytest.fixture
 def start_hosts(tmp_path, tiny_model_directory):
-    cluster_file = write_cluster_file(tmp_path, find_free_ports(32, range(12_000, 16_000)))
+    cluster_file = write_cluster_file(tmp_path, find_free_ports(32, HOST_PORTS))
     with ExitStack() as stack:
 
         def start_host(name, arguments):

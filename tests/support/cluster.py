@@ -16,6 +16,8 @@ import psutil
 
 from orbitmesh.runtime.host.ports import find_free_ports
 
+HOST_PORTS = range(12_000, 16_000)
+"""The candidates for a cluster file's base_port. The archives in tests/data have fixed ports outside it."""
 READY_TIMEOUT_S = 240.0
 REQUEST_TIMEOUT_S = 60.0
 STATION_PORT_COUNT = 16
