@@ -174,7 +174,7 @@ Generations, omitted hosts, learners, restores in place and the release of an `I
 
 | No longer guarded, or looser | Now |
 |---|---|
-| A restore keeps the epoch counter | [A regression](bugs/second-restore-reuses-epochs.md), with an expected failure |
+| A restore keeps the epoch counter | [A regression](bugs/second-restore-reuses-epochs.md), since fixed |
 | The fence against an earlier store's or a replaced host's processes | `test_store_isolation` tries their certificates on a real member. It fails if the keys omit the id |
 | A start refuses an unused or partly restored store | The same file has three cases, which fail without the check |
 | Another store's files stay unopened and unchanged. `test_agreement` has no files, and applies `--store-id` itself | The same file has 12 combinations of real directories, with and without the option, and a foreign `store-0`. It fails if the directory's id overrides the option |

@@ -19,7 +19,8 @@ absent, and the last one creates it. That one condition makes a repeat, a late w
 | Which model the preload writes | That of `state.json`; or that of the store | The store's. A new directory has none, and an old one can have a later rollout than the backup. Every preload now waits for the store |
 | A `pending-restore` of an earlier release | Load it; or exit | Exit, with the command that stages it again. It may have been loaded already, and the list that showed this is gone |
 
-Two restores of one backup start at the same epoch. They are different stores, and no stream passes from one to the other.
+Each start also saves the store's counter in `state.json`, and a restore adds the gap to the higher of the two. Without that, [a second restore reused the epochs of the first](bugs/second-restore-reuses-epochs.md).
+Restores of one backup in separate directories still start at the same epoch. They are different stores, and no stream passes from one to the other.
 
 **Rejected: inferring the model of a backup of 022d613 from its newest stream.** A rollout with no later stream would give the earlier model, silently.
 

@@ -3,7 +3,7 @@
 A tester who wrote none of the code tried to break the [store's start](store-id.md), [restores](restore.md), the [offline export](offline-export.md), the migration
 and the claim of an `Idempotency-Key`. The tester read the code, and then acted as an operator who follows the documents literally.
 
-**Result: the first build failed.** Four cases lost or hid confirmed streams, and three starts or clusters stopped serving. All seven were fixed during the check. Two minor faults remained at its end.
+**Result: the first build failed.** Four cases lost or hid confirmed streams, and three starts or clusters stopped serving. All seven were fixed during the check. Two minor faults remained at its end, and were [fixed afterwards](store-id.md#two-starts-that-misled-the-operator).
 No kill or pause lost a token. Every loss needed a directory of another history, or a start that had failed earlier.
 
 All figures are measured on real processes: `small`, with one launcher or three on loopback, on five saturated cores. So the times are upper bounds. Each case ran once per build.
@@ -47,8 +47,8 @@ Under load, clients sent sampled streams with keys, disconnected, resumed, repea
 | 6 | The directories are cloned after an interrupted start | 3 of 3 lost, and the clone's 12 served | Both copies completed the same start id | e5b2ec2 |
 | 7 | A restore from before a rollout whose source is deleted | The earlier store never serves again | `models/` was shared, and the new store deleted the only copy | e5b2ec2 |
 | 8 | A migrated store in an external etcd is rolled back | One of its ids refuses, and another serves: 3 streams absent | Each name opened it, with witnesses of its own | e5b2ec2 |
-| 9 | Hosts rejoin in turn with empty directories, each after the previous `ready` | Service stops. A restart of everything takes over 240 s, against 30 s with empty directories | A rejoining host is ready with about 1% of its blocks, and records a preload that never ran | c84a133 preloads at the next cold start. Replacing hosts in turn still needs a wait, which the docs name |
-| 10 | All three etcd databases are truncated | `up` restarts the members, and neither serves nor exits in 50 s | A crash of etcd is always retried | None yet |
+| 9 | Hosts rejoin in turn with empty directories, each after the previous `ready` | Service stops. A restart of everything takes over 240 s, against 30 s with empty directories | A rejoining host is ready with about 1% of its blocks, and records a preload that never ran | c84a133 preloads at the next cold start. `ready` now waits for the blocks |
+| 10 | All three etcd databases are truncated | `up` restarts the members, and neither serves nor exits in 50 s | A crash of etcd is always retried | `up` exits, and names the directories |
 
 Faults 1, 2, 4 and 6 are the four losses, and 1b, 5 and 7 the three outages. The minor faults 3 and 8 were fixed too.
 The tester reran each of these nine scripts after its fix, and all passed.
@@ -63,6 +63,6 @@ Every loss was suspected from the code or the documents, and then confirmed. The
 ## Not covered
 
 Power loss, full disks, a full etcd, network partitions, TLS to an external etcd, data of 8b50e60, and stores of more than a few thousand entries.
-Two clones that both diverged under 6d5362c and meet at their first upgrade have no list of starts, so by the code nothing tells them apart.
+Two clones that both diverged under 6d5362c and meet at their first upgrade have no list of starts, so nothing tells them apart. [A later trial](store-id.md#what-no-start-can-detect) confirmed the loss.
 As documented, a rollback of everything is not detected: with an external etcd, a directory from before an accepted loss served the earlier store.
 The trials under "What held" ran on builds up to 5d385ec, and were not repeated after e5b2ec2.

@@ -75,6 +75,21 @@ After the corrections, 14 more such starts with etcd and 10 more rounds of kills
 **Size.** The id, the deletions and the migration removed 1,376 lines of source and added 879. The restore, the export and the corrections then used up that gain: about 1,860 lines were added in all, and 1,820 removed.
 The review had estimated 300 and 900.
 
+## Two starts that misled the operator
+
+**`ready` without blocks.** A host that joins with an empty directory may get its blocks only over links, and printed `ready` with about 1% of them. Replacing hosts in turn then stopped the service.
+It now relays and serves as before, but prints `ready` only once each of its satellites has had a plan and all its blocks. An empty satellite reports no missing block until it has a plan, so
+the metric `satellite_missing_blocks` would not do. Satellites that a fault stops or isolates are not awaited, and a host with a preloaded directory waits for none.
+Measured once on real processes (`small`, bands, etcd, four saturated cores): the first two replaced hosts were ready after 178 and 155 s, with every block, and three new streams completed after each.
+
+**Damaged etcd databases.** The start compares logs, and a member with the best log and a truncated database exited and restarted without end.
+
+| Option | Verdict |
+| --- | --- |
+| Check the database's header, and treat a bad one as an empty disk | It misses other damage, and the member would delete what may be the only copy |
+| Exit after a few crashes of any member | One damaged member recovers by itself once the others serve, which can take long with a large store |
+| Exit if the members that keep crashing from their own data are a majority, or have the only best log | Built. It changes no file, and applies only until the launch has first reached its store |
+
 ## What it costs
 
 - A cold start needs a replacement for a lost host, where an option sufficed.
@@ -89,3 +104,6 @@ In each case, the files equal those of a cluster that must start:
 - All directories are rolled back together, or the only ones that are not empty are old. They equal a cluster that stopped then.
 - Without `--store-id`, every directory that is not empty is another cluster's. They equal that cluster after the loss of disks.
 - `orbitmesh migrate` names another cluster's directory. Nothing in those releases' files names a cluster.
+
+One more case is not detected, although its data differs: two copies that both served under an earlier release, and are mixed at their first upgrade. Neither has a list of starts, so the one that is behind passes as an old disk.
+Measured once on real processes, with etcd and one of three directories from the clone: all hosts were ready, the original's 3 later streams were lost, and the clone's 12 were served. Detecting it needs a comparison of the logs' contents, which is not built.

@@ -6,4 +6,7 @@
 
 **Cause.** The new store starts 1,000,000 above the backup's counter, and knows nothing of the store that it follows. By the code, an older backup or an accepted loss after a restore can reuse numbers too.
 
-**Not fixed.** `test_second_restore_of_one_backup_reuses_no_epoch_of_the_directory` is an expected failure.
+**Fix.** Each start saves the counter in `state.json` before any station serves, and a restore starts 1,000,000 above the higher of that and the backup's. The gap covers the epochs since that start.
+A floor from the wall clock would cover new directories too, but would make epochs depend on a clock that may be wrong. It was not built.
+
+**Test.** `test_second_restore_of_one_backup_reuses_no_epoch_of_the_directory`.
