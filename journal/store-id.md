@@ -80,7 +80,7 @@ The review had estimated 300 and 900.
 **`ready` without blocks.** A host that joins with an empty directory may get its blocks only over links, and printed `ready` with about 1% of them. Replacing hosts in turn then stopped the service.
 It now relays and serves as before, but prints `ready` only once each of its satellites has had a plan and all its blocks. An empty satellite reports no missing block until it has a plan, so
 the metric `satellite_missing_blocks` would not do. Satellites that a fault stops or isolates are not awaited, and a host with a preloaded directory waits for none.
-Measured once on real processes (`small`, bands, etcd, four saturated cores): the first two replaced hosts were ready after 178 and 155 s, with every block, and three new streams completed after each.
+Measured once on real processes (`small`, bands, etcd, four saturated cores): three hosts that were replaced in turn were ready after 178, 155 and 148 s, with every block. Three new streams completed after each, and all 12 replayed at the end.
 
 **Damaged etcd databases.** The start compares logs, and a member with the best log and a truncated database exited and restarted without end.
 
