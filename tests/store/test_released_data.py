@@ -1,18 +1,26 @@
 """The state directories and backups that 8b50e60 (release 0.1.0), 022d613 and 6d5362c wrote open whole."""
 
 import json
+import shutil
 import signal
+import tarfile
+import tomllib
 from contextlib import ExitStack
+from pathlib import Path
 
 import httpx
 import pytest
 
+from orbitmesh.runtime.host.ports import NON_EPHEMERAL_PORTS
+from orbitmesh.runtime.host.state_directory import StateDirectory, read_host_evidence
+from orbitmesh.runtime.host.store_migration import migrate_store
 from orbitmesh.store.backup import read_backup
 from tests.runtime.test_hosts import CLUSTER_KEY, HOST_NAMES
 from tests.store.test_cluster_disks import get_start_error
 from tests.support.backups import run_command
-from tests.support.cluster import RunningCluster, start_cluster
+from tests.support.cluster import HOST_PORTS, RunningCluster, start_cluster
 from tests.support.released_directories import (
+    DATA_DIRECTORY,
     RETENTION_OPTIONS,
     ROLLOUT_SETTINGS,
     check_released_streams,
@@ -31,12 +39,43 @@ def read_stream_entries(path):
     return {key: value for key, value in entries.items() if "/tokens/" in key or key.endswith("/request")}
 
 
+def list_fixed_addresses(path):
+    """Return each (address, port) that a start of the archive may bind. A host uses fewer than 64 ports."""
+    with tarfile.open(path) as archive:
+        for member in archive:
+            if member.name == "cluster.toml":
+                hosts = tomllib.load(archive.extractfile(member))["hosts"]
+                return [(host["address"], host["base_port"] + index) for host in hosts for index in range(64)]
+            if member.name == "state/state.json":
+                port = json.load(archive.extractfile(member))["etcd_port"]
+                return [("127.0.0.1", port + index) for index in range(6 if port else 0)]
+    pytest.fail(f"{path} has neither cluster.toml nor state/state.json")
+
+
+def test_fixed_ports_collide_with_no_other_test():
+    """etcd records its addresses, so they cannot be redrawn. Only one test may start each such archive."""
+    addresses = [each for path in DATA_DIRECTORY.glob("*/*.tar.xz") for each in list_fixed_addresses(path)]
+    assert len(set(addresses)) == len(addresses) > 0
+    first, last = map(int, Path("/proc/sys/net/ipv4/ip_local_port_range").read_text().split())
+    for candidates in (HOST_PORTS, NON_EPHEMERAL_PORTS, range(first, last)):
+        # A search returns the first of up to 64 ports.
+        assert not {port for _, port in addresses}.intersection(range(candidates.start, candidates.stop + 64))
+
+
 @RELEASES
 @STORES
 def test_directory_of_one_host_opens(tmp_path, release, store):
     extract_archive(release, store, tmp_path)
     with start_cluster(tmp_path, MODEL_DIRECTORY, *RETENTION_OPTIONS) as cluster:
         check_released_streams(cluster, tmp_path)
+
+
+@pytest.mark.parametrize("release", ["022d613", "6d5362c"])
+@STORES
+def test_migration_keeps_the_witnessed_revision(tmp_path, release, store):
+    state = StateDirectory(extract_archive(release, store, tmp_path) / "state")
+    migrate_store(state, "released")
+    assert read_host_evidence(state.path, state.find_store_id()).revision > 0
 
 
 @RELEASES
@@ -87,11 +126,14 @@ def test_etcd_with_a_learner_is_exported_and_restored(tmp_path):
         check_released_streams(cluster, tmp_path)
 
 
-@pytest.mark.parametrize(("release", "is_restored"), [("022d613", False), ("6d5362c", True)])
-def test_deployed_model_continues(tmp_path, release, is_restored):
+@pytest.mark.parametrize(("release", "backup_format"), [("022d613", None), ("6d5362c", 1), ("6d5362c", 2)])
+def test_deployed_model_continues(tmp_path, release, backup_format):
     """The model's source is gone, so only the state directory has its weights."""
     extract_archive(release, "embedded-rollout", tmp_path)
-    if is_restored:
+    if backup_format == 2:
+        run_command("backup", tmp_path / "streams.backup", tmp_path / "state", "--offline")
+        shutil.rmtree(tmp_path / "state/store-0")
+    if backup_format:
         run_command("restore", tmp_path / "streams.backup", tmp_path / "state")
     deployed = json.loads((tmp_path / "streams.json").read_bytes())["streams"]["deployed"]
     with start_cluster(tmp_path, MODEL_DIRECTORY, *ROLLOUT_OPTIONS) as cluster:
