@@ -6,6 +6,8 @@ import pytest
 
 from orbitmesh.emulation.board import Board
 from orbitmesh.model.sampling_options import SamplingOptions
+from orbitmesh.model.steps import get_quarter_block_id
+from orbitmesh.protocol.chunk_format import encode_chunk
 from orbitmesh.protocol.prefill_messages import PrefillChunk
 from orbitmesh.runtime.simulator.piece_check import PhysicsViolationError
 from orbitmesh.runtime.simulator.stop_check import MAX_INTERVAL_COUNT, FreeTime
@@ -109,6 +111,19 @@ def test_quarter_that_the_satellite_lacks_is_caught(tiny_model, monkeypatch):
     monkeypatch.setattr(StopComputer, "_follow_blocks", claim_all_blocks)
     with pytest.raises(PhysicsViolationError, match=r"quarter-\d, which the satellite does not hold"):
         run_prompt(tiny_model, monkeypatch)
+
+
+@pytest.mark.parametrize("is_held_first", [False, True])
+def test_quarters_of_either_attention_worker_may_be_the_input(tiny_model, monkeypatch, is_held_first):
+    """Both have computed the chunk, and the satellite holds only the quarters that one of them left."""
+    cluster, (workers,) = start_pipeline(tiny_model, monkeypatch, SLICED_BANDS)
+    check, inventory = cluster.stop_checks[workers[5]], cluster.get_node(workers[5]).inventory
+    holds_first_half = inventory.get_block(get_quarter_block_id(1, 0)) is not None
+    for first in (0, 2) if holds_first_half == is_held_first else (2, 0):
+        check.record_payload(encode_chunk(PrefillChunk(1, 0, 0, 1, 5, 0.0, first, first + 2, 0, bytes(1024))))
+    cluster.run_for(0.1)
+    cluster.call_node(workers[5], check._check_message, workers[7], PrefillChunk(1, 0, 0, 1, 6))
+    assert check.chunk_count == 1
 
 
 def test_preempted_work_uses_the_free_time_around_later_work():

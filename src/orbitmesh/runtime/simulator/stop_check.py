@@ -75,10 +75,9 @@ class FreeTime:
 class TaskInput:
     """A chunk that the satellite has had since time."""
 
-    def __init__(self, chunk: PrefillChunk, time: float, block_change_count: int) -> None:
-        self.quarters: Final = [
-            index for index in _QUARTERS if chunk.first_quarter <= index < chunk.end_quarter
-        ]
+    def __init__(self, time: float, block_change_count: int) -> None:
+        self.quarters: list[int] = []
+        """Those that it lacks. Of the chunks of two attention workers, the satellite may hold only one's."""
         self.time: Final = time
         self.block_change_count: Final = block_change_count
         self.byte_count = 0
@@ -165,14 +164,19 @@ class StopCheck:
     def _record_chunk(self, chunk: PrefillChunk, is_sent: bool = False) -> None:
         run = self._get_run(chunk.run_id)
         inputs = run.chunks.setdefault(chunk.position, {})
-        if chunk.task and chunk.task not in inputs:
-            inputs[chunk.task] = TaskInput(chunk, self._environment.time, self._inventory.block_change_count)
+        if not chunk.task:
+            return
+        if chunk.task not in inputs:
+            inputs[chunk.task] = TaskInput(self._environment.time, self._inventory.block_change_count)
             run.positions[chunk.end_position] = chunk.position
-        if chunk.task:
-            known = inputs[chunk.task]
-            byte_count = len(chunk.states) + len(chunk.rows) + chunk.get_extra_bytes(self._costs)
-            known.plan_count = run.plan_count if is_sent else -1
-            known.byte_count = max(known.byte_count, byte_count)
+        known = inputs[chunk.task]
+        byte_count = len(chunk.states) + len(chunk.rows) + chunk.get_extra_bytes(self._costs)
+        known.plan_count = run.plan_count if is_sent else -1
+        known.byte_count = max(known.byte_count, byte_count)
+        quarters = [index for index in _QUARTERS if chunk.first_quarter <= index < chunk.end_quarter]
+        block_ids = [steps.get_quarter_block_id(chunk.task // 3, index) for index in quarters]
+        if not known.quarters or all(self._inventory.get_block(key) is not None for key in block_ids):
+            known.quarters = quarters
 
     def _check_message(self, destination: int, message: Message) -> None:
         last_layer = self._shape.layer_count - 1
