@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from orbitmesh.protocol.prefill_messages import list_owners
 from orbitmesh.station.bands.prefill import layout_search
 from orbitmesh.station.bands.prefill.scheduler import LAYOUT_INTERVAL_S
+from orbitmesh.station.bands.scheduler.fleet_view import REPORT_LIFETIME_S
 from orbitmesh.station.bands.scheduler.scheduler import BandScheduler
 from tests.bands.test_seating import SchedulerDriver, create_requirements
 from tests.support.mesh_cluster import SLICED_BANDS
@@ -79,9 +80,26 @@ def test_prompts_take_idle_pipelines(tiny_model):
 def test_lost_stop_is_replaced_at_once_and_no_other_moves(tiny_model):
     driver, streams = SchedulerDriver(tiny_model, *SLICED_BANDS), [create_prompt(0)]
     (workers,) = list_workers(driver, streams)
-    new_workers = driver.place_streams(streams, suspects=(workers[4],))[0].workers
-    check_blocks(driver, new_workers)
-    assert {old for old, new in zip(workers, new_workers, strict=True) if old != new} == {workers[4]}
+    for _ in range(3):
+        new_workers = driver.place_streams(streams, suspects=(workers[4],))[0].workers
+        check_blocks(driver, new_workers)
+        assert {old for old, new in zip(workers, new_workers, strict=True) if old != new} == {workers[4]}
+        workers = new_workers
+
+
+@pytest.mark.parametrize(("position_count", "expected_count"), [(40, 0), (600, 1)])
+def test_prompt_changes_to_an_idle_pipeline_once_and_only_for_a_large_gain(
+    tiny_model, position_count, expected_count
+):
+    driver, streams = SchedulerDriver(tiny_model), [create_prompt(key, position_count) for key in range(2)]
+    view = driver.scheduler.view
+    suspects = tuple(set(driver.cluster.nodes.satellites) - set(view.members[0].ravel().tolist()))
+    history = [list_workers(driver, streams, suspects=suspects)]
+    assert history[0][0] == history[0][1]
+    driver.cluster.run_for(REPORT_LIFETIME_S)
+    view.refresh_links(driver.cluster.now)
+    history += [list_workers(driver, streams) for _ in range(8)]
+    assert sum(a != b for pair in pairwise(history) for a, b in zip(*pair, strict=True)) == expected_count
 
 
 def test_finished_layer_keeps_a_worker_whose_stop_moves(tiny_model):

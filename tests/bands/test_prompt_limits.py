@@ -36,6 +36,18 @@ def test_offer_shrinks_until_short_prompts_close_their_key_and_reopens_at_once(t
     assert not drained.backlogged_scopes
 
 
+def test_stations_together_are_offered_the_prompts_that_reach_the_limit(tiny_model):
+    driver = SchedulerDriver(tiny_model, *SLOW_WIDE_SHELL[:2], "board.gflops=0.5")
+    offered_count = get_seat_offer(driver, 0, 65).free_slot_count * len(driver.cluster.nodes.stations)
+    prompts = [
+        replace(create_requirements(key, context_length=65), prefill_count=64) for key in range(offered_count)
+    ]
+    backlog = driver.scheduler._prefill.get_backlog(driver.cluster.now)
+    driver.place_streams(prompts)
+    work_s = sum(item.work_s for item in driver.scheduler._prefill.get_backlog(driver.cluster.now).prompts)
+    assert work_s / backlog.speed == pytest.approx(MAX_WAIT_S, rel=0.1)
+
+
 @pytest.mark.parametrize(("prompt_count", "backlogged_scopes"), [(12, ()), (17, ("key",))])
 def test_long_prompts_close_their_key_only_if_one_would_wait_a_minute(
     tiny_model, prompt_count, backlogged_scopes

@@ -14,9 +14,11 @@ from orbitmesh.satellite.bands.prefill.stop_compute import StopComputer
 from orbitmesh.satellite.bands.prefill.worker import PrefillWorker
 from orbitmesh.satellite.kv.kv_cache import KvCache
 from orbitmesh.satellite.kv.run_lease import RUN_LEASE_S, SWEEP_INTERVAL_S
+from orbitmesh.station.bands.prefill.layout import PipelineLayout
 from orbitmesh.station.bands.prefill.scheduler import PrefillScheduler
 from orbitmesh.station.bands.scheduler.row_budget import RowBudget
 from orbitmesh.station.bands.scheduler.scheduler import BandScheduler
+from tests.support.band_coverage import wrap_method
 from tests.support.mesh_client import create_token_ids, filter_messages, open_stream, record_messages
 from tests.support.mesh_cluster import BANDS, start_mesh
 
@@ -137,17 +139,17 @@ def test_finished_layers_are_not_computed_again_while_a_later_one_is_slow(tiny_m
     assert sent_positions == first_layer_positions
 
 
-def test_no_event_of_the_schedulers_station_places_more_than_one_prompt(tiny_model, monkeypatch):
+def test_no_event_of_the_schedulers_station_has_two_searches_for_prompts(tiny_model, monkeypatch):
     cluster, pending_counts, pending = start_mesh(tiny_model, None, *BANDS), [], []
-    choose_pipeline = PrefillScheduler._choose_pipeline
 
-    def place_and_set_timer(*arguments):
+    def search_and_set_timer(search, *_):
         pending_counts.append(len(pending))
         pending.append(None)
         cluster.call_at(cluster.now, pending.pop)
-        return choose_pipeline(*arguments)
+        return search()
 
-    monkeypatch.setattr(PrefillScheduler, "_choose_pipeline", place_and_set_timer)
+    for owner, name in ((PrefillScheduler, "_choose_pipeline"), (PipelineLayout, "update_pipelines")):
+        monkeypatch.setattr(owner, name, wrap_method(getattr(owner, name), search_and_set_timer))
     for stream in [open_stream(cluster, create_token_ids(20, seed), 2) for seed in range(6)]:
         stream.check_reply()
     assert len(pending_counts) >= 6 and not any(pending_counts)

@@ -21,7 +21,7 @@ def test_running_prompts_spread_over_the_boards_that_return(tiny_model):
     )
     station = cluster.nodes.stations[0]
     kept = set(scheduler.view.members[0, :, :4].ravel().tolist())
-    streams = [StreamRequirements(key, 601, 640, 600, 0, -1, False, None, None, "") for key in range(4)]
+    streams = [StreamRequirements(key, 201, 256, 200, 0, -1, False, None, None, "") for key in range(4)]
     suspects = tuple(set(cluster.nodes.satellites) - kept)
     scheduler.record_requirements(station, StationRequirements(streams, suspects), 0.0)
 
@@ -33,9 +33,7 @@ def test_running_prompts_spread_over_the_boards_that_return(tiny_model):
         return {worker for placement in placements for worker in placement.workers}
 
     assert collect_workers(0.0) <= kept
-    for review_index in range(3):
-        collect_workers(REPORT_LIFETIME_S + review_index)
-    assert len(collect_workers(REPORT_LIFETIME_S + 3)) == 4 * 8
+    assert len(collect_workers(REPORT_LIFETIME_S)) > len(kept)
 
 
 def test_workers_stop_a_prompt_that_their_station_has_forgotten(tiny_model):
