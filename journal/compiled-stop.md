@@ -22,7 +22,7 @@ The figure is all CPU time of the satellites above their idle rate, divided by t
 | With the compiled function | 253, 291, 277 | 277 | 0 | 3.92, 3.81, 3.87 |
 | And the loan | 137, 211, 185 | 185 | 97% | 3.87, 3.95, 3.97 |
 
-The function saves about 50 µs, and the loan 90 more. At 10,000 operations/s and 560 tokens/s, that is 1.4 cores or 2.5 ms per token (calculated).
+The function saves about 50 µs, and the loan 90 more. At 10,000 operations/s and 560 tokens/s, the two save 1.4 cores or 2.5 ms per token (calculated).
 
 A run under `perf`, whose own cost raised the figure to 250 µs, shows what remains: the kernel 35%, mostly context switches, Numba's code 17%, and the interpreter
 with the mypyc modules 35%. The lender has an eighth of the mypyc modules' samples.
@@ -53,7 +53,7 @@ A sent chunk proves that the tasks since its input are complete. Their work foll
 Comparing each operation with its own interval would miss two that overlap. The check instead keeps the board's free intervals, and gives each result the earliest ones after its input.
 Results come in the order of their deadlines, so this is earliest-deadline-first, which fails only if no preemptive schedule exists. It also checks an input's charged size, and that the satellite holds the blocks.
 
-`tests/bands/test_stop_check.py` plants 11 faults, and each is caught. The smallest is a router that is charged 0.9 µs too little. Three versions of the check were wrong themselves:
+`tests/bands/test_stop_check.py` plants 11 faults, and each is caught. The smallest are an attention core and a router that are charged a tenth too little, which is under 1 µs. Three versions of the check were wrong themselves:
 
 | Mistake | How it showed |
 | --- | --- |

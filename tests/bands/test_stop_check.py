@@ -36,7 +36,7 @@ def test_every_operation_of_a_scored_prompt_is_checked(tiny_model, monkeypatch, 
 
 @pytest.mark.parametrize("name", ["rows_work", "attention_work", "core_work", "router_work", "expert_work"])
 def test_term_that_is_a_tenth_too_small_is_caught(tiny_model, monkeypatch, name):
-    """For the core and the router, that is about 1 µs."""
+    """For the core and the router, that is under 1 µs."""
     create_record = stop_compute._create_worker_record
 
     def create_faulty_record(context):
