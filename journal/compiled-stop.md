@@ -43,7 +43,8 @@ The cause was not investigated. A stop with more than 16 waiting chunks is not l
 The simulator takes the loan too, so the fault seeds cover it. It sends the outputs through `Network.send`, where tests drop and delay them.
 The cached routes therefore run only under real drivers, and one test compares those with the simulator.
 With and without loans, the messages are equal and their times agree within 1 µs. I had expected equal bits, but two times of one test differ by 32 ns. That is the link time of one
-acknowledgement, probably because two simultaneous events swapped.
+acknowledgement, probably because two simultaneous events swapped. A later change of the lanes exposed a larger tie: a chunk that arrived in the instant in which an
+operation ended could preempt it, depending on which timer fired first. Such an operation must finish first, on both paths.
 
 ## The check
 
