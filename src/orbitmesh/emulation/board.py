@@ -66,7 +66,9 @@ class Board:
             self._start_operation(operation)
             return operation
         self._enqueue_operation(operation)
-        if running is not None and priority < running.priority:
+        # An operation that ends in this instant finishes first, whichever of the two timers fires first.
+        is_ending = self._timer is not None and self._timer.time <= self._clock.time
+        if running is not None and priority < running.priority and not is_ending:
             self._stop_running(running)
             self._enqueue_operation(running)
         self._start_next()

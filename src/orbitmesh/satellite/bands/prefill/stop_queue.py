@@ -187,7 +187,8 @@ def _schedule_board(address: int, time: float) -> None:
         stop = _view_stop(stop_address)
         if stop.sequence_number and (stop.priority, stop.sequence_number) < best_key:
             best_address, best_key = stop_address, (stop.priority, stop.sequence_number)
-    if best_address != loan.running_stop:
+    is_ending = loan.running_stop and loan.wake_time <= time
+    if best_address != loan.running_stop and not is_ending:
         if loan.running_stop:
             _view_stop(loan.running_stop).remaining_s = loan.wake_time - time
         else:
