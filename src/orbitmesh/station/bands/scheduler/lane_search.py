@@ -34,6 +34,7 @@ LANE_DTYPE: Final = np.dtype(
         ("stream_count", np.float64),
         ("remaining_s", np.float64),
         ("base_index", np.int64),
+        ("is_decoding", np.bool_),
     ]
 )
 ANY_BASE_INDEX: Final = -1
@@ -45,6 +46,11 @@ COST_SCALE: Final = 0.026
 MAX_EXPONENT: Final = 5.0
 """Above it the cost is linear, so that every working group costs less than FORBIDDEN_COST."""
 FORBIDDEN_COST: Final = 1e6
+OVERLAP_COST: Final = FORBIDDEN_COST / 10
+"""For each board that two lanes share."""
+YIELD_COST: Final = 500.0
+"""Replaces OVERLAP_COST if only one of the two decodes, and the other can wait or move. It is far below the
+cost of a detour, and twice the limit on the cost of a lane that does not decode, which so accepts one."""
 CHANGE_COST: Final = 0.2
 """The hysteresis: the cost of moving a base index or a group by one column."""
 NO_FALLBACK_COST: Final = 1.5
@@ -262,9 +268,8 @@ def _list_options(
         for ring in range(ring_count):
             sender, receiver = options[option, ring - 1], options[option, ring]
             total_s += max(sender[0] - receiver[0], receiver[1] - sender[1], 0) * pricing.first_delay_s
-        costs[option] += lane.stream_count * _price_token(
-            pricing, max(total_s, lane.stream_count * longest_s)
-        )
+        cost = lane.stream_count * _price_token(pricing, max(total_s, lane.stream_count * longest_s))
+        costs[option] += cost if lane.is_decoding else cost / (1 + 2 * cost / YIELD_COST)
     order = np.argsort(costs)[:MAX_OPTION_COUNT]
     return options[order], costs[order]
 
@@ -290,16 +295,15 @@ def choose_groups(
             pricings[0], layer_times, delays, lanes[index], has_rows[index], groups[index]
         )
         options[index, : len(own)] = own
+        can_yield = lanes[index].is_decoding != lanes[index - 1].is_decoding
+        overlap_cost = YIELD_COST if can_yield else OVERLAP_COST
         for option in range(len(own)):
             best_cost = np.inf if index else 0.0
             for previous in range(previous_count):
                 cost = totals[index - 1, previous]
                 for ring in range(len(delays)):
-                    cost += (
-                        max(options[index - 1, previous, ring, 1] - own[option, ring, 0], 0)
-                        * FORBIDDEN_COST
-                        / 10
-                    )
+                    overlap_count = max(options[index - 1, previous, ring, 1] - own[option, ring, 0], 0)
+                    cost += overlap_count * overlap_cost
                 if cost < best_cost:
                     best_cost, predecessors[index, option] = cost, previous
             totals[index, option] = best_cost + costs[option]
