@@ -66,3 +66,9 @@ def test_lane_on_a_detour_has_no_fallback_that_displaces_another(tiny_model):
     driver = BandDriver(tiny_model, [0, 2])
     placement = next(item for item in driver.fail_links(0, 3) if item.has_detour)
     assert placement.lane.fallbacks[0] == (placement.lane.groups[0],)
+
+
+def test_lane_leaves_a_column_between_itself_and_the_end_of_the_ring(tiny_model):
+    driver = BandDriver(tiny_model, [0])
+    (placement,) = driver.fail_links()
+    assert placement.lane.groups[0] == tuple(driver.rings[0][1:3])

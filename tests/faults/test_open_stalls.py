@@ -93,16 +93,16 @@ def test_lane_shifts_during_a_long_copy(tiny_model, monkeypatch, shift_count):
 
     def update_base_indexes(band):
         for lane in band.lanes:
-            lane.base_index, lane.spans = base_index, [(base_index, base_index + 2)] * len(rings)
+            lane.base_index, lane.spans = base_index, [(base_index, base_index + 2)] * len(lane.spans)
 
+    base_index = 2  # The links that follow it last for the whole test.
+    monkeypatch.setattr(BandLanes, "update_base_indexes", update_base_indexes)
     stream = open_stream(cluster, create_token_ids(361), 1)
     cluster.wait_until(lambda: get_requirements() and get_requirements().placement, 5)
     lane = get_requirements().placement.lane
     rings = [stage.members for stage in cluster.get_current_plan()[lane.band].stages]
-    base_index = rings[0].index(lane.groups[0][0])
     slow_holders = [rings[1][base_index + 1], rings[0][base_index + 3]]
     send = filter_messages(monkeypatch, delay_rows)
-    monkeypatch.setattr(BandLanes, "update_base_indexes", update_base_indexes)
     cluster.wait_until(lambda: not get_requirements().prefill_count, 30)
     cluster.run_for(1)
     for _ in range(shift_count):

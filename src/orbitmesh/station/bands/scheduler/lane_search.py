@@ -53,8 +53,11 @@ YIELD_COST: Final = 500.0
 cost of a detour, and twice the limit on the cost of a lane that does not decode, which so accepts one."""
 CHANGE_COST: Final = 0.2
 """The hysteresis: the cost of moving a base index or a group by one column."""
-NO_FALLBACK_COST: Final = 1.5
+NO_FALLBACK_COST: Final = 3.0
 """For each stream of a pair without an idle neighbor, whose failed link must wait for the scheduler."""
+DEAD_END_COST: Final = 5.0
+"""For each stream of a pair and each side without a further link. A lane there cannot give way, so all the
+lanes that adjoin it can slide in only one direction."""
 POLE_COST: Final = 2.0
 """For each stream of a lane whose link ends now, falling to 0 for one that lasts as long as the lane."""
 THIRD_AVAILABILITY: Final = 0.8
@@ -88,6 +91,12 @@ def _price_token(pricing: Any, layers_s: float) -> float:
 
 
 @compile_cached
+def _find_adjacent_links(delays: FloatArray, start: int) -> tuple[bool, bool]:
+    """Return whether the pair at start has a link before it, and one after it."""
+    return start > 0 and delays[start - 1] < np.inf, start + 1 < len(delays) and delays[start + 1] < np.inf
+
+
+@compile_cached
 def _price_base_indexes(
     pricing: Any, layer_times: FloatArray, delays: FloatArray, link_ends_s: FloatArray, lane: Any
 ) -> FloatArray:
@@ -104,10 +113,12 @@ def _price_base_indexes(
         extra_cost = lane.stream_count * POLE_COST * max(1 - end_s / lane.remaining_s, 0.0)
         distance = 0 if lane.base_index == ANY_BASE_INDEX else abs(start - lane.base_index)
         cost = pair_cost + extra_cost + CHANGE_COST * distance
+        has_link_before, has_link_after = _find_adjacent_links(delays, start)
+        cost += DEAD_END_COST * lane.stream_count * (2 - has_link_before - has_link_after)
         costs[start, PAIR] = cost + NO_FALLBACK_COST * lane.stream_count
-        if start > 0 and delays[start - 1] < np.inf:
+        if has_link_before:
             costs[start, GUARDED_BEFORE] = cost
-        if start + 1 < len(delays) and delays[start + 1] < np.inf:
+        if has_link_after:
             costs[start, GUARDED_AFTER] = cost
             layer_s = predict_layer_time(
                 pricing, layer_times, 3, max(delays[start], delays[start + 1]), lane.context
@@ -220,6 +231,9 @@ def find_slot(
                 _find_best_option(costs, before[index], after[index + 1])[0]
                 + column_costs[joined[0].base_index]
             )
+            if not min(_find_adjacent_links(delays, joined[0].base_index)):
+                # The lane should end with its streams, so its free slot costs as much as new boards.
+                cost += 2 * pricing.board_price
             if cost < best[0]:
                 best = (cost, index, ANY_BASE_INDEX)
     return best[0] - before[-1, -1] if best[1] >= 0 else np.inf, best[1], best[2]
