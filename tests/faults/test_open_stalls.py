@@ -52,7 +52,8 @@ def test_worker_and_its_ring_neighbor_are_partitioned(tiny_model, monkeypatch, h
     cluster, stream, chains = start_prefill(tiny_model, monkeypatch, 121)
     contact_plan, workers = cluster.context.contact_plan, list_plans(chains)[-1].workers
     gateways = {satellite for _, satellite, _ in contact_plan.get_ground_links(cluster.now)}
-    pairs = ({worker, worker + 8} for worker in workers if worker + 8 not in workers)
+    others = set(cluster.nodes.satellites).difference(workers)
+    pairs = ({worker, other} for worker in workers for other in (worker + 8, worker - 8) if other in others)
     pair = next(pair for pair in pairs if bool(pair & gateways) == has_ground_link)
     partition_satellites(cluster, pair)
     stream.check_reply()
