@@ -68,6 +68,10 @@ A prompt counts as at least 32 positions, which replaces the limit on their numb
 At 3 the verdict fails. The two runs differ in the time and length of their surge. 15 s lies between them, and was not run in this model.
 Waits exceed the limit because admitted streams take spares: the pipelines' speed falls from 5 to 3.3 during the surge. Doubling the reserve of spares did not reduce the moves in a surge, which were mostly shifts. That is why a stall counts the backlog.
 
+In the packet simulator, five planes with 60 sessions and a surge to 240 for 120 s gave no admitted stream an error and no hung prefill, at a limit of 15 s. Refusals fell from 240 to 19 per 20 s
+in the 80 s after it, but did not end: that shell also refused 23 requests before the surge. It had 63 spares, and only 36 had a stop, because 31 per ring are too few for a second half pipeline.
+**Small shells lose the most to this remainder.** A third of `lumara` uses 99 of 129 spares. A further pipeline with two stops per board could use the rest, and was not built.
+
 ## On processes
 
 One run at 6560d57 with the higher price: `lumara`, `chat`, 200 s, at `time_scale` 2 because the host had 7 cores of steal. It precedes the work on the [handover](handover.md).
