@@ -103,3 +103,58 @@ nearly every group, for which the boards do not suffice, and a slide that costs 
 ## The simulator's speed
 
 The main job had not ended after 18 minutes on a busy host. Its profile is flat: 33% for routed frames, 19% for loans and 8% for the timer heap.
+
+## Slides that outlast their cause
+
+With the main job on real processes, p99.9 was over 1 s, and most of those gaps had no event at the station. I traced each pass in the simulator: all of `lumara`,
+with lanes in three bands only, prompts of 3 tokens and no pauses, so that one core simulates 100 s in 3 minutes. At 19 streams per band, 22 of 10,443 gaps exceeded 700 ms:
+14 after a slide, 4 on a detour, 3 after a share's timeout and 1 after a move. Dropped packets were a suspect, but none reached its hop limit. The traces of this and the following loads showed these mechanisms:
+
+| Mechanism | Cost | Change |
+| --- | --- | --- |
+| A pass slides onto its neighbor, and the scheduler then solves the failure otherwise. A lane whose groups stay the same gets no new route, so its slid passes keep the board, and push the planned lane onto a failed link again and again | 1.2 s per token, for up to 4 s | A failure in a group raises the `revision` of all lanes in the band, and a later revision keeps a board |
+| One end of a failed link defers to the other, whose fallback has failed too | 120 ms, for both streams | That end starts the other's fallback |
+| The search puts a decoding lane on a detour to spare the boards of a lane that waits for its prompt. Such a lane also removes its neighbors' fallbacks | 1.2 s per token until a move | The waiting lane yields |
+| A pass on a detour starts again when its stream moves, and the stall timeout expires meanwhile | 1.9 to 3.4 s | It finishes on the detour |
+| The same restart drops the report of a token that only the second member has finished | A restart, 2.9 s | The member reports first |
+
+Simulated, one seed per row. The snapshots are shortened in the first two to get more failures, so the rows compare versions, and do not predict the main job:
+
+| Load | Gaps | Version | p99.9 / longest, ms | Over 700 ms | Restarts |
+| --- | --- | --- | --- | --- | --- |
+| 20 streams per band, snapshots of 3.1 s | 10,160 | Before | 640 / 1,717 | 7 | 0 |
+| | | Revisions alone | 628 / 1,096 | 1 | 0 |
+| | | All five | 619 / 1,135 | 1 | 0 |
+| 23 streams per band, snapshots of 5 s | 11,960 | Before | 801 / 2,754 | 15 | 1 |
+| | | All five | 692 / 1,236 | 11 | 0 |
+| `chat`'s prompts with the timetable, 25 sessions per band that start within 15 s | 7,660 in 80 s | Before | 1,655 / 3,365 | 169 | 3 |
+| | 6,794 in 70 s | All five | 1,230 / 1,743 | 54 | 0 |
+
+I did not measure the last four changes separately.
+
+## Lanes at a dead end
+
+The remaining long gaps were detours that no arrangement avoids. They are too rare for the simulator, so I ran the real scheduler alone: 305 decoding streams of `chat`'s lengths on all
+of `lumara`, 1,000 s in steps of 1 s, with 5% of the links redrawn every 10 s and a board price of 15. Most detours were in a row of lanes against a pole or the ring's end, which can slide in only one direction.
+The poles travel along the rings and compress such a row. Its lanes never ended, because a free slot saves two boards, so new streams kept joining them. Calculated, per 100,000 tokens, for one or two seeds:
+
+| Option | Seconds of a stream on a detour | Moves off a detour | Other moves | Kept |
+| --- | --- | --- | --- | --- |
+| Before | 86 | 30 | 7 | |
+| Waiting lanes yield | 85 | 31 | 6 | Yes |
+| A cost of 3 per stream at a dead end | 48, 53 | 18, 19 | 5, 6 | |
+| A cost of 8 | 53 | 20 | 6 | No |
+| 4, and 4 instead of 1.5 for a pair without an idle neighbor | 42, 47 | 16, 18 | 6, 12 | No |
+| 8 and 8 | 37, 35 | 14, 13 | 15, 26 | No: each move is a long gap too |
+| 3 and 1.5, and joining a lane at a dead end costs as much as new boards | 34, 35 | 12, 13 | 8, 6 | |
+| **The same with 5 and 3** | 26, 25 | 9, 9 | 6, 9 | Yes |
+
+The predicted p99 of an undisturbed token is 538 ms from the third row on. Lanes use 695 boards instead of 678, which prefill loses.
+
+Simulated with the load of 23 streams per band above, and the standing pipelines, this takes p99.9 / longest from 692 / 1,236 to 586 / 950 ms, and the gaps over 700 ms from 11 to 1 (12,048 gaps, one seed).
+
+### Tried, and not built
+
+- **A moved stream enters its lane at once**, instead of waiting up to a token's time for the free phase, **and a member repairs its group only after all link changes of an instant.** Together, on the same load:
+  599 / 713 ms, and the gaps over 700 ms rose from 1 to 3. The run had too few moves to decide. By calculation, the first change limits a move's cost to half a token instead of a whole one.
+- A lane of two streams on a detour takes 1.2 s per token and one of one stream 0.87, because a board stays with its pass while the share travels. Interleaving the two would not get them under 700 ms.
