@@ -41,10 +41,24 @@ def find_unused_satellite(cluster, worker, used):
     return max(key for key in cluster.nodes.satellites if key % 2 == worker % 2 and key not in used)
 
 
+def withhold_rows(monkeypatch, chains, layers):
+    """Drop the rows that the first owners of layers send, so that the lane lacks them when those fail."""
+
+    def should_send(network, _destination, message):
+        if not isinstance(message, RowsReply):
+            return True
+        plans = list_plans(chains)
+        owners = [plans[0].list_holders(layer)[0] for layer in layers]
+        return network._environment.node_id not in owners or any(plan.lost_layers for plan in plans)
+
+    filter_messages(monkeypatch, should_send)
+
+
 def test_worker_that_is_lost_at_the_end_of_a_prefill_costs_only_its_layer(stand_in, monkeypatch):
     """The lane has not copied the rows yet. A second prefill would take over 8.5 s."""
     cluster = start_mesh(stand_in, None, *BANDS, "board.gflops=3.5")
     reports, chains = record_messages(monkeypatch, PrefillProgress), record_messages(monkeypatch, WorkerChain)
+    withhold_rows(monkeypatch, chains, [5])
     stream = open_stream(cluster, create_token_ids(121), 1)
     cluster.wait_until(lambda: any(report.row_count == 120 for report in reports), 60)
     isolate_worker(cluster, get_owner(chains, 5))
@@ -272,6 +286,7 @@ def test_finished_worker_that_restarts_undetected_costs_only_its_layer(stand_in,
     """The later layers keep reporting, and the prefill ends before the first lease renewal."""
     cluster = start_mesh(stand_in, None, *BANDS, "board.gflops=7.28")
     reports, chains = record_messages(monkeypatch, PrefillProgress), record_messages(monkeypatch, WorkerChain)
+    withhold_rows(monkeypatch, chains, layers)
     stream = open_stream(cluster, create_token_ids(151), 1)
     cluster.wait_until(lambda: any(item.position == 150 and item.step > 2 * 10 for item in reports), 30)
     cluster.inject("kill", [get_owner(chains, layer) for layer in layers], 0.2)

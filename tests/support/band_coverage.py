@@ -69,7 +69,7 @@ class BandCoverage:
             self.counts["change of epoch"] += old.lane.band == new.lane.band and old.epoch != new.epoch
         return handoff
 
-    def _observe_first_pass(self, call, generation):
+    def _observe_first_pass(self, call, generation, _absent_members):
         """A resume is a run that starts after the stream's first token, at the same or another station."""
         kind = get_stream_kind(generation.request.sampling)
         self.counts[f"{kind} stream resumes"] += generation.has_output

@@ -67,4 +67,4 @@ def get_owner(chains, layer):
 
 
 def count_jobs(chains):
-    return len({chain.request.run_id for chain in chains})
+    return len({chain.request.run_id for chain in chains if isinstance(chain.request, HoldRows)})

@@ -77,6 +77,7 @@ class HeldRuns:
         self._seen_chains: dict[tuple[int, int, float, int], None] = {}
         self._cache = KvCache(context)
         self._transfers = RowTransfers(environment, context, network, self._cache)
+        self._transfers.find_owner = self._find_owner
         self._leases = RunLeases(environment, context, network, self._cache, self._close_idle_runs)
         inventory.switch_handlers.append(self._drop_runs)
         network.subscribe(HoldRows, self._handle_request)
@@ -184,7 +185,16 @@ class HeldRuns:
         self._start_copy(run)
         for handler in self.open_handlers:
             handler(run)
+        self._transfers.review_waiting_requests(request.stream_id)
         return run
+
+    def _find_owner(self, stream: StreamRows, layer: int) -> int | None:
+        """Return the owner of the layer's rows in the stream's latest prefill that is open here."""
+        owner: int | None = None
+        for run in self.runs.values():
+            if run.stream is stream and run.request.prefill is not None:
+                owner = run.request.prefill.list_holders(layer)[0]
+        return owner
 
     def _start_copy(self, run: HeldRun) -> None:
         """Start on the next of the station's sources that has missing rows, unless a copy is in progress."""
@@ -264,6 +274,7 @@ class HeldRuns:
         self._cancel_copy(run)
         for handler in self.close_handlers:
             handler(run)
+        self._transfers.review_waiting_requests(run.request.stream_id)
         self._leases.release_stream(run.stream, is_handover)
 
     def _drop_runs(self) -> None:

@@ -18,6 +18,8 @@ SILENCE_TIMEOUT_S = 2.0
 """If the first unfinished chunk has no report for this long, a plan, a chunk or a report may be lost."""
 CHAIN_LENGTH = 8
 """A request for all workers travels in chains of this many, each of which takes one long route."""
+LAST_CHUNK_S = 2.0
+"""The usual time of a chunk in a busy pipeline. A copy that waits for it has no timeout until then."""
 
 
 class PrefillJob:
@@ -108,6 +110,13 @@ class PrefillJob:
         """Return where the finished rows are."""
         holders = {layer: self._plan.list_holders(layer) for layer in range(len(self.finished_counts))}
         return RowSource(self._owner.stream_id, self.row_count, holders)
+
+    def get_final_source(self) -> RowSource | None:
+        """Return where all rows will be, while the last chunk is between the first layer and the last."""
+        row_count = len(self._request.token_ids)
+        if not self.row_count < self.start_position + self.finished_counts[0] == row_count:
+            return None
+        return replace(self.get_source(), row_count=row_count, pending_s=LAST_CHUNK_S, may_wait=True)
 
     def replace_workers(self, workers: Workers, lost_satellites: Collection[int]) -> None:
         """The new workers copy the rows of the old ones, which send their waiting chunks on.

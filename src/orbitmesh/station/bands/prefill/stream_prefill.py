@@ -3,6 +3,7 @@
 from collections.abc import Collection
 
 from orbitmesh.protocol.holder_messages import HolderAbsent, RowsHeld
+from orbitmesh.protocol.kv_messages import RowSource
 from orbitmesh.protocol.prefill_messages import Workers
 from orbitmesh.protocol.run_messages import PrefillProgress, PromptLogprobs, RunRejected
 from orbitmesh.protocol.scheduler_messages import Placement
@@ -36,6 +37,9 @@ class StreamPrefill:
 
     def list_finished_counts(self) -> tuple[int, ...]:
         return self._job.list_finished_counts() if self._job else ()
+
+    def get_final_source(self) -> RowSource | None:
+        return self._job.get_final_source() if self._job else None
 
     def advance_job(self, placement: Placement) -> bool:
         """Start a job on the placement's workers, or follow their changes. Return whether it has finished."""
