@@ -274,8 +274,6 @@ def test_late_reports_cause_no_duplicate_chunk(tiny_model, monkeypatch):
     cluster = start_mesh(tiny_model, None, *BANDS, "board.gflops=3.5")
     chunks, chains = record_messages(monkeypatch, PrefillChunk), record_messages(monkeypatch, WorkerChain)
     delay_messages(monkeypatch, cluster, PrefillProgress, 3)
-    # A stop that moves would send its waiting chunks on.
-    override_workers(monkeypatch, lambda _, placement: (list_plans(chains) or [placement])[0].workers)
     open_stream(cluster, create_token_ids(201), 1).check_reply()
     assert any(plan.awaited_position >= 0 for plan in list_plans(chains))
     assert len(chunks) == len({(chunk.position, chunk.task) for chunk in chunks})
