@@ -1,5 +1,6 @@
 """One prompt on a pipeline of two stops per layer, whose stops move as it runs."""
 
+import itertools
 from random import Random
 
 import pytest
@@ -7,13 +8,28 @@ import pytest
 from orbitmesh.model.sampling_options import SamplingOptions
 from orbitmesh.placement.bands.pipeline_shape import StopTime
 from orbitmesh.protocol.holder_messages import WorkerChain
-from orbitmesh.protocol.prefill_messages import PrefillChunk
+from orbitmesh.protocol.prefill_messages import PrefillChunk, list_owners
 from orbitmesh.protocol.run_messages import PrefillProgress
 from orbitmesh.satellite.bands.prefill.progress import REPORT_INTERVAL_S
 from orbitmesh.station.bands.prefill.job import SILENCE_TIMEOUT_S
-from tests.support.mesh_client import create_token_ids, filter_messages, open_stream, record_messages
-from tests.support.mesh_cluster import BANDS, SLICED_BANDS
-from tests.support.pipelines import count_jobs, draw_workers, list_plans, start_pipeline
+from tests.faults.test_lost_workers import find_unused_satellite, isolate_worker, report_worker_as_cut_off
+from tests.support.mesh_client import (
+    create_token_ids,
+    delay_messages,
+    filter_messages,
+    open_stream,
+    record_messages,
+)
+from tests.support.mesh_cluster import BANDS, SLICED_BANDS, start_mesh
+from tests.support.pipelines import (
+    count_jobs,
+    draw_workers,
+    get_owner,
+    list_plans,
+    move_layer,
+    override_workers,
+    start_pipeline,
+)
 
 
 @pytest.mark.parametrize("depth", [1, 2])
@@ -112,3 +128,80 @@ def test_moved_stops_get_their_plan_together(tiny_model, monkeypatch):
     changes = [chain for chain in chains if chain.request.request_number == 2]
     assert len(changes) == len({*pipelines[0], *pipelines[1]})
     assert not any(chain.next_workers for chain in changes)
+
+
+def lose_stops(cluster, pipelines, tasks):
+    """Kill the satellites of tasks, and give their stops to unused ones of the same ring."""
+    workers = pipelines[-1]
+    for task in tasks:
+        lost = pipelines[-1][task]
+        spare = find_unused_satellite(cluster, lost, {*workers, *itertools.chain(*pipelines)})
+        workers = tuple(spare if key == lost else key for key in workers)
+        isolate_worker(cluster, lost)
+    cluster.run_for(0.5)
+    pipelines.append(workers)
+
+
+def test_entrance_does_not_pace_the_chunks_that_only_rebuild_rows(tiny_model, monkeypatch):
+    """At one stop per layer, their rows take a third of the stop time."""
+    cluster, pipelines = start_pipeline(tiny_model, monkeypatch, BANDS, depth=1)
+    chains, stream = record_messages(monkeypatch, WorkerChain), open_stream(cluster, create_token_ids(401), 1)
+    cluster.run_for(8)
+    lose_stops(cluster, pipelines, [0])
+    chunks = record_messages(monkeypatch, PrefillChunk)
+    cluster.wait_until(lambda: any(chunk.position > 300 for chunk in chunks), 5.5)
+    stream.check_reply()
+    assert count_jobs(chains) == 1
+
+
+def start_with_one_stop_for_layer_2(checkpoint, monkeypatch, token_count, *settings):
+    """Return (cluster, stream, chains). No other satellite then has the layer's rows in its kept chunks."""
+    cluster, chains = (
+        start_mesh(checkpoint, None, *BANDS, *settings),
+        record_messages(monkeypatch, WorkerChain),
+    )
+    override_workers(monkeypatch, lambda _, item: move_layer(item.workers, 2, list_owners(item.workers)[2]))
+    return cluster, open_stream(cluster, create_token_ids(token_count), 1), chains
+
+
+def test_lost_stop_of_a_whole_layer_only_makes_the_rows_of_finished_positions(tiny_model, monkeypatch):
+    """The whole layer would take over 9 s for them."""
+    reports = record_messages(monkeypatch, PrefillProgress)
+    cluster, stream, chains = start_with_one_stop_for_layer_2(
+        tiny_model, monkeypatch, 121, "board.gflops=1.8"
+    )
+    cluster.wait_until(lambda: any(report.row_count > 90 for report in reports), 30)
+    isolate_worker(cluster, get_owner(chains, 2))
+    earlier_nodes = cluster.get_status()["nodes"]
+    stream.check_reply()
+    owner = get_owner(chains, 2)
+    assert 120 * 0.036 < cluster.get_status()["nodes"][owner]["busy_s"] - earlier_nodes[owner]["busy_s"] < 9
+    assert count_jobs(chains) == 1
+
+
+def test_late_last_report_of_a_dropped_stop_does_not_end_its_layers_rebuild(tiny_model, monkeypatch):
+    chunks = record_messages(monkeypatch, PrefillChunk)
+    cluster, stream, chains = start_with_one_stop_for_layer_2(tiny_model, monkeypatch, 101)
+    cluster.wait_until(lambda: any((chunk.end_position, chunk.task) == (100, 6) for chunk in chunks), 30)
+    delay_messages(monkeypatch, cluster, PrefillProgress, 0.6)
+    report_worker_as_cut_off(cluster, get_owner(chains, 2))
+    stream.check_reply()
+    assert count_jobs(chains) == 1 and any(2 in plan.lost_layers for plan in list_plans(chains))
+    assert not cluster.sum_statuses("restart_total", cluster.nodes.stations)
+
+
+@pytest.mark.parametrize("copy_s", [0, 0.5])
+def test_lost_earlier_owner_of_a_split_layer_costs_no_finished_position(tiny_model, monkeypatch, copy_s):
+    cluster, pipelines = start_pipeline(tiny_model, monkeypatch, BANDS)
+    reports, chains = record_messages(monkeypatch, PrefillProgress), record_messages(monkeypatch, WorkerChain)
+    stream, workers = open_stream(cluster, create_token_ids(281), 1), pipelines[0]
+    cluster.wait_until(lambda: any(report.row_count > 120 for report in reports), 30)
+    successor = find_unused_satellite(cluster, workers[7], workers)
+    pipelines.append((*workers[:7], successor, *workers[8:]))
+    cluster.wait_until(lambda: get_owner(chains, 2) == successor, 2)
+    cluster.run_for(copy_s)
+    isolate_worker(cluster, workers[7])
+    stream.check_reply()
+    plan = list_plans(chains)[-1]
+    assert plan.losses and count_jobs(chains) == 1
+    assert plan.chunk_size * cluster.get_node(successor).get_status()["prefill_pass_total"] <= 280 - 120

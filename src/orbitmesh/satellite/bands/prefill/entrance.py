@@ -71,8 +71,11 @@ class Entrance:
         # The station sees no progress while the first chunk waits.
         is_first = chunk.position == chosen.run.plan.start_position
         chunk.yield_s = 0.0 if is_first else waiting.get_yield_time(candidates)
-        interval_s = self._get_stop_time(chosen).get_interval(chunk.position, waiting.next_count)
-        self._admission_time = now + interval_s + get_pacing_delay(interval_s, self._environment.lateness_s)
+        # A finished chunk usually ends at the rows of a lost layer, and does not load the pipeline.
+        if chunk.end_position > chosen.run.plan.finished_position:
+            interval_s = self._get_stop_time(chosen).get_interval(chunk.position, waiting.next_count)
+            interval_s += get_pacing_delay(interval_s, self._environment.lateness_s)
+            self._admission_time = now + interval_s
         self._start_operation(chosen.run, chosen.stop)
 
     def _get_stop_time(self, prompt: EntrancePrompt) -> StopTime:
