@@ -72,3 +72,14 @@ def test_lane_leaves_a_column_between_itself_and_the_end_of_the_ring(tiny_model)
     driver = BandDriver(tiny_model, [0])
     (placement,) = driver.fail_links()
     assert placement.lane.groups[0] == tuple(driver.rings[0][1:3])
+
+
+@pytest.mark.usefixtures("fixed_base_indexes")
+def test_failure_in_a_group_revises_every_lane_of_the_band(tiny_model):
+    """A pass of the unchanged lane may have slid, and only a new route ends that."""
+    driver = BandDriver(tiny_model, [1, 3])
+    _, first = driver.fail_links()
+    _, second = driver.fail_links(6)
+    _, third = driver.fail_links(1)
+    assert first.lane.groups == third.lane.groups
+    assert first.lane.revision == second.lane.revision < third.lane.revision

@@ -107,12 +107,14 @@ class GroupRepair:
         assert run.current is not None
         return run.current.handoff.route
 
-    def _get_claim(self, run: DecodeRun) -> tuple[bool, bool, bool, float]:
-        """A third member is spared first, and a pass that has slid here has no way back."""
+    def _get_claim(self, run: DecodeRun) -> tuple[bool, int, bool, bool, float]:
+        """A later revision accounts for more failures. Within one, a third member is spared first, and a pass
+        that has slid here has no way back."""
         assert run.current is not None
         group, route = run.current.group, run.current.handoff.route
         is_needed = len(group) == 2 or group[1] == self._node_id
-        return not self._is_leaving(run), is_needed, route.attempt > 0, route.start_time
+        revision = (self._get_next_route(run) or route).lane.revision
+        return not self._is_leaving(run), revision, is_needed, route.attempt > 0, route.start_time
 
     def _is_leaving(self, run: DecodeRun) -> bool:
         """Return whether the station's latest route takes the pass to a group without this satellite."""

@@ -37,6 +37,9 @@ class BandLanes:
         self._members = view.members[band]
         self._mirror_count = int(pricings["mirror_count"][0])
         self._stream_limit = get_stream_limit(model)
+        self._revision = 0
+        self._was_failed = np.zeros_like(view.get_live_delays(band), bool)
+        """[ring, link], at the last update of the groups."""
 
     def find_slot(
         self, stream: ScheduledStream, column_costs: FloatArray, may_detour: bool
@@ -69,6 +72,7 @@ class BandLanes:
 
     def update_groups(self) -> None:
         """A lane that does not decode yet gives way to those that do."""
+        self._update_revision()
         self._choose_groups(self.lanes)
         overlaps = {lane for pair in pairwise(self.lanes) if _is_overlapping(*pair) for lane in pair}
         for lane in self.lanes:
@@ -136,6 +140,13 @@ class BandLanes:
                 columns = filter(flags.item, takewhile(is_connected.item, side))
                 satellites += [ring[column] for column in islice(columns, self._mirror_count)]
         return list(dict.fromkeys(satellites))
+
+    def _update_revision(self) -> None:
+        is_failed = self._view.get_live_delays(self.index) == np.inf
+        is_new, self._was_failed = is_failed & ~self._was_failed, is_failed
+        if is_new.any():
+            spans = (item for lane in self.lanes for item in enumerate(lane.spans))
+            self._revision += any(is_new[ring, first : end - 1].any() for ring, (first, end) in spans)
 
     def _find_blocked_base_indexes(self, slot_counts: list[int]) -> np.ndarray:
         """Return whether a stream would wait at each base index. slot_counts has each lane's free slots."""
@@ -236,7 +247,7 @@ class BandLanes:
         )
         delay_s = max(delays[ring, first : end - 1].max() for ring, (first, end) in enumerate(lane.spans))
         delay_index = self._model.get_delay_index(delay_s)
-        return Lane(lane.lane_id, self.index, self._list_groups(lane), fallbacks, delay_index)
+        return Lane(lane.lane_id, self.index, self._list_groups(lane), fallbacks, delay_index, self._revision)
 
 
 def get_stream_limit(model: GroupModel) -> int:
