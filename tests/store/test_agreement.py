@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from orbitmesh.errors import UsageError
 from orbitmesh.runtime.launcher.store.agreement import ColdStart, StoreClaim, choose_store, find_conflict
-from orbitmesh.store.etcd.log import LogPosition
+from orbitmesh.store.etcd.log import CommittedEntries, LogPosition
 from orbitmesh.store.etcd.members import MemberReport
 from orbitmesh.store.etcd.start import UnprovenStartError, choose_source
 from orbitmesh.store.witness import Evidence
@@ -111,6 +111,16 @@ def test_copy_conflicts_once_it_is_ahead_of_a_start_that_it_lacks(starts, last_s
         claims = create_claim(STORE_ID, revision, *starts), DIRECTORIES["current"]
         is_conflict = revision > last_shared_revision
         assert bool(find_conflict(*claims)) == bool(find_conflict(*claims[::-1])) == is_conflict
+
+
+def test_first_host_waits_for_every_log_once_one_is_reported():
+    released = create_claim(STORE_ID, 1, logs=(CommittedEntries(1, b"aaaabbbb"),))
+    claims = {"a": released, "b": DIRECTORIES["current"], "c": StoreClaim(logs=())}
+    assert choose_store("a", claims) is None
+    for log in (CommittedEntries(2, b"bbbbcccc"), CommittedEntries(1, b"aaaa"), CommittedEntries(3, b"cccc")):
+        assert choose_store("a", claims | {"b": replace(claims["b"], logs=(log,))})
+    with pytest.raises(UsageError, match="give an empty one"):
+        choose_store("a", claims | {"b": replace(claims["b"], logs=(CommittedEntries(2, b"cccc"),))})
 
 
 def test_starts_that_never_served_cause_no_conflict():

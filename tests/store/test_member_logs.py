@@ -1,8 +1,10 @@
 """What a start learns from the entries in the logs of real etcd members. No maintainer runs."""
 
 import asyncio
+import shutil
 from contextlib import closing
 from dataclasses import replace
+from itertools import combinations
 
 import pytest
 
@@ -12,6 +14,7 @@ from orbitmesh.store.client import create_store_client
 from orbitmesh.store.etcd import start as etcd_start
 from orbitmesh.store.etcd.gateway import request_peer_port
 from orbitmesh.store.retries import retry_store_call
+from orbitmesh.store.witness import Witness
 from tests.store.test_etcd_faults import (
     READ_ALL,
     change_disk,
@@ -40,6 +43,28 @@ async def execute_transaction(cluster, transaction):
         return (await execute_with_retries(client, transaction)).values
     finally:
         await client.close()
+
+
+def test_committed_entries_conflict_only_between_copies_that_have_both_served(cluster, run, tmp_path):
+    def save_value(value):
+        run(cluster.start_all_members())
+        for _ in range(5):
+            run(execute_transaction(cluster, Transaction(writes={"saved": value})))
+        cluster.close()
+        return [cluster.get_disk(member).read_committed_entries() for member in cluster.members]
+
+    shared_logs = save_value(b"shared")
+    for member in cluster.members:
+        shutil.copytree(tmp_path / member.name, tmp_path / f"{member.name}-copy")
+    original_logs = save_value(b"original")
+    for member in cluster.members:
+        change_disk(cluster, member, "old")
+    cluster.witness = Witness()
+    clone_logs = save_value(b"clone")
+    for logs in (original_logs, clone_logs):
+        assert not any(log.has_conflict(other) for log, other in combinations(shared_logs + logs, 2))
+    original, clone = (max(logs, key=lambda log: len(log.checksums)) for logs in (original_logs, clone_logs))
+    assert original.has_conflict(clone) and clone.has_conflict(original)
 
 
 def test_second_move_waits_while_the_source_replays_the_first(cluster, run, monkeypatch):

@@ -23,6 +23,7 @@ _PADDING_FLAG = 0x80
 _SCANNED_SEGMENT_COUNT = 2
 """The last segment may have just begun, so only two segments are sure to hold the last 64 MB of the log."""
 _CACHED_SEGMENT_COUNT = 24
+_CHECKSUM_BYTES = 4
 _CONFIGURATION_ENTRY_PREFIX = b"\x08\x01"
 """The encoding of an entry's first field, its type, for a change of the member list."""
 _MEMBER_PATTERN = re.compile(rb'"id":(\d+),"peerURLs":\["([^"]+)"')
@@ -33,6 +34,19 @@ class LogPosition(NamedTuple):
 
     term: int = 0
     entry_index: int = 0
+
+
+class CommittedEntries(NamedTuple):
+    """Consecutive entries that every log of the same history has unchanged, if it has committed them."""
+
+    first_index: int = 0
+    checksums: bytes = b""
+    """The CRC-32C of each entry, which includes its term."""
+
+    def has_conflict(self, other: "CommittedEntries") -> bool:
+        earlier, later = sorted((self, other))
+        overlap = earlier.checksums[(later.first_index - earlier.first_index) * _CHECKSUM_BYTES :]
+        return overlap[: len(later.checksums)] != later.checksums[: len(overlap)]
 
 
 class _Record(NamedTuple):
@@ -62,6 +76,38 @@ def read_log_position(data_directory: Path) -> LogPosition:
         if summary.last_entry.entry_index:
             break
     return position
+
+
+def read_committed_entries(data_directory: Path) -> CommittedEntries:
+    """Return the last run of consecutive entries, as far as the log proves that they are committed."""
+    first_index = committed_count = 0
+    terms: list[int] = []
+    checksums = bytearray()
+
+    def has_entry(index: int, term: int) -> bool:
+        return 0 <= index - first_index < len(terms) and terms[index - first_index] == term
+
+    for path in sorted(data_directory.glob("member/wal/*.wal")):
+        for record_type, data, _, _ in _read_records(path.read_bytes()):
+            if record_type == _ENTRY_RECORD:
+                numbers, _ = _decode_message(data)
+                index = numbers.get(3, 0)
+                if not committed_count <= index - first_index <= len(terms):
+                    first_index, committed_count = index, 0
+                del terms[index - first_index :], checksums[(index - first_index) * _CHECKSUM_BYTES :]
+                terms.append(numbers.get(2, 0))
+                checksums += google_crc32c.value(data).to_bytes(_CHECKSUM_BYTES)
+            elif record_type == _SNAPSHOT_RECORD:
+                numbers, _ = _decode_message(data)
+                index = numbers.get(1, 0)
+                if index >= first_index and not has_entry(index, numbers.get(2, 0)):
+                    del terms[committed_count:]  # The leader's snapshot supersedes the uncommitted entries.
+            elif record_type == _STATE_RECORD:
+                numbers, _ = _decode_message(data)
+                # An entry of an earlier term may be one that a snapshot is about to supersede.
+                if has_entry(numbers.get(3, 0), numbers.get(1, 0)):
+                    committed_count = numbers.get(3, 0) - first_index + 1
+    return CommittedEntries(first_index, bytes(checksums[: committed_count * _CHECKSUM_BYTES]))
 
 
 def commit_last_entry(copied_directory: Path) -> None:

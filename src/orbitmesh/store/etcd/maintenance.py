@@ -56,6 +56,8 @@ class MemberMaintainer:
             self._is_peer_url_current = True
         if previous_inode is not None and previous_inode == self._disk.get_previous_inode():
             await asyncio.to_thread(self._disk.delete_previous_data)
+        if self._disk.get_previous_inode() is None:
+            self._disk.end_retention()
         is_full = any("NOSPACE" in error for error in status.get("errors", ()))
         if is_full and (start_time := time.monotonic()) >= self._next_reclaim_time:
             await self._reclaim_space()

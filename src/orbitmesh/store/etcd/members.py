@@ -13,12 +13,19 @@ from pathlib import Path
 import msgspec
 
 from orbitmesh.errors import UsageError
-from orbitmesh.store.etcd.log import LogPosition, read_log_position, read_proposed_peer_urls
+from orbitmesh.store.etcd.log import (
+    CommittedEntries,
+    LogPosition,
+    read_committed_entries,
+    read_log_position,
+    read_proposed_peer_urls,
+)
 from orbitmesh.store.etcd.tls import TlsFiles
 
 DEFAULT_QUOTA_BYTES = 8 * 2**30
 QUOTA_VARIABLE = "ORBITMESH_ETCD_QUOTA_BYTES"
 DATA_DIRECTORY_NAME = "etcd"
+RETAINED_DIRECTORY_PREFIX = "replaced-etcd-"
 LOG_SEGMENT_BYTES = 64_000_000
 
 
@@ -60,6 +67,7 @@ class MemberDisk:
     def __init__(self, directory: Path, lock_path: Path | None = None) -> None:
         self.data_directory = directory / DATA_DIRECTORY_NAME
         self._previous_directory = directory / f"{DATA_DIRECTORY_NAME}.previous"
+        self._retention_path = directory / "retain-etcd"
         self._directory = directory
         self._lock_path = lock_path or directory.with_name(f"{directory.name}.lock")
 
@@ -88,6 +96,12 @@ class MemberDisk:
                 if inodes == list(map(_get_inode, directories)):
                     return MemberReport(is_running, positions[0], positions[1], peer_urls)
 
+    def read_committed_entries(self) -> CommittedEntries:
+        """Return those of the data that activate_best_data would choose. The member must be stopped."""
+        return read_committed_entries(
+            max(self.data_directory, self._previous_directory, key=read_log_position)
+        )
+
     def activate_best_data(self) -> None:
         report = self.read_report()
         if report.previous_position > report.position:
@@ -98,14 +112,26 @@ class MemberDisk:
         """Leave the data directory absent, and the better of the two copies as the previous data."""
         report = self.read_report()
         if report.position > report.previous_position:
-            self._delete_directory(self._previous_directory)
+            self.delete_previous_data()
             self.data_directory.rename(self._previous_directory)
         self._delete_directory(self.data_directory)
 
     def get_previous_inode(self) -> int | None:
         return _get_inode(self._previous_directory)
 
+    def begin_retention(self) -> None:
+        """Make delete_previous_data rename the data instead, until end_retention, also in later launches."""
+        self._retention_path.touch()
+
+    def end_retention(self) -> None:
+        self._retention_path.unlink(missing_ok=True)
+
     def delete_previous_data(self) -> None:
+        if self._retention_path.exists():
+            with suppress(FileNotFoundError):
+                name = f"{RETAINED_DIRECTORY_PREFIX}{self.get_previous_inode()}"
+                self._previous_directory.rename(self._directory / name)
+            return
         self._delete_directory(self._previous_directory)
 
     def _delete_directory(self, directory: Path) -> None:

@@ -1,16 +1,18 @@
 """How the hosts agree on one store. Ids are compared only for equality, and no disagreement has a winner.
 
 Copies of a store's directories have its id. Each host therefore also lists the store's cold starts, and two
-copies that have both confirmed writes of their own disagree too. journal/store-id.md has the reasons.
+copies that have both confirmed writes of their own disagree too. Earlier releases kept no such list, so
+their etcd logs are compared instead. journal/store-id.md has the reasons.
 """
 
 import secrets
 from collections.abc import Mapping
-from itertools import combinations
+from itertools import combinations, product
 
 import msgspec
 
 from orbitmesh.errors import UsageError
+from orbitmesh.store.etcd.log import CommittedEntries
 from orbitmesh.store.witness import Evidence
 
 MAX_UNFINISHED_START_COUNT = 8
@@ -35,6 +37,9 @@ class StoreClaim(msgspec.Struct, frozen=True):
     """Whether store_id and starts are final for this launch."""
     evidence: Evidence = Evidence()
     starts: tuple[ColdStart, ...] = ()
+    logs: tuple[CommittedEntries, ...] | None = None
+    """Those of the host's stopped etcd members, or None if unread. A host reads them if starts has no
+    completed one, or if a peer has some. An open host has none."""
 
 
 def find_conflict(own: StoreClaim, peer: StoreClaim) -> str | None:
@@ -46,7 +51,8 @@ def find_conflict(own: StoreClaim, peer: StoreClaim) -> str | None:
             f"has the store {peer.store_id}, expected {own.store_id}; start every host with the --store-id "
             "of the right one"
         )
-    if _has_own_writes(own, peer) and _has_own_writes(peer, own):
+    has_log_conflict = any(log.has_conflict(other) for log, other in product(own.logs or (), peer.logs or ()))
+    if has_log_conflict or (_has_own_writes(own, peer) and _has_own_writes(peer, own)):
         return (
             f"has another copy of the store {own.store_id}, and each has confirmed writes that the other "
             "lacks; put the right directories back, or give an empty one to each host with the wrong copy"
@@ -80,7 +86,8 @@ def choose_store(local_name: str, claims: Mapping[str, StoreClaim | None]) -> St
             raise UsageError(f"compared with host {name!r}, host {other_name!r} {conflict}")
     if open_claim := next((claim for claim in known.values() if claim.is_open), None):
         return open_claim
-    if len(known) < len(claims):
+    logs = [claim.logs for claim in known.values()]
+    if len(known) < len(claims) or (any(logs) and None in logs):
         return None
     store_id = max(claim.store_id for claim in known.values())
     if store_id and not any(claim.has_store for claim in known.values()):

@@ -131,6 +131,10 @@ class HostStore:
         self._claim = self._read_claim(options.store_id or pending_id or state.find_store_id())
         if layout.cluster_key and self._claim.store_id and self._members:
             check_member_addresses(self._members, state.find_single_host_etcd_port(self._claim.store_id))
+        self._retained_disks: list[MemberDisk] = []
+        """No completed cold start names their history, and their logs may have no index of the peers'."""
+        if len(layout.hosts) > 1 and all(start.revision is None for start in self._claim.starts):
+            self._retained_disks = self._add_logs_to_claim()
 
     def get_store_id(self) -> str:
         """Return "" until the store is open."""
@@ -147,6 +151,8 @@ class HostStore:
 
     def record_peer_claim(self, host: Host, claim: StoreClaim) -> str | None:
         """Return the conflict instead, if there is one."""
+        if claim.logs and self._claim.logs is None and not self._claim.is_open:
+            self._add_logs_to_claim()
         if conflict := find_conflict(self.get_claim(), claim):
             return conflict
         is_first_reply = host not in self._peer_claims
@@ -172,6 +178,8 @@ class HostStore:
         """Raises UsageError and OSError."""
         layout, state = self._layout, self._state
         store_id = chosen.store_id or await self._find_external_store_id() or stage_restore(state, None)
+        for disk in self._retained_disks:
+            disk.begin_retention()
         self._claim = replace(self._read_claim(store_id), is_open=True)
         self._save_starts(chosen.starts)
         witness = Witness(self._evidence, len(self._client_nodes), state.get_witness_path(store_id))
@@ -347,6 +355,15 @@ class HostStore:
             starts=starts,
         )
 
+    def _add_logs_to_claim(self) -> list[MemberDisk]:
+        """Return the disks that have committed entries."""
+        store_id, local_host = self._claim.store_id, self._layout.local_host
+        members = [member for member, host in self._member_hosts.items() if store_id and host == local_host]
+        disks = [self._get_disk(member, store_id) for member in members]
+        logs = {disk: log for disk in disks if (log := disk.read_committed_entries()).checksums}
+        self._claim = replace(self._claim, logs=tuple(logs.values()))
+        return list(logs)
+
     def _save_starts(self, starts: tuple[ColdStart, ...]) -> None:
         self._state.write_json(f"{STARTS_NAME}-{self._claim.store_id}", starts)
         self._claim = replace(self._claim, starts=starts)
@@ -400,8 +417,8 @@ class HostStore:
                 "copies another member, or says how to continue if none has the confirmed writes"
             )
 
-    def _get_disk(self, member: EtcdMember) -> MemberDisk:
-        directory = self._state.get_store_directory(member.name, self.get_store_id())
+    def _get_disk(self, member: EtcdMember, store_id: str = "") -> MemberDisk:
+        directory = self._state.get_store_directory(member.name, store_id or self.get_store_id())
         return MemberDisk(directory, self._state.path / f"{member.name}.lock")
 
 
