@@ -63,6 +63,6 @@ Every loss was suspected from the code or the documents, and then confirmed. The
 ## Not covered
 
 Power loss, full disks, a full etcd, network partitions, TLS to an external etcd, data of 8b50e60, and stores of more than a few thousand entries.
-Two clones that both diverged under 6d5362c and meet at their first upgrade have no list of starts, so nothing tells them apart. [A later trial](store-id.md#what-no-start-can-detect) confirmed the loss.
+Two clones that both diverged under 6d5362c and meet at their first upgrade have no list of starts, and a later trial confirmed the loss. [Their etcd logs are now compared](store-id.md#copies-that-diverged-under-an-earlier-release).
 As documented, a rollback of everything is not detected: with an external etcd, a directory from before an accepted loss served the earlier store.
 The trials under "What held" ran on builds up to 5d385ec, and were not repeated after e5b2ec2.

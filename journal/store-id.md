@@ -105,5 +105,36 @@ In each case, the files equal those of a cluster that must start:
 - Without `--store-id`, every directory that is not empty is another cluster's. They equal that cluster after the loss of disks.
 - `orbitmesh migrate` names another cluster's directory. Nothing in those releases' files names a cluster.
 
-One more case is not detected, although its data differs: two copies that both served under an earlier release, and are mixed at their first upgrade. Neither has a list of starts, so the one that is behind passes as an old disk.
-Measured once on real processes, with etcd and one of three directories from the clone: all hosts were ready, the original's 3 later streams were lost, and the clone's 12 were served. Detecting it needs a comparison of the logs' contents, which is not built.
+## Copies that diverged under an earlier release
+
+They have no list of starts, so the one that was behind passed as an old disk. Measured once on real processes, with etcd and one of three directories from the clone: all hosts were ready,
+the original's 3 later streams were lost, and the clone's 12 were served.
+
+In one Raft history, a committed index has one entry forever. So a host without a completed start adds a CRC-32C of each committed entry in its members' logs to its claim, a host that sees
+such a claim adds its own, and the first host waits for all. A difference is a conflict. It precedes the opening of the store, so only the migration's renames have happened.
+
+An entry counts as committed only if a state record's commit index names it or a successor, and that entry has the record's term. The leader of that term wrote it, and has every committed entry.
+The commit index alone would be wrong: a deposed leader's tail stays in the file when a snapshot supersedes it.
+
+| Option | Verdict |
+| --- | --- |
+| Compare in the members' reports, at their start | By then each witness has adopted the clone's revision, and would refuse the right directories too |
+| Send only some indexes | The shorter log may end a few entries after the divergence, and the longer one cannot know where |
+| Send every checksum, until the store is open | Built. 4 bytes per entry. Measured once: 2.0 s and 0.8 MB for a synthetic log of 200,000 entries and 34 MB |
+| Refuse logs without a common index | An old disk of the same history would need an operator |
+
+Measured on real processes, with three hosts and one directory of a copy that had served under 6d5362c: all three exited, and the etcd files kept their hashes. With the right directory back, all 3 confirmed streams replayed.
+
+### What remains
+
+- **The embedded store.** One host has the data. The others' witnesses hold a generation and a revision, and copies share the generation. Take a witness of the original at revision r, and the clone's store at r or above.
+  The clone passed r too, and wrote the same witness file there. So the pair equals the clone with an old disk, which must start. The original's database is in the directory that was left out, so the start cannot delete it.
+- **No common index.** Let one log end at index n, and the other begin after n, because etcd has purged its earlier segments or sent it a snapshot. Nothing in the second log depends on its entries up to n, so it equals
+  a continuation of the first. The databases do not decide it in general: compaction and retention can have removed every key that was written up to n.
+- **A host that joins running hosts** is not compared, although their logs might show the difference. The running store loses nothing.
+
+In the last two, a member copies another's data, and used to delete its own. A member without a completed start now marks its directory with `retain-etcd`, and renames replaced data until it has served.
+That costs one spare copy for each member that is behind at the upgrade.
+
+Measured once each on real processes: an old etcd directory at the upgrade caught up, and its retained files kept their hashes. With the embedded store, the clone's directory started. The original's was then refused as
+rolled back, because the witnesses had adopted the clone's revision, and its export with `--accept-data-loss` restored its confirmed stream.

@@ -7,7 +7,7 @@ import google_crc32c
 import pytest
 
 from orbitmesh.runtime.host.state_directory import StateDirectory
-from orbitmesh.runtime.launcher.store.agreement import ColdStart
+from orbitmesh.runtime.launcher.store.agreement import ColdStart, StoreClaim
 from orbitmesh.runtime.launcher.store.host_store import HostStore
 from orbitmesh.store.etcd import log as etcd_log
 from orbitmesh.store.etcd.members import EtcdMember, MemberDisk
@@ -113,3 +113,12 @@ def test_data_without_a_common_index_is_retained_when_it_is_replaced(tmp_path):
         disk.end_retention()
         assert [read_files(path) for path in directory.iterdir()] == [files]
         write_log(directory, DISJOINT)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="An open host reports no log")
+def test_running_host_refuses_a_copy_that_is_behind(tmp_path):
+    original, _ = create_host_store(tmp_path, HOSTS[0], ORIGINAL)
+    original.record_peer_claim(HOSTS[1], StoreClaim(logs=()))
+    asyncio.run(original.open_store(original.choose_store()))
+    clone, _ = create_host_store(tmp_path, HOSTS[1], CLONE)
+    assert clone.record_peer_claim(HOSTS[0], original.get_claim())
