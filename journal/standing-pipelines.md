@@ -98,6 +98,7 @@ so such a queue drains only when the entrance is idle, and the scheduler saw an 
 
 - **Silence** now means that the first unfinished chunk has no report. Before, the reports of earlier layers hid a lost chunk until the whole prompt had passed them. A chunk is now sent again within about 3 s.
 - **Chunks renew no lease.** Workers whose `CloseRun` was lost kept each other alive until the prompt's end.
+- **A layer counted as lost until the prompt's last chunk.** The loss of any earlier stop then computed all finished chunks again. The plan now says how many rows each layer's surviving holders have reported.
 - **A repeated plan made workers repeat their last position,** even one that they had never reported. That postponed the progress timeout of a stalled prompt to 10.6 s. They now repeat only a finished layer.
 
 With 4 layers and 8 stops, a 200-token prompt takes about 3.7 s. We killed each stop 0.05, 1 and 2 s after the job's start (simulated, 48 cases). The prompt took at most 6.3 s if the stop stayed dead,

@@ -142,6 +142,19 @@ def lose_stops(cluster, pipelines, tasks):
     pipelines.append(workers)
 
 
+def test_lost_stop_repeats_no_chunk_for_a_later_layer_that_is_already_rebuilt(tiny_model, monkeypatch):
+    cluster, pipelines = start_pipeline(tiny_model, monkeypatch, BANDS)
+    chains, stream = record_messages(monkeypatch, WorkerChain), open_stream(cluster, create_token_ids(801), 1)
+    cluster.run_for(2)
+    lose_stops(cluster, pipelines, [7])
+    cluster.run_for(6)
+    lose_stops(cluster, pipelines, [3])
+    chunks = record_messages(monkeypatch, PrefillChunk)
+    stream.check_reply()
+    assert count_jobs(chains) == 1 and len(list_plans(chains)[-1].losses) == 2
+    assert min(chunk.position for chunk in chunks) > 300
+
+
 def test_entrance_does_not_pace_the_chunks_that_only_rebuild_rows(tiny_model, monkeypatch):
     """At one stop per layer, their rows take a third of the stop time."""
     cluster, pipelines = start_pipeline(tiny_model, monkeypatch, BANDS, depth=1)

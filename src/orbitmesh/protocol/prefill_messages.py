@@ -44,6 +44,8 @@ class PrefillPlan(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """The layers that lost their owner or a replaced one, and have not reported their last chunk since."""
     finished_position: int = 0
     """Every layer had finished the earlier positions at the last loss, so only lost_layers need them."""
+    rebuilt_positions: tuple[int, ...] = ()
+    """By layer, the leading positions whose rows a surviving holder had reported at the last loss."""
     awaited_position: int = -1
     """In a plan that is repeated for lack of reports, the first unfinished chunk. The workers then list the
     chunks that they have sent."""

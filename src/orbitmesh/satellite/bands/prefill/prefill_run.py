@@ -99,7 +99,12 @@ class PrefillRun:
         if chunk.end_position > self.plan.finished_position:
             return True
         layer, request = get_next_layer(chunk.task), self.held.request
-        has_rows = layer in request.layers and self.held.get_row_count([layer]) >= chunk.end_position
-        if has_rows and chunk.end_position < len(request.token_ids):
+        if chunk.end_position == len(request.token_ids):
+            return any(lost_layer >= layer for lost_layer in self.plan.lost_layers)
+        if layer in request.layers and self.held.get_row_count([layer]) >= chunk.end_position:
             layer += 1
-        return any(lost_layer >= layer for lost_layer in self.plan.lost_layers)
+        return any(
+            lost_layer >= layer and chunk.end_position > position
+            for lost_layer, position in enumerate(self.plan.rebuilt_positions)
+            if lost_layer in self.plan.lost_layers
+        )

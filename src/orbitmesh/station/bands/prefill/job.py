@@ -59,6 +59,8 @@ class PrefillJob:
         self._request = create_hold_request(owner, self.run_id, tuple(token_ids), source, self._plan)
         self._receivers: dict[int, None] = {}
         """Every satellite that has been sent a plan."""
+        self._reported_positions: dict[tuple[int, int], int] = {}
+        """By (satellite, layer), the leading positions whose rows it has. A loss removes the satellite's."""
         self._rebuilt_layers: set[int] = set()
         """Those that have ever been in lost_layers."""
         # One chain stays ahead of the first chunk, and starts the copies of the history in layer order.
@@ -91,7 +93,10 @@ class PrefillJob:
             max(known, count) if index <= layer else known for index, known in enumerate(self.finished_counts)
         )
         # A lost worker may still report, but nobody copies its rows.
-        if position >= len(self._request.token_ids) and satellite in self._plan.list_holders(layer):
+        if satellite not in self._plan.list_holders(layer):
+            return
+        self._reported_positions[satellite, layer] = position
+        if position >= len(self._request.token_ids):
             self._plan = replace(self._plan, lost_layers=tuple(set(self._plan.lost_layers) - {layer}))
 
     def list_workers(self) -> list[int]:
@@ -179,6 +184,12 @@ class PrefillJob:
     def _record_losses(self, lost: set[int], previous_plan: PrefillPlan) -> None:
         plan = self._plan
         self._receivers = {worker: None for worker in self._receivers if worker not in lost}
+        reports = self._reported_positions
+        self._reported_positions = reports = {key: end for key, end in reports.items() if key[0] not in lost}
+        rebuilt_positions = tuple(
+            max(reports.get((holder, layer), 0) for holder in plan.list_holders(layer))
+            for layer in range(len(self.finished_counts))
+        )
         self._plan = replace(
             plan,
             first_worker=plan.workers[0] if plan.first_worker in lost else plan.first_worker,
@@ -187,6 +198,7 @@ class PrefillJob:
             ),
             losses=tuple((dict(plan.losses) | dict.fromkeys(sorted(lost), plan.version)).items()),
             finished_position=self.row_count,
+            rebuilt_positions=rebuilt_positions,
             lost_layers=tuple(_find_lost_layers(previous_plan, lost).union(plan.lost_layers)),
         )
         self._rebuilt_layers.update(self._plan.lost_layers)
