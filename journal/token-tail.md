@@ -149,7 +149,7 @@ The poles travel along the rings and compress such a row. Its lanes never ended,
 | 3 and 1.5, and joining a lane at a dead end costs as much as new boards | 34, 35 | 12, 13 | 8, 6 | |
 | **The same with 5 and 3** | 26, 25 | 9, 9 | 6, 9 | Yes |
 
-The predicted p99 of an undisturbed token is 538 ms from the third row on. Lanes use 695 boards instead of 678, which prefill loses.
+The predicted p99 of an undisturbed token was 537 to 539 ms in each option with a dead-end cost for which I computed it. Lanes use 695 boards instead of 678, which prefill loses.
 
 Simulated with the load of 23 streams per band above, and the standing pipelines, this takes p99.9 / longest from 692 / 1,236 to 586 / 950 ms, and the gaps over 700 ms from 11 to 1 (12,048 gaps, one seed).
 
