@@ -48,6 +48,7 @@ A stage fills the idle time almost exactly, so a pass that is preempted in its l
 | Short prompts took up to 1.8 s | The requests overtook the plan, which visits 64 workers in turn, and were refused | A request waits up to 1.5 s for the plan |
 | A run restarted after its first token | The seat had changed. The old pass finished first, and the second pass went to a lane without the first one's rows | A change of lane or plan closes the run on the old members |
 | A restart after 5 s | Holders waited for a neighbor whose own copy had failed | Such a copy is replaced 1 s after the prefill's end |
+| Two lost layers were rebuilt one after the other | A copy that waited for the first layer hid the refusal of the second | No request waits while a layer is lost |
 | `generation_stalled` at 0.5 Mbit/s | That replacement canceled copies that were advancing, and the duplicates filled the link | The second counts from the last progress |
 
 ## Not built

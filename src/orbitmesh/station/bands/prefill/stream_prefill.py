@@ -39,7 +39,10 @@ class StreamPrefill:
         return self._job.list_finished_counts() if self._job else ()
 
     def get_final_source(self) -> RowSource | None:
-        return self._job.get_final_source() if self._job else None
+        """After the loss of a layer there is none, because only an ordinary copy reports further losses."""
+        if self._job is None or self._job.has_lost_layer(self._services.lost_satellites):
+            return None
+        return self._job.get_final_source()
 
     def advance_job(self, placement: Placement) -> bool:
         """Start a job on the placement's workers, or follow their changes. Return whether it has finished."""
