@@ -192,3 +192,24 @@ Generations, omitted hosts, learners, restores in place and the release of an `I
 | A full store outranks an omitted host | It had none. The fence needs no write, and is now tested, though not on a full store |
 | A learner blocks a voter | A refusal by design, followed by an export with every stream |
 | A host is lost after the first member has started | It had none. The same faults are now followed by the host's replacement, and a read |
+
+## Prefill pipelines
+
+The [independent tester](pipeline-check.md) read the changes to the band and fault tests from 33887d5 to fbaf4fe. It ran the earlier workloads on the new code, and removed eight guards, one at a time, to see whether a test fails.
+
+| Test | Finding | On fbaf4fe |
+|---|---|---|
+| `test_last_report_of_a_dropped_worker_does_not_end_its_layers_rebuild` | Weaker: without the check of the report's sender, it failed on 33887d5 and now passes | **Open.** The added test in `test_stops` also passed without the check, on 0f43158 |
+| `test_further_streams_wait_until_the_moved_ones_decode` | Weaker: 6 streams instead of 7, because one band of 9 planes no longer seats the seventh (09f23db) | **Open** |
+| `test_lost_layer_computes_only_the_rows_of_finished_positions` | Weaker, although its workload is unchanged: it passed when the layer computed all its tasks | A new test fails then |
+| `test_late_reports_cause_no_duplicate_chunk` | Weaker: its workers were fixed after a failure | Reverted |
+| `test_running_prompts_spread_over_the_boards_that_return` | Weaker: three times the tokens, and four reviews instead of one | Restored. It starts on a subset of the remaining boards instead of all |
+| `test_lost_earlier_worker_costs_only_the_rows_that_were_not_copied` | Narrower: the layer is forced onto one worker | A new test has two stops |
+| The tests of how often workers change, and of the stations' joint offer | Deleted without replacement | Replaced. Transfers without a cost now fail a test |
+| The test of one search per scheduler event | It missed the layout's search | It has both |
+| The seeds' required situations | They lost one and gained none | They include lost stops, first stops and schedulers |
+| `test_prompt_limits` | A backlogged key's station is offered more than 0 slots, instead of exactly 1 | Unchanged |
+| `test_layer_after_a_rebuilt_one_can_be_lost_too` | 301 tokens instead of 151, with which no second layer is rebuilt | Unchanged. It fails if deferred chunks are dropped |
+| Two tests of `test_open_stalls`, and two that now withhold rows | Their set-ups changed to reach the fault | The same faults, timeouts and assertions |
+
+`test_lost_layer_precedes_other_prompts_on_its_new_worker` passes without that priority, also on 33887d5. The other changed tests are as strict.
