@@ -238,7 +238,7 @@ def test_copy_of_a_disk_is_not_concurrent_with_the_deletion_of_its_previous_data
     delete_previous_data = MemberDisk.delete_previous_data
 
     def delete_slowly(disk):
-        deletions.append(disk)
+        deletions.append(disk.get_previous_inode())
         time.sleep(0.5)
         delete_previous_data(disk)
 
@@ -246,7 +246,9 @@ def test_copy_of_a_disk_is_not_concurrent_with_the_deletion_of_its_previous_data
     stop_process(cluster.processes[member])
     write_key(run, client, "later")  # Its log is now behind, so its data becomes the previous data.
     run(cluster.start_member(member))
-    run(wait_for_condition(lambda: deletions))
+    # Another member can have previous data too, from the first start.
+    get_inode = cluster.get_disk(member).get_previous_inode
+    run(wait_for_condition(lambda: deletions and get_inode() in (None, *deletions)))
     copy_disk(cluster, member)
     assert [path.name for path in cluster.directory.glob(f"{member.name}-copy/*")] == ["etcd"]
 
