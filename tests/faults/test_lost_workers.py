@@ -124,6 +124,29 @@ def test_last_report_of_a_dropped_worker_does_not_end_its_layers_rebuild(tiny_mo
     assert count_jobs(chains) == 1
 
 
+def test_only_a_holders_last_report_ends_a_layers_rebuild(tiny_model, monkeypatch):
+    cluster, jobs = start_mesh(tiny_model, None, *BANDS), []
+    renew_leases = prefill_job.PrefillJob.renew_leases
+
+    def record_job(job, now):
+        jobs.append(job)
+        renew_leases(job, now)
+
+    monkeypatch.setattr(prefill_job.PrefillJob, "renew_leases", record_job)
+    chains = record_messages(monkeypatch, WorkerChain)
+    stream = open_stream(cluster, create_token_ids(101), 1)
+    cluster.wait_until(lambda: jobs and chains, 5)
+    job, dropped_owner = jobs[0], get_owner(chains, 2)
+    workers = list_plans(chains)[-1].workers
+    successor = find_unused_satellite(cluster, dropped_owner, workers)
+    new_workers = tuple(successor if worker == dropped_owner else worker for worker in workers)
+    cluster.call_node(stream.station, job.replace_workers, new_workers, {dropped_owner})
+    job.record_progress(dropped_owner, 2, 100)
+    assert job.list_finished_counts()[2] == 0
+    job.record_progress(successor, 2, 100)
+    assert job.list_finished_counts()[2] == 100
+
+
 @pytest.mark.parametrize("copy_s", [0, 0.5])
 def test_lost_earlier_worker_costs_only_the_rows_that_were_not_copied(tiny_model, monkeypatch, copy_s):
     """The owner also makes the layer's rows, so no other worker can send them again."""
