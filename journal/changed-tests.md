@@ -199,8 +199,8 @@ The [independent tester](pipeline-check.md) read the changes to the band and fau
 
 | Test | Finding | On fbaf4fe |
 |---|---|---|
-| `test_last_report_of_a_dropped_worker_does_not_end_its_layers_rebuild` | Weaker: without the check of the report's sender, it failed on 33887d5 and now passes | **Open.** The added test in `test_stops` also passed without the check, on 0f43158 |
-| `test_further_streams_wait_until_the_moved_ones_decode` | Weaker: 6 streams instead of 7, because one band of 9 planes no longer seats the seventh (09f23db) | **Open** |
+| `test_last_report_of_a_dropped_worker_does_not_end_its_layers_rebuild` | Weaker: without the check of the report's sender, it failed on 33887d5 and now passes | The added test in `test_stops` also passed without the check, on 0f43158. The later `test_only_a_holders_last_report_ends_a_layers_rebuild` fails without it |
+| `test_further_streams_wait_until_the_moved_ones_decode` | Weaker: 6 streams instead of 7, because one band of 9 planes no longer seats the seventh (09f23db) | It stays at 6, which still exceeds the limit of 4 moves. [The seventh seat](token-tail.md#the-seat-that-this-costs) pushed a lane off the planned links |
 | `test_lost_layer_computes_only_the_rows_of_finished_positions` | Weaker, although its workload is unchanged: it passed when the layer computed all its tasks | A new test fails then |
 | `test_late_reports_cause_no_duplicate_chunk` | Weaker: its workers were fixed after a failure | Reverted |
 | `test_running_prompts_spread_over_the_boards_that_return` | Weaker: three times the tokens, and four reviews instead of one | Restored. It starts on a subset of the remaining boards instead of all |
@@ -213,3 +213,11 @@ The [independent tester](pipeline-check.md) read the changes to the band and fau
 | Two tests of `test_open_stalls`, and two that now withhold rows | Their set-ups changed to reach the fault | The same faults, timeouts and assertions |
 
 `test_lost_layer_precedes_other_prompts_on_its_new_worker` passes without that priority, also on 33887d5. The other changed tests are as strict.
+
+### A set-up that no longer reached its situation
+
+`test_resume_uses_a_stopped_rebuild_that_included_unsaved_tokens` failed on 0f43158. It waits for a station's report of a finished job that is still open, and then stops the stream.
+Since the [rows follow the last chunk](first-pass.md), that state lasts 12 ms in the simulator, and ends before the station sends a report. The rebuild itself finishes 2.4 s after the kill, within the 6 s.
+
+The test now drops the lane's `RowsReply` messages during that wait. Its faults, timeouts, workload and assertions are unchanged. Both cases fail without the limit to the saved tokens in `KvReplicaSet`.
+Nobody but its author has read this change.

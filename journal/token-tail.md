@@ -153,6 +153,19 @@ The predicted p99 of an undisturbed token was 537 to 539 ms in each option with 
 
 Simulated with the load of 23 streams per band above, and the standing pipelines, this takes p99.9 / longest from 692 / 1,236 to 586 / 950 ms, and the gaps over 700 ms from 11 to 1 (12,048 gaps, one seed).
 
+### The seat that this costs
+
+An independent tester found that one band of the tests' shell seats 6 streams instead of 7. Its 9 planes have 6 planned links in a row, which suffice for three lanes of two streams.
+A new lane needs a planned link, and can shift each other lane by one column. Calculated by the scheduler, with and without the costs above:
+
+| Version | Base indexes at 6 streams | The seventh stream |
+| --- | --- | --- |
+| Before | 0, 3, 5 | Pushes the last lane to 6, whose link is not planned. Its cost is 5,658, against at most 107 for the first six |
+| With the dead-end cost | 0, 2, 4 | Waits for a seat |
+
+So the lost lane was beyond the planned links, and depended on where the others lay. It is not restored: that needs shifts of two columns, past the mirrors that have the rows,
+or a new lane on a link that no plan should use. The loss was not measured on `lumara`.
+
 ### Tried, and not built
 
 - **A moved stream enters its lane at once**, instead of waiting up to a token's time for the free phase, **and a member repairs its group only after all link changes of an instant.** Together, on the same load:
