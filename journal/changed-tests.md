@@ -221,3 +221,11 @@ Since the [rows follow the last chunk](first-pass.md), that state lasts 12 ms in
 
 The test now drops the lane's `RowsReply` messages during that wait. Its faults, timeouts, workload and assertions are unchanged. Both cases fail without the limit to the saved tokens in `KvReplicaSet`.
 Nobody but its author has read this change.
+
+### A wait that did not wait
+
+`test_copy_of_a_disk_is_not_concurrent...` failed on 0f43158 with `etcd.previous` in the copy. It waited for any call of `delete_previous_data`, and the member's own start makes one in `deactivate_data`.
+So it passed only if the maintainer's call had begun before the member served. In a trace that call came 0.4 s later, and the test failed in 4 of 4 runs alone.
+
+Since 371e765 it waits for the call with the inode of that member's previous data. A second reader found it as strict: the fault, the delay and the assertion are unchanged, and it fails without `wait_for_maintenance_thread` in `copy_disk`.
+As before, a deletion that ends before the member serves would leave nothing to test.

@@ -155,7 +155,7 @@ Simulated with the load of 23 streams per band above, and the standing pipelines
 
 ### The seat that this costs
 
-An independent tester found that one band of the tests' shell seats 6 streams instead of 7. Its 9 planes have 6 planned links in a row, which suffice for three lanes of two streams.
+An independent tester found that one band of the tests' shell seats 6 streams instead of 7. Its 9 planes have 6 planned links in a row (those that last over 20 s), which suffice for three lanes of two streams.
 A new lane needs a planned link, and can shift each other lane by one column. Calculated by the scheduler, with and without the costs above:
 
 | Version | Base indexes at 6 streams | The seventh stream |

@@ -246,7 +246,7 @@ def test_copy_of_a_disk_is_not_concurrent_with_the_deletion_of_its_previous_data
     stop_process(cluster.processes[member])
     write_key(run, client, "later")  # Its log is now behind, so its data becomes the previous data.
     run(cluster.start_member(member))
-    # Another member can have previous data too, from the first start.
+    # The start calls delete_previous_data too, so wait for the call that has the present inode.
     get_inode = cluster.get_disk(member).get_previous_inode
     run(wait_for_condition(lambda: deletions and get_inode() in (None, *deletions)))
     copy_disk(cluster, member)
