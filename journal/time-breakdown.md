@@ -61,3 +61,43 @@ while 170 boards' worth of time was idle. No fault or slow machine was involved.
 - Tokens are within 1.1 times their limit at the median and 1.2 at p99. Only the tail beyond p99 has room, and link failures cause it.
 - First tokens are 6 times their limit at the median and 17 at p99, and the boards mostly wait. So the coordination of prefill must change.
 - The copy and the first pass take 1.7 s of a typical request, against 0.47. After prefill they are next.
+
+After the move to packages and the fixes of the store and the API (f287b02), one run with seed 21 gave the same picture: ITL 522 / 568 ms at p50 / p99, first tokens of 7.9 / 52 s,
+578 tokens/s, 23.5 ms of CPU per token, and no wrong token, refusal or restart.
+
+## With standing pipelines (0f43158)
+
+This code is [not in the product](pipeline-overload.md). The two commits ran alternately on one 32-core machine, on real processes, for 300 s instead of 360.
+The three runs had the seeds 11, 12 and 13, and started 0, 1,000 and 2,000 s into the orbit. No token was wrong in any.
+
+| | 6d5362c | Pipelines |
+| --- | --- | --- |
+| First token p50 (s) | 8.0, 7.7, 7.8 | 3.8, 3.8, **43** |
+| First token p99 (s) | 61, 52, 56 | 17, 13, **163** |
+| ITL p99 (ms) | 562, 559, 564 | 569, 562, **7,428** |
+| ITL p99.9 (ms) | 909, 918, 971 | 703, 748, **77,574** |
+| Longest gap (s) | 2.1, 2.8, 2.0 | 1.6, 1.5, **153** |
+| Tokens/s | 566, 577, 574 | 595, 604, **224** |
+| CPU per token (ms) | 26.3, 24.7, 25.7 | 28.0, 25.0, **95** |
+| Refusals | 0, 0, 0 | 0, 0, **1,324** |
+| Restarts after a timeout | 1, 2, 2 | 0, 0, **867** |
+| Steal (cores) | 0.1, 0.0, 0.0 | 0.1, 0.0, **8.7** |
+
+**The third run collapsed, and failed its verdict.** The hypervisor took 8.7 cores during it, which no run of the timetable had to bear. We do not know whether that started the collapse.
+Its counters resemble those of [the surge](pipeline-overload.md#what-happens).
+
+The first run's phases are below. The second differs by at most 0.2 s up to 90%.
+
+| Wait (s) | Limit | Half done | 90% | 99% | Last | Typical request | Slowest 1% |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Admission and seat | 0.05 | 0.12 | 0.14 | 0.20 | 0.25 | 0.12 | 0.12 |
+| Prefill | 0.9 | 3.18 | 6.73 | 13.9 | 31.7 | 3.18 | 21.9 |
+| Copy to the lane | 0 | 0.11 | 0.29 | 1.78 | 3.94 | 0.16 | 0.16 |
+| The rest of the first pass | 0.47 in all | 0.26 | 0.50 | 0.68 | 0.95 | 0.29 | 0.23 |
+| HTTP and the token's save | 0.05 | 0.07 | 0.08 | 0.09 | 0.17 | 0.07 | 0.08 |
+| **First token** | **1.4** | **3.79** | **7.40** | **14.5** | **32.5** | 3.81 | 22.5 |
+| New positions | | 39 | 152 | 555 | 1,380 | 42 | 853 |
+
+Members were 92% busy and spares 54%. The slowest 1% had more work, and advanced at 39 positions/s instead of 7. Of the slowest 0.1% of the gaps, 41 of 119 were moves to another lane.
+
+The median is 2.7 times its limit, and nearly all of the excess is in prefill. A typical prompt needs 1.5 s of stop time to enter and cross a pipeline (calculated). Hops, queueing and copies of cached rows are the other 1.7 s, in shares that we did not measure.
