@@ -66,3 +66,25 @@ Power loss, full disks, a full etcd, network partitions, TLS to an external etcd
 Two clones that both diverged under 6d5362c and meet at their first upgrade have no list of starts, and a later trial confirmed the loss. [Their etcd logs are now compared](store-id.md#copies-that-diverged-under-an-earlier-release).
 As documented, a rollback of everything is not detected: with an external etcd, a directory from before an accepted loss served the earlier store.
 The trials under "What held" ran on builds up to 5d385ec, and were not repeated after e5b2ec2.
+
+## A second check, after the last fixes
+
+Another tester who wrote none of the code ran these on 6014da8, which has 7827436, c8426c4, ab7cbc6, c84a133, b917b9d, 97620a3 and 91010f5.
+Each ran once on real processes, three at a time on seven cores. **No finished trial lost a confirmed stream, hung a start or gave a wrong answer.**
+
+| Trial | Result |
+| --- | --- |
+| Ten runs of the storage reproductions, ported to store ids where needed: a repeated restore, a stale rejoin, foreign directories (also at an upgrade), reused epochs, a refused key, a larger and a smaller constellation, a lost host and an omitted one | All passed |
+| A full, stale etcd | Passed |
+| A full etcd with an omitted host | It passed |
+| A restore at an upgrade, after a rollout | It was stopped unfinished, and has no result |
+| Faults 1, 2, 4 and 6 above | All passed |
+| First start, upgrade and restore under load, with etcd on three hosts: 12 kills, 3 pauses | 39 streams, 265 tokens, 0 violations |
+| New: copies that both diverged under 6d5362c, then an old disk, then two truncated etcd databases | Refused, served, and exited in 17 s. After its advice, all 9 streams replayed |
+| New: an empty host is killed with a peer while it fetches blocks, under load | Both ready in 55 s. 66 streams, 493 tokens, 0 violations |
+| Five reproductions of wrong answers: a long string, an unclosed call, a deleted response, `item_reference` and `reasoning_effort` | All passed |
+| A batch of 1,500 lines across a rollout | 58 replies of the named model, 1,442 `model_changed`, none of the new model |
+| Batch input files | 40 of 41 checks. The other is the [known wrong expectation](answer-check.md) about a final Ctrl-Z |
+
+The rollout script first crashed: it awaited `cancelled`, but the batch now completes before the cancellation. The result is from a second run that accepts both states.
+Not covered: bands, and 91010f5's shortened tokens with a real model.
