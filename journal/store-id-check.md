@@ -88,3 +88,5 @@ Each ran once on real processes, three at a time on seven cores. **No finished t
 
 The rollout script first crashed: it awaited `cancelled`, but the batch now completes before the cancellation. The result is from a second run that accepts both states.
 Not covered: bands, and 91010f5's shortened tokens with a real model.
+
+A rerun of `restore_at_upgrade_reverts_model` on the same code passed. Its set-up alone takes 122 s.

@@ -84,7 +84,7 @@ The three runs had the seeds 11, 12 and 13, and started 0, 1,000 and 2,000 s int
 | Steal (cores) | 0.1, 0.0, 0.0 | 0.1, 0.0, **8.7** |
 
 **The third run collapsed, and failed its verdict.** The hypervisor took 8.7 cores during it, which no run of the timetable had to bear. We do not know whether that started the collapse.
-Its counters resemble those of [the surge](pipeline-overload.md#what-happens).
+As in [the surge](pipeline-overload.md#what-happens), prefill fell to a quarter of its operations while relayed packets rose.
 
 The first run's phases are below. The second differs by at most 0.2 s up to 90%.
 
