@@ -1,7 +1,5 @@
 # The host's cost of a prefill stop
 
-This code is at e850929, and [not in the product](pipeline-overload.md).
-
 ## Problem
 
 Standing pipelines need about 10,000 board operations per second on the main job instead of 2,500, and the host's CPU per token must not rise.

@@ -1,7 +1,5 @@
 # From a prompt's last chunk to its first token
 
-This code is at e850929, and [not in the product](pipeline-overload.md).
-
 ## The problem
 
 At full size on real processes, a typical request spent 0.77 s in the copy to its lane and 0.90 s in its first pass ([time-breakdown.md](time-breakdown.md)).

@@ -27,7 +27,7 @@ arrival times from the links. Whether the preview was right is worked out again 
 `tests/bands/test_piece_check.py` plants 14 faults, and each is caught. The smallest are a frame that leaves 20 µs early and a
 router of 9 µs that is not charged. The band fault seeds 0 to 11, and 98 of 12 to 171 before a time limit, passed with the check.
 
-The check does not see prefill, the KV rows' presence, the embedding lookup or the head that a first ring computes after
+Prefill has [its own check](compiled-stop.md#the-check). This one does not see the KV rows' presence, the embedding lookup or the head that a first ring computes after
 a timeout. Those use whole operations. It trusts the emulator's own arithmetic, which has its unit tests.
 
 One false alarm so far: a share arrived twice, a slide repeated its layer, and the repetition used the second copy. The check had forgotten

@@ -1,7 +1,5 @@
 # An independent check of the prefill pipelines
 
-This code is at e850929, and [not in the product](pipeline-overload.md).
-
 A tester who wrote none of the code tried to break the [pipelines](standing-pipelines.md), their [layout and admission](pipeline-layout.md),
 the [trailing first pass](first-pass.md) and the [slides](token-tail.md), while they were being finished.
 

@@ -1,7 +1,5 @@
 # The layout of the prefill pipelines, and admission
 
-This code is at e850929, and [not in the product](pipeline-overload.md).
-
 ## The problem
 
 The [timetable](prefill-pipelines.md) chose workers for each prompt, and replanned all prompts twice a second. A prompt ran at the speed of its slowest shared worker:

@@ -1,7 +1,5 @@
 # Standing prefill pipelines
 
-This code is at e850929, and [not in the product](pipeline-overload.md).
-
 ## The problem
 
 With the [timetable](prefill-pipelines.md), a first token on `lumara` took 8.2 s at p50 and 55 s at p99, against a floor of 1.4 and 3.2 s, while the spares were half idle

@@ -21,16 +21,18 @@ COMPILED_MODULES = {
     "model": "steps",
     "model/kernels": "model_kernels",
     "orbit": "contact_plan imported_links satellite_links sgp4_links",
+    "protocol": "chunk_format codec",
     "routing": "bulk_queue channel counters forwarder frames link link_functions network routes",
     "runtime/common": "host_clock",
     "runtime/drivers": "ground_driver process_driver satellite_driver",
-    "runtime/simulator": "calendar_queue event_loop impairments piece_check",
+    "runtime/simulator": "calendar_queue event_loop impairments piece_check stop_borrower stop_check",
     "runtime/transport": "datagrams host_transport inbox",
     "satellite": "board message_checks",
     "satellite/bands": "held_runs node",
     "satellite/bands/decode": "decoder group_pass group_repair pass_memory pass_output pass_queue "
     "pass_runner routes share_exchange",
-    "satellite/bands/prefill": "worker",
+    "satellite/bands/prefill": "entrance prefill_run progress prompt_order retransmission stop_compute "
+    "stop_lender stops worker",
     "satellite/kv": "kv_cache row_transfer",
     "satellite/lanes": "compute decode_queue executor expert_server expert_step forwarding partners "
     "remote_experts runner sharded_runner sharding solo_runner state turns",

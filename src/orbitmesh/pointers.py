@@ -5,6 +5,7 @@ keep the memory alive.
 """
 
 import ctypes
+import struct
 from collections.abc import Callable
 from typing import Any
 
@@ -20,6 +21,16 @@ _numba: Any = numba
 def get_address(buffer: Any) -> int:
     """Return the address of a writable buffer's first byte."""
     return ctypes.addressof(ctypes.c_char.from_buffer(buffer))
+
+
+def create_struct(dtype: np.dtype[Any], *names: str) -> struct.Struct:
+    """Return the format of all scalar fields of dtype, or of adjacent ones. It starts at the first one."""
+    fields: Any = dtype.fields
+    names = names or tuple(fields)
+    result = struct.Struct("".join(fields[name][0].char for name in names))
+    (last_type, last_offset), first_offset = fields[names[-1]], fields[names[0]][1]
+    assert result.size == last_offset + last_type.itemsize - first_offset, f"{names} are not adjacent"
+    return result
 
 
 def _define_pointer_cast(typing_context: Any, address: Any) -> Any:

@@ -44,7 +44,7 @@ def test_stream_with_rows_leaves_a_lane_without_a_link(tiny_model):
 
 
 def test_further_streams_wait_until_the_moved_ones_decode(tiny_model):
-    assert count_moved_streams(tiny_model, 7) == 4
+    assert count_moved_streams(tiny_model, 6) == 4
 
 
 def cut_links(cluster, links, duration_s):

@@ -4,11 +4,11 @@ import numpy as np
 import pytest
 
 from orbitmesh.model.steps import get_preview_block_id
-from orbitmesh.placement.plan import NO_QUARTER
+from orbitmesh.placement.bands.pipeline_shape import ATTENTION_TASK, ROWS_TASK, TASKS_PER_LAYER
 from orbitmesh.protocol.holder_messages import HoldRows
-from orbitmesh.protocol.prefill_messages import PrefillChunk, PrefillPlan
-from orbitmesh.satellite.bands.prefill.worker import ATTENTION_TASK, ROWS_TASK, TASKS_PER_LAYER
+from orbitmesh.protocol.prefill_messages import PrefillChunk, PrefillPlan, PromptRank
 from tests.support.group_steps import BAND_SETTINGS
+from tests.support.mesh_client import record_messages
 from tests.support.mesh_cluster import RELIABLE_LINKS, MeshCluster
 
 
@@ -24,19 +24,23 @@ def test_wiped_satellite_gets_its_previews_over_links(tiny_model):
     assert inventory.get_block(block_id).tobytes() == cluster.context.previews[0].tobytes()
 
 
-def test_prefill_worker_is_charged_for_rows_that_another_worker_made(tiny_model):
-    """A chunk reaches a worker at ATTENTION_TASK if the plan changed after its ROWS_TASK."""
-    busy_times = []
-    for task in (ROWS_TASK, ATTENTION_TASK):
+def test_two_stops_are_charged_for_a_whole_layer_and_for_sending_its_rows(tiny_model, monkeypatch):
+    chunks, busy_times = record_messages(monkeypatch, PrefillChunk), []
+    for is_split in (False, True):
         cluster = MeshCluster(tiny_model, [*BAND_SETTINGS, *RELIABLE_LINKS])
-        worker, other = cluster.initial_plan[0].stages[0].members[:2]
-        plan = PrefillPlan(1, ((other, other, worker, worker, other, other, other, other),), 1, 0.0)
-        request = HoldRows(1, 1, "stream", "", (300,), 8, True, False, (1,), None, plan)
-        chunk = PrefillChunk(1, 1, 0, 0, 1, TASKS_PER_LAYER + task, np.full(64, 2**30).tobytes(), NO_QUARTER)
+        first, second, other = cluster.initial_plan[0].stages[0].members[:3]
+        owner = second if is_split else first
+        workers = (*[other] * 3, first, owner, owner, *[other] * 6)
+        request = HoldRows(
+            1, 1, "stream", "", (300,), 8, True, False, (), None, PrefillPlan(1, workers, 1, PromptRank())
+        )
+        chunk = PrefillChunk(1, 1, 0, 1, TASKS_PER_LAYER + ROWS_TASK, states=np.full(64, 2**30).tobytes())
         cluster.run_for(1)
-        for message in (request, chunk):
-            cluster.call_node(worker, cluster.get_node(worker).network.send, worker, message)
+        for receiver, message in ((first, request), (second, request), (first, chunk)):
+            cluster.call_node(receiver, cluster.get_node(receiver).network.send, receiver, message)
         cluster.run_for(1)
-        busy_times.append(cluster.get_status()["nodes"][worker]["busy_s"])
-    assert busy_times[0] > 0.027
-    assert busy_times[1] == pytest.approx(busy_times[0])
+        busy_times.append([cluster.get_status()["nodes"][key]["busy_s"] for key in (first, second)])
+    assert busy_times[0][0] > 0.027 and busy_times[1][0] > 0.009
+    assert sum(busy_times[1]) == pytest.approx(sum(busy_times[0]))
+    (chunk,) = (chunk for chunk in chunks if chunk.task == TASKS_PER_LAYER + ATTENTION_TASK)
+    assert chunk.get_extra_bytes(cluster.context.costs) + len(chunk.states + chunk.rows) == 3 * 2 * 4096

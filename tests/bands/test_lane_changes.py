@@ -1,8 +1,12 @@
 """Where a stream goes after the loss of its lane, and how its rows follow."""
 
+from itertools import pairwise
+
+from orbitmesh.protocol.decode_messages import GroupHandoff
 from orbitmesh.protocol.kv_messages import RowsRequest
 from orbitmesh.satellite.kv.row_transfer import WINDOW_SIZE
-from tests.support.mesh_client import create_token_ids, filter_messages, open_stream
+from tests.bands.test_blocked_seats import cut_links
+from tests.support.mesh_client import create_token_ids, filter_messages, open_stream, record_messages
 from tests.support.mesh_cluster import SLICED_BANDS, start_mesh
 
 PLANE_SIZE = 8
@@ -24,3 +28,19 @@ def test_lost_lane_moves_nearby_and_its_copy_fills_the_route(tiny_model, monkeyp
     stream.check_reply()
     assert {key % PLANE_SIZE for key in stream.get_satellites()} == {key % PLANE_SIZE for key in members}
     assert max(range_counts) > 2 * WINDOW_SIZE and stream.get_max_gap() < 2
+
+
+def test_pass_on_a_detour_finishes_before_its_stream_moves(tiny_model, monkeypatch):
+    cluster, handoffs = (
+        start_mesh(tiny_model, None, *SLICED_BANDS),
+        record_messages(monkeypatch, GroupHandoff),
+    )
+    stream = open_stream(cluster, create_token_ids(10), 40)
+    stream.wait_for_tokens(5)
+    for stage in cluster.get_current_plan()[handoffs[-1].route.lane.band].stages:
+        cut_links(cluster, pairwise(stage.members), 30)
+    stream.check_reply()
+    passes = {(handoff.position, handoff.route.lane.lane_id) for handoff in handoffs}
+    assert len({lane_id for _, lane_id in passes}) > 1
+    assert len(passes) == len({position for position, _ in passes})
+    assert not cluster.sum_statuses("restart_total", cluster.nodes.stations)

@@ -50,6 +50,9 @@ def test_replacing_a_group_counts_an_attempt_and_keeps_the_other_ring():
         pytest.param(30, (), {40}, True, None, id="the other end defers to it"),
         pytest.param(30, (), {40}, False, (30, 40), id="the other end slides after a timeout"),
         pytest.param(30, (20,), {40}, True, (30, 40), id="a pair with an excluded satellite is skipped"),
+        pytest.param(
+            20, (), set(), True, (30, 40), id="a member without its link starts the other end's pair"
+        ),
         pytest.param(20, (), set(), False, None, id="a pair needs its link"),
         pytest.param(20, (10,), {10, 30}, False, None, id="the present group is no fallback"),
     ],

@@ -4,17 +4,19 @@ import logging
 
 import pytest
 
+from orbitmesh.protocol.kv_messages import RowsReply
 from orbitmesh.protocol.prefix_messages import PrefillLocation
 from orbitmesh.protocol.scheduler_messages import StationRequirements
-from orbitmesh.station.bands.prefill.worker_choice import WorkerChooser
+from orbitmesh.station.bands.prefill.prompt import Prompt
 from orbitmesh.station.bands.scheduler import scheduler_host
 from tests.support.cluster import SCHEDULER_ERROR_TEXT
-from tests.support.mesh_client import create_token_ids, open_stream, record_messages
+from tests.support.mesh_client import create_token_ids, filter_messages, open_stream, record_messages
 from tests.support.mesh_cluster import BANDS, start_mesh
 
 
 @pytest.mark.parametrize("station_index", [0, 1])
 def test_resume_uses_a_stopped_rebuild_that_included_unsaved_tokens(tiny_model, monkeypatch, station_index):
+    """Until the stream stops, the lane gets no rows. They would close the finished job within 20 ms."""
     cluster = start_mesh(tiny_model, None, *BANDS)
     stream = open_stream(cluster, create_token_ids(40), 30)
     stream.wait_for_tokens(3)
@@ -28,7 +30,9 @@ def test_resume_uses_a_stopped_rebuild_that_included_unsaved_tokens(tiny_model, 
         streams = (item for report in reports for item in report.streams)
         return any(item.finished_counts and not item.prefill_count for item in streams)
 
-    cluster.wait_until(has_finished_rebuild, 6)
+    with monkeypatch.context() as context:
+        filter_messages(context, lambda _network, _destination, message: not isinstance(message, RowsReply))
+        cluster.wait_until(has_finished_rebuild, 6)
     locations = record_messages(monkeypatch, PrefillLocation)
     stream.disconnect()
     cluster.run_for(10)
@@ -47,7 +51,7 @@ def test_exception_in_a_pass_replaces_the_scheduler_and_ends_no_connection(tiny_
     running = open_stream(cluster, create_token_ids(3), 80, station_index=2)
     running.wait_for_tokens(2)
     with monkeypatch.context() as context:
-        context.setattr(WorkerChooser, "place_job", raise_error)
+        context.setattr(Prompt, "choose_workers", raise_error)
         refused = open_stream(cluster, create_token_ids(20, seed=1), 2)
         refused.wait_for_end(5)
     assert refused.error.code == "overloaded" and "math domain error" in caplog.text

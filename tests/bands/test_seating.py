@@ -10,12 +10,15 @@ from orbitmesh.protocol.link_messages import LinkReport
 from orbitmesh.protocol.prefill_messages import PrefillChunk
 from orbitmesh.protocol.run_messages import RunRejected
 from orbitmesh.protocol.scheduler_messages import StationRequirements, StreamRequirements
+from orbitmesh.satellite.bands.prefill.stop_compute import StopComputer
 from orbitmesh.satellite.bands.prefill.worker import PrefillWorker
 from orbitmesh.satellite.kv.kv_cache import KvCache
 from orbitmesh.satellite.kv.run_lease import RUN_LEASE_S, SWEEP_INTERVAL_S
-from orbitmesh.station.bands.prefill.worker_choice import WorkerChooser
+from orbitmesh.station.bands.prefill.layout import PipelineLayout
+from orbitmesh.station.bands.prefill.scheduler import PrefillScheduler
 from orbitmesh.station.bands.scheduler.row_budget import RowBudget
 from orbitmesh.station.bands.scheduler.scheduler import BandScheduler
+from tests.support.band_coverage import wrap_method
 from tests.support.mesh_client import create_token_ids, filter_messages, open_stream, record_messages
 from tests.support.mesh_cluster import BANDS, start_mesh
 
@@ -111,24 +114,24 @@ def test_satellite_without_memory_is_avoided_and_not_suspected(tiny_model, monke
 def test_finished_layers_are_not_computed_again_while_a_later_one_is_slow(tiny_model, monkeypatch):
     cluster, first_layer_positions = start_mesh(tiny_model, None, *BANDS), []
     end_time = cluster.now + RUN_LEASE_S + 3 * SWEEP_INTERVAL_S
-    make_rows, sent_positions = PrefillWorker._make_rows, []
+    compute_stop, sent_positions = StopComputer.compute_stop, []
 
-    def record_rows(worker, run, chunk, layer):
-        if layer == 0:
+    def record_rows(computer, run, chunk, end_task):
+        if chunk.task == 0:
             first_layer_positions.append(chunk.position)
-        return make_rows(worker, run, chunk, layer)
+        return compute_stop(computer, run, chunk, end_task)
 
     def delay_last_layer(network, destination, message):
-        if isinstance(message, PrefillChunk) and message.task == 3:
+        if isinstance(message, PrefillChunk) and message.task == 2:
             sent_positions.append(message.position)
-        if not (isinstance(message, PrefillChunk) and message.task == 9):
+        if not (isinstance(message, PrefillChunk) and message.task == 8):
             return True
         time = end_time + 0.6 if message.end_position == 99 else end_time - 0.46 * (96 - message.position)
         arguments = (network._node_id, send, network, destination, message)
         cluster.call_at(max(time, cluster.now), cluster.call_node, *arguments)
         return False
 
-    monkeypatch.setattr(PrefillWorker, "_make_rows", record_rows)
+    monkeypatch.setattr(StopComputer, "compute_stop", record_rows)
     send = filter_messages(monkeypatch, delay_last_layer)
     open_stream(cluster, create_token_ids(100), 1).check_reply()
     assert cluster.now > end_time and len(first_layer_positions) == len(set(first_layer_positions)) > 0
@@ -136,17 +139,17 @@ def test_finished_layers_are_not_computed_again_while_a_later_one_is_slow(tiny_m
     assert sent_positions == first_layer_positions
 
 
-def test_no_event_of_the_schedulers_station_places_more_than_one_prompt(tiny_model, monkeypatch):
-    cluster, place_job, pending_counts = start_mesh(tiny_model, None, *BANDS), WorkerChooser.place_job, []
-    pending = []
+def test_no_event_of_the_schedulers_station_has_two_searches_for_prompts(tiny_model, monkeypatch):
+    cluster, pending_counts, pending = start_mesh(tiny_model, None, *BANDS), [], []
 
-    def place_and_set_timer(*arguments):
+    def search_and_set_timer(search, *_):
         pending_counts.append(len(pending))
         pending.append(None)
         cluster.call_at(cluster.now, pending.pop)
-        return place_job(*arguments)
+        return search()
 
-    monkeypatch.setattr(WorkerChooser, "place_job", place_and_set_timer)
+    for owner, name in ((PrefillScheduler, "_choose_pipeline"), (PipelineLayout, "update_pipelines")):
+        monkeypatch.setattr(owner, name, wrap_method(getattr(owner, name), search_and_set_timer))
     for stream in [open_stream(cluster, create_token_ids(20, seed), 2) for seed in range(6)]:
         stream.check_reply()
     assert len(pending_counts) >= 6 and not any(pending_counts)
@@ -178,7 +181,7 @@ def test_budget_counts_released_and_earlier_layers(tiny_model):
     assert count_pinned_layers() == 2
     budget.advance_time(4)
     assert count_pinned_layers() == 0
-    budget.add_workers(stream, ((0, 0),))
+    budget.add_workers(stream, (0, 0, 0))
     assert count_pinned_layers() == 2
     budget.remove_stream(0)
     budget.advance_time(5)
@@ -187,7 +190,7 @@ def test_budget_counts_released_and_earlier_layers(tiny_model):
 
 def test_chunks_of_an_unknown_run_expire(tiny_model):
     cluster = start_mesh(tiny_model, None, *BANDS)
-    cluster.call_node(0, cluster.get_node(0).network.send, 1, PrefillChunk(7, 0, 0, 0, 1, 0, b"", -1))
+    cluster.call_node(0, cluster.get_node(0).network.send, 1, PrefillChunk(7, 0, 0, 1))
     (worker,) = (item for item in vars(cluster.get_node(1)).values() if isinstance(item, PrefillWorker))
     cluster.run_for(1)
     assert len(worker._early_messages) == 1

@@ -4,20 +4,12 @@ import pytest
 
 from orbitmesh.runtime.common.deployment import create_deployment
 from orbitmesh.runtime.simulator.impairments import Impairments
-from orbitmesh.runtime.simulator.simulation import Simulation
 from orbitmesh.scenario.loading import load_scenario
 from tests.support.mesh_client import create_token_ids, open_stream
-from tests.support.mesh_cluster import PAIR_PRICE, SLICED_BANDS, MeshCluster
+from tests.support.mesh_cluster import PAIR_PRICE, SLICED_BANDS, LoanCluster
 
 STREAM_COUNT = 6
 TOKEN_COUNT = 40
-
-
-class LoanCluster(MeshCluster):
-    def __init__(self, deployment, impairments, **options):
-        scenario, self.checkpoint = deployment.scenario, deployment.checkpoint
-        Simulation.__init__(self, scenario, self.checkpoint, "mesh", 0, impairments, deployment, **options)
-        self.nodes = deployment.context.nodes
 
 
 def run_streams(deployment, impairments, **options):

@@ -1,6 +1,5 @@
 """How a running prompt's workers change."""
 
-from collections import Counter
 from random import Random
 
 from orbitmesh.protocol.holder_messages import HoldRows, WorkerChain
@@ -8,11 +7,11 @@ from orbitmesh.protocol.link_messages import NeighborProbe
 from orbitmesh.protocol.prefill_messages import PrefillChunk
 from orbitmesh.protocol.run_messages import PrefillProgress
 from orbitmesh.protocol.scheduler_messages import StationRequirements, StreamRequirements
-from orbitmesh.station.bands.prefill.worker_choice import WorkerChooser
 from orbitmesh.station.bands.scheduler.fleet_view import REPORT_LIFETIME_S
 from orbitmesh.station.bands.scheduler.scheduler import BandScheduler
 from tests.support.mesh_client import create_token_ids, open_stream, record_messages
 from tests.support.mesh_cluster import BANDS, start_mesh
+from tests.support.pipelines import list_plans, override_workers
 
 
 def test_running_prompts_spread_over_the_boards_that_return(tiny_model):
@@ -27,15 +26,14 @@ def test_running_prompts_spread_over_the_boards_that_return(tiny_model):
     scheduler.record_requirements(station, StationRequirements(streams, suspects), 0.0)
 
     def collect_workers(now):
-        """Return the workers of all prompts, as one set per pipeline index."""
+        """Return the workers of all prompts."""
         scheduler.view.refresh_links(now)
         list(scheduler.schedule(now))
         placements = scheduler.get_placements(station).values()
-        pipelines_by_index = zip(*(placement.workers for placement in placements), strict=True)
-        return [set().union(*pipelines) for pipelines in pipelines_by_index]
+        return {worker for placement in placements for worker in placement.workers}
 
-    assert set().union(*collect_workers(0.0)) == kept
-    assert min(map(len, collect_workers(REPORT_LIFETIME_S))) > len(kept)
+    assert collect_workers(0.0) <= kept
+    assert len(collect_workers(REPORT_LIFETIME_S)) > len(kept)
 
 
 def test_workers_stop_a_prompt_that_their_station_has_forgotten(tiny_model):
@@ -49,22 +47,19 @@ def test_workers_stop_a_prompt_that_their_station_has_forgotten(tiny_model):
 
 def test_worker_that_returns_to_a_layer_copies_the_newer_rows(tiny_model, monkeypatch):
     cluster = start_mesh(tiny_model, None, *BANDS)
-    start_time, original_workers, place_job = cluster.now, [], WorkerChooser.place_job
+    start_time, original_workers = cluster.now, []
+    chains = record_messages(monkeypatch, WorkerChain)
 
-    def move_workers(chooser, requirements, origin, workers, may_switch):
+    def move_workers(_prefill, placement):
         """Move each worker to an adjacent plane from 1 s to 3 s."""
-        if not workers:
-            return place_job(chooser, requirements, origin, workers, may_switch)
-        original_workers.append(workers)
+        original_workers.append(placement.workers)
         offset = 8 if 1 < cluster.now - start_time < 3 else 0
-        return tuple(
-            tuple(worker - offset if worker >= offset else worker + offset for worker in pipeline)
-            for pipeline in original_workers[0]
-        ), 1.0
+        return tuple(key - offset if key >= offset else key + offset for key in original_workers[0])
 
-    monkeypatch.setattr(WorkerChooser, "place_job", move_workers)
+    override_workers(monkeypatch, move_workers)
     open_stream(cluster, create_token_ids(280), 1).check_reply()
-    assert len(set(original_workers)) == 2 and original_workers[-1] == original_workers[0]
+    used_workers = [plan.workers for plan in list_plans(chains)]
+    assert len(set(used_workers)) == 2 and used_workers[-1] == used_workers[0]
     assert not cluster.sum_statuses("restart_total", cluster.nodes.stations)
 
 
@@ -74,10 +69,10 @@ def test_loss_of_a_replaced_worker_repeats_no_finished_chunk(tiny_model, monkeyp
     stream = open_stream(cluster, create_token_ids(150), 1)
     cluster.wait_until(lambda: any(report.row_count > 30 for report in reports), 30)
     cluster.run_for(0.1)
-    (workers,) = chains[0].request.prefill.workers
+    workers = chains[0].request.prefill.workers
     unused = set(cluster.nodes.satellites).difference(workers)
     moved = tuple(min(key for key in unused if key % 16 == worker % 16) for worker in workers)
-    monkeypatch.setattr(WorkerChooser, "place_job", lambda *_: ((moved,), 1.0))
+    override_workers(monkeypatch, lambda *_: moved)
     cluster.run_for(1)
     cluster.inject("kill", [workers[0]])
     neighbor = workers[0] ^ 1
@@ -86,48 +81,3 @@ def test_loss_of_a_replaced_worker_repeats_no_finished_chunk(tiny_model, monkeyp
     stream.check_reply()
     assert any(chain.request.prefill.losses for chain in chains if isinstance(chain.request, HoldRows))
     assert min(chunk.end_position for chunk in chunks) > 30
-
-
-class DisplacedPrompt:
-    """A long prompt that is placed after shorter ones, which differ in each review."""
-
-    def __init__(self, checkpoint):
-        cluster = start_mesh(checkpoint, None, *BANDS)
-        plans = dict(enumerate(cluster.get_current_plan()))
-        self.scheduler = BandScheduler(cluster.context, plans, (), Random(0), 0.0)
-        self.layer_count = cluster.context.model.shape.layer_count
-        self.satellites, self.random, self.workers = list(cluster.nodes.satellites), Random(0), ()
-        self.review_workers(0)
-
-    def review_workers(self, finished_count, full_satellites=()):
-        """Return the (pipeline, index) of each worker that the review has replaced."""
-        chooser, previous = self.scheduler._prefill._chooser, self.workers
-        chooser.reset_reservation_table(2 * list(full_satellites), 2 * len(full_satellites) * [0.0])
-        for key in range(1, 4):
-            short = StreamRequirements(key, 501, 512, 500, 0, -1, False, None, None, "")
-            chooser.place_job(short, self.random.choice(self.satellites), (), True)
-        counts = (finished_count,) * self.layer_count
-        long = StreamRequirements(0, 601, 640, 600 - finished_count, 0, -1, False, None, None, "", counts)
-        self.workers = chooser.place_job(long, 0, previous, True)[0]
-        return [
-            (pipeline, index)
-            for pipeline, workers in enumerate(previous)
-            for index, worker in enumerate(workers)
-            if worker != self.workers[pipeline][index]
-        ]
-
-
-def test_worker_is_replaced_by_choice_once_per_doubling_of_its_rows(tiny_model):
-    prompt = DisplacedPrompt(tiny_model)
-    for first_count in (250, 500):
-        counts = range(first_count, first_count + 90)
-        replaced = Counter(stop for count in counts for stop in prompt.review_workers(count))
-        assert max(replaced.values()) == 1
-
-
-def test_worker_that_cannot_continue_is_replaced_without_progress(tiny_model):
-    prompt = DisplacedPrompt(tiny_model)
-    for _ in range(3):
-        assert (0, 0) in prompt.review_workers(100, [prompt.workers[0][0]])
-    prompt.scheduler.view.record_suspects([prompt.workers[0][0]], 0.0)
-    assert (0, 0) in prompt.review_workers(100)

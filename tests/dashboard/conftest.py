@@ -49,6 +49,7 @@ def create_status(nodes, contact_plan, station_url):
         "placement": "mesh",
         "layout": "lanes",
         "band_lanes": [],
+        "prefill_pipelines": [],
         "epoch": 3,
         "migrated_bytes": 500_000_000,
         "migrations": [migration],

@@ -2,13 +2,12 @@
 
 import pytest
 
-from orbitmesh.protocol.holder_messages import HoldRows, RowsHeld, WorkerChain
+from orbitmesh.protocol.holder_messages import RowsHeld, WorkerChain
 from orbitmesh.protocol.kv_messages import RowsReply
 from orbitmesh.protocol.link_messages import LinkReport, NeighborProbe
-from orbitmesh.protocol.prefill_messages import PrefillChunk
+from orbitmesh.protocol.prefill_messages import PrefillChunk, list_owners
 from orbitmesh.protocol.run_messages import PrefillProgress
 from orbitmesh.station.bands.prefill import job as prefill_job
-from orbitmesh.station.bands.prefill.worker_choice import WorkerChooser
 from tests.support.mesh_client import (
     create_token_ids,
     delay_messages,
@@ -17,6 +16,7 @@ from tests.support.mesh_client import (
     record_messages,
 )
 from tests.support.mesh_cluster import BANDS, start_mesh
+from tests.support.pipelines import count_jobs, get_owner, list_plans, move_layer, override_workers
 
 SNAPSHOT_S = 10
 RECOVERY_TIMEOUT_S = 13
@@ -36,46 +36,52 @@ def report_worker_as_cut_off(cluster, worker):
     cluster.call_node(worker, cluster.get_node(worker).network.send, cluster.nodes.stations[-1], report)
 
 
-def count_jobs(chains):
-    return len({chain.request.run_id for chain in chains})
-
-
-def list_plans(chains):
-    return [chain.request.prefill for chain in chains if isinstance(chain.request, HoldRows)]
-
-
 def find_unused_satellite(cluster, worker, used):
     """Return a satellite of worker's ring that is not in used."""
     return max(key for key in cluster.nodes.satellites if key % 2 == worker % 2 and key not in used)
+
+
+def withhold_rows(monkeypatch, chains, layers):
+    """Drop the rows that the first owners of layers send, so that the lane lacks them when those fail."""
+
+    def should_send(network, _destination, message):
+        if not isinstance(message, RowsReply):
+            return True
+        plans = list_plans(chains)
+        owners = [plans[0].list_holders(layer)[0] for layer in layers]
+        return network._environment.node_id not in owners or any(plan.lost_layers for plan in plans)
+
+    filter_messages(monkeypatch, should_send)
 
 
 def test_worker_that_is_lost_at_the_end_of_a_prefill_costs_only_its_layer(stand_in, monkeypatch):
     """The lane has not copied the rows yet. A second prefill would take over 8.5 s."""
     cluster = start_mesh(stand_in, None, *BANDS, "board.gflops=3.5")
     reports, chains = record_messages(monkeypatch, PrefillProgress), record_messages(monkeypatch, WorkerChain)
+    withhold_rows(monkeypatch, chains, [5])
     stream = open_stream(cluster, create_token_ids(121), 1)
     cluster.wait_until(lambda: any(report.row_count == 120 for report in reports), 60)
-    isolate_worker(cluster, list_plans(chains)[-1].workers[0][2 * 5])
+    isolate_worker(cluster, get_owner(chains, 5))
     stream.check_reply()
     assert any(5 in plan.lost_layers for plan in list_plans(chains))
     assert len({chain.request.run_id for chain in chains}) == 1
 
 
 def test_lost_layer_that_an_earlier_worker_finished_needs_no_restart(stand_in, monkeypatch):
-    """Layer 0 does not report, so its worker is replaced after it has finished."""
+    """The owner of layer 0 is replaced after it has finished."""
     cluster = start_mesh(stand_in, None, *BANDS)
     reports, chains = record_messages(monkeypatch, PrefillProgress), record_messages(monkeypatch, WorkerChain)
     stream = open_stream(cluster, create_token_ids(25), 1)
     cluster.wait_until(lambda: any(report.position == 24 for report in reports), 30)
-    (workers,) = list_plans(chains)[-1].workers
-    replacement = find_unused_satellite(cluster, workers[0], workers)
+    workers = list_plans(chains)[-1].workers
+    replacement = find_unused_satellite(cluster, workers[1], workers)
 
-    def place_job(chooser, *_):
-        is_lost = replacement in chooser._view.get_lost()
-        return (workers if is_lost else (replacement, *workers[1:]),), 1.0
+    def choose_workers(prefill, _placement):
+        is_lost = replacement in prefill._services.lost_satellites
+        return workers if is_lost else move_layer(workers, 0, replacement)
 
-    monkeypatch.setattr(WorkerChooser, "place_job", place_job)
-    cluster.wait_until(lambda: list_plans(chains)[-1].workers[0][0] == replacement, 2)
+    override_workers(monkeypatch, choose_workers)
+    cluster.wait_until(lambda: get_owner(chains, 0) == replacement, 2)
     isolate_worker(cluster, replacement)
     stream.check_reply()
     assert any(0 in plan.lost_layers for plan in list_plans(chains))
@@ -85,24 +91,22 @@ def test_lost_layer_that_an_earlier_worker_finished_needs_no_restart(stand_in, m
 def test_lost_layer_precedes_other_prompts_on_its_new_worker(tiny_model, monkeypatch):
     """With a third of that board, its 100 finished positions would take over 8.5 s."""
     cluster = start_mesh(tiny_model, None, *BANDS)
-    reports, place_job, pipelines = record_messages(monkeypatch, PrefillProgress), WorkerChooser.place_job, []
+    reports, pipelines = record_messages(monkeypatch, PrefillProgress), []
 
-    def share_worker(chooser, requirements, origin, workers, may_switch):
+    def share_worker(prefill, placement):
         """Layer 2 of the later prompts has one worker, which also replaces that of the first prompt."""
-        if not workers:
-            workers = place_job(chooser, requirements, origin, workers, may_switch)[0]
-            pipelines.extend(workers)
-        shared = find_unused_satellite(cluster, pipelines[0][4], pipelines[0])
-        if requirements.context_length == 128 and pipelines[0][4] not in chooser._view.get_lost():
-            return workers, 1.0
-        return tuple((*pipeline[:4], shared, shared, *pipeline[6:]) for pipeline in workers), 1.0
+        pipelines.append(placement.workers)
+        owner = list_owners(pipelines[0])[2]
+        if len(prefill._owner.token_ids) == 128 and owner not in prefill._services.lost_satellites:
+            return pipelines[0]
+        return move_layer(placement.workers, 2, find_unused_satellite(cluster, owner, pipelines[0]))
 
-    monkeypatch.setattr(WorkerChooser, "place_job", share_worker)
+    override_workers(monkeypatch, share_worker)
     stream = open_stream(cluster, create_token_ids(128), 1)
     cluster.run_for(2)
     others = [open_stream(cluster, create_token_ids(150, seed), 1) for seed in (1, 2, 3)]
     cluster.wait_until(lambda: any(report.row_count > 100 for report in reports), 30)
-    isolate_worker(cluster, pipelines[0][4])
+    isolate_worker(cluster, list_owners(pipelines[0])[2])
     for item in (stream, *others):
         item.check_reply()
 
@@ -112,28 +116,56 @@ def test_last_report_of_a_dropped_worker_does_not_end_its_layers_rebuild(tiny_mo
     cluster = start_mesh(tiny_model, None, *BANDS)
     chunks, chains = record_messages(monkeypatch, PrefillChunk), record_messages(monkeypatch, WorkerChain)
     stream = open_stream(cluster, create_token_ids(101), 1)
-    cluster.wait_until(lambda: any(chunk.end_position == 100 and chunk.task == 3 * 2 for chunk in chunks), 30)
+    cluster.wait_until(lambda: any(chunk.end_position == 100 and chunk.task > 3 + 1 for chunk in chunks), 30)
     delay_messages(monkeypatch, cluster, PrefillProgress, 0.6)
-    report_worker_as_cut_off(cluster, list_plans(chains)[-1].workers[0][2 * 2])
+    report_worker_as_cut_off(cluster, get_owner(chains, 2))
     stream.check_reply()
     assert any(2 in plan.lost_layers for plan in list_plans(chains))
     assert count_jobs(chains) == 1
 
 
+def test_only_a_holders_last_report_ends_a_layers_rebuild(tiny_model, monkeypatch):
+    cluster, jobs = start_mesh(tiny_model, None, *BANDS), []
+    renew_leases = prefill_job.PrefillJob.renew_leases
+
+    def record_job(job, now):
+        jobs.append(job)
+        renew_leases(job, now)
+
+    monkeypatch.setattr(prefill_job.PrefillJob, "renew_leases", record_job)
+    chains = record_messages(monkeypatch, WorkerChain)
+    stream = open_stream(cluster, create_token_ids(101), 1)
+    cluster.wait_until(lambda: jobs and chains, 5)
+    job, dropped_owner = jobs[0], get_owner(chains, 2)
+    workers = list_plans(chains)[-1].workers
+    successor = find_unused_satellite(cluster, dropped_owner, workers)
+    new_workers = tuple(successor if worker == dropped_owner else worker for worker in workers)
+    cluster.call_node(stream.station, job.replace_workers, new_workers, {dropped_owner})
+    job.record_progress(dropped_owner, 2, 100)
+    assert job.list_finished_counts()[2] == 0
+    job.record_progress(successor, 2, 100)
+    assert job.list_finished_counts()[2] == 100
+
+
 @pytest.mark.parametrize("copy_s", [0, 0.5])
 def test_lost_earlier_worker_costs_only_the_rows_that_were_not_copied(tiny_model, monkeypatch, copy_s):
-    cluster = start_mesh(tiny_model, None, *BANDS)
+    """The owner also makes the layer's rows, so no other worker can send them again."""
+    cluster, moves = start_mesh(tiny_model, None, *BANDS), []
+    override_workers(
+        monkeypatch,
+        lambda _, item: moves[0] if moves else move_layer(item.workers, 2, list_owners(item.workers)[2]),
+    )
     reports, chains = record_messages(monkeypatch, PrefillProgress), record_messages(monkeypatch, WorkerChain)
     stream = open_stream(cluster, create_token_ids(141), 1)
     cluster.wait_until(lambda: any(report.row_count > 60 for report in reports), 30)
     plan = list_plans(chains)[-1]
-    (workers,) = plan.workers
-    successor = find_unused_satellite(cluster, workers[4], workers)
-    new_workers = ((*workers[:4], successor, successor, *workers[6:]),)
-    monkeypatch.setattr(WorkerChooser, "place_job", lambda *_: (new_workers, 1.0))
+    owner = get_owner(chains, 2)
+    successor = find_unused_satellite(cluster, owner, plan.workers)
+    new_workers = move_layer(plan.workers, 2, successor)
+    moves.append(new_workers)
     cluster.wait_until(lambda: list_plans(chains)[-1].workers == new_workers, 2)
     cluster.run_for(copy_s)
-    isolate_worker(cluster, workers[4])
+    isolate_worker(cluster, owner)
     stream.check_reply()
     assert list_plans(chains)[-1].losses and count_jobs(chains) == 1
     position_count = plan.chunk_size * cluster.get_node(successor).get_status()["prefill_pass_total"]
@@ -152,7 +184,7 @@ def test_recomputation_of_a_cached_prefix_is_progress(stand_in, monkeypatch):
             not (
                 isinstance(message, RowsReply)
                 and count_jobs(chains) == 1
-                and destination == list_plans(chains)[-1].workers[0][-2]
+                and destination == get_owner(chains, -1)
             )
         ),
     )
@@ -162,13 +194,13 @@ def test_recomputation_of_a_cached_prefix_is_progress(stand_in, monkeypatch):
 
 @pytest.mark.parametrize(("token_count", "position"), [(41, 0), (41, 21), (41, 39), (201, 100)])
 def test_lost_chunk_is_sent_again(tiny_model, monkeypatch, token_count, position):
-    """The longer prompt has two pipelines."""
+    """It is the first that is sent after the attention of layer 1."""
     cluster, chains, attempts = start_mesh(tiny_model, None, *BANDS), [], []
 
     def should_send(_network, _destination, message):
         if isinstance(message, WorkerChain):
             chains.append(message)
-        if isinstance(message, PrefillChunk) and (message.position, message.task) == (position, 3 * 2):
+        if isinstance(message, PrefillChunk) and message.position == position and message.task == 5:
             attempts.append(message)
             return len(attempts) > 1
         return True
@@ -184,7 +216,7 @@ def test_lost_layer_computes_only_the_rows_of_finished_positions(tiny_model, mon
     reports, chains = record_messages(monkeypatch, PrefillProgress), record_messages(monkeypatch, WorkerChain)
     stream = open_stream(cluster, create_token_ids(121), 1)
     cluster.wait_until(lambda: any(report.row_count > 90 for report in reports), 30)
-    isolate_worker(cluster, list_plans(chains)[-1].workers[0][2 * 2])
+    isolate_worker(cluster, get_owner(chains, 2))
     stream.check_reply()
     assert count_jobs(chains) == 1
 
@@ -193,10 +225,10 @@ def test_layer_after_a_rebuilt_one_can_be_lost_too(tiny_model, monkeypatch):
     """Its input is the part of the first rebuild that was deferred."""
     cluster = start_mesh(tiny_model, None, *BANDS)
     reports, chains = record_messages(monkeypatch, PrefillProgress), record_messages(monkeypatch, WorkerChain)
-    stream = open_stream(cluster, create_token_ids(151), 1)
+    stream = open_stream(cluster, create_token_ids(301), 1)
     cluster.wait_until(lambda: any(report.row_count > 30 for report in reports), 30)
     for layer in (2, 3):
-        isolate_worker(cluster, list_plans(chains)[-1].workers[0][2 * layer])
+        isolate_worker(cluster, get_owner(chains, layer))
         cluster.run_for(2)
         assert layer in list_plans(chains)[-1].lost_layers
     stream.check_reply()
@@ -204,15 +236,15 @@ def test_layer_after_a_rebuilt_one_can_be_lost_too(tiny_model, monkeypatch):
 
 
 def test_lost_worker_that_was_the_lanes_only_complete_holder_costs_only_its_layer(tiny_model, monkeypatch):
-    cluster, place_job, members = start_mesh(tiny_model, None, *BANDS), WorkerChooser.place_job, []
+    cluster, members = start_mesh(tiny_model, None, *BANDS), []
 
-    def place_on_member(chooser, requirements, origin, workers, may_switch):
-        """Layer 0 starts on a member of the lane."""
-        (pipeline,), remaining_s = place_job(chooser, requirements, origin, workers, may_switch)
-        members.append(origin)
-        return (pipeline if workers else (origin, origin, *pipeline[2:]),), remaining_s
+    def place_on_member(prefill, placement):
+        """Layer 0 is on a member of the lane."""
+        members.append(placement.lane.groups[0][0])
+        is_lost = members[0] in prefill._services.lost_satellites
+        return placement.workers if is_lost else move_layer(placement.workers, 0, members[0])
 
-    monkeypatch.setattr(WorkerChooser, "place_job", place_on_member)
+    override_workers(monkeypatch, place_on_member)
     replies, chains = record_messages(monkeypatch, RowsHeld), record_messages(monkeypatch, WorkerChain)
     filter_messages(
         monkeypatch,
@@ -233,8 +265,8 @@ def drop_chunks(checkpoint, monkeypatch, token_count, layer):
     stream = open_stream(cluster, create_token_ids(token_count), 1)
     cluster.wait_until(lambda: any(report.row_count > 30 for report in reports), 30)
     workers, end_time = list_plans(chains)[-1].workers, cluster.now + 1
-    worker = workers[0][2 * layer]
-    monkeypatch.setattr(WorkerChooser, "place_job", lambda *_: (workers, 1.0))
+    worker = get_owner(chains, layer)
+    override_workers(monkeypatch, lambda *_: workers)
     filter_messages(
         monkeypatch,
         lambda _network, destination, message: (
@@ -247,7 +279,7 @@ def drop_chunks(checkpoint, monkeypatch, token_count, layer):
 
 @pytest.mark.parametrize(("token_count", "layer"), [(121, 0), (121, 2), (121, 3), (201, 2)])
 def test_worker_that_restarts_undetected_costs_only_its_layer(tiny_model, monkeypatch, token_count, layer):
-    """The dropped chunks represent its queue. The longer prompt has two pipelines."""
+    """The dropped chunks represent its queue."""
     cluster, stream, chains, worker = drop_chunks(tiny_model, monkeypatch, token_count, layer)
     cluster.inject("kill", [worker], 0.2)
     stream.wait_for_end(RECOVERY_TIMEOUT_S)
@@ -275,10 +307,10 @@ def test_finished_worker_that_restarts_undetected_costs_only_its_layer(stand_in,
     """The later layers keep reporting, and the prefill ends before the first lease renewal."""
     cluster = start_mesh(stand_in, None, *BANDS, "board.gflops=7.28")
     reports, chains = record_messages(monkeypatch, PrefillProgress), record_messages(monkeypatch, WorkerChain)
+    withhold_rows(monkeypatch, chains, layers)
     stream = open_stream(cluster, create_token_ids(151), 1)
     cluster.wait_until(lambda: any(item.position == 150 and item.step > 2 * 10 for item in reports), 30)
-    (workers,) = list_plans(chains)[-1].workers
-    cluster.inject("kill", [workers[2 * layer] for layer in layers], 0.2)
+    cluster.inject("kill", [get_owner(chains, layer) for layer in layers], 0.2)
     stream.check_reply()
     assert count_jobs(chains) == 1
     assert any(set(layers) == set(plan.lost_layers) for plan in list_plans(chains))

@@ -15,9 +15,10 @@ from orbitmesh.station.bands.scheduler.band_lanes import BandLanes
 from orbitmesh.station.bands.scheduler.scheduler_host import REVIEW_INTERVAL_S
 from orbitmesh.station.bands.scheduler.stream_mover import StreamMover
 from tests.bands.test_blocked_seats import cut_links
-from tests.faults.test_lost_workers import SNAPSHOT_S, isolate_worker, list_plans
+from tests.faults.test_lost_workers import SNAPSHOT_S, isolate_worker
 from tests.support.mesh_client import create_token_ids, filter_messages, open_stream, record_messages
 from tests.support.mesh_cluster import BANDS, PAIR_PRICE, start_mesh
+from tests.support.pipelines import get_owner, list_plans
 
 
 def partition_satellites(cluster, satellites):
@@ -37,22 +38,22 @@ def start_prefill(checkpoint, monkeypatch, token_count):
 
 @pytest.mark.parametrize("interval_s", [3, 0])
 def test_workers_of_one_layer_are_lost_consecutively(tiny_model, monkeypatch, interval_s):
-    """Within 3 s, the first worker's replacement has copied the rows from the second worker."""
+    """The second is the first one's replacement, which has the rows again within 3 s."""
     cluster, stream, chains = start_prefill(tiny_model, monkeypatch, 161)
-    first, second = (pipeline[2 * 2] for pipeline in list_plans(chains)[-1].workers)
-    isolate_worker(cluster, first)
+    isolate_worker(cluster, get_owner(chains, 2))
     cluster.wait_until(lambda: list_plans(chains)[-1].losses, 3)
     cluster.run_for(interval_s)
-    isolate_worker(cluster, second)
+    isolate_worker(cluster, get_owner(chains, 2))
     stream.check_reply()
 
 
 @pytest.mark.parametrize("has_ground_link", [False, True])
 def test_worker_and_its_ring_neighbor_are_partitioned(tiny_model, monkeypatch, has_ground_link):
     cluster, stream, chains = start_prefill(tiny_model, monkeypatch, 121)
-    contact_plan, (workers,) = cluster.context.contact_plan, list_plans(chains)[-1].workers
+    contact_plan, workers = cluster.context.contact_plan, list_plans(chains)[-1].workers
     gateways = {satellite for _, satellite, _ in contact_plan.get_ground_links(cluster.now)}
-    pairs = ({worker, worker + 8} for worker in workers if worker + 8 not in workers)
+    others = set(cluster.nodes.satellites).difference(workers)
+    pairs = ({worker, other} for worker in workers for other in (worker + 8, worker - 8) if other in others)
     pair = next(pair for pair in pairs if bool(pair & gateways) == has_ground_link)
     partition_satellites(cluster, pair)
     stream.check_reply()
@@ -64,7 +65,7 @@ def test_partitioned_members_are_replaced_as_workers(tiny_model, monkeypatch, re
     """They are not silent, and the wait for their band's review counts toward the progress timeout."""
     cluster, _, chains = start_prefill(tiny_model, monkeypatch, 121)
     monkeypatch.setattr(scheduler_host, "REVIEW_INTERVAL_S", review_interval_s)
-    partition_satellites(cluster, set(list_plans(chains)[-1].workers[0][: 2 * 2]))
+    partition_satellites(cluster, set(list_plans(chains)[-1].workers[: 3 * 2]))
     cluster.run_for(2)
     assert list_plans(chains)[-1].losses
 
@@ -93,16 +94,16 @@ def test_lane_shifts_during_a_long_copy(tiny_model, monkeypatch, shift_count):
 
     def update_base_indexes(band):
         for lane in band.lanes:
-            lane.base_index, lane.spans = base_index, [(base_index, base_index + 2)] * len(rings)
+            lane.base_index, lane.spans = base_index, [(base_index, base_index + 2)] * len(lane.spans)
 
+    base_index = 2  # The links that follow it last for the whole test.
+    monkeypatch.setattr(BandLanes, "update_base_indexes", update_base_indexes)
     stream = open_stream(cluster, create_token_ids(361), 1)
     cluster.wait_until(lambda: get_requirements() and get_requirements().placement, 5)
     lane = get_requirements().placement.lane
     rings = [stage.members for stage in cluster.get_current_plan()[lane.band].stages]
-    base_index = rings[0].index(lane.groups[0][0])
     slow_holders = [rings[1][base_index + 1], rings[0][base_index + 3]]
     send = filter_messages(monkeypatch, delay_rows)
-    monkeypatch.setattr(BandLanes, "update_base_indexes", update_base_indexes)
     cluster.wait_until(lambda: not get_requirements().prefill_count, 30)
     cluster.run_for(1)
     for _ in range(shift_count):

@@ -86,6 +86,9 @@ def test_status_has_the_decoding_lanes_and_sampled_activations(tiny_model):
     ((first_group, last_group),) = status["band_lanes"]
     assert {*first_group, *last_group} == set(map(cluster.nodes.get_name, stream.get_satellites()))
     assert "1 lanes decoding" in dict(create_summary(status))["layout"]
+    workers = [name for pipeline in status["prefill_pipelines"] for name in pipeline]
+    assert len(workers) == len(set(workers)) >= 24 and {*first_group, *last_group}.isdisjoint(workers)
+    assert f"prefill pipelines on {len(workers)} satellites" in dict(create_summary(status))["layout"]
     stream.check_reply()
     cluster.run_for(REPORT_INTERVAL_S + 1)
     status = cluster.get_status()

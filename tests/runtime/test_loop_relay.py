@@ -1,65 +1,33 @@
 """Three satellites of one plane with real drivers, which take turns in this process."""
 
-import math
 import time
-from itertools import count
-from random import Random
 
 import pytest
 
 from orbitmesh.emulation.faults import LinkFaults
 from orbitmesh.protocol.kv_messages import RowsReply
 from orbitmesh.runtime.common.deployment import create_deployment
-from orbitmesh.runtime.common.disks import MemoryDisk
-from orbitmesh.runtime.drivers.satellite_driver import SatelliteDriver, compile_wait_loop
-from orbitmesh.runtime.host.shared_memory import SharedMemory
 from orbitmesh.runtime.simulator.simulation import Simulation
-from orbitmesh.runtime.transport.datagrams import AddressBook, DatagramEndpoint
-from orbitmesh.runtime.transport.inbox import create_inboxes
 from orbitmesh.runtime.transport.inbox_memory import SLOT_COUNT
 from orbitmesh.scenario.loading import load_scenario
+from tests.support.driver_turns import TURN_S, DriverTurns, remove_nondeterminism
 
 SOURCE, RELAY, DESTINATION = NODES = (0, 1, 2)
 MARKER = b"relayed payload"
-TURN_S = 0.004
-"""Less than a link's delay, so no node runs past the arrival of a frame that is not sent yet."""
 WARMUP_ID = 1000
 
 
 @pytest.fixture(autouse=True)
-def remove_nondeterminism(monkeypatch):
-    """A stall of the test process must not count as a pause, and the nodes' own reports have fixed times."""
-    seeds = count()
-    monkeypatch.setattr("orbitmesh.runtime.drivers.process_driver.SystemRandom", lambda: Random(next(seeds)))
-    for module in ("process_driver", "satellite_driver"):
-        monkeypatch.setattr(f"orbitmesh.runtime.drivers.{module}.PAUSE_THRESHOLD_S", math.inf)
+def use_fixed_turns(monkeypatch):
+    remove_nondeterminism(monkeypatch)
 
 
-class LoopExitError(Exception):
-    pass
-
-
-def exit_loop():
-    raise LoopExitError
-
-
-class Chain:
+class Chain(DriverTurns):
     def __init__(self, checkpoint, loss_probability=0):
         overrides = ["links.failure_probability=0", f"links.frame_loss_probability={loss_probability}"]
         self.scenario = load_scenario("small", overrides)
-        deployment = create_deployment(self.scenario, checkpoint, "mesh")
-        compile_wait_loop(deployment)
-        self.shared = shared = SharedMemory(self.scenario, len(NODES))
-        book = AddressBook(create_inboxes(list(NODES)), {}, None)
-        shared.clock.advance_time(0)
-        self.drivers = [
-            SatelliteDriver(
-                node, deployment, shared, DatagramEndpoint(node, None, book, shared.clock), MemoryDisk()
-            )
-            for node in NODES
-        ]
-        self.networks = [driver.environment.node.network for driver in self.drivers]
-        self.time = shared.clock.get_time()
+        super().__init__(create_deployment(self.scenario, checkpoint, "mesh"), NODES)
+        self.networks = [driver.environment.node.network for driver in self.drivers.values()]
         self.arrival_times = {}
         self.interpreted_count = 0
         """The test's frames that the relay's interpreter has handled."""
@@ -77,14 +45,6 @@ class Chain:
         self.drivers[SOURCE].environment.call_at(
             self.time + delay_s, lambda: self.networks[SOURCE].send(DESTINATION, message, **options)
         )
-
-    def run_for(self, duration_s, nodes=NODES):
-        for _ in range(round(duration_s / TURN_S)):
-            self.time += TURN_S
-            for node in nodes:
-                self.drivers[node].environment.call_at(self.time, exit_loop)
-                with pytest.raises(LoopExitError):
-                    self.drivers[node].run_event_loop()
 
     def get_count(self, node, name):
         return self.networks[node].get_status()[name]

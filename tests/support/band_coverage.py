@@ -12,6 +12,8 @@ from orbitmesh.satellite.bands.decode.pass_output import PassOutput
 from orbitmesh.satellite.bands.held_runs import HeldRuns
 from orbitmesh.satellite.kv.kv_cache import MEMORY_FULL, KvCache
 from orbitmesh.station.bands.generation.generation import BandGeneration
+from orbitmesh.station.bands.prefill.job import PrefillJob
+from orbitmesh.station.bands.prefill.layout import PipelineLayout
 from orbitmesh.station.bands.scheduler.scheduler_host import HEARTBEAT_INTERVAL_S
 
 SITUATIONS = frozenset(
@@ -21,7 +23,8 @@ SITUATIONS = frozenset(
         *(f"{kind} stream {event}" for kind in ("sampled", "constrained") for event in ("slides", "resumes")),
         *("third member joins", "third member leaves", "third member dies"),
         *("lost scheduler", "two schedulers"),
-        *("killed worker", "paused worker", "duplicated chunk", "replaced worker", "two pipelines"),
+        *("killed worker", "paused worker", "duplicated chunk", "replaced worker"),
+        *("lost stop", "lost first stop", "scheduler lost during a prompt"),
     }
 )
 
@@ -35,6 +38,8 @@ class BandCoverage:
             (GroupRepair, "regroup_pass", self._observe_regroup),
             (PassOutput, "take_next_pass", self._observe_next_pass),
             (BandGeneration, "_start_decoding", self._observe_first_pass),
+            (PrefillJob, "_record_losses", self._observe_losses),
+            (PipelineLayout, "adopt_pipeline", self._observe_adoption),
             (HeldRuns, "fetch_rows", self._observe_fetch),
             (KvCache, "acquire_stream", self._observe_acquisition),
             (KvCache, "record_tokens", self._observe_growth),
@@ -69,11 +74,27 @@ class BandCoverage:
             self.counts["change of epoch"] += old.lane.band == new.lane.band and old.epoch != new.epoch
         return handoff
 
-    def _observe_first_pass(self, call, generation):
+    def _observe_first_pass(self, call, generation, _absent_members):
         """A resume is a run that starts after the stream's first token, at the same or another station."""
         kind = get_stream_kind(generation.request.sampling)
         self.counts[f"{kind} stream resumes"] += generation.has_output
         call()
+
+    def _observe_losses(self, call, job, lost, previous_plan):
+        """A stop counts if it is down, and its prompt has unfinished positions."""
+        down = {worker for worker in lost if self._get_state(worker) != "running"}
+        if job.row_count < len(job._request.token_ids):
+            self.counts["lost first stop"] += previous_plan.workers[0] in down
+            self.counts["lost stop"] += bool(
+                down.intersection(previous_plan.workers) - {previous_plan.workers[0]}
+            )
+        call()
+
+    def _observe_adoption(self, call, *_):
+        times = self._scheduler_times
+        is_lost = bool(times) and self._get_state(max(times, key=times.get)) != "running"
+        self.counts["scheduler lost during a prompt"] += is_lost
+        return call()
 
     def _observe_fetch(self, call, _held, run, *_):
         self.counts["stale mirror"] += run.request.prefill is None and run.row_copy is None
@@ -98,7 +119,6 @@ class BandCoverage:
             self.counts["share over a detour"] += not network.is_link_usable(destination)
         elif isinstance(message, WorkerChain) and isinstance(message.request, HoldRows):
             self.counts["replaced worker"] += any(message.request.prefill.earlier_workers)
-            self.counts["two pipelines"] += len(message.request.prefill.workers) > 1
         elif isinstance(message, Placements) and message.placements:
             self._record_scheduler(network._environment.node_id)
         return call()

@@ -16,6 +16,7 @@ from orbitmesh.placement.memory import MemoryLedger
 from orbitmesh.placement.plan import DecodeMode, LanePlan, Plan, Stage
 from orbitmesh.runtime.common.deployment import create_deployment
 from orbitmesh.runtime.simulator.impairments import Impairments
+from orbitmesh.runtime.simulator.simulation import Simulation
 from orbitmesh.scenario.loading import load_scenario
 from orbitmesh.station.bands.scheduler import scheduler_host
 from tests.support.stepped_simulation import SteppedSimulation
@@ -127,6 +128,13 @@ class MeshCluster(SteppedSimulation):
             for key in IDLE_KEYS
             if status.get(key)
         ]
+
+
+class LoanCluster(MeshCluster):
+    def __init__(self, deployment, impairments, **options):
+        scenario, self.checkpoint = deployment.scenario, deployment.checkpoint
+        Simulation.__init__(self, scenario, self.checkpoint, "mesh", 0, impairments, deployment, **options)
+        self.nodes = deployment.context.nodes
 
 
 def create_lane(

@@ -2,10 +2,11 @@
 
 from collections.abc import Callable
 from heapq import heappop, heappush
-from math import exp
+from math import exp, inf
 from typing import Any, Final
 
 from orbitmesh.emulation.clock import NodeClock, Timer
+from orbitmesh.protocol.environment import BoardLoan, Cancellable, OperationState
 from orbitmesh.scenario.costs import CostModel, Work
 
 UTILIZATION_TIME_CONSTANT_S: Final = 5.0
@@ -65,7 +66,9 @@ class Board:
             self._start_operation(operation)
             return operation
         self._enqueue_operation(operation)
-        if running is not None and priority < running.priority:
+        # An operation that ends in this instant finishes first, whichever of the two timers fires first.
+        is_ending = self._timer is not None and self._timer.time <= self._clock.time
+        if running is not None and priority < running.priority and not is_ending:
             self._stop_running(running)
             self._enqueue_operation(running)
         self._start_next()
@@ -103,6 +106,48 @@ class Board:
         self._account_time()
         self._is_held = False
         self._start_next()
+
+    def lend(self) -> BoardLoan | None:
+        time, running = self._clock.time, self._running
+        if self._is_held or self._committed_time > time:
+            return None
+        self._account_time()
+        loan = BoardLoan(time, inf, self._clock.skew_s)
+        if running is not None:
+            assert self._timer is not None
+            loan.end_time = self._timer.time
+            self._stop_running(running)
+            self._enqueue_operation(running)
+        for priority, number, operation in self._waiting:
+            if operation.callback is not None:
+                state = OperationState(
+                    operation.remaining_s, priority, number, operation.callback, operation.arguments
+                )
+                loan.operations.append(state)
+                if operation is running:
+                    loan.running = state
+        self._waiting.clear()
+        return loan
+
+    def take_back(self, loan: BoardLoan) -> list[Cancellable]:
+        for start_time, end_time in sorted(loan.busy_periods):
+            self._account_idle_time(start_time)
+            self._account_busy_time(end_time)
+        handles: list[Cancellable] = []
+        for state in loan.operations:
+            number = state.sequence_number
+            operation = Operation(
+                self, state.remaining_s, state.priority, number, state.callback, state.arguments
+            )
+            self._sequence_number = max(self._sequence_number, number)
+            handles.append(operation)
+            if state is loan.running:
+                self._account_idle_time(loan.time)
+                self._running = operation
+                self._timer = self._clock.add_timer(loan.end_time, self._timer_callback)
+            else:
+                self._enqueue_operation(operation)
+        return handles
 
     def cancel_operation(self, operation: Operation) -> None:
         operation.callback = None
@@ -160,13 +205,17 @@ class Board:
     def _account_time(self) -> None:
         time = self._clock.time
         busy_end_time = self._committed_time if self._running is None and not self._is_held else time
-        if busy_end_time > time:
-            busy_end_time = time
-        if busy_end_time > self._accounted_time:
-            busy_s = busy_end_time - self._accounted_time
+        self._account_busy_time(time if busy_end_time > time else busy_end_time)
+        self._account_idle_time(time)
+
+    def _account_busy_time(self, end_time: float) -> None:
+        if end_time > self._accounted_time:
+            busy_s = end_time - self._accounted_time
             self._utilization = 1.0 - (1.0 - self._utilization) * exp(-busy_s / UTILIZATION_TIME_CONSTANT_S)
             self._busy_s += busy_s
-            self._accounted_time = busy_end_time
+            self._accounted_time = end_time
+
+    def _account_idle_time(self, time: float) -> None:
         if time > self._accounted_time:
             self._utilization *= exp((self._accounted_time - time) / UTILIZATION_TIME_CONSTANT_S)
             self._accounted_time = time

@@ -74,6 +74,8 @@ class EmulatedEnvironment(NodeClock):
         self.hold_board = self._board.hold
         self.charge_board = self._board.charge
         self.release_board = self._board.release
+        self.lend_board = self._board.lend
+        self.return_board = self._board.take_back
         self.reserve_burst = self.links.reserve_burst
         self.send_loan_shares: Callable[[int, int, int, float], int] = _send_no_shares
         """A driver with a compiled loop replaces this."""

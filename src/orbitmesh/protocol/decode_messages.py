@@ -25,6 +25,9 @@ class Lane(msgspec.Struct, frozen=True, array_like=True, gc=False):
     the next lane makes that lane slide too."""
     delay_index: int
     """Selects the groups' schedules in the GroupModel."""
+    revision: int = 0
+    """Increased for all lanes of the band when the scheduler learns of a failure in one of their groups. That
+    ends the slides which the failure caused, also in lanes whose groups the scheduler leaves unchanged."""
 
 
 class Route(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -69,6 +72,9 @@ class GroupHandoff(LazyMessage):
     trace: list[TraceEntry] | None
     is_entering: bool = False
     """Whether the stream is new to the lane, and so waits for the phase that its other streams leave free."""
+    is_trailing: bool = False
+    """Whether this is a first pass that may precede its rows. It runs each layer once that has them, and with
+    an infinite priority until it can have a whole turn of its ring."""
 
     def get_extra_bytes(self, costs: CostModel) -> int:
         return costs.state_bytes - len(self.state) if self.state else 0

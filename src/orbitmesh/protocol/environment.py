@@ -22,6 +22,39 @@ class Cancellable(Protocol):
         """Prevent the callback. Has no effect after the callback has run."""
 
 
+class OperationState:
+    """An unfinished operation of a lent board."""
+
+    def __init__(
+        self,
+        remaining_s: float,
+        priority: float,
+        sequence_number: int,
+        callback: Callable[..., None],
+        arguments: tuple[Any, ...],
+    ) -> None:
+        self.remaining_s = remaining_s
+        self.priority = priority
+        self.sequence_number = sequence_number
+        """Positive, and in the order of submission."""
+        self.callback = callback
+        self.arguments = arguments
+
+
+class BoardLoan:
+    """The state of a board that compiled code runs. Times are the board's, which is now minus skew_s."""
+
+    def __init__(self, time: float, end_time: float, skew_s: float) -> None:
+        self.operations: list[OperationState] = []
+        self.running: OperationState | None = None
+        """The one of operations that has kept the board busy since time, and ends at end_time."""
+        self.time = time
+        self.end_time = end_time
+        self.skew_s = skew_s
+        self.busy_periods: list[tuple[float, float]] = []
+        """At the return, the start and end of the earlier work during the loan."""
+
+
 class Disk(Protocol):
     """The node's state directory. Files may be missing, old or corrupt after a restart."""
 
@@ -113,6 +146,15 @@ class Environment(Protocol):
         """Record that the held board works until end_time."""
 
     def release_board(self) -> None: ...
+
+    def lend_board(self) -> BoardLoan | None:
+        """Take all operations off the board, unless it is held or has committed work.
+
+        Until return_board, the caller runs them as the board would, and nothing else may use the board.
+        """
+
+    def return_board(self, loan: BoardLoan) -> list[Cancellable]:
+        """Continue loan.operations, and return their handles in that order."""
 
     def send_terrestrial(self, destination: int, payload: bytes) -> None:
         """Send from a station or controller to another one. The payload may be lost without notice."""

@@ -26,9 +26,14 @@ class RowSource(msgspec.Struct, array_like=True):
     pending_count: int = 0
     """The number of trailing rows that are not computed yet, and whose token ids are not known."""
     pending_s: float = 0.0
-    """The time in which those rows are expected."""
+    """The time in which the rows that are not computed yet are expected."""
     may_wait: bool = False
-    """Whether a holder that is itself copying these rows replies once it has them."""
+    """Whether a holder that is itself copying or computing these rows replies once it has them."""
+
+    @property
+    def awaits_prefill(self) -> bool:
+        """Whether a prefill is still computing the last of these rows."""
+        return self.may_wait and self.pending_s > 0
 
     def select_layers(self, layers: Iterable[int]) -> "RowSource":
         """Return the source of some layers. Each layer asks another holder first, which spreads the copy."""
@@ -79,6 +84,10 @@ class RowsRequest(LazyMessage):
     ranges: list[RowRange]
     may_wait: bool = False
     """As in RowSource."""
+    awaits_prefill: bool = False
+    """Whether a prefill is still computing these rows. Their owner may not even have its plan yet."""
+    earlier_senders: tuple[int, ...] = ()
+    """If former owners of the layers have forwarded the request: the requester, then all but the last one."""
 
 
 class RowsReply(Message):

@@ -2,34 +2,50 @@
 
 import msgspec
 
+from orbitmesh.placement.bands.pipeline_shape import ATTENTION_TASK, TASKS_PER_LAYER
 from orbitmesh.protocol.decode_messages import Group
 from orbitmesh.protocol.message import LazyMessage
 from orbitmesh.scenario.costs import CostModel
 
-Workers = tuple[tuple[int, ...], ...]
-"""By pipeline, for each layer the satellite that starts it and the one that computes the missing quarter."""
+Workers = tuple[int, ...]
+"""By task, the satellite that computes it (placement/bands/pipeline_shape.py)."""
+
+
+class PromptRank(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """What the entrance needs to order a prompt."""
+
+    tier: int = 0
+    """A lower tier goes first."""
+    scope: str = ""
+    """The API key's."""
+    weight: float = 1.0
+    is_resume: bool = False
+    age_s: float = 0.0
+    """From the job's start to the sending of this plan."""
 
 
 class PrefillPlan(msgspec.Struct, frozen=True, array_like=True, gc=False):
     version: int
     workers: Workers
     chunk_size: int
-    slack_s: float
-    """From the job's start to its deadline. A prompt yields a board to those with less."""
+    """Fixed, so that every entrance cuts the same chunks."""
+    rank: PromptRank
     first_worker: int = -1
-    """The satellite that cuts the prompt into chunks. It changes only if it is lost."""
+    """The entrance that starts with all positions, and hands them on if it moves. Only a loss changes it."""
     start_position: int = 0
     """The rows of earlier positions come from HoldRows.source."""
     earlier_workers: tuple[Group, ...] = ()
-    """By layer, the workers that have been replaced, the latest first."""
+    """By layer, the owners of its rows that have been replaced, the latest first."""
     next_token_id: int = -1
     """The token after HoldRows.token_ids, whose log probability the last position gives."""
     losses: tuple[tuple[int, int], ...] = ()
     """Each lost worker, and the version before which the chunks that were sent to it must be sent again."""
     lost_layers: tuple[int, ...] = ()
-    """The layers that lost all workers or a replaced one, and have not reported their last chunk since."""
+    """The layers that lost their owner or a replaced one, and have not reported their last chunk since."""
     finished_position: int = 0
     """Every layer had finished the earlier positions at the last loss, so only lost_layers need them."""
+    rebuilt_positions: tuple[int, ...] = ()
+    """By layer, the leading positions whose rows a surviving holder had reported at the last loss."""
     awaited_position: int = -1
     """In a plan that is repeated for lack of reports, the first unfinished chunk. The workers then list the
     chunks that they have sent."""
@@ -37,32 +53,47 @@ class PrefillPlan(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """Whether every receiver has been sent a plan before. One without the run replies with HolderAbsent."""
 
     def list_layers(self, worker: int) -> tuple[int, ...]:
-        """Return the layers whose rows worker holds."""
-        firsts = zip(*(pipeline[::2] for pipeline in self.workers), strict=True)
-        return tuple(layer for layer, workers in enumerate(firsts) if worker in workers)
+        """Return the layers whose rows worker owns."""
+        return tuple(layer for layer, owner in enumerate(list_owners(self.workers)) if owner == worker)
 
     def list_holders(self, layer: int) -> Group:
-        """Return the satellites that may have the layer's rows."""
+        """Return the satellites that may have the layer's rows, its owner first."""
         earlier = self.earlier_workers[layer] if self.earlier_workers else ()
-        return tuple(dict.fromkeys((*(pipeline[2 * layer] for pipeline in self.workers), *earlier)))
+        return tuple(dict.fromkeys((self.workers[TASKS_PER_LAYER * layer + ATTENTION_TASK], *earlier)))
+
+
+def list_owners(workers: Workers) -> Workers:
+    """Return, by layer, the worker that owns its rows."""
+    return workers[ATTENTION_TASK::TASKS_PER_LAYER]
 
 
 class PrefillChunk(LazyMessage):
-    """The positions from position to end_position, on their way through the workers."""
+    """The positions from position to end_position, before task. For task 0, a range of unstarted chunks."""
 
     run_id: int
     version: int
     """The version of the PrefillPlan by which the sender chose the receiver."""
-    pipeline: int
     position: int
     end_position: int
-    task: int
-    states: bytes
-    """The hidden states. For a layer's last task, they are followed by the sums of the other quarters."""
-    missing_quarter: int
+    task: int = 0
+    yield_s: float = 0.0
+    """From the entrance: on a board, the chunk ranks as if it had arrived this much later."""
+    first_quarter: int = 0
+    end_quarter: int = 0
+    """With first_quarter, the quarters that a QUARTER_TASK adds. Both are 0 for other tasks."""
+    return_count: int = 0
+    """A QUARTER_TASK whose two workers have both moved may find the new one without its quarters. While this
+    is odd, it belongs to the worker of the layer's ATTENTION_TASK, which then holds them."""
+    states: bytes = b""
+    """The hidden states. For a QUARTER_TASK, they are followed by the sums of the other quarters."""
+    rows: bytes = b""
+    """For an ATTENTION_TASK, the positions' KV rows."""
 
     def get_extra_bytes(self, costs: CostModel) -> int:
-        return len(self.states) // (8 * costs.shape.hidden_size) * costs.state_bytes - len(self.states)
+        state_count = len(self.states) // (8 * costs.shape.hidden_size)
+        row_count = self.end_position - self.position if self.rows else 0
+        full_size = state_count * costs.state_bytes + row_count * costs.kv_row_bytes
+        return full_size - len(self.states) - len(self.rows)
 
 
 class SentChunks(LazyMessage):
@@ -83,4 +114,5 @@ class MissingChunks(LazyMessage):
     keys: list[tuple[int, int]]
 
 
-PrefillMessage = PrefillChunk | SentChunks | MissingChunks
+PrefillMessage = SentChunks | MissingChunks
+"""A PrefillChunk has its own encoding (chunk_format.py)."""

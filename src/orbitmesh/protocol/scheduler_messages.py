@@ -19,7 +19,6 @@ class Placement(msgspec.Struct, frozen=True, array_like=True, gc=False):
     job_number: int
     is_vacant: bool
     """False while another lane still computes on the groups' boards."""
-    prefill_deadline: float
     has_detour: bool = False
     """Whether a group of the lane has working members, and no working link between them."""
 
@@ -76,7 +75,7 @@ class Placements(Message):
     is_full: bool = False
     """Whether only a lack of slots keeps new streams out, so that ending a stream would admit one."""
     load: float = 0.0
-    """The used share of the slots, or of the limit on the prefill backlog if that is higher."""
+    """The used share of the slots, or of the limit on a prompt's predicted wait if that is higher."""
 
 
 SchedulerMessage = StationRequirements | Placements

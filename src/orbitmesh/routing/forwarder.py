@@ -55,6 +55,14 @@ class Forwarder:
         if self._routes.avoid_satellites(satellites):
             self.retry_held_packets()
 
+    def choose_lasting_route(self, packet: Packet) -> tuple[Link, float] | None:
+        """Route a new packet as forward_packet would. Return its link and the route's expiry time."""
+        link = self._assign_route(packet, tuple(sorted(self._usable_links)), (BUCKET_S,))
+        if link is None:
+            return None
+        packet.route, packet.hop_count = packet.route[1:], 1
+        return link, self._routes.expiry_time
+
     def forward_packet(self, packet: Packet) -> None:
         if packet.hop_count >= self.max_hop_count or len(packet.failed_links) > MAX_FAILED_LINKS:
             self._counters.dropped_packets += 1
@@ -104,12 +112,17 @@ class Forwarder:
             # It has probably failed, and a detour through another of its links would time out too.
             _add_failed_links(packet, (get_link_key(failed_neighbor, failed_neighbor),))
 
-    def _assign_route(self, packet: Packet, first_hops: tuple[int, ...]) -> Link | None:
+    def _assign_route(
+        self,
+        packet: Packet,
+        first_hops: tuple[int, ...],
+        buckets_s: tuple[float, ...] = (BUCKET_S, SHORT_BUCKET_S),
+    ) -> Link | None:
         """Give the packet the shortest route through one of first_hops, and return its first link."""
         if not first_hops:
             return None
         # The only way out of a polar dead end may be a link that has just begun or will soon end.
-        for bucket_s in (BUCKET_S, SHORT_BUCKET_S):
+        for bucket_s in buckets_s:
             tree = self._routes.get_tree(
                 self._environment.now, first_hops, packet.failed_links, bucket_s, packet.is_bulk
             )

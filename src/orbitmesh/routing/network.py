@@ -3,6 +3,7 @@
 import ctypes
 from array import array
 from collections.abc import Callable, Mapping
+from math import inf
 from typing import Any, Final, TypeVar
 
 import msgspec
@@ -15,16 +16,14 @@ from orbitmesh.protocol.message import Bundle, LazyMessage, Message
 from orbitmesh.routing.channel import RoutinePacketSender
 from orbitmesh.routing.counters import RoutingCounters
 from orbitmesh.routing.forwarder import Forwarder
-from orbitmesh.routing.frames import Packet, decode_packet
+from orbitmesh.routing.frames import Packet, decode_packet, encode_packet
 from orbitmesh.routing.link import Link
 from orbitmesh.routing.link_functions import compile_link_functions
 from orbitmesh.routing.relay import ChannelTable
+from orbitmesh.routing.route_cache import RouteCache
 
 MessageType = TypeVar("MessageType", bound=Message)
 DECODE_ERRORS: Final = (msgspec.DecodeError, UnicodeDecodeError)
-# mypyc reads a Final from a C variable, and any other global from the module's dictionary.
-_encode_message: Final = encode_message
-_decode_message: Final = decode_message
 
 
 class Network:
@@ -46,6 +45,7 @@ class Network:
         self._forwarder = Forwarder(
             environment, context, self._usable_links, self.is_neighbor_silent, self._counters
         )
+        self.route_cache: Final = RouteCache()
         self._functions = compile_link_functions()
         self._channel_links: dict[int, Link] = {}
         """By the address of their channel."""
@@ -57,6 +57,10 @@ class Network:
         self._send_routine_packet: RoutinePacketSender | None = None
         self._message_handlers: dict[type[Message], list[Callable[[int, Any], None]]] = {}
         self._link_handlers: list[Callable[[int, bool], None]] = []
+        self.send_observer: Callable[[int, Message], None] | None = None
+        """For the simulator, which sees each destination and message of send."""
+        self.intercept_payload: Callable[[bytes], bool] | None = None
+        """For the simulator, which sees each payload for this node first, and returns True to take it."""
         self.subscribe(Bundle, self._unpack_bundle)
 
     def subscribe(self, message_type: type[MessageType], handler: Callable[[int, MessageType], None]) -> None:
@@ -80,10 +84,12 @@ class Network:
         is_repeated suits a small message that a token waits for (Packet.is_repeated). is_lazy treats
         the message as a LazyMessage.
         """
+        if self.send_observer is not None:
+            self.send_observer(destination, message)
         if destination == self._node_id:
             self._environment.call_at(self._environment.now, self._dispatch_message, destination, message)
             return
-        payload = _encode_message(message)
+        payload = encode_message(message)
         if self._is_terrestrial(destination):
             self._environment.send_terrestrial(destination, payload)
             return
@@ -103,7 +109,7 @@ class Network:
 
         extra_bytes is the result of message.get_extra_bytes, which the caller may have cached.
         """
-        packet = Packet(self._node_id, neighbor, _encode_message(message), extra_bytes, is_lazy=is_lazy)
+        packet = Packet(self._node_id, neighbor, encode_message(message), extra_bytes, is_lazy=is_lazy)
         self._usable_links[neighbor].channel.send_packet(packet, ready_time)
 
     def send_to_stations(self, message: Message) -> None:
@@ -117,7 +123,7 @@ class Network:
 
         All are lost if the nearest satellite has failed, so a retry should use send.
         """
-        payloads = {destination: _encode_message(message) for destination, message in messages.items()}
+        payloads = {destination: encode_message(message) for destination, message in messages.items()}
         if sum(map(len, payloads.values())) <= self._costs.frame_payload_bytes:
             self.send(min(payloads, key=self.get_route_delay), Bundle(payloads))
         else:
@@ -141,6 +147,7 @@ class Network:
 
     def avoid_satellites(self, satellites: frozenset[int]) -> None:
         """Use no link of satellites in new routes, until the next call."""
+        self.route_cache.clear()
         self._forwarder.avoid_satellites(satellites)
 
     def is_neighbor_silent(self, neighbor: int) -> bool:
@@ -176,6 +183,14 @@ class Network:
             link.channel.send_routine_packet = send_routine_packet
         return self._table_address
 
+    def cache_route(self, destination: int) -> None:
+        """Add the route that send would give a LazyMessage to route_cache, if there is one."""
+        packet = Packet(self._node_id, destination, b"", 0, is_lazy=True)
+        link = self._usable_links.get(destination)
+        route = self._forwarder.choose_lasting_route(packet) if link is None else (link, inf)
+        if route is not None:
+            self.route_cache.add_route(destination, route[1], route[0].channel.address, encode_packet(packet))
+
     def handle_deadlines(self) -> None:
         for link in list(self._links.values()):
             link.bulk_queue.send_if_idle(self._environment.now)
@@ -200,8 +215,10 @@ class Network:
             self._counters.dropped_packets += 1
 
     def deliver_payload(self, source: int, payload: bytes) -> None:
+        if self.intercept_payload is not None and self.intercept_payload(payload):
+            return
         try:
-            message = _decode_message(payload)
+            message = decode_message(payload)
         except DECODE_ERRORS:
             self._counters.malformed_frames += 1
             return
@@ -255,6 +272,8 @@ class Network:
     def _handle_link_state(self, link: Link, undelivered_packets: list[Packet]) -> None:
         neighbor, is_usable = link.neighbor, link.is_usable
         was_usable = neighbor in self._usable_links
+        if is_usable != was_usable:
+            self.route_cache.clear()
         if is_usable:
             self._usable_links[neighbor] = link
             self._forwarder.retry_held_packets()

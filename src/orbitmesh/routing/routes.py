@@ -113,6 +113,11 @@ class RouteTable:
         self._expiry_time = -inf
         self._get_cached_tree = lru_cache(CACHED_TREE_COUNT)(self._create_tree)
 
+    @property
+    def expiry_time(self) -> float:
+        """The end of the latest tree's bucket of BUCKET_S."""
+        return self._expiry_time
+
     def avoid_satellites(self, satellites: frozenset[int]) -> bool:
         """Leave out satellites as well as the dead ones. Return whether that is a change."""
         avoided = self._dead_satellites | satellites

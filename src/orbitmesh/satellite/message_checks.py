@@ -4,6 +4,7 @@ from collections.abc import Sequence
 from typing import Final
 
 from orbitmesh.placement.bands.group_model import DELAY_COUNT
+from orbitmesh.placement.bands.pipeline_shape import TASKS_PER_LAYER
 from orbitmesh.protocol.context import NodeContext
 from orbitmesh.protocol.decode_messages import GroupHandoff
 from orbitmesh.protocol.holder_messages import HoldRows
@@ -21,6 +22,7 @@ class MessageChecks:
     def __init__(self, context: NodeContext) -> None:
         shape = context.model.shape
         self._layer_count: int = shape.layer_count
+        self._satellite_count: int = len(context.nodes.satellites)
         self._expert_count: int = shape.expert_count
         self._vocabulary_size: int = shape.vocabulary_size
         self._max_position_count: int = context.model.max_position_count
@@ -49,7 +51,8 @@ class MessageChecks:
             source_layers <= layers
             if plan is None
             else source_layers == layers
-            and {len(pipeline) for pipeline in plan.workers} == {2 * len(layers)}
+            and len(plan.workers) == TASKS_PER_LAYER * len(layers)
+            and plan.rank.weight > 0
             and len(plan.earlier_workers) in (0, len(layers))
             and plan.chunk_size > 0 <= plan.start_position
         )
@@ -91,7 +94,7 @@ class MessageChecks:
 
     def is_valid_rows_request(self, request: RowsRequest, stream: StreamRows | None) -> bool:
         capacity = self._max_position_count if stream is None else stream.capacity
-        return all(
+        return all(0 <= sender < self._satellite_count for sender in request.earlier_senders) and all(
             0 <= part.layer < self._layer_count
             and 0 <= part.first_row < part.end_row <= min(capacity, part.first_row + self._frame_row_count)
             and 0 <= part.digest_row_count <= part.end_row

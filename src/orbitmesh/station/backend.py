@@ -63,3 +63,6 @@ class GenerationBackend(Protocol):
 
     def get_lane_groups(self) -> dict[str, tuple[tuple[int, ...], ...]]:
         """Return, by lane id, the groups of this station's lanes, unless the plan determines them."""
+
+    def list_pipelines(self) -> list[tuple[int, ...]]:
+        """Return the satellites of each prefill pipeline, if this station has the scheduler."""

@@ -123,6 +123,7 @@ class Generator:
             "draining_stream_count": self._count_draining_streams(),
             "kv_usage": self._backend.get_kv_usage() if self._backend else 0.0,
             "lane_groups": self._backend.get_lane_groups() if self._backend else {},
+            "pipelines": self._backend.list_pipelines() if self._backend else [],
             "streams": [*self._stopped_statuses, *self._iterate_running_statuses()],
             "is_host_congested": self._window.is_congested,
             **self._counters,

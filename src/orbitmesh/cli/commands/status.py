@@ -114,9 +114,11 @@ def describe_layout(status: dict[str, Any]) -> str:
     if status["layout"] != "bands":
         return "fixed lanes"
     groups = [group for lane in status["band_lanes"] for group in lane]
+    pipelines = status["prefill_pipelines"]
     return (
         f"bands, with {len(status['band_lanes'])} lanes decoding on {len(set().union(*groups))} satellites, "
-        f"{sum(len(group) == 3 for group in groups)} of {len(groups)} groups with a third member"
+        f"{sum(len(group) == 3 for group in groups)} of {len(groups)} groups with a third member, "
+        f"{len(pipelines)} prefill pipelines on {len(set().union(*pipelines))} satellites"
     )
 
 

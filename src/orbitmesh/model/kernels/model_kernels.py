@@ -141,15 +141,6 @@ class Kernels:
             raise NumericRangeError("router")
         return normalized, gates
 
-    def count_expert_rows(self, gates: FloatArray) -> list[int]:
-        """Return how many rows chose each expert. For a few rows, this costs less than NumPy's reduction."""
-        row_counts = [0] * self._expert_count
-        rows: list[list[float]] = gates.tolist()
-        for row in rows:
-            for expert, gate in enumerate(row):
-                row_counts[expert] += gate > 0
-        return row_counts
-
     def run_expert(
         self,
         block: Block,

@@ -31,7 +31,7 @@ from orbitmesh.satellite.weights.inventory import get_preload_digest, preload_di
 from orbitmesh.scenario.costs import CostModel
 from orbitmesh.scenario.nodes import NodeDirectory
 from orbitmesh.scenario.settings import Scenario
-from orbitmesh.station.bands.prefill.worker_search import compile_worker_search
+from orbitmesh.station.bands.prefill.layout_search import compile_layout_search
 from orbitmesh.station.bands.scheduler.band_lanes import compile_searches
 from orbitmesh.station.node import Station
 
@@ -133,5 +133,5 @@ def _prepare_bands(context: NodeContext, plan: Plan, previews: FloatArray) -> No
     context = replace(context, group_model=group_model, previews=previews)
     StepKernels(context)
     compile_searches(group_model)
-    compile_worker_search(context.contact_plan.graph)
+    compile_layout_search(context.contact_plan.graph)
     return context

@@ -60,6 +60,7 @@ class StatusBuilder:
             "placement": self._deployment.placement,
             "layout": "bands" if self._deployment.context.group_model else "lanes",
             "band_lanes": self._describe_band_lanes(entries),
+            "prefill_pipelines": self._describe_pipelines(entries),
             "dead_satellites": [self._nodes.get_name(node) for node in sorted(self._nodes.dead_satellites)],
             "excluded_satellites": [item.model_dump() for item in ephemeris.excluded] if ephemeris else [],
             **describe_rollout(self._deployment, self._plans, leader),
@@ -111,6 +112,13 @@ class StatusBuilder:
             for lane_id, groups in entry["details"].get("lane_groups", {}).items()
         }
         return [[list(map(self._nodes.get_name, group)) for group in groups] for groups in lanes.values()]
+
+    def _describe_pipelines(self, entries: list[dict[str, Any]]) -> list[list[str]]:
+        """Return the satellites of each pipeline, in the order of its stops. The last scheduler prevails."""
+        layouts = (
+            entry["details"].get("pipelines") for entry in entries[::-1] if entry["state"] == "running"
+        )
+        return [list(map(self._nodes.get_name, keys)) for keys in next(filter(None, layouts), ())]
 
     def _describe_node(self, node: int, status: NodeStatus) -> dict[str, Any]:
         report = status.report

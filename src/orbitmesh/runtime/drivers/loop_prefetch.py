@@ -41,6 +41,10 @@ def record_addresses(loop: Any) -> None:
     if loop.loan:
         _add_address(loop, loop.loan)
         _add_address(loop, loop.loan + _PREFETCH_BYTES)
+    elif loop.stop_loan:
+        _add_address(loop, loop.stop_loan)
+        _add_address(loop, loop.stop_loan + _PREFETCH_BYTES)
+        _add_address(loop, loop.route_cache)
     for port in list_ports(loop):
         if (
             not loop.loan

@@ -27,10 +27,13 @@ class LoopState(ctypes.Structure):
         ("deadline", c_double),  # The next one of the link layer.
         ("deadline_channel", c_int64),
         ("payload_source", c_int64),  # -1 unless the buffer has a payload for the node.
+        ("unrouted_receiver", c_int64),  # -1 unless route_cache has lacked the route of a stop's output.
         # The node.
         ("node_id", c_int64),
         ("loan", c_int64),  # 0 unless a pass is lent.
         ("loan_neighbors", c_int64 * 2),
+        ("stop_loan", c_int64),  # 0 unless the stops are lent. A pass is then not lent.
+        ("route_cache", c_int64),
         ("channel_table", c_int64),
         ("link_counts", c_int64),
         ("ports", c_int64),

@@ -1,4 +1,4 @@
-"""The driver of a satellite's process, which waits, relays and runs a lent pass in a compiled loop."""
+"""The driver of a satellite's process, which waits, relays and runs its loans in a compiled loop."""
 
 import ctypes
 import math
@@ -31,6 +31,8 @@ from orbitmesh.runtime.host.shared_memory import SharedMemory
 from orbitmesh.runtime.transport.datagrams import DatagramEndpoint
 from orbitmesh.satellite.bands.decode.pass_memory import compile_pass_function
 from orbitmesh.satellite.bands.node import BandSatellite
+from orbitmesh.satellite.bands.prefill.stop_compute import compile_stop_function
+from orbitmesh.satellite.bands.prefill.stop_lender import compile_queue_function
 from orbitmesh.satellite.lanes.node import Satellite
 
 _DEADLINE_DUE: Final = wait_loop.DEADLINE_DUE
@@ -55,11 +57,15 @@ def compile_wait_loop(deployment: Deployment) -> Any:
     compile_transmitter_functions()
     if deployment.context.group_model is not None:
         compile_pass_function(deployment.context.model.block_dtype)
+        compile_stop_function(deployment.context.model.block_dtype)
+        compile_queue_function()
         time_burst(
             (0.0, 0.0, 0.0), 0.0, 0.0, 0, (0.0,) * FRAME_COUNT, (0.0,) * FRAME_COUNT, 1, np.empty(FRAME_COUNT)
         )
     loan_type = numba.typeof(_NO_LOAN)  # type: ignore[no-untyped-call]
-    return specialize_operation(wait_loop.wait_for_event, numba.int64, loan_type, *[numba.float64] * 4)
+    return specialize_operation(
+        wait_loop.wait_for_event, numba.int64, loan_type, numba.int64, *[numba.float64] * 4
+    )
 
 
 class SatelliteDriver(ProcessDriver):
@@ -88,6 +94,8 @@ class SatelliteDriver(ProcessDriver):
         fields = endpoint.delegate_inbox() | {
             "node_id": node_id,
             "channel_table": table,
+            "route_cache": 0 if self._network is None else self._network.route_cache.address,
+            "unrouted_receiver": -1,
             "link_counts": ctypes.addressof(self.environment.links.counts),
             "time_scale": self._time_scale,
             "pause_threshold_s": PAUSE_THRESHOLD_S / self._time_scale,
@@ -110,10 +118,12 @@ class SatelliteDriver(ProcessDriver):
         """Wait until the interpreter has events to run, and run them."""
         environment, lender, network = self.environment, self._lender, self._network
         loan, limit_time = None if lender is None else lender.lend_pass(), -math.inf
+        stop_loan = lender.lend_stops() if lender is not None and loan is None else 0
         for _ in range(MAX_RECEIVE_BATCH):
             results: tuple[int, int, float, float, float] = self._wait_for_event(
                 self._address,
                 _NO_LOAN if loan is None else loan,
+                stop_loan,
                 self.get_next_time(),
                 environment.time,
                 self._resume_time,
@@ -134,6 +144,11 @@ class SatelliteDriver(ProcessDriver):
                 break
         if lender is not None and loan is not None:
             lender.return_pass()
+        elif lender is not None and stop_loan:
+            lender.return_stops()
+            if self._state.unrouted_receiver >= 0:
+                lender.network.cache_route(self._state.unrouted_receiver)
+                self._state.unrouted_receiver = -1
         if source >= 0 and network is not None:
             network.deliver_payload(source, payload)
         # Only the timers of one instant run, because each event can give the loop an earlier deadline.

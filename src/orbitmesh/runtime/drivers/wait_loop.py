@@ -1,4 +1,4 @@
-"""A satellite's wait for its next event, as a compiled loop that also relays and runs a lent pass's steps.
+"""A satellite's wait for its next event, as a compiled loop that also relays and runs what the node has lent.
 
 All processes share this code, and it touches a few kilobytes of their own memory. An interpreted event
 touches hundreds of objects, of which every process has a private copy (journal/step-loop.md).
@@ -12,8 +12,11 @@ import numpy as np
 from orbitmesh.jit import compile_cached
 from orbitmesh.model.kernels.arithmetic import compile_inline
 from orbitmesh.pointers import allocate_stack, call_function, copy_memory, view_memory
+from orbitmesh.protocol.chunk_format import CHUNK_MARKER
 from orbitmesh.protocol.step_loan import CONTINUE, LOAN_HEADER_DTYPE, OUTBOX_SIZE, REJECT
+from orbitmesh.protocol.stop_loan import call_stop_loan, view_stop_loan
 from orbitmesh.routing.relay import find_next_deadline
+from orbitmesh.routing.route_cache import MAX_TEMPLATE_BYTES, write_routed_packet
 from orbitmesh.runtime.common.loan_bursts import reserve_next_burst
 from orbitmesh.runtime.drivers.loop_prefetch import prefetch_addresses, record_addresses
 from orbitmesh.runtime.drivers.loop_relay import (
@@ -22,6 +25,7 @@ from orbitmesh.runtime.drivers.loop_relay import (
     handle_frame,
     may_lose_frame,
     send_early_acknowledgements,
+    send_packet,
 )
 from orbitmesh.runtime.drivers.loop_state import (
     DATAGRAM_HEADER_BYTES,
@@ -46,7 +50,7 @@ from orbitmesh.runtime.transport.inbox_memory import (
 from orbitmesh.runtime.transport.system_calls import poll_descriptors, read_descriptor, read_monotonic_clock
 
 TIMER_DUE: Final = 0
-"""Or the lent pass must be returned. A positive result is the size of the buffer's datagram or payload."""
+"""Or a loan must be returned. A positive result is the size of the buffer's datagram or payload."""
 REMOTE_READABLE: Final = -1
 DEADLINE_DUE: Final = -2
 """The link layer must handle its deadline in the interpreter."""
@@ -102,6 +106,30 @@ def send_loan_shares(address: int, loan: int, lower: int, upper: int, now: float
     return int(header.sent_count - sent_count)
 
 
+@compile_cached
+def _send_stop_output(address: int) -> bool:
+    """Return False if the stop loan has an output that the interpreter must send."""
+    loop = view_loop(address)
+    loan = view_stop_loan(loop.stop_loan)
+    if loan.output and loan.output_bytes <= MAX_FRAGMENT_BYTES:
+        packet = allocate_stack(MAX_TEMPLATE_BYTES + loan.output_bytes)
+        channel, size = write_routed_packet(
+            loop.route_cache,
+            loan.receiver,
+            loan.output,
+            loan.output_bytes,
+            loan.extra_bytes,
+            loop.time,
+            packet,
+        )
+        if not channel:
+            loop.unrouted_receiver = loan.receiver
+        elif send_packet(address, channel, view_memory(packet, size, np.uint8), loop.time):
+            loan.output = 0
+            loop.deadline, loop.deadline_channel = find_next_deadline(loop.channel_table)
+    return not loan.output
+
+
 @compile_inline
 def _wait_for_timer(loop: Any) -> bool:
     """Sleep, and return whether a packet from another host has ended the sleep."""
@@ -142,6 +170,11 @@ def _run_frame(address: int, datagram: int, time: float) -> tuple[int, int]:
     if result == FRAME_REJECTED:
         return REJECT, 0
     loop.deadline, loop.deadline_channel = find_next_deadline(loop.channel_table)
+    if result > 0 and loop.stop_loan and view_memory(loop.buffer, 1, np.uint8)[0] == CHUNK_MARKER:
+        status = call_stop_loan(loop.stop_loan, loop.buffer, result, time)
+        if status != REJECT:
+            loop.payload_source = -1
+            return status, 0
     return CONTINUE, max(result, 0)
 
 
@@ -156,6 +189,8 @@ def _run_events(address: int, timer_time: float, resume_time: float) -> int:
             loop.limit_time = -np.inf
             return size
         step_time = loan.wake_time if loop.loan else np.inf
+        if loop.stop_loan:
+            step_time = view_stop_loan(loop.stop_loan).wake_time
         return_time = min(timer_time, loan.deadline) if loop.loan else timer_time
         origin = view_memory(loop.clock_origin, 1, np.float64)[0]
         present = (read_monotonic_clock() - origin) / loop.time_scale
@@ -206,11 +241,14 @@ def _run_events(address: int, timer_time: float, resume_time: float) -> int:
             loop.deadline, loop.deadline_channel = find_next_deadline(loop.channel_table)
         elif is_paused:
             return TIMER_DUE
+        elif loop.stop_loan:
+            status = call_stop_loan(loop.stop_loan, 0, 0, time)
         else:
             status = call_function(loan.function, loop.loan, 0, time)
         loop.time = time
         loop.lateness_s = record_lateness(loop.lateness_counts, loop.lateness_s, lateness_s)
-        if loop.payload_source >= 0 or (loop.loan and (not _send_outbox(address) or status != CONTINUE)):
+        is_sent = _send_outbox(address) if loop.loan else not loop.stop_loan or _send_stop_output(address)
+        if loop.payload_source >= 0 or not is_sent or status != CONTINUE:
             loop.limit_time = _get_limit_time(loop)
             return payload_bytes or TIMER_DUE
 
@@ -219,6 +257,7 @@ def _run_events(address: int, timer_time: float, resume_time: float) -> int:
 def wait_for_event(
     address: int,
     loan: tuple[int, int, int],
+    stop_loan: int,
     timer_time: float,
     time: float,
     resume_time: float,
@@ -226,12 +265,14 @@ def wait_for_event(
 ) -> tuple[int, int, float, float, float]:
     """Run the loop's own events before timer_time, and return when the interpreter has something to do.
 
-    loan is the result of lend_pass, or has the address 0. Returns the reason, payload_source, the node's new
-    time and lateness_s, and the time up to which the interpreter may run. That time is -inf if the
-    interpreter only has to read datagrams, which may not have arrived yet.
+    loan is the result of lend_pass, or has the address 0, and stop_loan is that of lend_stops.
+
+    Returns the reason, payload_source, the node's new time and lateness_s, and the time up to which the
+    interpreter may run. That is -inf if it only has to read datagrams, which may not have arrived yet.
     """
     loop = view_loop(address)
     loop.loan, loop.loan_neighbors[0], loop.loan_neighbors[1] = loan
+    loop.stop_loan = stop_loan
     loop.time, loop.lateness_s, loop.payload_source = time, lateness_s, -1
     result = _run_events(address, timer_time, resume_time)
     return result, loop.payload_source, loop.time, loop.lateness_s, loop.limit_time

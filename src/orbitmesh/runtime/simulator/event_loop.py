@@ -17,6 +17,7 @@ from orbitmesh.runtime.common import loan_bursts
 from orbitmesh.runtime.simulator.calendar_queue import CalendarQueue
 from orbitmesh.runtime.simulator.impairments import Impairments
 from orbitmesh.runtime.simulator.piece_check import PieceCheck
+from orbitmesh.runtime.simulator.stop_borrower import StopBorrower
 from orbitmesh.satellite.bands.decode import step
 from orbitmesh.satellite.bands.node import BandSatellite
 
@@ -56,6 +57,8 @@ class EventLoop:
         """Call this before any use of a node outside its own events."""
         if borrower := self.borrowers[environment.node_id]:
             borrower.return_pass()
+            if borrower.stops is not None:
+                borrower.stops.return_stops()
         environment.advance_time(self.now)
 
     def deliver_frame(self, source: int, destination: int, time: float, payload: bytes) -> None:
@@ -98,6 +101,7 @@ class PassBorrower:
         check: PieceCheck | None,
         takes_loans: bool,
     ) -> None:
+        self.stops: StopBorrower | None = None
         self.event_count = 0
         """The calls of a loan's function."""
         self.burst_callback: Final[Callable[[int, bytes], None]] = self._deliver_burst
@@ -124,6 +128,8 @@ class PassBorrower:
 
     def handle_event(self, timer: Timer) -> bool:
         """Return True if the event was the borrower's. For any other event, return the loan first."""
+        if self.stops is not None:
+            self.stops.prepare_event(timer)
         if timer is self._timer:
             self._handle_timer(timer.time)
         elif timer.callback is self.burst_callback and len(timer.arguments[1]) == len(self._burst):

@@ -24,6 +24,8 @@ from orbitmesh.runtime.common.status import NodeStatus, StatusBuilder
 from orbitmesh.runtime.simulator.event_loop import EventLoop, PassBorrower
 from orbitmesh.runtime.simulator.impairments import Impairments
 from orbitmesh.runtime.simulator.piece_check import PieceCheck
+from orbitmesh.runtime.simulator.stop_borrower import StopBorrower
+from orbitmesh.runtime.simulator.stop_check import StopCheck
 from orbitmesh.satellite.bands.node import BandSatellite
 from orbitmesh.scenario.settings import Scenario
 from orbitmesh.store.embedded.sqlite import SqliteStore
@@ -64,6 +66,7 @@ class Simulation:
         """(time, description) of each fault, recovery and committed plan."""
         self.piece_checks: dict[int, PieceCheck] = {}
         """By satellite, if the placement has bands."""
+        self.stop_checks: dict[int, StopCheck] = {}
         self.store = SqliteStore(":memory:")
         self.store.execute(self._deployment.create_bootstrap_transactions())
 
@@ -253,12 +256,18 @@ class Simulation:
         if self.context.group_model is None or node_id not in self.context.nodes.satellites:
             return self._deployment.create_node(environment)
         check = PieceCheck(environment, self.context, self.piece_checks) if self._check_pieces else None
+        stop_check = StopCheck(environment, self.context) if self._check_pieces else None
         node = self._deployment.create_node(environment)
         assert isinstance(node, BandSatellite)
-        if check is not None:
+        if check is not None and stop_check is not None:
             check.attach_node(node)
-            self.piece_checks[node_id] = check
-        self.borrowers[node_id] = PassBorrower(self._loop, environment, node, check, self._take_loans)
+            stop_check.attach_node(node)
+            self.piece_checks[node_id], self.stop_checks[node_id] = check, stop_check
+        self.borrowers[node_id] = borrower = PassBorrower(
+            self._loop, environment, node, check, self._take_loans
+        )
+        if self._take_loans:
+            borrower.stops = StopBorrower(environment, node, self.context.costs, stop_check)
         return node
 
     def _kill_node(self, node: int) -> None:

@@ -77,6 +77,7 @@ class HeldRuns:
         self._seen_chains: dict[tuple[int, int, float, int], None] = {}
         self._cache = KvCache(context)
         self._transfers = RowTransfers(environment, context, network, self._cache)
+        self._transfers.find_owner = self._find_owner
         self._leases = RunLeases(environment, context, network, self._cache, self._close_idle_runs)
         inventory.switch_handlers.append(self._drop_runs)
         network.subscribe(HoldRows, self._handle_request)
@@ -184,7 +185,16 @@ class HeldRuns:
         self._start_copy(run)
         for handler in self.open_handlers:
             handler(run)
+        self._transfers.review_waiting_requests(request.stream_id)
         return run
+
+    def _find_owner(self, stream: StreamRows, layer: int) -> int | None:
+        """Return the owner of the layer's rows in the stream's latest prefill that is open here."""
+        owner: int | None = None
+        for run in self.runs.values():
+            if run.stream is stream and run.request.prefill is not None:
+                owner = run.request.prefill.list_holders(layer)[0]
+        return owner
 
     def _start_copy(self, run: HeldRun) -> None:
         """Start on the next of the station's sources that has missing rows, unless a copy is in progress."""
@@ -239,7 +249,7 @@ class HeldRuns:
             run.activity_time = self._environment.now
             for layer, data in mirror.rows.items():
                 run.stream.layers[layer].write_rows(mirror.position, data)
-            if run.request.prefill is None and run.get_row_count(run.request.layers) < mirror.position:
+            if run.get_row_count(run.request.layers) < mirror.position:
                 self.fetch_rows(run, mirror.position, run.request.layers, [sender])
 
     def _report_absence(self, sender: int, decline: PassDeclined) -> None:
@@ -250,8 +260,7 @@ class HeldRuns:
     def _handle_close(self, station: int, request: CloseRun) -> None:
         """A station closes one worker only if it has forgotten the run, and so the other workers."""
         run = self.runs.get(request.run_id)
-        pipelines = run.request.prefill.workers if run and run.request.prefill else ()
-        workers = dict.fromkeys([worker for pipeline in pipelines for worker in pipeline])
+        workers = dict.fromkeys(run.request.prefill.workers if run and run.request.prefill else ())
         self._handle_chain(station, WorkerChain(station, request, tuple(workers), self._environment.now))
 
     def _apply_close(self, request: CloseRun) -> None:
@@ -265,6 +274,7 @@ class HeldRuns:
         self._cancel_copy(run)
         for handler in self.close_handlers:
             handler(run)
+        self._transfers.review_waiting_requests(run.request.stream_id)
         self._leases.release_stream(run.stream, is_handover)
 
     def _drop_runs(self) -> None:

@@ -22,10 +22,10 @@ class BandSatellite:
     def __init__(self, environment: Environment, context: NodeContext) -> None:
         self.network = network = Network(environment, context)
         self.inventory = inventory = Inventory(environment, context, network)
-        self._held = HeldRuns(environment, context, network, inventory)
+        self.held = HeldRuns(environment, context, network, inventory)
         self.step_kernels = StepKernels(context)
-        self._decoder = Decoder(environment, context, network, inventory, self._held, self.step_kernels)
-        self._worker = PrefillWorker(environment, context, network, inventory, self._held)
+        self._decoder = Decoder(environment, context, network, inventory, self.held, self.step_kernels)
+        self._worker = PrefillWorker(environment, context, network, inventory, self.held)
         LinkReporter(environment, context, network)
         NeighborProbes(environment, context, network)
         OutageNotices(environment, context, network)
@@ -52,14 +52,22 @@ class BandSatellite:
         """Take the pass back. The node's clock is at the loan's last event."""
         self._decoder.runner.return_pass()
 
+    def lend_stops(self) -> int:
+        """Return the address of a stop loan, or 0."""
+        return self._worker.lender.lend_stops()
+
+    def return_stops(self) -> None:
+        self._worker.lender.return_stops()
+
     def get_status(self) -> dict[str, Any]:
         return {
             **self.network.get_status(),
             **self.inventory.get_status(),
-            **self._held.get_status(),
+            **self.held.get_status(),
             **self._decoder.get_status(),
             "pass_count": self._decoder.pass_count + self._worker.chunk_count,
             "prefill_pass_total": self._worker.chunk_total,
+            "lent_prefill_pass_total": self._worker.lender.operation_total,
         }
 
     def _follow_model(self) -> None:

@@ -71,6 +71,15 @@ class LayerRows:
     def wait_for_rows(self, row_count: int, callback: Callable[[], None]) -> None:
         self._waiters.setdefault(row_count, []).append(callback)
 
+    def get_next_event_count(self) -> int:
+        """Return the least row_count that calls a waiter or closes a gap, or the capacity plus 1."""
+        count = self._is_present.find(1, self.row_count)
+        count = len(self._is_present) if count < 0 else count
+        for awaited_count in self._waiters:
+            if self.row_count < awaited_count < count:
+                count = awaited_count
+        return count
+
     def clear_waiters(self) -> None:
         self._waiters.clear()
 

@@ -7,6 +7,8 @@ from functools import partial
 from math import inf
 from typing import Final
 
+from msgspec import structs
+
 from orbitmesh.protocol.context import NodeContext
 from orbitmesh.protocol.environment import MAX_LATENESS_S, Cancellable, Environment
 from orbitmesh.protocol.kv_messages import (
@@ -36,6 +38,10 @@ MAX_IDLE_TIMEOUT_S: Final = 4.0
 MAX_TIMEOUT_COUNT: Final = 3
 UNRESPONSIVE_S: Final = 10.0
 """A holder that let a request time out is asked last for this time."""
+PLAN_TIMEOUT_S: Final = 1.5
+"""How long a request that has overtaken its prefill's plan waits for it."""
+MAX_FORWARD_COUNT: Final = 4
+"""Two workers with different versions of a plan can each take the other for a layer's owner."""
 
 
 @dataclass
@@ -65,9 +71,15 @@ class RowTransfers:
         self.copied_row_count = 0
         self.timeout_times: dict[int, float] = {}
         """By holder, when a request to it last timed out."""
+        self.find_owner: Callable[[StreamRows, int], int | None] = lambda _stream, _layer: None
+        """Returns the worker that is computing a stream's rows of a layer, if this satellite knows one."""
+        self._waiting_requests: dict[int, tuple[int, RowsRequest]] = {}
+        """By request id, the sender and the request of each range whose rows are being computed here."""
+        self._early_requests: list[tuple[int, RowsRequest]] = []
+        """They have overtaken their prefill's plan."""
         self._cache = cache
         self.checks = MessageChecks(context)
-        network.subscribe(RowsRequest, self._serve_rows)
+        network.subscribe(RowsRequest, self._handle_request)
         network.subscribe(RowsReply, self._handle_reply)
         network.subscribe(RowsRefusal, self._handle_refusal)
 
@@ -101,6 +113,16 @@ class RowTransfers:
         time = self.timeout_times.get(holder, -inf)
         return time if self.environment.now - time < UNRESPONSIVE_S else -inf
 
+    def review_waiting_requests(self, stream_id: str) -> None:
+        """Call after a change of find_owner. A request whose rows will not come is forwarded or answered."""
+        for early in [item for item in self._early_requests if item[1].stream_id == stream_id]:
+            self._serve_early_request(early)
+        for request_id, (sender, request) in list(self._waiting_requests.items()):
+            stream = self._cache.get_stream(stream_id) if request.stream_id == stream_id else None
+            if stream and self.find_owner(stream, request.ranges[0].layer) != self.environment.node_id:
+                del self._waiting_requests[request_id]
+                self._serve_rows(sender, request)
+
     def _copy_local_rows(self, stream: StreamRows, source: RowSource) -> None:
         origin = self._cache.get_stream(source.stream_id)
         row_count = source.row_count
@@ -112,17 +134,48 @@ class RowTransfers:
             rows = origin.layers[layer]
             stream.layers[layer].write_rows(0, rows.read_rows(0, min(row_count, rows.row_count)))
 
-    def _serve_rows(self, requester: int, request: RowsRequest) -> None:
+    def _handle_request(self, sender: int, request: RowsRequest) -> None:
+        stream = self._cache.get_stream(request.stream_id)
+        if request.awaits_prefill and (
+            stream is None
+            or any(
+                part.layer not in stream.layers and self.find_owner(stream, part.layer) is None
+                for part in request.ranges
+            )
+        ):
+            self._early_requests.append((sender, request))
+            time = self.environment.now + PLAN_TIMEOUT_S
+            self.environment.call_at(time, self._serve_early_request, (sender, request))
+        else:
+            self._serve_rows(sender, request)
+
+    def _serve_early_request(self, early: tuple[int, RowsRequest]) -> None:
+        if early in self._early_requests:
+            self._early_requests.remove(early)
+            self._serve_rows(early[0], early[1])
+
+    def _serve_rows(self, sender: int, request: RowsRequest) -> None:
         stream = self._cache.get_stream(request.stream_id)
         if not self.checks.is_valid_rows_request(request, stream):
             self.network.count_malformed_message()
             return
+        senders = (*request.earlier_senders, sender)
+        requester = senders[0]
         refused_ids: list[int] = []
+        forwarded_ranges: defaultdict[int, list[RowRange]] = defaultdict(list)
         for part in request.ranges:
             if stream is None or stream.get_chain_digest(part.digest_row_count) != part.chain_digest:
                 refused_ids.append(part.request_id)
             elif self._has_longer_backup(request.stream_id, stream, part):
                 self._send_rows(requester, get_backup_id(request.stream_id), part)
+            elif (owner := self._find_awaited_owner(request, stream, part)) is not None:
+                if owner == self.environment.node_id:
+                    single = structs.replace(request, ranges=[part])
+                    self._waiting_requests[part.request_id] = (sender, single)
+                    serve_rows = partial(self._serve_waiting_request, part.request_id)
+                    stream.layers[part.layer].wait_for_rows(part.end_row, serve_rows)
+                else:
+                    forwarded_ranges[owner].append(part)
             elif part.layer not in stream.layers:
                 refused_ids.append(part.request_id)
             elif stream.layers[part.layer].row_count < part.end_row and (
@@ -137,6 +190,21 @@ class RowTransfers:
                 refused_ids.append(part.request_id)
         if refused_ids:
             self.network.send(requester, RowsRefusal(refused_ids, stream is not None))
+        for owner, ranges in forwarded_ranges.items():
+            self.network.send(owner, structs.replace(request, ranges=ranges, earlier_senders=senders))
+
+    def _find_awaited_owner(self, request: RowsRequest, stream: StreamRows, part: RowRange) -> int | None:
+        """Return the worker that will have the rows of part, if a prefill has yet to bring them here."""
+        rows = stream.layers.get(part.layer)
+        if not request.awaits_prefill or (rows is not None and rows.row_count >= part.end_row):
+            return None
+        return (
+            self.find_owner(stream, part.layer) if len(request.earlier_senders) < MAX_FORWARD_COUNT else None
+        )
+
+    def _serve_waiting_request(self, request_id: int) -> None:
+        if waiting := self._waiting_requests.pop(request_id, None):
+            self._serve_rows(waiting[0], waiting[1])
 
     def _has_longer_backup(self, stream_id: str, stream: StreamRows, part: RowRange) -> bool:
         """Return whether the backup has more rows of part than stream, computed from the same token ids."""
@@ -311,9 +379,9 @@ class RowCopy:
             ranges[chunk.holders[0]].append(part)
             chunk = self._get_next_chunk()
         for holder in ranges:
-            self._transfers.network.send(
-                holder, RowsRequest(self._source.stream_id, ranges[holder], self._source.may_wait)
-            )
+            source = self._source
+            request = RowsRequest(source.stream_id, ranges[holder], source.may_wait, source.awaits_prefill)
+            self._transfers.network.send(holder, request)
         if self._timer:
             self._timer.cancel()
         if self._requests:

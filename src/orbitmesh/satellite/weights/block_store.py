@@ -25,6 +25,8 @@ class BlockStore:
         self.used_bytes = 0
         """The full size of blocks."""
         self.corrupt_block_count = 0
+        self.change_count = 0
+        """Increases with each change of blocks or catalog."""
 
     def switch_model(self, model: str, catalog: BlockCatalog | None) -> None:
         self.retain_blocks(())
@@ -51,6 +53,7 @@ class BlockStore:
 
     def retain_blocks(self, block_ids: Collection[str]) -> None:
         """Delete every block that is not in block_ids."""
+        self.change_count += 1
         for block_id in [block_id for block_id in self.blocks if block_id not in block_ids]:
             del self.blocks[block_id]
             self.used_bytes -= self._costs.get_block_bytes(block_id)
@@ -75,6 +78,7 @@ class BlockStore:
             self.corrupt_block_count += 1
             return False
         self.blocks[block_id] = block
+        self.change_count += 1
         self.used_bytes += self._costs.get_block_bytes(block_id)
         return True
 

@@ -69,6 +69,10 @@ class Inventory:
     def catalog(self) -> BlockCatalog | None:
         return self._store.catalog
 
+    @property
+    def block_change_count(self) -> int:
+        return self._store.change_count
+
     def get_plan(self, lane: int, epoch: int, digest: bytes) -> LanePlan | None:
         """Return the plan if this satellite has it. Otherwise ask a station for an update and return None."""
         plan = self._plans.get(digest)

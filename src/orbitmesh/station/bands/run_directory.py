@@ -81,7 +81,7 @@ class RunDirectory:
         if handler := self._handlers.get(reply.run_id):
             handler(satellite, reply)
         elif isinstance(reply, PrefillProgress):
-            # The job's CloseRun was lost. Its progress renews its lease, so it would finish the prompt.
+            # The job's CloseRun was lost, and its workers would compute until their leases end.
             self.network.send(satellite, CloseRun(reply.run_id, is_handover=True))
 
     def _handle_idle_run(self, satellite: int, report: RunIdle) -> None:

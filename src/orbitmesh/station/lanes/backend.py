@@ -92,3 +92,6 @@ class LaneBackend:
 
     def get_lane_groups(self) -> dict[str, tuple[tuple[int, ...], ...]]:
         return {}
+
+    def list_pipelines(self) -> list[tuple[int, ...]]:
+        return []

@@ -83,7 +83,7 @@ class Decoder:
 
     @property
     def pass_count(self) -> int:
-        return len(self._queue.ready) + len(self._queue.entering)
+        return len(self._queue.list_runs())
 
     def get_status(self) -> dict[str, int]:
         return {"sharded_pass_total": self.runner.pass_total, "repair_total": self._repair.repair_total}
@@ -96,6 +96,7 @@ class Decoder:
         if run is None or run.current is None:
             self._exchange.keep_early_share((burst, now))
         elif run.current.receive_share(burst, now):
+            self._queue.resume_run(run)
             self._advance_passes()
 
     def _handle_routed_share(self, _sender: int, message: RoutedShare) -> None:
@@ -173,7 +174,7 @@ class Decoder:
             self._advance_passes()
 
     def _handle_link_change(self, neighbor: int, is_usable: bool) -> None:
-        for run in [] if is_usable else self._queue.ready + self._queue.entering:
+        for run in [] if is_usable else self._queue.list_runs():
             if run.current and neighbor in run.current.list_adjacent_members():
                 if not self._repair.repair_group(run, may_defer=True) and run.current.memory.is_step_started:
                     self._repair.request_shares(run)
@@ -223,11 +224,11 @@ class Decoder:
         if any(layer not in held.stream.layers for layer in layers):
             return False
         missing_count = position - held.get_row_count(layers)
-        if missing_count > 0:
+        if missing_count > 0 and not handoff.is_trailing:
             others = [other for other in (*group, *handoff.route.holders[ring]) if other != self._node_id]
             self._held.fetch_rows(held, position, held.request.layers, list(dict.fromkeys(others)))
-        if missing_count > MAX_MISSING_ROW_COUNT:
-            return False
+            if missing_count > MAX_MISSING_ROW_COUNT:
+                return False
         try:
             state = handoff.state or self._output.embed_token(held, handoff.token_id)
         except NumericRangeError as error:

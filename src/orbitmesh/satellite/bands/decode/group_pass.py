@@ -53,6 +53,8 @@ class GroupPass:
         """The rows of earlier steps are marked as present and have been sent to the other holders."""
         self.has_earlier_rows = False
         """Whether no layer had to wait for rows when the pass arrived."""
+        self.awaited_step = -1
+        """The last step that has waited for rows."""
         self._node_id = node_id
         self._exchange = exchange
         self._head_step = head_step

@@ -56,18 +56,28 @@ class GroupRepair:
             route, current.ring, self._node_id, absent, self._network.is_link_usable, may_defer
         )
         if pair is None:
-            return not may_defer and self.follow_station(run, current)
+            return not may_defer and self.follow_station(run, current, is_blocked=True)
+        if self._node_id not in pair:
+            # This member's own pairs have no link, so the pass must not return to them.
+            absent.add(self._node_id)
         self._slide_pass(run, current, pair, absent)
         return True
 
-    def follow_station(self, run: DecodeRun, current: GroupPass) -> bool:
-        """Move a blocked pass to the station's latest route at once, if that has another group."""
+    def follow_station(self, run: DecodeRun, current: GroupPass, is_blocked: bool = False) -> bool:
+        """Move the pass to the station's latest route at once, if that has another group.
+
+        In another lane or epoch it starts again, which is slower than finishing over a detour. That needs
+        is_blocked.
+        """
         route = run.latest_route
         if route is None or route.lane.groups[current.ring] == current.group:
             return False
         if is_same_plan(route, current.handoff.route):
             self.regroup_pass(run, route)
             return True
+        if not is_blocked:
+            return False
+        self._output.send_report(run)
         trace: list[TraceEntry] | None = None if current.trace is None else []
         handoff = replace(current.handoff, route=route, step=0, state=b"", trace=trace)
         self._queue.drop_pass(run)
@@ -97,12 +107,14 @@ class GroupRepair:
         assert run.current is not None
         return run.current.handoff.route
 
-    def _get_claim(self, run: DecodeRun) -> tuple[bool, bool, bool, float]:
-        """A third member is spared first, and a pass that has slid here has no way back."""
+    def _get_claim(self, run: DecodeRun) -> tuple[bool, int, bool, bool, float]:
+        """A later revision accounts for more failures. Within one, a third member is spared first, and a pass
+        that has slid here has no way back."""
         assert run.current is not None
         group, route = run.current.group, run.current.handoff.route
         is_needed = len(group) == 2 or group[1] == self._node_id
-        return not self._is_leaving(run), is_needed, route.attempt > 0, route.start_time
+        revision = (self._get_next_route(run) or route).lane.revision
+        return not self._is_leaving(run), revision, is_needed, route.attempt > 0, route.start_time
 
     def _is_leaving(self, run: DecodeRun) -> bool:
         """Return whether the station's latest route takes the pass to a group without this satellite."""

@@ -1,7 +1,7 @@
 """The interpreter's access to a pass's record and arrays, which pass_function.py works on."""
 
 import struct
-from functools import cache
+from functools import cache, partial
 from math import inf
 from typing import Any, Final
 
@@ -13,7 +13,7 @@ from orbitmesh.model.kernels.model_kernels import specialize_operation
 from orbitmesh.model.steps import get_preview_block_id
 from orbitmesh.placement.bands.group_model import MemberSchedule
 from orbitmesh.placement.bands.step_timing import COPY_COUNT, FRAME_COUNT, PIECE_COUNT
-from orbitmesh.pointers import get_address
+from orbitmesh.pointers import create_struct, get_address
 from orbitmesh.protocol import step_loan
 from orbitmesh.protocol.context import NodeContext
 from orbitmesh.satellite.bands.decode import pass_function, step
@@ -28,15 +28,7 @@ _OUTBOX_SIZE: Final = step_loan.OUTBOX_SIZE
 _STATE_SLOT: Final = step.STATE_SLOT
 _SHARE_MARKER: Final = step.SHARE_MARKER
 _FIELDS: Final[Any] = pass_function.PASS_DTYPE.fields
-
-
-def _create_struct(*names: str) -> struct.Struct:
-    """Return the format of fields of PASS_DTYPE, which must be adjacent. It starts at the first one."""
-    offsets = [_FIELDS[name][1] for name in names]
-    assert offsets == list(range(offsets[0], offsets[-1] + 1, WORD_BYTES)), f"{names} are not adjacent"
-    return struct.Struct("".join(["d" if _FIELDS[name][0].kind == "f" else "q" for name in names]))
-
-
+_create_struct: Final = partial(create_struct, pass_function.PASS_DTYPE)
 _PROGRESS_OFFSET: Final[int] = _FIELDS["written_count"][1]
 _unpack_progress: Final = _create_struct(
     *("written_count", "sent_count", "wake_time", "deadline", "free_time", "stop_step"),

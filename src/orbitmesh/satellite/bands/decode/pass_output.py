@@ -2,6 +2,7 @@
 
 from collections.abc import Callable
 from functools import partial
+from math import inf
 from typing import Final
 
 from msgspec.structs import replace
@@ -119,6 +120,7 @@ class PassOutput:
 
     def send_state(self, run: DecodeRun, current: GroupPass, route: Route) -> None:
         """Hand the pass to the next ring. After the last layer, that is the first ring's part of the head."""
+        is_trailing = current.handoff.is_trailing and current.step < self.head_step
         handoff = GroupHandoff(
             current.run_id,
             route,
@@ -127,8 +129,9 @@ class PassOutput:
             current.handoff.token_id,
             current.step,
             current.memory.get_state(),
-            self._environment.now,
+            inf if is_trailing and run.priority == inf else self._environment.now,
             current.trace,
+            is_trailing=is_trailing,
         )
         self._send_to_next_ring(run, current, route, handoff)
         if run.sampled_head is not None and not current.ring:

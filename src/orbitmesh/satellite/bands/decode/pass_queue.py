@@ -30,6 +30,8 @@ class PassQueue:
         """The runs that have a pass here, by priority. Only the first starts steps."""
         self.entering: Final[list[DecodeRun]] = []
         """The runs that are new to their lane, and wait for the phase that its other streams leave free."""
+        self.suspended: Final[list[DecodeRun]] = []
+        """The runs whose trailing pass waits, without the board, for rows or for a member that lacks them."""
         self._environment = environment
         self._network = network
         self._output = output
@@ -37,6 +39,9 @@ class PassQueue:
         self._phase_timeout_s: float = PHASE_TIMEOUT_FACTOR * token_time_s
         self._stage_end = (-inf, 0)
         """The time and the run id of the last stage that ended here."""
+
+    def list_runs(self) -> list[DecodeRun]:
+        return self.ready + self.entering + self.suspended
 
     def add_pass(self, run: DecodeRun, current: GroupPass) -> None:
         (end_time, last_run_id), now = self._stage_end, self._environment.now
@@ -46,29 +51,58 @@ class PassQueue:
             self.entering.append(run)
             self._environment.call_at(now + self._phase_timeout_s, self._end_phase_wait, run, current)
         else:
-            self.enqueue_run(run, current.handoff.priority)
+            # A trailing pass may arrive from the station at any phase of the lane.
+            handoff = current.handoff
+            must_yield = handoff.is_trailing and not (handoff.step and current.has_earlier_rows)
+            self.enqueue_run(run, inf if must_yield else handoff.priority)
 
     def enqueue_run(self, run: DecodeRun, priority: float) -> None:
-        if run in self.entering:
-            self.entering.remove(run)
+        for runs in (self.entering, self.suspended):
+            if run in runs:
+                runs.remove(run)
         if run not in self.ready:
             self.ready.append(run)
         run.priority = priority
         self.ready.sort(key=lambda other: (other.priority, other.held.run_id))
 
+    def suspend_run(self, run: DecodeRun) -> None:
+        self.ready.remove(run)
+        self.suspended.append(run)
+        run.priority = inf
+
+    def resume_run(self, run: DecodeRun) -> None:
+        if run in self.suspended:
+            self.enqueue_run(run, inf)
+
     def end_stage(self, run: DecodeRun) -> None:
         now = self._environment.now
         self._output.publish_rows(run)
         self._stage_end = (now, run.held.run_id)
+        priority = max(now, run.priority + 1e-6) if run.priority < inf else now
         if self.entering:
-            self.enqueue_run(self.entering[0], max(now, run.priority + 1e-6))
+            self.enqueue_run(self.entering[0], priority)
+        elif run.priority < inf:
+            self._promote_trailing_pass(priority)
+
+    def _promote_trailing_pass(self, priority: float) -> None:
+        """Give the next turn to a trailing pass with all its rows. Its stage may outlast the idle time."""
+        for run in self.ready:
+            current, held = run.current, run.held
+            if (
+                run.priority == inf
+                and current
+                and held.get_row_count(held.request.layers) >= current.position
+            ):
+                current.has_earlier_rows = True
+                self.enqueue_run(run, priority)
+                return
 
     def drop_pass(self, run: DecodeRun) -> None:
         if run.current is not None:
             self._output.publish_rows(run)
             run.current.release_shares()
         run.current = None
-        for runs in (self.ready, self.entering):
+        for runs in (self.ready, self.entering, self.suspended):
             if run in runs:
                 runs.remove(run)
 

@@ -1,6 +1,7 @@
 """Runs the first pass of the queue on the board, with one timer for its next step or its overdue shares."""
 
 from collections.abc import Callable
+from functools import partial
 from math import inf
 from typing import Final
 
@@ -16,6 +17,8 @@ from orbitmesh.satellite.weights.inventory import Inventory
 
 MAX_TIMEOUT_COUNT: Final = 6
 """Each timeout is twice the previous one. After the last, the pass is left to the station's recovery."""
+SUSPENSION_REVIEW_S: Final = 0.2
+"""At most this often, a suspended pass looks for a new route, or requests its missing shares again."""
 ACTIVATION_SAMPLE_INTERVAL: Final = 16
 """One position in this many counts its experts. No plan of a band depends on them, so they are only shown."""
 
@@ -48,6 +51,7 @@ class PassRunner:
         """The end of the board's committed work, or inf while decoding does not hold the board."""
         self._served_pass: GroupPass | None = None
         self._timer: Cancellable | None = None
+        self._has_review_timer = False
         self._call_at = environment.call_at
         self._charge_board = environment.charge_board
         self._timeout_callback: Callable[[], None] = self._handle_timeout
@@ -136,7 +140,7 @@ class PassRunner:
             if current.step == current.end_step:
                 return self._finish_pass(run, current)
             if current.step % 2 and not self._begin_layer(run, current):
-                return run.current is not current
+                return run.current is not current or run in self._queue.suspended
             is_head_start = current.step == self._head_step
         if is_head_start and run.sampled_head is not None:
             self._charge_work(self._output.start_sampled_head(run, current, self._free_time))
@@ -175,11 +179,38 @@ class PassRunner:
                 return False
         rows = run.held.stream.layers[current.step // 2]
         if rows.row_count < current.position:
-            rows.wait_for_rows(current.position, self._handle_rows)
+            if current.awaited_step != current.step:
+                current.awaited_step = current.step
+                rows.wait_for_rows(current.position, partial(self._handle_rows, run))
+            if current.handoff.is_trailing:
+                self._suspend_run(run)
         return rows.row_count >= current.position
 
-    def _handle_rows(self) -> None:
+    def _handle_rows(self, run: DecodeRun) -> None:
+        self._queue.resume_run(run)
         self._call_at(self._environment.now, self._advance_callback)
+
+    def _suspend_run(self, run: DecodeRun) -> None:
+        self._queue.suspend_run(run)
+        self._start_review_timer()
+
+    def _start_review_timer(self) -> None:
+        if self._queue.suspended and not self._has_review_timer:
+            self._has_review_timer = True
+            interval_s = max(SUSPENSION_REVIEW_S, self._timeout_s)
+            self._call_at(self._environment.now + interval_s, self._review_suspended_runs)
+
+    def _review_suspended_runs(self) -> None:
+        self._has_review_timer = False
+        for run in list(self._queue.suspended):
+            current = run.current
+            assert current is not None
+            if not self._repair.is_connected(current) or run.latest_route is not None:
+                self._queue.resume_run(run)
+            elif current.memory.is_step_started:
+                self._repair.request_shares(run)
+        self.advance_passes()
+        self._start_review_timer()
 
     def _finish_pass(self, run: DecodeRun, current: GroupPass) -> bool:
         route = run.get_route(current.handoff.route, self._environment.now)
@@ -211,6 +242,11 @@ class PassRunner:
         current.memory.deadline = self._get_deadline()
         if current.step > self._head_step:
             self._compute_missing_candidate(run, current)
+        elif current.handoff.is_trailing and self._repair.is_connected(current):
+            # The other member may lack this layer's rows.
+            self._suspend_run(run)
+            self._repair.request_shares(run)
+            self._timeout_count = 0
         elif self._timeout_count > MAX_TIMEOUT_COUNT:
             self._queue.drop_pass(run)
             self._timeout_count = 0

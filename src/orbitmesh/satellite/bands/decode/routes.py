@@ -50,14 +50,17 @@ def find_fallback(
     """Return the first fallback pair without an excluded satellite that member can start.
 
     Both ends of a failed link read the same list. With may_defer, a member leaves an earlier pair that it is
-    not part of to the other end, so that only one side slides.
+    not part of to the other end, so that only one side slides. If its own earlier pair has no link, the other
+    end has deferred in vain, so member starts the other end's pair.
     """
+    is_deferred_to = False
     for pair in route.lane.fallbacks[ring]:
         if pair == route.lane.groups[ring] or any(other in excluded for other in pair):
             continue
         if member in pair:
             if all(is_link_usable(other) for other in pair if other != member):
                 return pair
+            is_deferred_to = is_deferred_to or not set(pair).issubset(route.lane.groups[ring])
         elif may_defer:
-            return None
+            return pair if is_deferred_to else None
     return None

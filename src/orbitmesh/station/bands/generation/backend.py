@@ -96,6 +96,9 @@ class BandBackend:
         lanes = (generation.get_decoding_lane() for generation in self._list_running())
         return {str(lane.lane_id): lane.groups for lane in lanes if lane}
 
+    def list_pipelines(self) -> list[tuple[int, ...]]:
+        return self._host.list_pipelines()
+
     def _may_request_slot(self, generation: BandGeneration) -> bool:
         """Without a free slot, one request per key waits at the scheduler, and competes with the resumes."""
         scope = generation.request.scope

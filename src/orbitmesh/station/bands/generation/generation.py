@@ -45,7 +45,7 @@ PHASE_NAMES: dict[Phase, PhaseName] = {
 }
 TRANSITIONS = {
     Phase.WAITING: {Phase.PREFILLING, Phase.COPYING},
-    Phase.PREFILLING: {Phase.PREFILLING, Phase.COPYING},
+    Phase.PREFILLING: {Phase.PREFILLING, Phase.COPYING, Phase.DECODING},
     Phase.COPYING: {Phase.PREFILLING, Phase.COPYING, Phase.DECODING},
     Phase.DECODING: {Phase.PREFILLING, Phase.COPYING},
 }
@@ -225,6 +225,13 @@ class BandGeneration(GenerationBase):
 
     def _handle_token(self, report: TokenReport) -> None:
         now = self._environment.now
+        if self.routes.trailing_pass:
+            # It has overtaken the report of some rows, or has run on earlier groups.
+            self.routes.adopt_trailing_route()
+            self._start_decoding(report.absent_members)
+            self._advance_phase()
+        if self.phase is not Phase.DECODING:
+            return  # From a trailing pass that was canceled.
         if self._receive_token(report.token, now, self._services.context.model.eos_token_ids):
             self._pass_start_time = now
             self._stalls.expect_token(now, self._get_token_time())
@@ -267,9 +274,13 @@ class BandGeneration(GenerationBase):
             and self._replicas.drop_unobtainable_rows(placement)
         ):
             self._restart_prefill()
-        self._replicas.update_holders(placement, self.routes.groups)
+        self._cancel_misplaced_pass(placement.lane)
+        final_source = self._prefill.get_final_source()
+        self._replicas.update_holders(placement, self.routes.groups, final_source)
         if self.phase is not Phase.PREFILLING:
             self._update_route(placement)
+        if final_source and self.routes.trailing_pass is None:
+            self._start_trailing_pass(placement)
 
     def _restart_prefill(self) -> None:
         self._prefill.restart_job()
@@ -288,9 +299,43 @@ class BandGeneration(GenerationBase):
         if self.phase is Phase.DECODING:
             self._stalls.record_restart()
         self._replicas.reopen_run(was_decoding=self.phase is Phase.DECODING)
-        self.routes.route = self._ready_holders = None
+        self.routes.end_passes()
+        self._ready_holders = None
         self._prefill.release_workers()
         self._enter_first_phase()
+
+    def _start_trailing_pass(self, placement: Placement) -> None:
+        """Send the first pass after the prompt's last chunk, to run each layer as its rows arrive."""
+        lane, replicas = placement.lane, self._replicas
+        is_usable = placement.is_vacant and not placement.has_detour and self._is_in_plan(lane)
+        if is_usable and self.prompt_logprobs.is_complete and replicas.have_members_run(lane):
+            plan, end_position = self._services.directory.lanes[lane.band], self._get_credit_limit()
+            self.routes.set_route(lane, plan, replicas.list_holders(), end_position)
+            self.routes.start_trailing_pass(
+                replicas.run_id, self.token_ids, end_position, self.request.return_trace
+            )
+
+    def _cancel_misplaced_pass(self, lane: Lane) -> None:
+        """A pass cannot change its lane or its plan, and the next lane would lack its rows."""
+        if (trailing := self.routes.trailing_pass) is None:
+            return
+        route, plan = trailing.route, self._services.directory.lanes[lane.band]
+        if (route.lane.lane_id, route.plan_digest) != (lane.lane_id, plan.digest):
+            self._replicas.release_members(route.lane)
+            self.routes.end_passes()
+
+    def _start_first_pass(self) -> None:
+        """A trailing pass follows the route by itself, unless its members may have dropped it."""
+        trailing, end_position = self.routes.trailing_pass, self._get_credit_limit()
+        is_intact = trailing is not None and self._replicas.have_members_run(trailing.route.lane)
+        if not (is_intact and self.routes.confirm_trailing_pass(end_position)):
+            self.routes.start_run(
+                self._replicas.run_id, self.token_ids, end_position, self.request.return_trace
+            )
+
+    def _is_in_plan(self, lane: Lane) -> bool:
+        plan = self._services.directory.lanes[lane.band]
+        return plan.has_groups(lane.groups) and plan.model == self.request.model
 
     def _update_route(self, placement: Placement) -> None:
         """Use the placement's lane as soon as its members have the rows. The first route starts decoding."""
@@ -298,8 +343,7 @@ class BandGeneration(GenerationBase):
         ready = self._replicas.list_ready_holders()
         plans = self._services.directory.lanes
         has_rows = all(member in ready for group in lane.groups for member in group)
-        has_rows = has_rows and plans[lane.band].has_groups(lane.groups)
-        has_rows = has_rows and plans[lane.band].model == self.request.model
+        has_rows = has_rows and self._is_in_plan(lane)
         if previous is None:
             if has_rows:
                 self._vacancy_deadline = min(self._vacancy_deadline, now + VACANCY_TIMEOUT_S)
@@ -312,12 +356,12 @@ class BandGeneration(GenerationBase):
             self._services.report_change(())
         holders = self._replicas.list_holders()
         self.routes.set_route(lane, plans[lane.band], holders, self._get_credit_limit())
-        if previous is None or previous.holders != holders:
-            self._replicas.announce_holders(lane.band)
         if previous is None:
-            self.record_event("lane", self._describe_lane(lane))
-            self._start_decoding()
+            self._start_decoding(())
+            self._start_first_pass()
         elif self.routes.route and self.routes.route is not previous:
+            if previous.holders != holders:
+                self._replicas.announce_holders(lane.band)
             self._record_route_change(previous, self.routes.route)
 
     def _record_route_change(self, previous: Route, route: Route) -> None:
@@ -336,22 +380,22 @@ class BandGeneration(GenerationBase):
         groups = " | ".join(map(self._services.context.nodes.join_names, lane.groups))
         return f"band {lane.band}: {groups}"
 
-    def _start_decoding(self) -> None:
+    def _start_decoding(self, absent_members: Collection[int]) -> None:
+        """The route's members have all rows, except perhaps absent_members."""
         route, now = self.routes.route, self._environment.now
         assert route is not None
+        self._replicas.announce_holders(route.lane.band)
+        self.record_event("lane", self._describe_lane(route.lane))
         if not self._has_decoded:
             self._record_prefix_hit(self._prefill.cached_count, self._services.count_event)
         self._has_decoded = True
         self._replicas.announce_prefixes(route, is_running=True)
         self._enter_phase(Phase.DECODING)
-        self._replicas.start_mirroring()
+        self._replicas.start_mirroring(set(chain(*route.lane.groups)).difference(absent_members))
         self._prefill.close_job()
         self.record_progress("first_pass", len(self.token_ids))
         self._pass_start_time = now
         self._stalls.expect_token(now, 2 * self._get_token_time())
-        self.routes.start_run(
-            self._replicas.run_id, self.token_ids, self._get_credit_limit(), self.request.return_trace
-        )
 
     @fail_on_exception
     def _release_rows(self) -> None:

@@ -27,12 +27,22 @@ class Holder:
     is_superseded: bool = False
     """Whether the station has stopped waiting for the copy, because another source is better."""
     failure_time: float = -math.inf
+    total_row_count: int = 0
+    progress_time: float = -math.inf
+    """When a reply last had a higher total_row_count."""
+    has_run: bool = False
+    """Whether the satellite has confirmed this or an earlier request, and has not failed since."""
     refused_layers: tuple[int, ...] = ()
     """Those of which every source of request lacks some rows."""
 
     @property
     def requested_count(self) -> int:
         return self.request.source.row_count if self.request.source else 0
+
+    @property
+    def awaits_prefill(self) -> bool:
+        """Whether request was made before its rows were computed."""
+        return self.request.source is not None and self.request.source.awaits_prefill
 
     @property
     def has_replied(self) -> bool:
@@ -68,8 +78,10 @@ class HolderSet:
         now, template = self._environment.now, create_hold_request(self._owner, self.run_id, tuple(token_ids))
         for satellite, (layers, source) in sources.items():
             request = replace(template, request_number=self.request_number, layers=layers, source=source)
-            previous = self.holders.get(satellite)
-            self.holders[satellite] = Holder(request, now, now, previous.row_count if previous else 0)
+            holder = Holder(request, now, now)
+            if previous := self.holders.get(satellite):
+                holder.row_count, holder.has_run = previous.row_count, previous.has_run
+            self.holders[satellite] = holder
         self._send_messages({satellite: self.holders[satellite].request for satellite in sources})
 
     def check_replies(self, extension_s: float, is_idle: bool, may_time_out: bool) -> list[int]:
@@ -95,6 +107,7 @@ class HolderSet:
     def record_failure(self, satellite: int) -> None:
         if holder := self.holders.get(satellite):
             holder.row_count, holder.is_pending, holder.failure_time = 0, False, self._environment.now
+            holder.has_run = False
 
     def _handle_reply(self, satellite: int, reply: RunReply) -> None:
         holder = self.holders.get(satellite)
@@ -105,7 +118,9 @@ class HolderSet:
                 or reply.request_number != holder.request.request_number
             ):
                 return
-            holder.contact_time = self._environment.now
+            holder.contact_time, holder.has_run = self._environment.now, True
+            if reply.total_row_count > holder.total_row_count:
+                holder.total_row_count, holder.progress_time = reply.total_row_count, holder.contact_time
             holder.row_count, holder.is_pending = reply.row_count, reply.is_copying
         elif isinstance(reply, RefusedLayers):
             if holder and reply.request_number == holder.request.request_number:

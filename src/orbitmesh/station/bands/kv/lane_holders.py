@@ -1,5 +1,6 @@
 """Brings a stream's KV rows to the satellites around its lane, over each long route once."""
 
+import math
 from collections.abc import Collection, Iterable, Sequence
 
 from orbitmesh.placement.plan import LanePlan
@@ -11,9 +12,12 @@ from orbitmesh.protocol.scheduler_messages import Placement
 from orbitmesh.station.bands.kv.holder_set import Holder, HolderSet
 from orbitmesh.station.prefill_progress import PrefillProgressFilter
 
-MIN_EARLY_COPY_COUNT = 128
-"""While the prompt is being computed, a holder copies at least this many rows at a time."""
+MIN_EARLY_COPY_COUNT = 64
+"""Until a prompt's last chunk has started, a holder copies at least this many rows at a time."""
 RETRY_INTERVAL_S = 1.0
+FINAL_COPY_TIMEOUT_S = 1.0
+"""After the prefill's end, a copy that was requested before it is replaced after this long without progress.
+It may be waiting for a satellite that will not get the rows."""
 
 
 class LaneHolders:
@@ -35,6 +39,7 @@ class LaneHolders:
         self._use_times: dict[int, float] = {}
         self._mirrored: set[int] = set()
         """The holders whose copy reached the rows that mirrors keep up to date."""
+        self._prefill_end_time = math.inf
         self._first_request_number = 0
         """Earlier requests named another source, so their failures say nothing about the present one."""
 
@@ -61,9 +66,12 @@ class LaneHolders:
         """Return whether mirrors keep exactly the placement's holders complete."""
         return len(self._mirrored) == len(self.run.holders) == sum(map(len, placement.holders))
 
-    def start_mirroring(self, row_count: int) -> None:
-        """Record that passes start, and keep the holders with row_count rows complete."""
-        self._mirrored.update(self.list_ready(row_count))
+    def has_run_on(self, satellites: Iterable[int]) -> bool:
+        return all(key in self.run.holders and self.run.holders[key].has_run for key in satellites)
+
+    def start_mirroring(self, row_count: int, complete: Iterable[int]) -> None:
+        """Record that passes start, and keep the holders with row_count rows, and those in complete, so."""
+        self._mirrored.update(self.list_ready(row_count), self.run.holders.keys() & complete)
 
     def record_absence(self, satellite: int) -> None:
         if satellite in self._mirrored:
@@ -112,7 +120,10 @@ class LaneHolders:
     def update_holders(
         self, placement: Placement, in_use: Sequence[Group], token_ids: list[int], source: RowSource | None
     ) -> None:
-        """in_use has the groups that decode, if any. source has the rows that are outside these holders."""
+        """in_use has the groups that decode, if any. source has the rows that are outside these holders.
+
+        With source.awaits_prefill, it names the workers that are computing the last of its rows.
+        """
         now, row_count = self._environment.now, len(token_ids) - 1
         for satellite in self._mirrored & self._lost:
             self._drop_lost_holder(satellite)
@@ -122,17 +133,76 @@ class LaneHolders:
                 for key, holder in self.run.holders.items()
                 if holder.has_requested_rows and holder.requested_count >= len(holder.request.token_ids) - 1
             )
+        if source and source.awaits_prefill:
+            self._prefill_end_time = math.inf
+        else:
+            self._expire_final_copies(now)
         requests: dict[int, tuple[tuple[int, ...], RowSource]] = {}
         for ring, satellites in enumerate(placement.holders):
             self._rings.update(dict.fromkeys(satellites, ring))
             self._use_times.update(dict.fromkeys((*satellites, *(in_use[ring] if in_use else ())), now))
-            if not self._mirrored.issuperset(satellites):
+            if self._mirrored.issuperset(satellites):
+                continue
+            if in_use or (source.row_count if source and not source.awaits_prefill else 0) >= row_count:
                 sources = self._choose_sources(ring, placement, row_count, source, bool(in_use))
-                requests |= {key: (self._layers[ring], value) for key, value in sources.items()}
+            else:
+                sources = self._choose_early_sources(ring, placement, source) if source else {}
+            requests |= {key: (self._layers[ring], value) for key, value in sources.items()}
         self.run.request_rows(token_ids, requests)
         unused = [key for key in self.run.holders if now > self._use_times[key] + RELEASE_DELAY_S]
         self._mirrored.difference_update(unused)
         self.run.release_holders(unused)
+
+    def _expire_final_copies(self, now: float) -> None:
+        """Call while no last chunk is in a pipeline."""
+        self._prefill_end_time = min(self._prefill_end_time, now)
+        for holder in self.run.holders.values():
+            deadline = max(self._prefill_end_time, holder.progress_time) + FINAL_COPY_TIMEOUT_S
+            if holder.is_pending and holder.awaits_prefill and now > deadline:
+                holder.is_pending, holder.is_superseded = False, True
+
+    def _choose_early_sources(
+        self, ring: int, placement: Placement, source: RowSource
+    ) -> dict[int, RowSource]:
+        """Return the copies to start during a prefill. They form a tree that forwards each frame."""
+        members, layers = placement.lane.groups[ring], self._layers[ring]
+        counts = self._count_ring_rows(ring, source.row_count)
+        outside = source.select_layers(layers)
+        outside.holders = {layer: self._omit_lost(keys) for layer, keys in outside.holders.items()}
+        outside.pending_s, outside.may_wait = source.pending_s, source.may_wait
+        local = set(placement.holders[ring]).intersection(*outside.holders.values())
+        root = max(members, key=lambda key: counts.get(key, -1))
+        order = sorted(
+            placement.holders[ring], key=lambda key: (key not in local, key not in members, abs(key - root))
+        )
+        supplies = {key: counts[key] for key in order if key in counts}
+        """The rows that each holder has. Those earlier in order also count the rows that they are copying."""
+        sources: dict[int, RowSource] = {}
+        for satellite in order:
+            holder = self.run.holders.get(satellite)
+            min_count = max(counts.get(satellite, 0), 0) + MIN_EARLY_COPY_COUNT
+            is_due = self._may_request(satellite) and min_count <= source.row_count
+            if source.awaits_prefill:
+                min_count = source.row_count
+                is_due = holder is None or holder.is_superseded or not holder.awaits_prefill
+                is_due = is_due and counts.get(satellite, 0) < min_count
+            if is_due:
+                peers = [
+                    key for key, count in supplies.items() if count >= min_count and key not in self._lost
+                ]
+                sources[satellite] = outside
+                if peers and satellite not in local:
+                    peer = min(peers, key=lambda key: abs(key - satellite))
+                    # The rows of a cached prefix have the id of another stream.
+                    is_own = outside.stream_id == self._stream_id
+                    holders = {layer: (peer, *(outside.holders[layer] if is_own else ())) for layer in layers}
+                    sources[satellite] = RowSource(
+                        self._stream_id, supplies[peer], holders, pending_s=source.pending_s, may_wait=True
+                    )
+                supplies[satellite] = sources[satellite].row_count
+            elif holder and holder.is_pending:
+                supplies[satellite] = holder.requested_count
+        return sources
 
     def _choose_sources(
         self,
@@ -142,24 +212,21 @@ class LaneHolders:
         source: RowSource | None,
         is_decoding: bool,
     ) -> dict[int, RowSource]:
-        """Return the source of each of the ring's holders that should start a copy now."""
+        """Return the source of each of the ring's holders that should start a copy of all rows now."""
         members, neighbors = placement.lane.groups[ring], placement.holders[ring]
         layers, counts = self._layers[ring], self._count_ring_rows(ring, row_count)
-        is_complete = is_decoding or (source.row_count if source else 0) >= row_count
         is_copying = any(self.run.holders[key].is_pending for key in counts)
         sources: dict[int, RowSource] = {}
         for satellite in sorted(
             filter(self._may_request, neighbors), key=lambda key: (key not in members, key)
         ):
             min_count = counts.get(satellite, -1) + 1
-            if not is_complete:
-                min_count = max(min_count - 1, 0) + MIN_EARLY_COPY_COUNT
             peers = [key for key, count in counts.items() if count >= max(min_count, 1)]
             peers = sorted(self._omit_lost(peers), key=lambda key: abs(key - satellite))
             is_adjacent = bool(peers) and abs(peers[0] - satellite) == self._column_stride
             is_local = source is None or all(satellite in source.holders[layer] for layer in layers)
             # The first pass waits for a member, and a holder of the source has nothing to copy.
-            is_urgent = is_complete and not is_decoding and (satellite in members or is_local)
+            is_urgent = not is_decoding and (satellite in members or is_local)
             if (is_copying or sources) and not (is_urgent or is_adjacent):
                 continue
             outside = source.select_layers(layers) if source and source.row_count >= min_count else None
@@ -204,7 +271,9 @@ class LaneHolders:
         self.restart_copies({satellite})
 
     def _has_failed(self, holder: Holder) -> bool:
-        is_recent = holder.request.request_number >= self._first_request_number and not holder.is_superseded
+        if holder.is_superseded or holder.awaits_prefill:
+            return False
+        is_recent = holder.request.request_number >= self._first_request_number
         return is_recent and not holder.is_pending and not holder.has_requested_rows
 
     def _may_request(self, satellite: int) -> bool:

@@ -1,9 +1,9 @@
 """The one owner of where a stream's KV rows are: in a source, and on the holders around its lane."""
 
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Iterable, Sequence
 from itertools import chain
 
-from orbitmesh.protocol.decode_messages import Group, Route
+from orbitmesh.protocol.decode_messages import Group, Lane, Route
 from orbitmesh.protocol.holder_messages import HolderAbsent, RowsHeld
 from orbitmesh.protocol.kv_messages import RowSource
 from orbitmesh.protocol.prefix_messages import StreamLocation
@@ -72,6 +72,9 @@ class KvReplicaSet:
     def have_members_rows(self, placement: Placement, row_count: int) -> bool:
         return set(self._lane.list_ready(row_count)).issuperset(chain(*placement.lane.groups))
 
+    def have_members_run(self, lane: Lane) -> bool:
+        return self._lane.has_run_on(chain(*lane.groups))
+
     def is_settled(self, placement: Placement) -> bool:
         """Return whether update_holders has nothing to do for a decoding stream."""
         return self._lane.is_settled(placement)
@@ -101,16 +104,27 @@ class KvReplicaSet:
         if route:
             self.announce_prefixes(route, is_running=False)
 
-    def update_holders(self, placement: Placement, decoding_groups: Sequence[Group]) -> None:
-        """Start the copies that the placement's holders need, and release the other holders."""
-        source = self._failed_source or self._source
+    def update_holders(
+        self, placement: Placement, decoding_groups: Sequence[Group], final_source: RowSource | None
+    ) -> None:
+        """Start the copies that the placement's holders need, and release the other holders.
+
+        final_source names the workers that will soon have all rows.
+        """
+        source = self._failed_source or final_source or self._source
         self._lane.update_holders(placement, decoding_groups, self._owner.token_ids, source)
 
-    def start_mirroring(self) -> None:
-        """Call when the first pass starts. From then on, the lane's holders have the only rows."""
-        self._lane.start_mirroring(self._row_count)
+    def start_mirroring(self, members: Iterable[int]) -> None:
+        """Call when members have all rows. From then on, the lane's holders have the only ones."""
+        self._lane.start_mirroring(self._row_count, members)
         self.full_satellites.clear()
         self._source = None
+
+    def release_members(self, lane: Lane) -> None:
+        """Close the run on the lane's members. Those that are still needed get a new request."""
+        members = sorted(self._lane.run.holders.keys() & chain(*lane.groups))
+        self._lane.run.release_holders(members)
+        self._lane.restart_copies(members)
 
     def restart_copies(self, lost: Collection[int]) -> None:
         """Have update_holders request again each copy that would wait for one of lost."""

@@ -1,18 +1,38 @@
-"""The scheduler's side of prefill: which streams get workers, and which workers."""
+"""The scheduler's side of prefill: which streams get workers, and in which pipeline."""
 
 import math
 from collections.abc import Iterator
+from itertools import chain
 
-from orbitmesh.placement.step_times import get_chunk_time
-from orbitmesh.protocol.scheduler_messages import Placement
-from orbitmesh.station.bands.prefill.queue import PrefillQueue
-from orbitmesh.station.bands.prefill.worker_choice import WorkerChooser
+import numpy as np
+
+from orbitmesh.protocol.prefill_messages import Workers, list_owners
+from orbitmesh.protocol.scheduler_messages import Placement, StreamRequirements
+from orbitmesh.station.bands.prefill.boards import Boards, Region
+from orbitmesh.station.bands.prefill.chunk_size import choose_chunk_size
+from orbitmesh.station.bands.prefill.layout import PipelineLayout
+from orbitmesh.station.bands.prefill.pipeline import Pipeline, PipelineDepths
+from orbitmesh.station.bands.prefill.prompt import Prompt
+from orbitmesh.station.bands.scheduler.backlog import MAX_SLACK_S, Backlog, WaitingWork
 from orbitmesh.station.bands.scheduler.cell import Cell
 from orbitmesh.station.bands.scheduler.recovery_limit import RecoveryLimit
 from orbitmesh.station.bands.scheduler.scheduled_stream import PrefillAssignment, ScheduledStream
 
-WORKER_REVIEW_INTERVAL_S = 0.5
-"""The workers of running prompts are reconsidered this often."""
+LAYOUT_INTERVAL_S = 0.25
+"""The layout follows the spares this often, and at once if a prompt would have a stop that is not one."""
+SEAT_LEAD_S = 2.0
+MIN_LENDING_WAIT_S = 4.0
+"""The lane of a prompt that waits longer counts as spares, until SEAT_LEAD_S before its last chunk starts."""
+COPY_COST = 0.02
+"""The cost of copying one position's rows over one second of route delay, in seconds."""
+COLUMN_DELAY_S = 0.02
+"""A copy along a ring shares its links with pairs, so each column counts as this much more delay."""
+TRAILING_ROW_COUNT = 16
+"""The new rows whose copy to the lane is not hidden behind the prefill."""
+SHORT_POSITION_COUNT = 32
+"""For admission, every prompt has at least this many positions."""
+TRANSFER_COST_S = 2.0
+"""A running prompt changes its pipeline only to save more than this, beyond the copy of its rows."""
 
 
 class PrefillScheduler:
@@ -20,90 +40,182 @@ class PrefillScheduler:
 
     def __init__(self, cell: Cell) -> None:
         self._cell = cell
-        self._chooser = WorkerChooser(
-            cell.context, cell.view, cell.plans[0], cell.list_closed_bands, cell.budget
-        )
-        self._review_time = -math.inf
-        self._position_s = get_chunk_time(cell.context.costs, 1)
+        self._boards = Boards(cell)
+        self._depths = PipelineDepths(cell, self._boards.has_whole_experts)
+        self._layout = PipelineLayout(cell, self._boards, self._depths)
+        self._layout_time = -math.inf
+        self._prompts: dict[ScheduledStream, Prompt] = {}
+        self._queues: dict[Pipeline, list[Prompt]] = {}
+        self._postponed: list[StreamRequirements] = []
+        """The resumes that wait for the recovery limit."""
 
-    def adopt_stream(self, stream: ScheduledStream, placement: Placement) -> bool:
+    def adopt_stream(self, stream: ScheduledStream, placement: Placement, now: float) -> bool:
         """Continue with an earlier scheduler's workers. Return False if one is outside the cell."""
-        if not self._cell.has_satellites(placement.workers):
+        if not self._cell.has_satellites([placement.workers]):
             return False
-        stream.prefill = PrefillAssignment(
-            placement.workers, placement.job_number, placement.prefill_deadline
-        )
+        stream.prefill = PrefillAssignment(placement.workers, placement.job_number)
+        if placement.workers:
+            self._prompts[stream] = prompt = self._create_prompt(stream, now)
+            if stream.requirements.prefill_count:
+                prompt.pipeline = self._layout.adopt_pipeline(stream.requirements.model, placement.workers)
         return True
 
-    def get_position_time(self) -> float:
-        """Return the time that all idle boards together need for one position."""
-        return self._position_s / max(self._chooser.idle_board_count, 1.0)
+    def get_backlog(self, now: float) -> Backlog:
+        prompts = [prompt.describe_work(now) for prompt in self._prompts.values() if prompt.unstarted_count]
+        position_s = self._depths.stop_time.get_interval(0, 1)
+        prompts += [
+            WaitingWork(item.scope, item.weight, position_s * item.prefill_count, MAX_SLACK_S, is_resume=True)
+            for item in self._postponed
+        ]
+        speed = sum(1 / pipeline.slowdown for pipeline in self._layout.pipelines)
+        return Backlog(prompts, speed or 1.0, SHORT_POSITION_COUNT * position_s)
+
+    def list_pipelines(self) -> list[tuple[int, ...]]:
+        """Return the satellites of each pipeline, in the order of their first stops."""
+        return [tuple(dict.fromkeys(pipeline.workers)) for pipeline in self._layout.pipelines]
 
     def schedule(self, streams: list[ScheduledStream], now: float) -> Iterator[None]:
         """streams are all those with a lane. Yields after each search."""
+        self._update_prompts(streams, now)
+        prompts = list(self._prompts.values())
+        is_review = now >= self._layout_time + LAYOUT_INTERVAL_S
+        if not (prompts or is_review):
+            return
+        self._update_boards(streams)
+        regions = {prompt: self._find_region(prompt) for prompt in prompts}
+        self._update_queues()
+        if is_review or self._needs_layout(regions):
+            self._layout_time = now
+            self._layout.update_pipelines(set(regions.values()))
+            self._update_queues()
+            yield
+        for prompt in sorted(prompts, key=lambda item: item.sort_key):
+            if prompt.pipeline not in self._queues or prompt.pipeline.region != regions[prompt]:
+                self._join_pipeline(prompt, self._choose_pipeline(prompt, regions[prompt])[0])
+                yield
+        if is_review:
+            self._transfer_prompt()
+        for prompt in prompts:
+            self._update_stream(prompt, prompt.choose_workers(), now)
+
+    def _update_prompts(self, streams: list[ScheduledStream], now: float) -> None:
+        """A partition makes many streams lose their rows at once, so those get workers in turn."""
+        prompts, waiting = {}, []
         for stream in streams:
             requirements = stream.requirements
             # A job stays open while the lane copies its rows, and may still lose a worker.
             has_job = requirements.prefill_count or requirements.finished_counts
-            if stream.prefill.workers and not (
-                has_job and requirements.job_number == stream.prefill.job_number
-            ):
+            if has_job and stream in self._prompts and requirements.job_number == stream.prefill.job_number:
+                prompts[stream] = self._prompts[stream]
+                prompts[stream].update_progress()
+                continue
+            if stream.prefill.workers:
                 stream.prefill.workers = ()
                 stream.update_placement(self._cell.view)
-        jobs = _list_jobs(streams)
-        is_review = now >= self._review_time + WORKER_REVIEW_INTERVAL_S
-        if is_review:
-            self._review_time = now
-        elif all(stream.prefill.workers for stream in jobs):
-            return
-        self._reset_reservation_table(streams, now)
-        queue = PrefillQueue(
-            ((stream.requirements, stream.prefill.deadline) for stream in jobs if stream.prefill.workers),
-            self._cell.context.scenario.service.context_limit,
-        )
-        for stream in jobs:
-            if not stream.prefill.workers:
-                stream.prefill.job_number, stream.prefill.start_time = stream.requirements.job_number, now
-                stream.prefill.deadline = queue.add_job(stream.requirements, now)
-        for stream in sorted(jobs, key=lambda item: item.prefill.deadline - item.prefill.start_time):
-            assert stream.placement is not None
-            # The workers must reach the members. A partition can separate a mirror from them.
-            origin = stream.placement.lane.groups[0][0]
-            stream.prefill.workers, remaining_s = self._chooser.place_job(
-                stream.requirements, origin, stream.prefill.workers, is_review
+            if requirements.prefill_count:
+                waiting.append(stream)
+        limit = RecoveryLimit((stream.requirements for stream in prompts), len(streams))
+        for stream in sorted(waiting, key=lambda item: item.requirements.prefill_count):
+            if limit.may_start(stream.requirements):
+                limit.record_start(stream.requirements)
+                stream.prefill.job_number = stream.requirements.job_number
+                prompts[stream] = self._create_prompt(stream, now)
+        self._prompts = prompts
+        self._postponed = [stream.requirements for stream in waiting if stream not in prompts]
+
+    def _create_prompt(self, stream: ScheduledStream, now: float) -> Prompt:
+        length, count = stream.requirements.context_length, stream.requirements.prefill_count
+        size = choose_chunk_size(self._cell.context, count, 0.0)
+        position_s = self._depths.stop_time.get_interval(length - count // 2, size) / size
+        return Prompt(self._cell, self._boards, stream, position_s, now)
+
+    def _update_boards(self, streams: list[ScheduledStream]) -> None:
+        busy_lanes = (item.lane for item in streams if item.lane and not item.requirements.prefill_count)
+        due_lanes = (stream.lane for stream, prompt in self._prompts.items() if not prompt.lends_seat)
+        self._boards.update_boards(busy_lanes, filter(None, chain(due_lanes, (s.next_lane for s in streams))))
+
+    def _find_region(self, prompt: Prompt) -> Region:
+        """The workers must reach the lane's members or, if those are lost, the station."""
+        stream, components = prompt.stream, self._boards.components
+        assert stream.placement is not None
+        members = (key for key in chain(*stream.placement.lane.groups) if components[key] >= 0)
+        if (origin := next(members, None)) is None:
+            delays = np.minimum(self._cell.view.get_route_delays(stream.station), 1.0)
+            origin = int(np.argmin(delays + 2 * (components < 0)))
+        return Region(stream.requirements.model, components.item(origin))
+
+    def _update_queues(self) -> None:
+        self._queues = {pipeline: [] for pipeline in self._layout.pipelines}
+        for prompt in self._prompts.values():
+            if prompt.pipeline in self._queues and prompt.stream.requirements.prefill_count:
+                self._queues[prompt.pipeline].append(prompt)
+        for pipeline, prompts in self._queues.items():
+            pipeline.backlog_s = sum(max(prompt.work_s, self._depths.hop_s) for prompt in prompts)
+            pipeline.copy_s = sum(prompt.get_copy_time() for prompt in prompts)
+
+    def _needs_layout(self, regions: dict[Prompt, Region]) -> bool:
+        return any(
+            prompt.pipeline not in self._queues or prompt.pipeline.region != region
+            for prompt, region in regions.items()
+        ) or any(map(self._layout.needs_repair, {prompt.pipeline for prompt in regions if prompt.pipeline}))
+
+    def _choose_pipeline(self, prompt: Prompt, region: Region) -> tuple[Pipeline, float]:
+        """Return the pipeline with the least cost in seconds, and that cost."""
+        stream, boards = prompt.stream, self._boards
+        assert stream.placement is not None
+        requirements, origin = stream.requirements, stream.placement.lane.groups[0][0]
+        row_counts = {origin: TRAILING_ROW_COUNT}
+        if requirements.anchor in self._cell.view.coordinates:
+            row_counts[requirements.anchor] = requirements.context_length - prompt.unstarted_count
+        copy_costs = np.zeros(len(boards.rings))
+        for source, count in row_counts.items():
+            delays = boards.get_delays(source) + COLUMN_DELAY_S * abs(boards.columns - boards.columns[source])
+            copy_costs += COPY_COST * count * delays
+        # A substitute for an owner without memory has other work, and halves the prompt's speed.
+        lacks_room = self._cell.budget.count_fitting_layers(requirements) <= 0
+        costs = {}
+        for pipeline in (item for item in self._queues if item.region == region):
+            owners = list(list_owners(pipeline.workers))
+            costs[pipeline] = (
+                self._get_time(prompt, pipeline) * (1 + lacks_room[owners].any())
+                + self._depths.hop_s * len(set(pipeline.workers))
+                + float(copy_costs[owners].mean())
             )
-            self._cell.budget.add_workers(stream.requirements, stream.prefill.workers)
-            stream.prefill.end_time = now + remaining_s
+        return min(costs.items(), key=lambda item: item[1])
+
+    def _get_time(self, prompt: Prompt, pipeline: Pipeline) -> float:
+        return pipeline.slowdown * (prompt.work_s + prompt.get_queue_time(self._queues[pipeline]))
+
+    def _join_pipeline(self, prompt: Prompt, pipeline: Pipeline) -> None:
+        if prompt.pipeline and prompt in self._queues.get(prompt.pipeline, ()):
+            self._queues[prompt.pipeline].remove(prompt)
+        prompt.pipeline = pipeline
+        self._queues[pipeline].append(prompt)
+
+    def _transfer_prompt(self) -> None:
+        """If a pipeline is idle, offer it to the prompt that would take the longest."""
+        idle_regions = {pipeline.region for pipeline, prompts in self._queues.items() if not prompts}
+        times = [
+            (self._get_time(prompt, pipeline), prompt, pipeline)
+            for pipeline, prompts in self._queues.items()
+            if pipeline.region in idle_regions
+            for prompt in prompts
+        ]
+        if times:
+            time_s, prompt, present = max(times, key=lambda item: item[0])
+            if time_s > TRANSFER_COST_S:
+                pipeline, cost_s = self._choose_pipeline(prompt, present.region)
+                if cost_s + TRANSFER_COST_S + prompt.get_copy_time() < time_s and pipeline is not present:
+                    self._join_pipeline(prompt, pipeline)
+
+    def _update_stream(self, prompt: Prompt, workers: Workers, now: float) -> None:
+        assert prompt.pipeline is not None
+        stream, own_s = prompt.stream, prompt.pipeline.slowdown * prompt.work_s
+        remaining_s = self._get_time(prompt, prompt.pipeline) if prompt.work_s else 0.0
+        prompt.lends_seat |= remaining_s - own_s > MIN_LENDING_WAIT_S
+        prompt.lends_seat &= remaining_s > SEAT_LEAD_S
+        stream.prefill.end_time = now + remaining_s
+        self._cell.budget.add_workers(stream.requirements, workers)
+        if workers != stream.prefill.workers:
+            stream.prefill.workers = workers
             stream.update_placement(self._cell.view)
-            yield
-
-    def _reset_reservation_table(self, streams: list[ScheduledStream], now: float) -> None:
-        """A stream needs its lane's boards from the end of its prefill.
-
-        A resume needs them only once it decodes. Resumes arrive together, and their slots would crowd their
-        workers onto the few boards outside all lanes.
-        """
-        satellites: list[int] = []
-        start_times: list[float] = []
-        for stream in streams:
-            if stream.requirements.is_resume and stream.requirements.prefill_count:
-                continue
-            start_s = stream.prefill.end_time - now if stream.requirements.prefill_count else 0.0
-            for group in stream.placement.lane.groups if stream.placement else ():
-                satellites += group
-                start_times += [start_s] * len(group)
-        self._chooser.reset_reservation_table(satellites, start_times)
-
-
-def _list_jobs(streams: list[ScheduledStream]) -> list[ScheduledStream]:
-    """Return the streams that have or get workers. A partition makes many lose their rows at once."""
-    jobs = {stream for stream in streams if stream.prefill.workers}
-    limit = RecoveryLimit((stream.requirements for stream in jobs), len(streams))
-    waiting = (
-        stream for stream in streams if stream.requirements.prefill_count and not stream.prefill.workers
-    )
-    for stream in sorted(waiting, key=lambda item: item.requirements.prefill_count):
-        if limit.may_start(stream.requirements):
-            jobs.add(stream)
-            limit.record_start(stream.requirements)
-    return [stream for stream in streams if stream in jobs]

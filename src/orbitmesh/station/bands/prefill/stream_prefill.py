@@ -3,6 +3,7 @@
 from collections.abc import Collection
 
 from orbitmesh.protocol.holder_messages import HolderAbsent, RowsHeld
+from orbitmesh.protocol.kv_messages import RowSource
 from orbitmesh.protocol.prefill_messages import Workers
 from orbitmesh.protocol.run_messages import PrefillProgress, PromptLogprobs, RunRejected
 from orbitmesh.protocol.scheduler_messages import Placement
@@ -37,17 +38,23 @@ class StreamPrefill:
     def list_finished_counts(self) -> tuple[int, ...]:
         return self._job.list_finished_counts() if self._job else ()
 
+    def get_final_source(self) -> RowSource | None:
+        """After the loss of a layer there is none, because only an ordinary copy reports further losses."""
+        if self._job is None or self._job.has_lost_layer(self._services.lost_satellites):
+            return None
+        return self._job.get_final_source()
+
     def advance_job(self, placement: Placement) -> bool:
         """Start a job on the placement's workers, or follow their changes. Return whether it has finished."""
         workers = placement.workers if placement.job_number == self.job_number else ()
         if workers and self._job is None:
-            self._job = self._create_job(workers, placement.prefill_deadline)
+            self._job = self._create_job(workers)
         if (job := self._job) is None:
             return False
         if not self._is_job_needed(job, placement):
             return True
         if workers:
-            failed_workers = job.find_workers(self._services.lost_satellites).difference(*workers)
+            failed_workers = job.find_workers(self._services.lost_satellites).difference(workers)
             self._record_failover(failed_workers)
             self._replicas.restart_copies(failed_workers)
             job.replace_workers(workers, self._services.lost_satellites)
@@ -120,15 +127,14 @@ class StreamPrefill:
             and not self._replicas.have_members_rows(placement, row_count)
         )
 
-    def _create_job(self, workers: Workers, deadline: float) -> PrefillJob:
+    def _create_job(self, workers: Workers) -> PrefillJob:
         owner, source = self._owner, self._replicas.source
         owner.record_activity()
         start_position = source.row_count if source else 0
         self.cached_count = min(self.cached_count, start_position)
         if self._first_job_token_count != len(owner.token_ids):
             self._first_job_token_count, self._first_job_position = len(owner.token_ids), start_position
-        runs, context, token_ids = self._services.runs, self._services.context, owner.token_ids[:-1]
-        return PrefillJob(runs, context, owner, token_ids, source, workers, deadline, self._handle_reply)
+        return PrefillJob(self._services, owner, owner.token_ids[:-1], source, workers, self._handle_reply)
 
     def _record_copy(self, job: PrefillJob, satellite: int, row_count: int) -> None:
         if job.progress.record_count(satellite, row_count):

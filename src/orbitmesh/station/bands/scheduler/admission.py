@@ -1,29 +1,21 @@
 """Decides which waiting streams get a lane, and how many new prompts each station may send."""
 
 import math
-from collections import Counter, defaultdict
-from collections.abc import Iterable, Iterator, Sequence
+from collections import Counter
+from collections.abc import Iterator, Sequence
 from statistics import median_low
 
 import numpy as np
 
-from orbitmesh.protocol.scheduler_messages import Placement, Placements, StreamRequirements
+from orbitmesh.protocol.scheduler_messages import Placement, Placements
+from orbitmesh.station.bands.scheduler.backlog import Backlog
 from orbitmesh.station.bands.scheduler.cell import Cell
 from orbitmesh.station.bands.scheduler.lane_allocator import LaneAllocator
 from orbitmesh.station.bands.scheduler.recovery_limit import RecoveryLimit
 from orbitmesh.station.bands.scheduler.scheduled_stream import ScheduledStream
 
-BOARDS_PER_PROMPT = 10
-MIN_PROMPT_LIMIT = 64
-"""One prompt per that many boards, or this many prompts, fill the backlog however short they are. Each has a
-worker for every layer, and costs host CPU for plans, reports and copies however slowly it advances."""
-MAX_BACKLOG_S = 45.0
-"""No slot is offered while the idle boards need longer than this for the admitted prompts. The long prompts
-of the main job alone can reach 30 s."""
-MAX_KEY_BACKLOG_S = MAX_BACKLOG_S / 8
-"""A key's backlog beyond this costs only its own prompts their slots."""
 SLOWDOWN_LATENESS_S = 0.004
-"""Above this average lateness, the backlog counts in proportion to it (journal/bugs/312-surge.md)."""
+"""Above this average lateness, all prefill is predicted to slow in proportion to it."""
 
 
 class SlotAdmission:
@@ -70,19 +62,20 @@ class SlotAdmission:
             np.isfinite(view.get_route_delays(station)[view.get_usable()]).all() for station in full_stations
         )
 
-    def update_offer(self, streams: list[ScheduledStream], position_s: float) -> None:
-        """streams have lanes. position_s is the time that all prefill boards together need for a position."""
+    def update_offer(self, streams: list[ScheduledStream], backlog: Backlog) -> None:
+        """streams have lanes, and backlog has their prompts."""
         slowdown = get_host_slowdown([self._lateness_by_station[stream.station] for stream in streams])
-        prompt_limit = max(self._cell.view.members.size / BOARDS_PER_PROMPT, MIN_PROMPT_LIMIT) / slowdown
-        prompts = [stream.requirements for stream in streams if stream.requirements.prefill_count]
-        self._backlogged_scopes = find_backlogged_scopes(prompts, position_s * slowdown, prompt_limit)
+        loads, new_scope_load = backlog.predict_loads(slowdown)
+        scopes = tuple(scope for scope, load in loads.items() if load > 1)
+        self._backlogged_scopes = None if new_scope_load > 1 else scopes
         # Every station may take all the slots that it is offered, before the next call sees its prompts.
-        share = math.ceil((prompt_limit - len(prompts)) / len(self._cell.context.nodes.stations))
+        open_load = max([new_scope_load, *(load for load in loads.values() if load <= 1)])
+        prompt_count = backlog.count_fitting_prompts(open_load, slowdown)
+        share = math.ceil(prompt_count / len(self._cell.context.nodes.stations))
         free_count = 0 if self._is_full else max(self._allocator.count_slots() - len(streams), 1)
         self._free_slot_count = min(free_count, max(share, 1))
         slot_share = 1 - free_count / max(free_count + len(streams), 1)
-        backlog_s = position_s * sum(prompt.prefill_count for prompt in prompts)
-        self._load = max(slot_share, backlog_s * slowdown / MAX_BACKLOG_S, len(prompts) / prompt_limit)
+        self._load = max(slot_share, new_scope_load, *loads.values())
 
     def create_message(self, station: int, placements: dict[int, Placement]) -> Placements:
         scopes = self._backlogged_scopes
@@ -95,25 +88,3 @@ class SlotAdmission:
 def get_host_slowdown(lateness_by_stream: Sequence[float]) -> float:
     """Return the factor by which the hosts stretch prefill. The median ignores a minority of late hosts."""
     return max(median_low(lateness_by_stream or [0.0]) / SLOWDOWN_LATENESS_S, 1.0)
-
-
-def find_backlogged_scopes(
-    prompts: Iterable[StreamRequirements], position_s: float, prompt_limit: float
-) -> tuple[str, ...] | None:
-    """Return the scopes whose prompts get no slot, or None if no prompt gets one.
-
-    position_s is the time that the idle boards together need for one position. prompt_limit prompts count as
-    at least MAX_BACKLOG_S.
-    """
-    position_counts: defaultdict[str, list[int]] = defaultdict(list)
-    for prompt in prompts:
-        position_counts[prompt.scope].append(prompt.prefill_count)
-    backlogs = {
-        scope: max(position_s * sum(counts), MAX_BACKLOG_S * len(counts) / prompt_limit)
-        for scope, counts in position_counts.items()
-    }
-    if sum(backlogs.values()) <= MAX_BACKLOG_S:
-        return ()
-    if sum(min(backlog_s, MAX_KEY_BACKLOG_S) for backlog_s in backlogs.values()) > MAX_BACKLOG_S:
-        return None
-    return tuple(scope for scope, backlog_s in backlogs.items() if backlog_s > MAX_KEY_BACKLOG_S)

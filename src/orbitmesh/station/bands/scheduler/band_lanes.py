@@ -6,7 +6,7 @@ import numpy as np
 
 from orbitmesh.orbit.geometry import FloatArray
 from orbitmesh.placement.bands.group_model import GroupModel
-from orbitmesh.protocol.decode_messages import Lane
+from orbitmesh.protocol.decode_messages import Group, Lane
 from orbitmesh.protocol.timeouts import GAP_TIMEOUT_S
 from orbitmesh.satellite.kv.row_transfer import IDLE_TIMEOUT_S
 from orbitmesh.station.bands.scheduler import lane_search
@@ -37,6 +37,9 @@ class BandLanes:
         self._members = view.members[band]
         self._mirror_count = int(pricings["mirror_count"][0])
         self._stream_limit = get_stream_limit(model)
+        self._revision = 0
+        self._was_failed = np.zeros_like(view.get_live_delays(band), bool)
+        """[ring, link], at the last update of the groups."""
 
     def find_slot(
         self, stream: ScheduledStream, column_costs: FloatArray, may_detour: bool
@@ -48,7 +51,7 @@ class BandLanes:
         if len({other for lane in self.lanes for other in lane.streams} - {stream}) >= self._stream_limit:
             return np.inf, 0, ANY_BASE_INDEX
         context, remaining_s = stream.describe_load(self._pricings["reference_s"][0])
-        streams = np.array([(context, 1, remaining_s, ANY_BASE_INDEX)], LANE_DTYPE)
+        streams = np.array([(context, 1, remaining_s, ANY_BASE_INDEX, False)], LANE_DTYPE)
         ring_count = len(self._members)
         slot_counts = [0 if stream in lane.streams else ring_count - len(lane.streams) for lane in self.lanes]
         if not stream.requirements.prefill_count:
@@ -69,6 +72,7 @@ class BandLanes:
 
     def update_groups(self) -> None:
         """A lane that does not decode yet gives way to those that do."""
+        self._update_revision()
         self._choose_groups(self.lanes)
         overlaps = {lane for pair in pairwise(self.lanes) if _is_overlapping(*pair) for lane in pair}
         for lane in self.lanes:
@@ -77,11 +81,12 @@ class BandLanes:
         if len(lanes) < len(self.lanes):
             self._choose_groups(lanes)
         has_rows = {lane: self._find_rows(lane) for lane in self.lanes}
-        fallbacks = [self._list_fallbacks(ring, has_rows) for ring in range(len(self._members))]
         delays, lost = self._view.get_live_delays(self.index).tolist(), self._view.get_lost()
         for lane in self.lanes:
+            lane.has_detour = _has_detour(lane, delays) and all(map(lost.isdisjoint, self._list_groups(lane)))
+        fallbacks = [self._list_fallbacks(ring, has_rows) for ring in range(len(self._members))]
+        for lane in self.lanes:
             lane.message = self._describe_lane(lane, [starts[lane] for starts in fallbacks])
-            lane.has_detour = _has_detour(lane, delays) and all(map(lost.isdisjoint, lane.message.groups))
 
     def list_detoured_lanes(self) -> list[ScheduledLane]:
         """Return the decoding lanes for which update_groups has found no working link in some ring."""
@@ -136,6 +141,13 @@ class BandLanes:
                 satellites += [ring[column] for column in islice(columns, self._mirror_count)]
         return list(dict.fromkeys(satellites))
 
+    def _update_revision(self) -> None:
+        is_failed = self._view.get_live_delays(self.index) == np.inf
+        is_new, self._was_failed = is_failed & ~self._was_failed, is_failed
+        if is_new.any():
+            spans = (item for lane in self.lanes for item in enumerate(lane.spans))
+            self._revision += any(is_new[ring, first : end - 1].any() for ring, (first, end) in spans)
+
     def _find_blocked_base_indexes(self, slot_counts: list[int]) -> np.ndarray:
         """Return whether a stream would wait at each base index. slot_counts has each lane's free slots."""
         delays = self._view.get_live_delays(self.index)
@@ -164,7 +176,8 @@ class BandLanes:
             contexts, remaining_times = zip(
                 *(stream.describe_load(token_time_s) for stream in lane.streams), strict=True
             )
-            rows.append((max(contexts), len(lane.streams), max(remaining_times), lane.base_index))
+            load = (max(contexts), len(lane.streams), max(remaining_times))
+            rows.append((*load, lane.base_index, bool(lane.list_decoding_streams())))
         return np.array(rows, LANE_DTYPE)
 
     def _find_rows(self, lane: ScheduledLane) -> np.ndarray:
@@ -209,25 +222,32 @@ class BandLanes:
                 start, column = (first - 1, first - 1) if direction < 0 else (end - 1, end)
                 is_usable = 0 <= start < len(is_linked) and is_linked[start] and all(rows[start : start + 2])
                 count = counts.get(column, 0) if is_usable else np.inf
-                options[lane].append((count, start))
+                # The search has preferred this lane's detour to displacing the others.
+                options[lane].append((np.inf if count and lane.has_detour else count, start))
                 if direction > 0:
                     options[lane] += [(-1, own) for own in range(first, end - 1) if all(rows[own : own + 2])]
                 if lane.is_vacant and end - first == 2:
-                    counts[end - 1 if direction < 0 else first] = count + 1
+                    # A lane that does not decode yet need not slide, but may start soon.
+                    count = count + 1 if lane.list_decoding_streams() else 0.5
+                    counts[end - 1 if direction < 0 else first] = count
         return {
             lane: [start for count, start in sorted(items) if count < np.inf and is_linked[start]]
             for lane, items in options.items()
         }
 
+    def _list_groups(self, lane: ScheduledLane) -> tuple[Group, ...]:
+        rings = zip(self._members.tolist(), lane.spans, strict=True)
+        return tuple(tuple(ring[first:end]) for ring, (first, end) in rings)
+
     def _describe_lane(self, lane: ScheduledLane, fallback_starts: list[list[int]]) -> Lane:
         delays, rings = self._view.get_scheduled_delays(self.index), self._members.tolist()
-        groups = tuple(tuple(ring[first:end]) for ring, (first, end) in zip(rings, lane.spans, strict=True))
         fallbacks = tuple(
             tuple((ring[start], ring[start + 1]) for start in starts)
             for ring, starts in zip(rings, fallback_starts, strict=True)
         )
         delay_s = max(delays[ring, first : end - 1].max() for ring, (first, end) in enumerate(lane.spans))
-        return Lane(lane.lane_id, self.index, groups, fallbacks, self._model.get_delay_index(delay_s))
+        delay_index = self._model.get_delay_index(delay_s)
+        return Lane(lane.lane_id, self.index, self._list_groups(lane), fallbacks, delay_index, self._revision)
 
 
 def get_stream_limit(model: GroupModel) -> int:
@@ -239,7 +259,7 @@ def get_stream_limit(model: GroupModel) -> int:
 
 def compile_searches(model: GroupModel) -> None:
     """Run each search once, so that a station that becomes the scheduler does not wait for the compiler."""
-    pricings, lanes = np.ones(1, lane_search.PRICING_DTYPE), np.array([(1, 1, 1, 0)], LANE_DTYPE)
+    pricings, lanes = np.ones(1, lane_search.PRICING_DTYPE), np.array([(1, 1, 1, 0, True)], LANE_DTYPE)
     arguments = (pricings, model.layer_times, np.ones(1), np.ones(1), lanes)
     lane_search.choose_base_indexes(*arguments)
     lane_search.find_slot(*arguments, lanes, np.ones(1, np.int64), np.ones(1))

@@ -21,7 +21,7 @@ NO_ROUTE_DELAY_S = 1e4
 """A slot that the station will soon lose costs as much as half this delay, which is more than any other."""
 COPY_COST_PER_ROW_S = 0.012
 """The cost of copying one position's rows over one second of route delay."""
-PRICED_BACKLOG_S = 0.5
+PRICED_BACKLOG_S = 0.1
 """The prefill backlog at which an idle board costs service.spare_price."""
 PRICE_SMOOTHING_S = 10.0
 

@@ -34,6 +34,7 @@ LANE_DTYPE: Final = np.dtype(
         ("stream_count", np.float64),
         ("remaining_s", np.float64),
         ("base_index", np.int64),
+        ("is_decoding", np.bool_),
     ]
 )
 ANY_BASE_INDEX: Final = -1
@@ -45,10 +46,18 @@ COST_SCALE: Final = 0.026
 MAX_EXPONENT: Final = 5.0
 """Above it the cost is linear, so that every working group costs less than FORBIDDEN_COST."""
 FORBIDDEN_COST: Final = 1e6
+OVERLAP_COST: Final = FORBIDDEN_COST / 10
+"""For each board that two lanes share."""
+YIELD_COST: Final = 500.0
+"""Replaces OVERLAP_COST if only one of the two decodes, and the other can wait or move. It is far below the
+cost of a detour, and twice the limit on the cost of a lane that does not decode, which so accepts one."""
 CHANGE_COST: Final = 0.2
 """The hysteresis: the cost of moving a base index or a group by one column."""
-NO_FALLBACK_COST: Final = 1.5
+NO_FALLBACK_COST: Final = 3.0
 """For each stream of a pair without an idle neighbor, whose failed link must wait for the scheduler."""
+DEAD_END_COST: Final = 5.0
+"""For each stream of a pair and each side without a further link. A lane there cannot give way, so all the
+lanes that adjoin it can slide in only one direction."""
 POLE_COST: Final = 2.0
 """For each stream of a lane whose link ends now, falling to 0 for one that lasts as long as the lane."""
 THIRD_AVAILABILITY: Final = 0.8
@@ -82,6 +91,12 @@ def _price_token(pricing: Any, layers_s: float) -> float:
 
 
 @compile_cached
+def _find_adjacent_links(delays: FloatArray, start: int) -> tuple[bool, bool]:
+    """Return whether the pair at start has a link before it, and one after it."""
+    return start > 0 and delays[start - 1] < np.inf, start + 1 < len(delays) and delays[start + 1] < np.inf
+
+
+@compile_cached
 def _price_base_indexes(
     pricing: Any, layer_times: FloatArray, delays: FloatArray, link_ends_s: FloatArray, lane: Any
 ) -> FloatArray:
@@ -98,10 +113,12 @@ def _price_base_indexes(
         extra_cost = lane.stream_count * POLE_COST * max(1 - end_s / lane.remaining_s, 0.0)
         distance = 0 if lane.base_index == ANY_BASE_INDEX else abs(start - lane.base_index)
         cost = pair_cost + extra_cost + CHANGE_COST * distance
+        has_link_before, has_link_after = _find_adjacent_links(delays, start)
+        cost += DEAD_END_COST * lane.stream_count * (2 - has_link_before - has_link_after)
         costs[start, PAIR] = cost + NO_FALLBACK_COST * lane.stream_count
-        if start > 0 and delays[start - 1] < np.inf:
+        if has_link_before:
             costs[start, GUARDED_BEFORE] = cost
-        if start + 1 < len(delays) and delays[start + 1] < np.inf:
+        if has_link_after:
             costs[start, GUARDED_AFTER] = cost
             layer_s = predict_layer_time(
                 pricing, layer_times, 3, max(delays[start], delays[start + 1]), lane.context
@@ -214,6 +231,9 @@ def find_slot(
                 _find_best_option(costs, before[index], after[index + 1])[0]
                 + column_costs[joined[0].base_index]
             )
+            if not min(_find_adjacent_links(delays, joined[0].base_index)):
+                # The lane should end with its streams, so its free slot costs as much as new boards.
+                cost += 2 * pricing.board_price
             if cost < best[0]:
                 best = (cost, index, ANY_BASE_INDEX)
     return best[0] - before[-1, -1] if best[1] >= 0 else np.inf, best[1], best[2]
@@ -262,9 +282,8 @@ def _list_options(
         for ring in range(ring_count):
             sender, receiver = options[option, ring - 1], options[option, ring]
             total_s += max(sender[0] - receiver[0], receiver[1] - sender[1], 0) * pricing.first_delay_s
-        costs[option] += lane.stream_count * _price_token(
-            pricing, max(total_s, lane.stream_count * longest_s)
-        )
+        cost = lane.stream_count * _price_token(pricing, max(total_s, lane.stream_count * longest_s))
+        costs[option] += cost if lane.is_decoding else cost / (1 + 2 * cost / YIELD_COST)
     order = np.argsort(costs)[:MAX_OPTION_COUNT]
     return options[order], costs[order]
 
@@ -290,16 +309,15 @@ def choose_groups(
             pricings[0], layer_times, delays, lanes[index], has_rows[index], groups[index]
         )
         options[index, : len(own)] = own
+        can_yield = lanes[index].is_decoding != lanes[index - 1].is_decoding
+        overlap_cost = YIELD_COST if can_yield else OVERLAP_COST
         for option in range(len(own)):
             best_cost = np.inf if index else 0.0
             for previous in range(previous_count):
                 cost = totals[index - 1, previous]
                 for ring in range(len(delays)):
-                    cost += (
-                        max(options[index - 1, previous, ring, 1] - own[option, ring, 0], 0)
-                        * FORBIDDEN_COST
-                        / 10
-                    )
+                    overlap_count = max(options[index - 1, previous, ring, 1] - own[option, ring, 0], 0)
+                    cost += overlap_count * overlap_cost
                 if cost < best_cost:
                     best_cost, predecessors[index, option] = cost, previous
             totals[index, option] = best_cost + costs[option]

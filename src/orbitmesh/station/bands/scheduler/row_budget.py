@@ -10,7 +10,7 @@ from orbitmesh.orbit.link_graph import IntArray
 from orbitmesh.placement.plan import LanePlan
 from orbitmesh.protocol.context import NodeContext
 from orbitmesh.protocol.holder_messages import RELEASE_DELAY_S
-from orbitmesh.protocol.prefill_messages import Workers
+from orbitmesh.protocol.prefill_messages import Workers, list_owners
 from orbitmesh.protocol.scheduler_messages import StreamRequirements
 
 CLOSE_DELAY_S = 0.7
@@ -32,7 +32,7 @@ def get_row_limit(context: NodeContext, plan: LanePlan) -> int:
 class _Reservation:
     holders: set[int] = field(default_factory=set)
     job_number: int = 0
-    pipelines: Workers = ()
+    pipeline: Workers = ()
     workers: set[int] = field(default_factory=set)
     """They include the replaced ones, which keep their rows until the job is closed."""
     layers: defaultdict[int, set[int]] = field(default_factory=lambda: defaultdict(set))
@@ -76,7 +76,7 @@ class RowBudget:
         key, reservation = requirements.key, self._reservations[requirements.key]
         if requirements.ready_holders is not None or requirements.job_number != reservation.job_number:
             self._release_later(key, reservation.workers, CLOSE_DELAY_S)
-            reservation.pipelines, reservation.workers = (), set()
+            reservation.pipeline, reservation.workers = (), set()
         if requirements.reserved_count != reservation.row_count:
             self._pin_rows(requirements, list(reservation.pinned_rows))
 
@@ -89,19 +89,18 @@ class RowBudget:
         self._pin_rows(requirements, added)
         self._release_later(requirements.key, removed, RELEASE_DELAY_S + CLOSE_DELAY_S)
 
-    def add_workers(self, requirements: StreamRequirements, pipelines: Workers) -> None:
+    def add_workers(self, requirements: StreamRequirements, pipeline: Workers) -> None:
         reservation = self._reservations[requirements.key]
-        if pipelines != reservation.pipelines:
-            reservation.pipelines, reservation.job_number = pipelines, requirements.job_number
-            for pipeline in pipelines:
-                reservation.workers.update(pipeline)
-                for layer, satellite in enumerate(pipeline[::2]):
-                    reservation.layers[satellite].add(layer)
+        if pipeline != reservation.pipeline:
+            reservation.pipeline, reservation.job_number = pipeline, requirements.job_number
+            reservation.workers.update(pipeline)
+            for layer, satellite in enumerate(list_owners(pipeline)):
+                reservation.layers[satellite].add(layer)
             self._pin_rows(requirements, reservation.workers)
 
     def remove_stream(self, key: int) -> None:
         reservation = self._reservations[key]
-        reservation.holders, reservation.pipelines, reservation.workers = set(), (), set()
+        reservation.holders, reservation.pipeline, reservation.workers = set(), (), set()
         self._release_later(key, reservation.pinned_rows, CLOSE_DELAY_S)
         if not reservation.pinned_rows:
             del self._reservations[key]

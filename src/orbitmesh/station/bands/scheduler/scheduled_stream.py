@@ -23,8 +23,6 @@ class PrefillAssignment:
 
     workers: Workers = ()
     job_number: int = 0
-    deadline: float = 0.0
-    start_time: float = 0.0
     end_time: float = math.inf
     """As last predicted."""
 
@@ -56,7 +54,6 @@ class ScheduledStream:
                 self.prefill.workers,
                 self.prefill.job_number,
                 self.lane.is_vacant,
-                self.prefill.deadline,
                 has_detour=self.lane.has_detour,
             )
 

@@ -66,7 +66,7 @@ class BandScheduler:
             self._cell.budget.remove_stream(key)
         for requirements in message.streams:
             if (known := streams.get(requirements.key)) is None:
-                streams[requirements.key] = self._adopt_stream(station, requirements)
+                streams[requirements.key] = self._adopt_stream(station, requirements, now)
                 continue
             if requirements.ready_holders != known.requirements.ready_holders:
                 self._allocator.invalidate_groups(lane.band for lane in (known.lane, known.next_lane) if lane)
@@ -90,10 +90,12 @@ class BandScheduler:
             yield
         streams = [stream for stream in streams if stream.lane]
         yield from self._prefill.schedule(streams, now)
-        position_s = self._prefill.get_position_time()
-        position_count = sum(stream.requirements.prefill_count for stream in streams)
-        self._allocator.update_idle_board_cost(position_s * position_count, now)
-        self._admission.update_offer(streams, position_s)
+        backlog = self._prefill.get_backlog(now)
+        self._allocator.update_idle_board_cost(backlog.get_duration(), now)
+        self._admission.update_offer(streams, backlog)
+
+    def list_pipelines(self) -> list[tuple[int, ...]]:
+        return self._prefill.list_pipelines()
 
     def create_message(self, station: int, placements: dict[int, Placement]) -> Placements:
         return self._admission.create_message(station, placements)
@@ -107,13 +109,13 @@ class BandScheduler:
             if stream.placement and stream.placement != stream.requirements.placement
         }
 
-    def _adopt_stream(self, station: int, requirements: StreamRequirements) -> ScheduledStream:
+    def _adopt_stream(self, station: int, requirements: StreamRequirements, now: float) -> ScheduledStream:
         """Continue with an earlier scheduler's placement, if all its satellites are in the cell."""
         stream, placement = ScheduledStream(station, requirements), requirements.placement
         if (
             placement
             and self._cell.has_satellites(placement.lane.groups)
-            and self._prefill.adopt_stream(stream, placement)
+            and self._prefill.adopt_stream(stream, placement, now)
         ):
             self._allocator.adopt_stream(stream, placement)
         return stream

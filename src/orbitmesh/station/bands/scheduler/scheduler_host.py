@@ -75,6 +75,9 @@ class SchedulerHost:
         is_heard = self._environment.now < self._leader_time + LEADER_TIMEOUT_S
         return self._leader if is_heard else self._environment.node_id
 
+    def list_pipelines(self) -> list[tuple[int, ...]]:
+        return self._scheduler.list_pipelines() if self._scheduler else []
+
     def _record_leader(self, station: int, _message: Placements) -> None:
         if station >= self.leader and station != self._environment.node_id:
             if station != self.leader:

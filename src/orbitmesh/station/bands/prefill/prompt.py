@@ -1,0 +1,107 @@
+"""A prompt in a pipeline: its remaining work, its wait, and its workers."""
+
+from collections.abc import Iterable
+
+import numpy as np
+
+from orbitmesh.orbit.geometry import FloatArray
+from orbitmesh.orbit.link_graph import IntArray
+from orbitmesh.placement.bands.pipeline_shape import ATTENTION_TASK, TASKS_PER_LAYER
+from orbitmesh.protocol.prefill_messages import Workers
+from orbitmesh.satellite.bands.prefill.prompt_order import DEADLINE_PER_POSITION_S
+from orbitmesh.station.bands.prefill.boards import NO_MEMORY_COST, Boards
+from orbitmesh.station.bands.prefill.pipeline import Pipeline
+from orbitmesh.station.bands.scheduler.backlog import WaitingWork
+from orbitmesh.station.bands.scheduler.cell import Cell
+from orbitmesh.station.bands.scheduler.scheduled_stream import ScheduledStream
+
+MAX_STARTED_PER_LAYER = 4
+"""More positions between the first and the last layer are queued at a slow stop, and count as unstarted."""
+
+
+class Prompt:
+    def __init__(
+        self, cell: Cell, boards: Boards, stream: ScheduledStream, position_s: float, now: float
+    ) -> None:
+        """position_s is the stop time of one of its positions at the full depth."""
+        self.stream = stream
+        self.pipeline: Pipeline | None = None
+        self.lends_seat = False
+        """Whether it waits so long that its lane's members count as spares."""
+        self._cell, self._boards = cell, boards
+        self._position_s = position_s
+        self._arrival_time = now
+        self.update_progress()
+
+    def update_progress(self) -> None:
+        """Call after a change of the stream's requirements."""
+        requirements = self.stream.requirements
+        counts = requirements.finished_counts or (0,)
+        started_count = min(max(counts) - counts[-1], MAX_STARTED_PER_LAYER * len(counts))
+        self.unstarted_count = max(requirements.prefill_count - started_count, 0)
+        self.work_s = self._position_s * self.unstarted_count
+        self.deadline = self._arrival_time + DEADLINE_PER_POSITION_S * self.unstarted_count
+        self.sort_key = (not requirements.is_resume, self.deadline)
+
+    def get_queue_time(self, prompts: Iterable["Prompt"]) -> float:
+        """Return the work of prompts that precedes this one, and the time by which it delays the others."""
+        scope = self.stream.requirements.scope
+        return sum(
+            other.work_s
+            if other.sort_key < self.sort_key and other.stream.requirements.scope == scope
+            else min(other.work_s, self.work_s)
+            for other in prompts
+            if other is not self
+        )
+
+    def describe_work(self, now: float) -> WaitingWork:
+        item = self.stream.requirements
+        return WaitingWork(item.scope, item.weight, self.work_s, self.deadline - now, item.is_resume)
+
+    def get_copy_time(self) -> float:
+        """Return the link time of one layer's rows."""
+        costs, row_count = self._cell.context.costs, self.stream.requirements.context_length
+        return costs.get_transmission_time(costs.kv_row_bytes) * (row_count - self.unstarted_count)
+
+    def choose_workers(self) -> Workers:
+        """Return the pipeline's workers, except in the finished layers, and where the rows do not fit."""
+        assert self.pipeline is not None
+        requirements, present = self.stream.requirements, self.stream.prefill.workers
+        if present == self.pipeline.workers and not requirements.full_satellites:
+            return present
+        workers, holders = np.array(self.pipeline.workers), np.array(present or [-1])
+        penalties = self._boards.get_penalties(self.pipeline.region)
+        workers = np.where(self._find_finished_tasks(penalties[holders] == 0), holders, workers)
+        needs_room = (np.arange(len(workers)) % TASKS_PER_LAYER == ATTENTION_TASK) & (workers != holders)
+        free_counts = self._cell.budget.count_fitting_layers(requirements)
+        for task in np.flatnonzero(needs_room | np.isin(workers, requirements.full_satellites)).tolist():
+            if free_counts[workers[task]] <= 0:
+                holder = present[task] if present else -1
+                workers[task] = self._find_substitute(workers, task, holder, penalties, free_counts > 0)
+            free_counts[workers[task]] -= needs_room[task]
+        return tuple(workers.tolist())
+
+    def _find_finished_tasks(self, is_working: np.ndarray) -> np.ndarray:
+        """Return whether each task's layer has no work left. is_working is by task."""
+        requirements = self.stream.requirements
+        if not (requirements.finished_counts and self.stream.prefill.workers):
+            return np.zeros(1, bool)
+        counts: IntArray = np.array(requirements.finished_counts)
+        is_finished = counts >= requirements.prefill_count + counts[-1]
+        is_finished[:-1] &= is_finished[1:]  # A layer's last quarters follow its report.
+        # The workers of a layer hold complementary quarters, so they stay or go together.
+        is_finished &= is_working.reshape(-1, TASKS_PER_LAYER).all(axis=1)
+        return np.repeat(is_finished, TASKS_PER_LAYER)
+
+    def _find_substitute(
+        self, workers: IntArray, task: int, holder: int, penalties: FloatArray, has_room: np.ndarray
+    ) -> int:
+        """Return the fastest satellite with the blocks of workers[task]. holder is the present one, or -1."""
+        boards, requirements, worker = self._boards, self.stream.requirements, workers[task]
+        loads = np.bincount(np.unique(workers), minlength=len(has_room)) + boards.is_pinned
+        loads[worker] = 0
+        costs = self._position_s * requirements.prefill_count * (1 + loads) / boards.idle_shares**2
+        costs += 2 * boards.get_delays(worker) + NO_MEMORY_COST * ~has_room
+        if holder >= 0 and holder not in requirements.full_satellites:
+            costs[holder] = self._position_s * requirements.prefill_count / boards.idle_shares[holder] ** 2
+        return int(np.where(boards.find_equivalents(worker), costs + penalties, np.inf).argmin())

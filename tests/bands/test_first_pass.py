@@ -1,0 +1,107 @@
+"""A stream's rows and its first pass follow its prompt's last chunk, without a request from the station."""
+
+from itertools import pairwise
+
+from msgspec.structs import replace
+
+from orbitmesh.protocol.decode_messages import GroupHandoff, Lane
+from orbitmesh.protocol.holder_messages import HoldRows, RowsHeld, WorkerChain
+from orbitmesh.protocol.kv_messages import RowsRefusal, RowsReply, RowsRequest
+from orbitmesh.protocol.run_messages import PrefillProgress
+from orbitmesh.station.bands.generation.generation import BandGeneration
+from tests.support.mesh_client import (
+    create_token_ids,
+    delay_messages,
+    filter_messages,
+    open_stream,
+    record_messages,
+)
+from tests.support.mesh_cluster import BANDS, start_mesh
+from tests.support.pipelines import list_plans, move_layer, override_workers
+
+ROW_COUNT = 20
+LAST_LAYER = 31
+
+
+def open_short_stream(cluster, token_count):
+    return open_stream(cluster, create_token_ids(ROW_COUNT + 1), token_count, return_trace=False)
+
+
+def test_first_token_needs_no_report_of_the_last_rows(stand_in, monkeypatch):
+    cluster = start_mesh(stand_in, None, *BANDS)
+
+    def drop_final_reports(_network, _destination, message):
+        return not (isinstance(message, PrefillProgress | RowsHeld) and message.row_count == ROW_COUNT)
+
+    filter_messages(monkeypatch, drop_final_reports)
+    open_short_stream(cluster, 4).check_reply()
+    assert not cluster.sum_statuses("restart_total", cluster.nodes.stations)
+
+
+def test_one_holder_per_ring_asks_the_owners_once_even_before_their_plan(stand_in, monkeypatch):
+    cluster = start_mesh(stand_in, None, *BANDS)
+    delay_messages(monkeypatch, cluster, WorkerChain, 0.03)
+    holds, refusals = record_messages(monkeypatch, HoldRows), record_messages(monkeypatch, RowsRefusal)
+    open_stream(cluster, create_token_ids(3), 1).check_reply()
+    assert {hold.request_number for hold in holds} == {1} and not refusals
+    sources = {hold.source.holders[hold.layers[0]] for hold in holds}
+    assert sum(len(holders) == 1 for holders in sources) == 2 < len(sources)
+
+
+def test_waiting_request_follows_a_layer_to_its_new_owner(stand_in, monkeypatch):
+    cluster = start_mesh(stand_in, None, *BANDS)
+    chains, requests = record_messages(monkeypatch, WorkerChain), record_messages(monkeypatch, RowsRequest)
+    holds, stream = record_messages(monkeypatch, HoldRows), open_short_stream(cluster, 1)
+    cluster.wait_until(lambda: any(item.ranges[-1].layer >= 20 for item in requests), 10)
+    workers = list_plans(chains)[-1].workers
+    unused = max(key for key in cluster.nodes.satellites if key % 2 and key not in workers)
+    override_workers(monkeypatch, lambda *_: move_layer(workers, LAST_LAYER, unused))
+    stream.check_reply()
+    assert any(request.earlier_senders for request in requests)
+    assert {hold.request_number for hold in holds} == {1}
+
+
+def test_pass_on_a_lane_that_its_stream_has_left_is_canceled(stand_in, monkeypatch):
+    """Otherwise it makes the first token there, and the second pass finds no rows of it on the new lane."""
+    cluster = start_mesh(stand_in, None, *BANDS)
+    handoffs, stream = record_messages(monkeypatch, GroupHandoff), open_short_stream(cluster, 4)
+    cluster.wait_until(lambda: handoffs, 10)
+    advance_phase, offset = BandGeneration._advance_phase, 2 if handoffs[0].route.lane.band == 0 else -2
+
+    def shift_ids(groups):
+        return tuple(tuple(key + offset for key in group) for group in groups)
+
+    def advance_in_next_band(generation):
+        placement, lane = generation._placement, generation._placement.lane
+        if lane.lane_id >= 0:
+            lane = Lane(-1, lane.band + offset // 2, shift_ids(lane.groups), ((), ()), lane.delay_index)
+            generation._placement = replace(placement, lane=lane, holders=shift_ids(placement.holders))
+        advance_phase(generation)
+
+    monkeypatch.setattr(BandGeneration, "_advance_phase", advance_in_next_band)
+    stream.check_reply()
+    assert {item.route.lane.lane_id for item in handoffs if item.step == 2 * LAST_LAYER + 3} == {-1}
+    assert not cluster.sum_statuses("restart_total", cluster.nodes.stations)
+
+
+def test_pass_that_waits_for_rows_delays_no_other_stream_and_ends_in_phase(stand_in, monkeypatch):
+    """One member gets no rows for 1.5 s, so the other waits for its share."""
+    cluster = start_mesh(stand_in, None, *BANDS)
+    handoffs = record_messages(monkeypatch, GroupHandoff)
+    first = open_stream(cluster, create_token_ids(5, 1), 16, return_trace=False)
+    first.wait_for_tokens(3)
+    normal_gap_s, lane, start_time = first.get_max_gap(), handoffs[0].route.lane, cluster.now
+
+    def drop_rows(_network, destination, message):
+        is_dropped = isinstance(message, RowsReply) and destination == lane.groups[0][1]
+        return not (is_dropped and cluster.now < start_time + 1.5)
+
+    filter_messages(monkeypatch, drop_rows)
+    second = open_short_stream(cluster, 4)
+    for stream in (second, first):
+        stream.check_reply()
+    trailing = [item for item in handoffs if item.position == ROW_COUNT and item.is_trailing]
+    assert trailing[0].route.lane.lane_id == lane.lane_id and trailing[0].priority < start_time + 1
+    assert second.times[-1] < first.times[-1]
+    gaps = [later - earlier for stream in (first, second) for earlier, later in pairwise(stream.times)]
+    assert max(gaps) < 1.15 * normal_gap_s, (normal_gap_s, gaps)
