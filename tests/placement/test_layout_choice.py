@@ -16,6 +16,7 @@ ACROSS_PLANES = "service.ring_direction=across_planes"
 EXPECTED_CHOICES = {
     "granite": (0, "a sliding pair needs 2"),
     "lumara": (16, "a pair takes"),
+    "lumara-10x": (50, "a pair takes"),
     "lumara-4x": (32, "a pair takes"),
     "lumara-fast": (0, "memory bandwidth"),
     "lumara-small-memory": (0, "does not fit"),

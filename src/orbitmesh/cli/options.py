@@ -13,8 +13,8 @@ ScenarioArgument = Annotated[
     str | None,
     typer.Argument(
         metavar="[SCENARIO]",
-        help="A TOML file, or lumara, lumara-fast, lumara-small-memory, lumara-4x, small, strip or granite. "
-        "Default: lumara, or granite with a large --model.",
+        help="A TOML file, or lumara, lumara-fast, lumara-small-memory, lumara-4x, lumara-10x, small, strip "
+        "or granite. Default: lumara, or granite with a large --model.",
     ),
 ]
 SetOption = Annotated[
