@@ -7,6 +7,7 @@ from orbitmesh.bench.clients.stream_client import MAX_FAILURE_COUNT, StreamClien
 from orbitmesh.bench.clients.transport import ChatRequest
 from orbitmesh.bench.workload import Workload, load_workload
 from orbitmesh.client.resumption import Ending
+from orbitmesh.errors import UsageError
 from orbitmesh.scenario.loading import load_scenario
 from tests.support.fake_transport import FakeTransport
 
@@ -131,3 +132,19 @@ def test_conversation_continues_at_the_next_station_after_an_absence(tiny_model)
     assert (second.station, second.time_s) == ((first.station + 1) % 3, pytest.approx(first.time_s + 300))
     known_counts = (first.request.known_token_count, second.request.known_token_count)
     assert known_counts == (None, len(first.request.prompt_token_ids))
+
+
+def test_system_prompt_starts_every_turn_and_changes_no_turn(tiny_model):
+    turns = {"prompt_tokens": {"mean": 5}, "output_tokens": {"mean": 5}, "pause_s": {"mean": 1}}
+    fields = {"sessions": 4, "duration_s": 10, "turns": turns}
+    plain = run_sessions(tiny_model, serve_reply, **fields)
+    shared = run_sessions(tiny_model, serve_reply, system_prompt_tokens=20, api_key_count=3, **fields)
+    ((role, content),) = {tuple(item.request.messages[0].values()) for item in shared}
+    assert (role, len(content.split())) == ("system", 20)
+    assert [item.request.messages[1:] for item in shared] == [item.request.messages for item in plain]
+    assert {item.request.key_index for item in shared} == {0, 1, 2}
+
+
+def test_system_prompt_beyond_the_context_limit_is_a_usage_error(tiny_model):
+    with pytest.raises(UsageError, match=r"raise service\.context_limit from 256"):
+        run_sessions(tiny_model, serve_reply, sessions=1, duration_s=1, system_prompt_tokens=CONTEXT_LIMIT)

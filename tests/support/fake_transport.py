@@ -59,7 +59,7 @@ class FakeTransport:
         return self._add_connection(station=station, listener=listener, request=request)
 
     def resume_stream(
-        self, station: int, stream_id: str, starting_after: int, listener: ConnectionListener
+        self, station: int, stream_id: str, starting_after: int, listener: ConnectionListener, key_index: int
     ) -> FakeHandle:
         return self._add_connection(station=station, listener=listener, starting_after=starting_after)
 

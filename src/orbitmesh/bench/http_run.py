@@ -4,7 +4,7 @@ import asyncio
 import gc
 import logging
 import math
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
 from pathlib import Path
 from random import Random
@@ -55,8 +55,12 @@ def run_http_workload(
     report_progress: ProgressCallback,
     api_key: str | None = None,
     model: str | None = None,
+    api_keys: Sequence[str] = (),
 ) -> None:
-    """Run workload. model replaces the directory that the cluster reports, which may be on another host."""
+    """Run workload. model replaces the directory that the cluster reports, which may be on another host.
+
+    api_keys replace api_key, and number at least workload.api_key_count.
+    """
     raise_descriptor_limit(workload.sessions)
 
     async def run(add_record: Callable[[Record], Any]) -> None:
@@ -66,7 +70,7 @@ def run_http_workload(
             validate_fault_targets(workload, scenario)
             checkpoint = load_checkpoint(model or (await admin.request_json("/status"))["model"])
             status = await admin.request_json("/status")
-            http_run = HttpRun(session, admin, status, scenario, checkpoint, workload, add_record)
+            http_run = HttpRun(session, admin, status, scenario, checkpoint, workload, add_record, api_keys)
             await http_run.run_workload(report_progress)
 
     with history_path.open("wb") as file, suspend_full_collections():
@@ -83,6 +87,7 @@ class HttpRun:
         checkpoint: Checkpoint,
         workload: Workload,
         add_record: Callable[[Record], None],
+        api_keys: Sequence[str],
     ) -> None:
         self._admin = admin
         self._workload = workload
@@ -90,7 +95,9 @@ class HttpRun:
         self._orbit_time_s = status["time"]
         self._scenario = scenario
         nodes = NodeDirectory(scenario)
-        self._transport = HttpTransport(session, status["station_urls"], scenario.emulation.time_scale, nodes)
+        self._transport = HttpTransport(
+            session, status["station_urls"], scenario.emulation.time_scale, nodes, api_keys
+        )
         self._runner = SessionRunner(self._transport, workload, scenario, checkpoint.tokenizer, add_record)
         self._recorder = ClusterRecorder(workload, add_record)
         self._recorder.record_header("processes", status, scenario, checkpoint)

@@ -13,6 +13,8 @@ from orbitmesh.bench.arrivals import Arrival, read_arrivals
 from orbitmesh.errors import UsageError
 from orbitmesh.model.grammar.grammar import create_json_grammar
 from orbitmesh.model.sampling_options import SamplingOptions
+from orbitmesh.model.text.vocabulary import create_prompt
+from orbitmesh.runtime.host.api_keys import MAX_KEY_COUNT
 from orbitmesh.validation import describe_validation_error, read_toml_file
 
 BUNDLED_DIRECTORY = Path(__file__).parent / "workloads"
@@ -147,6 +149,10 @@ class Workload(Section):
     trace_share: float = Field(default=0, ge=0, le=1)
     context_limit: int | None = Field(default=None, ge=2)
     """A turn's prompt and reply fit this, and also service.context_limit."""
+    system_prompt_tokens: int = Field(default=0, ge=0, le=1_000_000)
+    """The length of a system message that starts every conversation of all sessions."""
+    api_key_count: int = Field(default=1, ge=1, le=MAX_KEY_COUNT)
+    """The sessions use this many API keys in turn."""
     turns: Turns = Turns()
     sampling: tuple[Sampling, ...] = ()
     """The other requests are greedy."""
@@ -167,6 +173,12 @@ class Workload(Section):
         if (total := round(sum(section.share for section in self.sampling), 9)) > 1:
             raise ValueError(f"the shares of the sampling sections add up to {total}; the limit is 1")
         return self
+
+    def create_system_messages(self) -> list[dict[str, str]]:
+        if not self.system_prompt_tokens:
+            return []
+        text = create_prompt(0, self.system_prompt_tokens, Random(f"{self.seed}/system"))
+        return [{"role": "system", "content": text}]
 
     def list_fault_times(self) -> list[tuple[float, ScheduledFault]]:
         """Return each occurrence of a fault before duration_s, in order of time."""

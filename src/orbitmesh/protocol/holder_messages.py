@@ -30,6 +30,7 @@ class HoldRows(LazyMessage):
     prefill: PrefillPlan | None
     sampling: RunSampling | None = None
     model: str = FIRST_MODEL
+    public_row_count: int = 0
 
 
 class RowsHeld(LazyMessage):

@@ -51,6 +51,7 @@ class OpenRun(LazyMessage):
     """Whether those passes recompute a decoding stream's last rows, and so have decode priority."""
     sampling: RunSampling | None = None
     model: str = FIRST_MODEL
+    public_row_count: int = 0
 
 
 class BackupRequest(LazyMessage):

@@ -61,6 +61,8 @@ class StreamRequest(msgspec.Struct, frozen=True, kw_only=True):
     """The reply's text continues the prompt's, and so keeps a leading space. A new chat message does not."""
     cache_salt: str = ""
     """A digest of the request's cache_salt, if it has one."""
+    public_row_count: int = 0
+    """The prompt's leading tokens that were those of a public prefix when the stream was created."""
     sampling: SamplingOptions = GREEDY
     model: str = FIRST_MODEL
     """The id of the stream's model, which the station sets when it creates or reads the stream."""
@@ -90,7 +92,7 @@ class StreamRequest(msgspec.Struct, frozen=True, kw_only=True):
 
     @property
     def cache_scope(self) -> str:
-        """Streams share KV rows only if this is equal."""
+        """Streams share the KV rows after their public_row_count only if this is equal."""
         return f"{self.scope}/{self.cache_salt}" if self.cache_salt else self.scope
 
 

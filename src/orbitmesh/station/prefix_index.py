@@ -54,8 +54,11 @@ class _Entry:
 
 class _PrefixHasher:
     def __init__(self, request: StreamRequest, token_ids: Sequence[int]) -> None:
-        key = hashlib.sha256(f"{request.model}/{request.cache_scope}".encode()).digest()
-        self._hash = hashlib.blake2b(key=key, digest_size=DIGEST_BYTES)
+        self._hash = hashlib.blake2b(
+            key=hashlib.sha256(request.model.encode()).digest(), digest_size=DIGEST_BYTES
+        )
+        self._scope_digest = hashlib.sha256(request.cache_scope.encode()).digest()
+        self._public_row_count = request.public_row_count
         self._token_ids = np.array(token_ids, "<i4")
         self._row_count = 0
 
@@ -63,7 +66,10 @@ class _PrefixHasher:
         """Return the digest of the first row_count token ids. row_count must not decrease between calls."""
         self._hash.update(self._token_ids[self._row_count : row_count].data)
         self._row_count = row_count
-        return int.from_bytes(self._hash.digest())
+        scope_digest = self._scope_digest if row_count > self._public_row_count else b""
+        return int.from_bytes(
+            hashlib.blake2b(self._hash.digest(), key=scope_digest, digest_size=DIGEST_BYTES).digest()
+        )
 
 
 class PrefixIndex:

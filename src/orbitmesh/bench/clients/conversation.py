@@ -6,17 +6,46 @@ from random import Random
 from orbitmesh.bench.arrivals import Arrival
 from orbitmesh.bench.clients.transport import ChatRequest
 from orbitmesh.bench.workload import Workload
+from orbitmesh.errors import UsageError
 from orbitmesh.model.sampling_options import GREEDY
 from orbitmesh.model.text.tokenizer import Tokenizer
 from orbitmesh.model.text.vocabulary import TOPIC_COUNT, create_prompt
+
+MIN_TURN_TOKEN_COUNT = 16
 
 
 def draw_zipf_rank(count: int, exponent: float, random: Random) -> int:
     return random.choices(range(count), [rank**-exponent for rank in range(1, count + 1)])[0]
 
 
+class SystemPrompt:
+    """The messages that start all conversations. Raises UsageError if no turn fits after them."""
+
+    def __init__(self, workload: Workload, tokenizer: Tokenizer, context_limit: int) -> None:
+        self.messages = workload.create_system_messages()
+        self.token_count = 0
+        if not self.messages:
+            return
+        self.token_count = len(tokenizer.encode_chat([*self.messages, {"role": "user", "content": ""}]))
+        limit = min(context_limit, workload.context_limit or context_limit)
+        if (min_limit := self.token_count + MIN_TURN_TOKEN_COUNT) > limit:
+            key = "service.context_limit" if limit == context_limit else "the workload's context_limit"
+            raise UsageError(
+                f"workload {workload.name}: system_prompt_tokens = {workload.system_prompt_tokens} leaves no "
+                f"room for a turn; raise {key} from {limit} to {min_limit} or more"
+            )
+
+
 class Conversation:
-    def __init__(self, workload: Workload, tokenizer: Tokenizer, context_limit: int, random: Random) -> None:
+    def __init__(
+        self,
+        workload: Workload,
+        tokenizer: Tokenizer,
+        context_limit: int,
+        random: Random,
+        system_prompt: SystemPrompt,
+    ) -> None:
+        self._system_prompt = system_prompt
         self._workload = workload
         self._tokenizer = tokenizer
         self._context_limit = min(context_limit, workload.context_limit or context_limit)
@@ -39,14 +68,14 @@ class Conversation:
             self._draw_topic()
         self._messages.append({"role": "user", "content": self._create_prompt(time_s)})
         max_tokens = max(1, round(turns.output_tokens.draw_value(random)))
-        token_ids = self._tokenizer.encode_chat(self._messages)
+        token_ids = self._encode_messages()
         while len(token_ids) + max_tokens > self._context_limit and len(self._messages) > 1:
             del self._messages[:2]
-            token_ids = self._tokenizer.encode_chat(self._messages)
+            token_ids = self._encode_messages()
         return self._build_request(request_id, token_ids, max_tokens)
 
     def create_arrival_request(self, request_id: int, arrival: Arrival) -> ChatRequest:
-        """The prompt includes the chat template. Past the context limit, both lengths are scaled down."""
+        """The length includes the template and the system prompt. Past the context limit, both are scaled."""
         limit = self._context_limit
         prompt_length = (
             arrival.prompt_tokens * limit // max(arrival.prompt_tokens + max(arrival.output_tokens, 1), limit)
@@ -57,10 +86,16 @@ class Conversation:
 
         while True:
             self._messages = [{"role": "user", "content": "".join(words)}]
-            token_ids = self._tokenizer.encode_chat(self._messages)
+            token_ids = self._encode_messages()
             if len(token_ids) <= prompt_length or len(words) == 1:
                 return self._build_request(request_id, token_ids, arrival.output_tokens)
             del words[-max(1, len(words) * (len(token_ids) - prompt_length) // len(token_ids)) :]
+
+    def _list_messages(self) -> list[dict[str, str]]:
+        return [*self._system_prompt.messages, *self._messages]
+
+    def _encode_messages(self) -> list[int]:
+        return self._tokenizer.encode_chat(self._list_messages())
 
     def _draw_topic(self) -> None:
         self._topic_rank = draw_zipf_rank(TOPIC_COUNT, self._workload.topic_exponent, self._random)
@@ -75,7 +110,7 @@ class Conversation:
             known_count = len(list(takewhile(lambda pair: pair[0] == pair[1], pairs)))
         return ChatRequest(
             request_id=request_id,
-            messages=list(self._messages),
+            messages=self._list_messages(),
             max_tokens=max(1, min(max_tokens, self._context_limit - len(token_ids))),
             prompt_token_ids=tuple(token_ids),
             ignore_eos=True,
@@ -104,7 +139,8 @@ class Conversation:
         turns = self._workload.turns
         if turns.prompts:
             return self._random.choice(turns.prompts)
-        token_count = min(round(turns.prompt_tokens.draw_value(self._random)), self._context_limit * 3 // 4)
+        max_count = (self._context_limit - self._system_prompt.token_count) * 3 // 4
+        token_count = min(round(turns.prompt_tokens.draw_value(self._random)), max_count)
         return self._generate_text(time_s, max(1, token_count))
 
     def _generate_text(self, time_s: float, word_count: int) -> str:

@@ -81,10 +81,15 @@ class HttpTransport(HttpStations):
         station_urls: Sequence[str],
         time_scale: float = 1.0,
         nodes: NodeDirectory | None = None,
+        api_keys: Sequence[str] = (),
     ) -> None:
-        """nodes resolves the satellite names of traces. Without it, traces are discarded."""
+        """nodes resolves the satellite names of traces. Without it, traces are discarded.
+
+        api_keys replace the key of session.
+        """
         super().__init__(session, station_urls, time_scale)
         self._nodes = nodes
+        self._api_keys = api_keys
         self._key_prefix = secrets.token_hex(12)
 
     def create_stream(self, station: int, request: ChatRequest, listener: ConnectionListener) -> Cancellable:
@@ -100,13 +105,17 @@ class HttpTransport(HttpStations):
             **_create_sampling_fields(request),
         }
         headers = {"Idempotency-Key": f"{self._key_prefix}-{request.request_id}"}
+        headers |= self._create_key_header(request.key_index)
         return self._open_stream(station, "POST", COMPLETIONS_PATH, listener, json=body, headers=headers)
 
     def resume_stream(
-        self, station: int, stream_id: str, starting_after: int, listener: ConnectionListener
+        self, station: int, stream_id: str, starting_after: int, listener: ConnectionListener, key_index: int
     ) -> Cancellable:
         path = f"{COMPLETIONS_PATH}/{stream_id}{create_resume_query(starting_after)}"
-        return self._open_stream(station, "GET", path, listener)
+        return self._open_stream(station, "GET", path, listener, headers=self._create_key_header(key_index))
+
+    def _create_key_header(self, key_index: int) -> dict[str, str]:
+        return {"Authorization": f"Bearer {self._api_keys[key_index]}"} if self._api_keys else {}
 
     def _open_stream(
         self, station: int, method: str, path: str, listener: ConnectionListener, **options: Any

@@ -9,7 +9,7 @@ from functools import partial
 from random import Random
 
 from orbitmesh.bench.arrivals import Arrival
-from orbitmesh.bench.clients.conversation import Conversation, draw_zipf_rank
+from orbitmesh.bench.clients.conversation import Conversation, SystemPrompt, draw_zipf_rank
 from orbitmesh.bench.clients.stream_client import StreamClient
 from orbitmesh.bench.clients.transport import ChatRequest, Transport
 from orbitmesh.bench.history import Record
@@ -30,6 +30,7 @@ class Session:
     conversation: Conversation
     station: int
     end_s: float
+    key_index: int
 
 
 @dataclass(frozen=True)
@@ -40,6 +41,7 @@ class SavedStream:
     sent_s: float
     replay_token_limit: float
     """The number of tokens after which a replay can stop, or inf to read until [DONE]."""
+    key_index: int
 
 
 def get_emulated_retention(scenario: Scenario) -> float:
@@ -63,6 +65,8 @@ class SessionRunner:
         self._workload = workload
         self._scenario = scenario
         self._tokenizer = tokenizer
+        self._system_prompt = SystemPrompt(workload, tokenizer, scenario.service.context_limit)
+        self._key_indexes = itertools.cycle(range(workload.api_key_count))
         self._add_record = add_record
         self._is_stopped = False
         self._request_ids = itertools.count()
@@ -99,7 +103,7 @@ class SessionRunner:
             self._replayed_streams[stream.request_id] = stream
             self.clients[stream.request_id] = StreamClient(
                 transport,
-                ChatRequest(stream.request_id, messages=[], max_tokens=None),
+                ChatRequest(stream.request_id, messages=[], max_tokens=None, key_index=stream.key_index),
                 (stream.station + 1) % transport.station_count,
                 self._record_request,
                 lambda _text: None,
@@ -125,7 +129,8 @@ class SessionRunner:
     def _create_session(self, random: Random, end_s: float) -> Session:
         workload, context_limit = self._workload, self._scenario.service.context_limit
         station = draw_zipf_rank(self._transport.station_count, workload.station_exponent, random)
-        return Session(Conversation(workload, self._tokenizer, context_limit, random), station, end_s)
+        conversation = Conversation(workload, self._tokenizer, context_limit, random, self._system_prompt)
+        return Session(conversation, station, end_s, next(self._key_indexes))
 
     def _send_arrival(self, index: int, arrival: Arrival) -> None:
         """Its session has already ended, and so sends neither a retry nor another turn."""
@@ -146,6 +151,7 @@ class SessionRunner:
         self._start_client(session, request)
 
     def _start_client(self, session: Session, request: ChatRequest) -> None:
+        request = replace(request, key_index=session.key_index)
         self.clients[request.request_id] = StreamClient(
             self._transport, request, session.station, partial(self._finish_turn, session), self._count_token
         )
@@ -175,7 +181,9 @@ class SessionRunner:
         if record.stream_id is None:
             return
         token_count = math.inf if record.outcome == "completed" else len(record.token_ids)
-        stream = SavedStream(record.request_id, record.stream_id, client.station, record.sent_s, token_count)
+        stream = SavedStream(
+            record.request_id, record.stream_id, client.station, record.sent_s, token_count, session.key_index
+        )
         if record.outcome != "completed":
             self._unfinished_streams.append(stream)
         elif len(record.connections) > 1:

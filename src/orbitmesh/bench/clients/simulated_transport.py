@@ -17,6 +17,11 @@ Opener = Callable[[Station, StreamListener, float], Cancellable | None]
 """The third argument is the time that the request has waited for a paused station."""
 
 
+def get_scope(key_index: int) -> str:
+    """The first key has the scope of a cluster without API keys."""
+    return f"key-{key_index}" if key_index else ""
+
+
 class SimulatedConnection:
     """Events reach the client through a timer, so that the client never re-enters the station."""
 
@@ -128,6 +133,7 @@ class SimulatedTransport:
             ignore_eos=request.ignore_eos,
             return_trace=request.return_trace,
             sampling=request.sampling,
+            scope=get_scope(request.key_index),
             idempotency_key=f"{self.start_time}-{request.request_id}",
         )
         context_limit = get_context_limit(self._simulation.context)
@@ -143,13 +149,13 @@ class SimulatedTransport:
         return self._open_connection(station, listener, open_stream)
 
     def resume_stream(
-        self, station: int, stream_id: str, starting_after: int, listener: ConnectionListener
+        self, station: int, stream_id: str, starting_after: int, listener: ConnectionListener, key_index: int
     ) -> Cancellable:
         return self._open_connection(
             station,
             listener,
             lambda node, connection, elapsed_s: node.streams.resume_stream(
-                stream_id, "", starting_after, connection, elapsed_s=elapsed_s
+                stream_id, get_scope(key_index), starting_after, connection, elapsed_s=elapsed_s
             ),
         )
 

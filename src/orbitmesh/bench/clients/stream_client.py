@@ -77,7 +77,9 @@ class StreamClient(ResumingClient):
         if self.stream_id is None:
             return transport.create_stream(self.station, self.request, self)
         starting_after = record.sequence_numbers[-1] if record.sequence_numbers else -1
-        return transport.resume_stream(self.station, self.stream_id, starting_after, self)
+        return transport.resume_stream(
+            self.station, self.stream_id, starting_after, self, self.request.key_index
+        )
 
     def _record_ending(self, ending: Ending) -> None:
         connection = self.record.connections[-1]

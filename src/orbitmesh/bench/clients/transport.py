@@ -24,6 +24,8 @@ class ChatRequest:
     """What sampling.grammar was made from. An HTTP request has this instead."""
     known_token_count: int | None = None
     """After an absence, the leading prompt tokens whose KV rows the previous turn has computed."""
+    key_index: int = 0
+    """Selects one of the transport's API keys."""
 
 
 class ConnectionListener(Protocol):
@@ -46,5 +48,5 @@ class Transport(Stations, Protocol):
     ) -> Cancellable: ...
 
     def resume_stream(
-        self, station: int, stream_id: str, starting_after: int, listener: ConnectionListener
+        self, station: int, stream_id: str, starting_after: int, listener: ConnectionListener, key_index: int
     ) -> Cancellable: ...

@@ -1,6 +1,7 @@
 """`orbitmesh bench`: run a workload against real processes."""
 
 from contextlib import ExitStack
+from pathlib import Path
 from typing import Annotated
 
 import typer
@@ -22,6 +23,10 @@ def run_benchmark(
     ] = None,
     store: Annotated[str | None, typer.Option("--store", help="As for `orbitmesh up`.")] = None,
     api_key: ApiKeyOption = None,
+    keys_path: Annotated[
+        Path | None,
+        typer.Option("--api-keys", metavar="FILE", help="The sessions' keys, as for `orbitmesh up`."),
+    ] = None,
 ) -> None:
     """Start a cluster, run a workload, verify every token, and write a report and the client history."""
     from orbitmesh.bench.cluster import start_cluster
@@ -29,6 +34,7 @@ def run_benchmark(
     from orbitmesh.bench.http_run import run_http_workload
     from orbitmesh.bench.progress import show_progress
     from orbitmesh.bench.reports.results import Results
+    from orbitmesh.bench.session_keys import create_key_file, load_session_keys
     from orbitmesh.runtime.host.ports import find_free_ports
     from orbitmesh.scenario.loading import load_scenario
 
@@ -55,16 +61,24 @@ def run_benchmark(
     for placement in placements:
         history_path = results.get_history_path(placement)
         with ExitStack() as stack:
-            admin_url = url
+            admin_url, path = url, keys_path
+            if url is None and path is None and workload.api_key_count > 1:
+                path = stack.enter_context(create_key_file(workload.api_key_count))
+            api_keys = load_session_keys(path, workload)
             if admin_url is None:
                 admin_port = find_free_ports(len(scenario.ground.stations) + 1)
                 log_path = results.directory / f"cluster-{placement}.log"
+                key_arguments = [f"--api-keys={path}"] if path else []
                 cluster = start_cluster(
-                    [*arguments, f"--placement={placement}"], admin_port + 1, admin_port, log_path, api_key
+                    [*arguments, *key_arguments, f"--placement={placement}"],
+                    admin_port + 1,
+                    admin_port,
+                    log_path,
+                    api_key,
                 )
                 admin_url = stack.enter_context(cluster).admin_url
             report_progress = stack.enter_context(show_progress(workload.duration_s))
-            run_http_workload(admin_url, workload, history_path, report_progress, api_key, model)
+            run_http_workload(admin_url, workload, history_path, report_progress, api_key, model, api_keys)
         results.add_history(history_path)
     results.print_summary(options.as_json)
     raise typer.Exit(0 if results.has_passed else 1)

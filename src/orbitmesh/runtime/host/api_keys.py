@@ -45,8 +45,8 @@ class KeyFile(BaseModel):
     keys: tuple[NamedKey, ...] = Field(max_length=MAX_KEY_COUNT)
 
 
-def load_accounts(path: Path) -> dict[str, Account]:
-    """Return the accounts by scope. No error quotes a value of the file, which could be a key."""
+def load_keys(path: Path) -> tuple[NamedKey, ...]:
+    """No error quotes a value of the file, which could be a key."""
     source = f"--api-keys {path}"
     with suppress(OSError):  # read_toml_file reports it.
         if path.stat().st_size > MAX_FILE_BYTES or not path.is_file():
@@ -55,7 +55,6 @@ def load_accounts(path: Path) -> dict[str, Account]:
         entries = KeyFile.model_validate(read_toml_file(path, source)).keys
     except ValidationError as error:
         raise UsageError(f"{source}: {describe_validation_error(error, KeyFile, is_secret=True)}") from None
-    accounts: dict[str, Account] = {}
     first_indexes: dict[tuple[str, str], int] = {}
     for index, entry in enumerate(entries):
         for field in ("name", "key"):
@@ -63,8 +62,15 @@ def load_accounts(path: Path) -> dict[str, Account]:
                 raise UsageError(
                     f"{source}: keys[{index}].{field} equals that of keys[{other}]; make it unique"
                 )
-        accounts[compute_scope(entry.key.encode())] = Account(**entry.model_dump(exclude={"key"}))
-    return accounts
+    return entries
+
+
+def load_accounts(path: Path) -> dict[str, Account]:
+    """Return the accounts by scope."""
+    return {
+        compute_scope(entry.key.encode()): Account(**entry.model_dump(exclude={"key"}))
+        for entry in load_keys(path)
+    }
 
 
 class HostKeys:

@@ -87,8 +87,12 @@ class LayerRows:
 class StreamRows:
     """One stream's token ids, and its rows in the layers that this satellite serves."""
 
-    def __init__(self, chain_root: bytes, capacity: int) -> None:
+    def __init__(
+        self, chain_root: bytes, capacity: int, public_root: bytes = b"", public_row_count: int = 0
+    ) -> None:
         self.chain_root = chain_root
+        self._public_root = public_root
+        self._public_row_count = public_row_count
         self.token_ids = np.full(capacity, UNKNOWN_TOKEN_ID, np.int32)
         self.capacity: Final = capacity
         self._ids = self.token_ids.data
@@ -129,7 +133,8 @@ class StreamRows:
 
     def get_chain_digest(self, row_count: int) -> bytes:
         """Return the identity of the first row_count rows: the model, the scope and the token ids."""
-        return hashlib.blake2b(self._ids[:row_count], key=self.chain_root, digest_size=16).digest()
+        root = self.chain_root if row_count > self._public_row_count else self._public_root
+        return hashlib.blake2b(self._ids[:row_count], key=root, digest_size=16).digest()
 
 
 class KvCache:
@@ -149,10 +154,9 @@ class KvCache:
         """
         stream, capacity = self._streams.get(request.stream_id), request.row_capacity
         if stream is None:
-            root = hashlib.sha256(
-                f"{request.model or self._context.model_digest}/{request.scope}".encode()
-            ).digest()
-            stream = StreamRows(root, capacity)
+            public_root = hashlib.sha256((request.model or self._context.model_digest).encode()).digest()
+            root = hashlib.sha256(public_root + request.scope.encode()).digest()
+            stream = StreamRows(root, capacity, public_root, request.public_row_count)
         new_layers = [layer for layer in layers if layer not in stream.layers]
         row_count = max(count_reserved_rows(len(request.token_ids), capacity), stream.reserved_count)
         source_id = request.source.stream_id if request.source else None

@@ -113,4 +113,5 @@ def create_hold_request(
         prefill,
         None if prefill and owner.prompt_logprobs.is_complete else owner.get_sampling(),
         stream.model,
+        stream.public_row_count,
     )

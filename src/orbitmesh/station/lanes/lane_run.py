@@ -242,6 +242,7 @@ class LaneRun:
                     position,
                     sampling=self._sampling,
                     model=request.model,
+                    public_row_count=request.public_row_count,
                 )
         return requests
 
