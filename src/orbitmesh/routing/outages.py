@@ -24,6 +24,7 @@ class OutageNotices:
         self._notice = _NO_NOTICE
         self._expiry_timer: Cancellable | None = None
         network.subscribe(OutageNotice, self._handle_notice)
+        network.subscribe_link_changes(self._handle_link_change)
 
     def announce_outage(self, satellites: frozenset[int]) -> None:
         """Start a flood at every station if satellites differs from the last notice, or that is old."""
@@ -52,6 +53,11 @@ class OutageNotices:
         for neighbor in self._network.list_usable_neighbors():
             if neighbor != sender and neighbor in satellites:
                 self._network.send(neighbor, notice)
+
+    def _handle_link_change(self, neighbor: int, is_usable: bool) -> None:
+        """The flood has missed this link, which may lead into the lost region."""
+        if is_usable and self._notice.satellites and neighbor in self._context.nodes.satellites:
+            self._network.send(neighbor, self._notice)
 
     def _apply_notice(self, notice: OutageNotice) -> None:
         self._notice = notice

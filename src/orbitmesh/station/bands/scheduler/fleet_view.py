@@ -10,6 +10,7 @@ from orbitmesh.orbit.link_graph import search_tree
 from orbitmesh.placement.bands.planner import get_ring_links
 from orbitmesh.placement.plan import LanePlan
 from orbitmesh.protocol.link_messages import LINK_REPORT_INTERVAL_S, LinkReport
+from orbitmesh.station.bands.scheduler.silent_regions import SilentRegions
 
 REFRESH_INTERVAL_S = 2.0
 PLANNING_HORIZON_S = 20.0
@@ -43,6 +44,8 @@ class FleetView:
         self._reports: dict[int, tuple[float, LinkReport]] = {}
         self._suspect_times: dict[int, float] = {}
         self._drained_nodes: frozenset[int] = frozenset()
+        self._regions = SilentRegions(contact_plan)
+        self._interior: frozenset[int] = frozenset()
         self.refresh_links(now)
 
     def refresh_links(self, now: float) -> None:
@@ -96,6 +99,17 @@ class FleetView:
         self._is_stale = self._is_stale or bool(bands)
         return bands
 
+    def update_regions(self, now: float) -> set[int]:
+        """Find the satellites that silent ones enclose. Return the bands for which that is a change."""
+        reporters = [key for key, (_, report) in self._reports.items() if report.silent_neighbors]
+        self.get_usable()
+        interior = self._regions.find_interior(
+            reporters, self.find_silent_satellites(), self._reported_link_delays, now
+        )
+        bands, self._interior = self._get_bands(interior ^ self._interior), interior
+        self._is_stale = bool(bands)
+        return bands
+
     def get_usable(self) -> np.ndarray:
         """Return whether each satellite is believed to work, by id."""
         if self._is_stale:
@@ -103,7 +117,7 @@ class FleetView:
         return self._is_usable
 
     def get_lost(self) -> frozenset[int]:
-        """Return the satellites that are silent or cut off."""
+        """Return the satellites that are silent, enclosed by silent ones, or cut off."""
         self.get_usable()
         return frozenset(self._lost)
 
@@ -174,18 +188,25 @@ class FleetView:
 
     def _apply_failures(self) -> None:
         self._is_stale = False
-        graph, delays = self._contact_plan.graph, self._link_delays.copy()
+        delays = self._link_delays.copy()
         self._lost = set(self._dead_satellites | self.find_silent_satellites())
         for _, report in self._reports.values():
             for neighbor in report.failed_neighbors:
                 delays[self._contact_plan.get_link_index(report.satellite, neighbor)] = np.inf
-        for satellite in self._lost:
-            delays[graph.links[graph.offsets[satellite] : graph.offsets[satellite + 1]]] = np.inf
+        self._reported_link_delays = delays = self._remove_links(delays, self._lost)
+        self._lost |= self._interior
+        delays = self._remove_links(delays, self._interior)
         self._live_link_delays, self._live_delays = delays, np.append(delays, np.inf)[self._links]
         self._lost.update(np.flatnonzero(self._find_cut_off_satellites()).tolist())
         self._is_usable = np.ones(self.satellite_count, bool)
         avoided = self._lost.union(self._suspect_times, self._drained_nodes)
         self._is_usable[list(avoided.intersection(self.coordinates))] = False
+
+    def _remove_links(self, delays: FloatArray, satellites: Iterable[int]) -> FloatArray:
+        graph, delays = self._contact_plan.graph, delays.copy()
+        for satellite in satellites:
+            delays[graph.links[graph.offsets[satellite] : graph.offsets[satellite + 1]]] = np.inf
+        return delays
 
     def _find_cut_off_satellites(self) -> np.ndarray:
         """Return whether each satellite lacks a route to the stations, or to a linked pair of some ring.

@@ -80,6 +80,7 @@ class BandScheduler:
 
     def schedule(self, now: float) -> Iterator[None]:
         """Bring every stream's placement up to date."""
+        self._allocator.invalidate_bands(self.view.update_regions(now))
         streams = [stream for streams in self._streams.values() for stream in streams.values()]
         yield from self._admission.assign_waiting_streams(streams)
         # A later link report marks its bands for the next call.
