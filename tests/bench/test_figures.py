@@ -58,6 +58,23 @@ def test_worst_minute_and_resume_gaps_locate_a_fault(tiny_model):
     assert (fault["resume_gap_ms"]["p50"], fault["resume_gap_ms"]["max"]) == (3000, 51000)
 
 
+def test_recovery_figures_cover_the_exposed_streams_and_the_worst_window(tiny_model):
+    requests = [
+        create_request(tiny_model, list(range(1, 120))),
+        create_request(tiny_model, [*range(1, 61), *range(85, 120)], 1),
+        create_request(tiny_model, [59, 60, 65], 2),
+        create_request(tiny_model, [59, 60], 3, ended_s=62, **UNFINISHED),
+    ]
+    for request in requests:
+        request.stream_id = f"chatcmpl-{request.request_id}abc"
+    history = create_test_history(tiny_model, requests, duration_s=120)
+    body = {"action": "kill", "nodes": ["sat-00-00"]}
+    history.faults.append(FaultRecord(time_s=60, fault=body, exposed_streams=["1a", "2a", "3a"]))
+    (fault,) = compute_figures(history, set())["faults"]
+    assert (fault["exposed_count"], fault["recovered_shares"]) == (3, {"10_s": 1 / 3, "30_s": 2 / 3})
+    assert (fault["lowest_output_tokens_per_s"], fault["lowest_output_share"]) == (1.05, 0.508)
+
+
 def test_host_figures_use_wall_time_and_flag_lateness(tiny_model):
     history = create_test_history(tiny_model, [], overrides=["emulation.time_scale=2"])
     history.header.driver, history.footer.lateness_p99_ms = "processes", 5.1

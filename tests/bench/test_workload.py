@@ -67,7 +67,10 @@ def test_shorter_duration_limits_ramp_and_warmup():
         ("sessions = ", "TOML syntax"),
         (VALID_TEXT + "session = 2", "session = 2 has an unknown key; did you mean sessions"),
         (VALID_TEXT + "warmup_s = 5", "warmup_s = 5.0 must be less"),
-        (VALID_TEXT + "[[faults]]\nat_s = 1\naction = 'cut'\nnodes = ['a']", r"faults\[0\]: .* one of links"),
+        (
+            VALID_TEXT + "[[faults]]\nat_s = 1\naction = 'kill'\nlink_share = 1",
+            r"faults\[0\]: .* one of nodes",
+        ),
     ],
 )
 def test_invalid_file_names_the_key(tmp_path, text, message):

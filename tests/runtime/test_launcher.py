@@ -79,7 +79,8 @@ def test_admin_api_refuses_foreign_requests(cluster, headers):
     ("body", "message"),
     [
         ('{"action": "melt", "nodes": ["sat-00-00"]}', "action = 'melt'"),
-        ('{"action": "cut", "nodes": ["sat-00-00"]}', "non-empty 'links'"),
+        ('{"action": "drop", "nodes": ["sat-00-00"]}', "non-empty 'links'"),
+        ('{"action": "cut", "nodes": ["controller-0"]}', "only satellites and stations"),
         ('{"action": "wipe", "nodes": ["store-0"]}', "no replica"),
         ('{"action": "kill", "nodes": ["store-2"]}', "has no process"),
         ("{", "Invalid JSON"),

@@ -1,5 +1,6 @@
 """Resolves the selectors of a scheduled fault to the nodes and links of a running cluster."""
 
+from collections.abc import Sequence
 from itertools import chain
 from random import Random
 from typing import Any
@@ -8,6 +9,7 @@ from orbitmesh.bench.workload import ScheduledFault, Workload
 from orbitmesh.emulation.faults import Fault
 from orbitmesh.errors import UsageError
 from orbitmesh.orbit.contact_plan import ContactPlan
+from orbitmesh.placement.plan import LanePlan
 from orbitmesh.scenario.nodes import NodeDirectory
 from orbitmesh.scenario.settings import Scenario
 
@@ -28,16 +30,58 @@ def validate_fault_targets(workload: Workload, scenario: Scenario) -> None:
 
 
 def resolve_fault(
-    scheduled: ScheduledFault, scenario: Scenario, status: dict[str, Any], random: Random
+    scheduled: ScheduledFault,
+    scenario: Scenario,
+    status: dict[str, Any],
+    random: Random,
+    plans: Sequence[LanePlan] = (),
 ) -> Fault:
-    """Raise UsageError if a selector matches nothing in status, the JSON of GET /status."""
-    nodes = list(scheduled.nodes) or _select_nodes(scheduled, scenario, status, random)
+    """Raise UsageError if a selector matches nothing in status, the JSON of GET /status.
+
+    select = "region" also needs plans, in the order of their epochs.
+    """
+    if scheduled.select == "region":
+        nodes = _select_region(scheduled.count, NodeDirectory(scenario), status, plans)
+    else:
+        nodes = list(scheduled.nodes) or _select_nodes(scheduled, scenario, status, random)
     links = list(scheduled.links) or _select_links(scheduled, scenario, status, random)
     if not nodes and not links:
         raise UsageError("the selector matches no running node or scheduled link")
     return Fault(
         action=scheduled.action, nodes=tuple(nodes), links=tuple(links), duration_s=scheduled.duration_s
     )
+
+
+def list_exposed_streams(fault: Fault, scenario: Scenario, status: dict[str, Any]) -> list[str]:
+    """Return the id prefixes of the decoding streams whose station or computing satellites fault names."""
+    targets = set(map(NodeDirectory(scenario).get_id, fault.nodes))
+    return [
+        stream["id"]
+        for node in status["nodes"]
+        if node["state"] == "running"
+        for stream in node["details"].get("streams", ())
+        if stream["state"] == "decoding"
+        and (
+            node["name"] in fault.nodes
+            or targets.intersection(
+                chain(*node["details"]["lane_groups"].get(str(stream["lane"]), [stream["holders"]]))
+            )
+        )
+    ]
+
+
+def _select_region(
+    count: int, directory: NodeDirectory, status: dict[str, Any], plans: Sequence[LanePlan]
+) -> list[str]:
+    """Return the satellites of the count adjacent bands in which the most lanes decode."""
+    latest_plans = {plan.lane: plan for plan in plans if plan.decode_mode == "band"}
+    if count > len(latest_plans):
+        raise UsageError(
+            f"select = 'region' has count = {count}, and the cluster has {len(latest_plans)} bands"
+        )
+    bands = [list(map(directory.get_name, plan.stage_indexes)) for _, plan in sorted(latest_plans.items())]
+    regions = [set(chain(*bands[index : index + count])) for index in range(len(bands) - count + 1)]
+    return sorted(max(regions, key=lambda names: sum(lane[0][0] in names for lane in status["band_lanes"])))
 
 
 def _select_nodes(

@@ -84,6 +84,8 @@ class FaultRecord(msgspec.Struct, tag="fault", kw_only=True):
     """The body of POST /faults."""
     error: str | None = None
     """Why the fault was not injected."""
+    exposed_streams: list[str] = []
+    """The id prefixes of the streams that were decoding on the fault's nodes, or through its station."""
 
 
 class RolloutRecord(msgspec.Struct, tag="rollout", kw_only=True):

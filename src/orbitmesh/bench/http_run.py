@@ -16,7 +16,7 @@ import numpy as np
 from orbitmesh.bench.clients.admin import AdminClient
 from orbitmesh.bench.clients.http_transport import HttpTransport
 from orbitmesh.bench.clients.sessions import REPLAY_TIMEOUT_S, SessionRunner
-from orbitmesh.bench.fault_targets import resolve_fault, validate_fault_targets
+from orbitmesh.bench.fault_targets import list_exposed_streams, resolve_fault, validate_fault_targets
 from orbitmesh.bench.gaps import compute_percentile
 from orbitmesh.bench.history import FaultRecord, Record, RolloutRecord, encode_record
 from orbitmesh.bench.progress import ProgressCallback
@@ -26,6 +26,7 @@ from orbitmesh.client.http_stations import create_http_session
 from orbitmesh.errors import UsageError
 from orbitmesh.model.checkpoint.hub import resolve_source
 from orbitmesh.model.checkpoint.loading import Checkpoint, load_checkpoint
+from orbitmesh.placement.plan import LanePlan
 from orbitmesh.runtime.host.ports import raise_descriptor_limit
 from orbitmesh.scenario.nodes import NodeDirectory
 from orbitmesh.scenario.settings import Scenario
@@ -168,8 +169,12 @@ class HttpRun:
             await self._transport.sleep_until(time_s)
             record = FaultRecord(time_s=time_s, fault={"action": scheduled.action})
             try:
+                plans = []
+                if scheduled.select == "region":
+                    plans = await self._admin.request_json("/plans", result_type=list[LanePlan])
                 status = await self._admin.request_json("/status")
-                fault = resolve_fault(scheduled, self._scenario, status, random)
+                fault = resolve_fault(scheduled, self._scenario, status, random, plans)
+                record.exposed_streams = list_exposed_streams(fault, self._scenario, status)
                 record.time_s, record.fault = self._transport.get_time(), fault.model_dump(mode="json")
                 await self._admin.request_json("/faults", record.fault)
             except UsageError as error:

@@ -7,15 +7,18 @@ from contextlib import contextmanager
 from random import Random
 from typing import cast
 
+import msgspec
+
 from orbitmesh.bench.clients.sessions import REPLAY_TIMEOUT_S, SessionRunner
 from orbitmesh.bench.clients.simulated_transport import SimulatedTransport
-from orbitmesh.bench.fault_targets import resolve_fault, validate_fault_targets
+from orbitmesh.bench.fault_targets import list_exposed_streams, resolve_fault, validate_fault_targets
 from orbitmesh.bench.history import FaultRecord, History, Record, RolloutRecord, create_history
 from orbitmesh.bench.progress import ProgressCallback
 from orbitmesh.bench.recorder import SAMPLE_INTERVAL_S, ClusterRecorder
 from orbitmesh.bench.workload import ScheduledFault, ScheduledRollout, Workload
 from orbitmesh.errors import UsageError
 from orbitmesh.model.checkpoint.loading import Checkpoint, load_checkpoint
+from orbitmesh.placement.plan import LanePlan
 from orbitmesh.runtime.simulator.simulation import Simulation
 from orbitmesh.station.node import Station
 
@@ -57,7 +60,9 @@ def simulate_workload(
     def inject_fault(scheduled: ScheduledFault) -> None:
         record = FaultRecord(time_s=transport.get_time(), fault={"action": scheduled.action})
         try:
-            fault = resolve_fault(scheduled, scenario, simulation.get_status(), random)
+            status, plans = simulation.get_status(), msgspec.convert(simulation.get_plans(), list[LanePlan])
+            fault = resolve_fault(scheduled, scenario, status, random, plans)
+            record.exposed_streams = list_exposed_streams(fault, scenario, status)
             record.fault = fault.model_dump(mode="json")
             simulation.inject_fault(fault)
         except UsageError as error:

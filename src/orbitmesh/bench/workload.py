@@ -108,7 +108,7 @@ class ScheduledFault(Section):
     interval_s: float | None = Field(default=None, ge=1)
     """If set, the fault is repeated at this interval, and its selector is resolved each time."""
     nodes: tuple[str, ...] = ()
-    select: Literal["busiest", "random", "leader", "members", "holders", "plane"] | None = None
+    select: Literal["busiest", "random", "leader", "members", "holders", "plane", "region"] | None = None
     role: Literal["satellite", "station", "controller", "store"] = "satellite"
     count: int = Field(default=1, ge=1)
     links: tuple[tuple[str, str], ...] = ()
@@ -118,13 +118,15 @@ class ScheduledFault(Section):
     @model_validator(mode="after")
     def check_target(self) -> Self:
         node_keys, link_keys = ("nodes", "select"), ("links", "between_planes", "link_share")
-        allowed_keys = link_keys if self.action == "cut" else node_keys
+        allowed_keys = link_keys + node_keys if self.action == "cut" else node_keys
         given_keys = [key for key in node_keys + link_keys if getattr(self, key)]
         if len(given_keys) != 1 or given_keys[0] not in allowed_keys:
             raise ValueError(f"action = {self.action!r} needs exactly one of {', '.join(allowed_keys)}")
+        if self.action == "cut" and self.role not in ("satellite", "station"):
+            raise ValueError("action = 'cut' needs role = 'satellite' or 'station'")
         if self.select == "leader" and self.role != "controller":
             raise ValueError("select = 'leader' needs role = 'controller'")
-        if self.select in ("members", "holders", "plane") and self.role != "satellite":
+        if self.select in ("members", "holders", "plane", "region") and self.role != "satellite":
             raise ValueError(f"select = {self.select!r} needs role = 'satellite'")
         return self
 

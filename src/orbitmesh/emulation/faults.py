@@ -15,7 +15,6 @@ from orbitmesh.scenario.nodes import NodeDirectory
 FaultAction = Literal["kill", "pause", "wipe", "isolate", "cut", "drop"]
 NodeState = Literal["running", "paused", "killed"]
 
-LINK_ACTIONS = ("cut", "drop")
 KILL_ACTIONS = ("kill", "wipe")
 MAX_ACTIVE_FAULT_COUNT = 4096
 MAX_ENDED_FAULT_COUNT = 16
@@ -24,8 +23,8 @@ MAX_ENDED_FAULT_COUNT = 16
 class Fault(BaseModel):
     """The body of POST /faults.
 
-    `cut` takes a link down, and both ends detect it. `drop` loses the frames from the first node of
-    each pair to the second, and neither end detects it.
+    `cut` takes links down, or every present and later link of nodes, and both ends detect it. `drop` loses
+    the frames from the first node of each pair to the second, and neither end detects it.
     """
 
     model_config = ConfigDict(frozen=True, extra="forbid")
@@ -37,7 +36,11 @@ class Fault(BaseModel):
 
     @model_validator(mode="after")
     def check_targets(self) -> Self:
-        expected, unexpected = ("links", "nodes") if self.action in LINK_ACTIONS else ("nodes", "links")
+        if self.action == "cut":
+            if bool(self.nodes) == bool(self.links):
+                raise ValueError("action=cut requires either a non-empty 'links' or a non-empty 'nodes'")
+            return self
+        expected, unexpected = ("links", "nodes") if self.action == "drop" else ("nodes", "links")
         if not getattr(self, expected) or getattr(self, unexpected):
             raise ValueError(f"action={self.action} requires a non-empty '{expected}' and no '{unexpected}'")
         return self
@@ -63,6 +66,10 @@ class FaultRecord(msgspec.Struct, frozen=True):
     start_time: float
     end_time: float
 
+    @property
+    def cuts_nodes(self) -> bool:
+        return self.action == "cut" and not self.links
+
 
 class LinkFaults(msgspec.Struct, frozen=True):
     """The faults on one node's traffic."""
@@ -70,6 +77,10 @@ class LinkFaults(msgspec.Struct, frozen=True):
     cut_neighbors: frozenset[int] = frozenset()
     dropped_sources: frozenset[int] = frozenset()
     is_isolated: bool = False
+    are_all_links_cut: bool = False
+
+    def is_cut(self, neighbor: int) -> bool:
+        return self.are_all_links_cut or neighbor in self.cut_neighbors
 
 
 def create_fault_record(
@@ -82,6 +93,11 @@ def create_fault_record(
         raise UsageError(
             f"nodes={list(fault.nodes)}: the embedded store has no replica and cannot be wiped; "
             "use action=kill, or start the cluster with --store etcd"
+        )
+    if fault.action == "cut" and max(nodes, default=0) >= directory.stations.stop:
+        raise UsageError(
+            f"nodes={list(fault.nodes)}: only satellites and stations have links to cut; "
+            "use action=isolate for a controller or a store"
         )
     links = frozenset((directory.get_id(a), directory.get_id(b)) for a, b in fault.links)
     for link in links:
@@ -128,6 +144,17 @@ def can_link(context: NodeContext, a: int, b: int) -> bool:
     )
 
 
+def list_affected_nodes(record: FaultRecord, context: NodeContext) -> list[int]:
+    """Return the nodes whose state or LinkFaults depend on record."""
+    nodes = set(record.nodes)
+    for node in record.nodes if record.cuts_nodes else ():
+        if node in context.nodes.stations:
+            nodes.update(context.nodes.satellites)
+        else:
+            nodes.update(context.nodes.stations, context.contact_plan.get_neighbors(node))
+    return sorted(nodes)
+
+
 class ActiveFaults:
     """The faults in effect. They may overlap: a node recovers when the last one on it has ended."""
 
@@ -153,16 +180,23 @@ class ActiveFaults:
     def get_link_faults(self, node: int) -> LinkFaults:
         cut_neighbors: set[int] = set()
         dropped_sources: set[int] = set()
-        is_isolated = False
+        is_isolated = are_all_links_cut = False
         for record in self.records.values():
             if node not in record.nodes:
+                cut_neighbors.update(record.nodes if record.cuts_nodes else ())
                 continue
+            are_all_links_cut |= record.cuts_nodes
             is_isolated |= record.action == "isolate"
             if record.action == "cut":
                 cut_neighbors.update(a if b == node else b for a, b in record.links if node in (a, b))
             elif record.action == "drop":
                 dropped_sources.update(a for a, b in record.links if b == node)
-        return LinkFaults(frozenset(cut_neighbors), frozenset(dropped_sources), is_isolated)
+        return LinkFaults(
+            frozenset(cut_neighbors), frozenset(dropped_sources), is_isolated, are_all_links_cut
+        )
+
+    def get_cut_nodes(self) -> set[int]:
+        return {node for record in self.records.values() if record.cuts_nodes for node in record.nodes}
 
     def get_cut_links(self) -> set[frozenset[int]]:
         return {

@@ -77,7 +77,6 @@ class Links:
         if faults == self.faults:
             return
         self.faults = faults
-        self.counts.has_faults = self._has_faults = faults != LinkFaults()
         if self._change_timer is not None:
             self._change_timer.cancel()
             self._handle_change()
@@ -162,7 +161,7 @@ class Links:
         """Pass frame to the node, unless a fault that the sender could not foresee has lost it."""
         if self._has_faults:
             faults = self.faults
-            if faults.is_isolated or neighbor in faults.cut_neighbors or neighbor in faults.dropped_sources:
+            if faults.is_isolated or faults.is_cut(neighbor) or neighbor in faults.dropped_sources:
                 return
         self._node.handle_frame(neighbor, frame)
 
@@ -232,7 +231,7 @@ class Links:
 
     def _is_live_during(self, neighbor: int, start_time: float, end_time: float) -> bool:
         return (
-            neighbor not in self.faults.cut_neighbors
+            not self.faults.is_cut(neighbor)
             and self._contact_plan.is_scheduled(self._node_id, neighbor, start_time)
             and self._contact_plan.is_scheduled(self._node_id, neighbor, end_time)
             and not self._failure_draw.is_failed(self._node_id, neighbor, start_time, end_time)
@@ -244,10 +243,16 @@ class Links:
     def _update_links(self, detection_delay_s: float) -> None:
         node_id, time = self._node_id, self._clock.time
         scheduled_neighbors = self._contact_plan.get_scheduled_neighbors(node_id, time)
+        # Every satellite knows of a station's cut. Only those in its view leave the compiled loop for that.
+        self.counts.has_faults = self._has_faults = (
+            self.faults.is_isolated
+            or bool(self.faults.dropped_sources)
+            or any(self.faults.is_cut(neighbor) for neighbor in scheduled_neighbors)
+        )
         live_neighbors = {
             neighbor
             for neighbor in scheduled_neighbors
-            if neighbor not in self.faults.cut_neighbors
+            if not self.faults.is_cut(neighbor)
             and not self._failure_draw.is_failed(node_id, neighbor, time, time)
         }
         for neighbor in sorted(live_neighbors ^ self._live_neighbors):

@@ -17,6 +17,8 @@ HOST_LIMIT_LATENESS_MS = 5.0
 MINUTE_S = 60.0
 FAULT_WINDOW_S = 10.0
 AFFECTED_GAP_RATIO = 1.5
+RECOVERY_LIMITS_S = (10, 30)
+OUTPUT_WINDOW_S = 20.0
 PERCENTILES = {"p50": 50, "p90": 90, "p99": 99, "p99.9": 99.9, "max": 100}
 
 
@@ -46,15 +48,18 @@ def compute_figures(history: History, incorrect_request_ids: set[int | None]) ->
         **_compute_cluster_figures(history),
         "minutes": minutes,
         "stations": stations,
-        "faults": [_compute_fault_figures(fault, gaps) for fault in history.faults],
+        "faults": [_compute_fault_figures(history, fault, gaps) for fault in history.faults],
     }
 
 
 def count_tokens(history: History, boundaries_s: Sequence[float]) -> list[int]:
     """Return the number of tokens that arrived after each boundary, and no later than the next."""
-    arrivals_s = np.sort(np.concatenate([[], *(request.arrival_times_s for request in history.requests)]))
-    counts: list[int] = np.diff(np.searchsorted(arrivals_s, boundaries_s, side="right")).tolist()
+    counts: list[int] = np.diff(np.searchsorted(_sort_arrivals(history), boundaries_s, side="right")).tolist()
     return counts
+
+
+def _sort_arrivals(history: History) -> NDArray[np.float64]:
+    return np.sort(np.concatenate([[], *(request.arrival_times_s for request in history.requests)]))
 
 
 def collect_first_token_delays(history: History) -> NDArray[np.float64]:
@@ -198,7 +203,7 @@ def _compute_cpu_figures(history: History) -> dict[str, Any]:
     }
 
 
-def _compute_fault_figures(record: FaultRecord, gaps: Gaps) -> dict[str, Any]:
+def _compute_fault_figures(history: History, record: FaultRecord, gaps: Gaps) -> dict[str, Any]:
     """Take each stream's longest gap that overlaps the FAULT_WINDOW_S after the fault."""
     starts_s = gaps.ends_s - gaps.durations_ms / 1000
     indexes = np.flatnonzero((gaps.ends_s > record.time_s) & (starts_s < record.time_s + FAULT_WINDOW_S))
@@ -206,6 +211,10 @@ def _compute_fault_figures(record: FaultRecord, gaps: Gaps) -> dict[str, Any]:
     longest = indexes[np.unique(gaps.request_indexes[indexes], return_index=True)[1]]
     threshold_ms = AFFECTED_GAP_RATIO * (compute_percentile(gaps.durations_ms, 50) or 0)
     affected = longest[gaps.durations_ms[longest] > threshold_ms]
+    prefixes = tuple(record.exposed_streams)
+    stream_ids = [history.requests[index].stream_id or "" for index in gaps.request_indexes[longest]]
+    exposed = longest[np.array([key.rpartition("-")[2].startswith(prefixes) for key in stream_ids], bool)]
+    recovery_times_s = np.where(gaps.is_open[exposed], math.inf, gaps.durations_ms[exposed] / 1000)
     return {
         "time_s": round(record.time_s, 3),
         "description": _describe_fault(record.fault),
@@ -215,7 +224,29 @@ def _compute_fault_figures(record: FaultRecord, gaps: Gaps) -> dict[str, Any]:
         "affected_count": len(affected),
         "resumed_count": int(np.count_nonzero(~gaps.is_open[affected])),
         "resume_gap_ms": summarize_values(gaps.durations_ms[affected]),
+        "exposed_count": len(exposed),
+        "recovered_shares": {
+            f"{limit_s}_s": float(np.mean(recovery_times_s <= limit_s)) if len(exposed) else None
+            for limit_s in RECOVERY_LIMITS_S
+        },
+        **_compute_output_loss(history, record.time_s),
     }
+
+
+def _compute_output_loss(history: History, fault_time_s: float) -> dict[str, float | None]:
+    """Compare the worst OUTPUT_WINDOW_S after the fault with the MINUTE_S before it, without the warm-up."""
+    start_s = max(history.workload.warmup_s, fault_time_s - MINUTE_S)
+    arrivals_s = _sort_arrivals(history)
+    # The count of a window is least when it starts at the fault, or just after an arrival.
+    starts_s = np.append(fault_time_s, arrivals_s[arrivals_s > fault_time_s])
+    starts_s = starts_s[starts_s + OUTPUT_WINDOW_S <= history.footer.ended_s]
+    counts = np.diff(np.searchsorted(arrivals_s, [starts_s, starts_s + OUTPUT_WINDOW_S], "right"), axis=0)
+    lowest_rate = int(counts.min()) / OUTPUT_WINDOW_S if counts.size else None
+    earlier_count = np.count_nonzero((arrivals_s > start_s) & (arrivals_s <= fault_time_s))
+    share = None
+    if earlier_count and lowest_rate is not None:
+        share = round(lowest_rate * (fault_time_s - start_s) / int(earlier_count), 3)
+    return {"lowest_output_tokens_per_s": lowest_rate, "lowest_output_share": share}
 
 
 def _describe_fault(fault: dict[str, Any]) -> str:

@@ -145,10 +145,15 @@ def _create_fault_table(report: Report) -> TextTable:
             _format_number(fault["time_s"], " s"),
             f"{fault['resumed_count']} of {fault['affected_count']}",
             _format_percentiles(fault["resume_gap_ms"], "p50", "p99"),
+            " / ".join(_format_number(share, "%", 100, 1) for share in fault["recovered_shares"].values())
+            + f" of {fault['exposed_count']}",
+            f"{_format_number(fault['lowest_output_tokens_per_s'], ' tokens/s')} "
+            f"({_format_number(fault['lowest_output_share'], '%', 100)})",
         ]
         for fault in report["faults"]
     ]
-    return TextTable([f"Fault ({report['placement']})", "Time", "Resumed", "Gap p50 / p99 (ms)"], rows)
+    headings = ["Time", "Resumed", "Gap p50 / p99 (ms)", "Token within 10 / 30 s", "Lowest output in 20 s"]
+    return TextTable([f"Fault ({report['placement']})", *headings], rows)
 
 
 def _create_violation_table(report: Report) -> TextTable:

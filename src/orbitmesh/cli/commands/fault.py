@@ -20,7 +20,7 @@ def change_faults(
     action: Literal["kill", "pause", "wipe", "isolate", "cut", "drop", "clear"],
     targets: Annotated[
         list[str] | None,
-        typer.Argument(help="Nodes such as sat-00-01; for cut and drop, links such as sat-00-01:sat-00-02."),
+        typer.Argument(help="Nodes such as sat-00-01, or to cut or drop, links such as sat-00-01:sat-00-02."),
     ] = None,
     duration_s: Annotated[
         float | None,
@@ -29,12 +29,10 @@ def change_faults(
     admin_url: AdminUrlOption = DEFAULT_ADMIN_URL,
     as_json: JsonOption = False,
 ) -> None:
-    """Kill, pause, wipe or isolate nodes, cut links, or silently drop one direction of links.
+    """Kill, pause, wipe or isolate nodes, cut links or nodes, or silently drop one direction of links.
 
     `clear` ends the faults of the given nodes and links, or all faults.
     """
-    from orbitmesh.emulation.faults import LINK_ACTIONS
-
     if action == "clear":
         if duration_s is not None:
             raise UsageError(f"--duration is {duration_s:g}, but `clear` takes effect at once; omit it")
@@ -45,7 +43,7 @@ def change_faults(
     if duration_s is not None and not math.isfinite(duration_s):
         raise UsageError(f"--duration is {duration_s}; give a number of seconds, or omit it for no end")
     body: dict[str, Any] = {"action": action, "duration_s": duration_s, "nodes": targets}
-    if action in LINK_ACTIONS:
+    if action == "drop" or (action == "cut" and any(":" in target for target in targets)):
         body |= {"nodes": [], "links": [parse_link(target) for target in targets]}
     fault = request_admin_api(admin_url, "/faults", body)
     end = "with no end" if duration_s is None else f"for {duration_s:g} s"

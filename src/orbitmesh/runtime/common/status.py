@@ -142,13 +142,15 @@ class StatusBuilder:
         contact_plan = self._deployment.context.contact_plan
         links = contact_plan.links[contact_plan.get_link_delays(time) < math.inf].tolist()
         links += [(station, satellite) for station, satellite, _ in contact_plan.get_ground_links(time)]
-        cut_links = self._faults.get_cut_links()
+        cut_links, cut_nodes = self._faults.get_cut_links(), self._faults.get_cut_nodes()
         is_failed = self._deployment.failure_draw.is_failed
         return [
             {
                 "a": self._nodes.get_name(a),
                 "b": self._nodes.get_name(b),
-                "up": frozenset((a, b)) not in cut_links and not is_failed(a, b, time, time),
+                "up": cut_nodes.isdisjoint((a, b))
+                and frozenset((a, b)) not in cut_links
+                and not is_failed(a, b, time, time),
             }
             for a, b in links
         ]

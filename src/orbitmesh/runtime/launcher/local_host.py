@@ -10,7 +10,13 @@ from collections import OrderedDict
 
 import msgspec
 
-from orbitmesh.emulation.faults import MAX_ACTIVE_FAULT_COUNT, ActiveFaults, FaultRecord, NodeState
+from orbitmesh.emulation.faults import (
+    MAX_ACTIVE_FAULT_COUNT,
+    ActiveFaults,
+    FaultRecord,
+    NodeState,
+    list_affected_nodes,
+)
 from orbitmesh.runtime.common.status import NodeStatus
 from orbitmesh.runtime.host.forking import fork_process
 from orbitmesh.runtime.launcher.cpu_meter import CpuMeter, CpuUsage
@@ -205,7 +211,8 @@ class LocalHost:
         asyncio.get_running_loop().call_later(2 * FAULT_RETENTION_S, self.recent_faults.pop, record.fault_id)
 
     def _apply_faults(self, record: FaultRecord, should_wipe: bool) -> None:
-        for node in sorted(record.nodes & self._local_nodes):
+        nodes = list_affected_nodes(record, self._programs.deployment.context)
+        for node in sorted(self._local_nodes.intersection(nodes)):
             state: NodeState = self.faults.get_node_state(node)
             link_faults = self.faults.get_link_faults(node)
             if node not in self._stores:

@@ -8,7 +8,13 @@ from typing import Any
 
 from orbitmesh.emulation.clock import NodeClock, Timer
 from orbitmesh.emulation.environment import EmulatedEnvironment
-from orbitmesh.emulation.faults import ActiveFaults, Fault, FaultRecord, create_fault_record
+from orbitmesh.emulation.faults import (
+    ActiveFaults,
+    Fault,
+    FaultRecord,
+    create_fault_record,
+    list_affected_nodes,
+)
 from orbitmesh.emulation.node_report import NodeReport
 from orbitmesh.errors import UsageError
 from orbitmesh.model.checkpoint.loading import Checkpoint
@@ -212,7 +218,7 @@ class Simulation:
         self._apply_faults(record)
 
     def _apply_faults(self, record: FaultRecord) -> None:
-        for node in sorted(record.nodes):
+        for node in list_affected_nodes(record, self.context):
             state = self._faults.get_node_state(node)
             if node == self._store_id:
                 self._set_clock_state(self._store_clock, state)
