@@ -1,0 +1,183 @@
+"""Loads one station process through HTTP, with etcd and mock satellites, and prints its CPU use and gaps.
+
+    python -m benchmarks.station_load [--scenario lumara-10x] [--sessions 850] [--set KEY=VALUE]
+
+The sessions start evenly over the ramp, so its rows show every lower load. The mock's gap is 500 ms. A second
+station runs the scheduler, and the other stations do not run. The exit status is 1 if a row after the ramp
+exceeds MAX_CORES or MAX_GAP_MS.
+"""
+
+import argparse
+import asyncio
+import logging
+import os
+import signal
+import socket
+import sys
+import tempfile
+import time
+from contextlib import ExitStack, closing
+from functools import partial
+from pathlib import Path
+
+import numpy as np
+import psutil
+
+from benchmarks.load_meter import LoadMeter, print_row
+from benchmarks.mock_fleet import MockDeployment, MockFleet, list_gateways
+from orbitmesh.api.http.server import serve_api
+from orbitmesh.bench.clients.http_transport import HttpTransport
+from orbitmesh.bench.http_run import suspend_full_collections
+from orbitmesh.client.http_stations import create_http_session
+from orbitmesh.model.checkpoint.loading import load_checkpoint
+from orbitmesh.runtime.common.deployment import create_deployment
+from orbitmesh.runtime.common.disks import MemoryDisk
+from orbitmesh.runtime.drivers.ground_driver import GroundDriver
+from orbitmesh.runtime.drivers.process_driver import compile_lateness_recorder
+from orbitmesh.runtime.host.forking import fork_process
+from orbitmesh.runtime.host.heap import freeze_heap
+from orbitmesh.runtime.host.ports import raise_descriptor_limit
+from orbitmesh.runtime.host.shared_memory import SharedMemory
+from orbitmesh.runtime.launcher.node_programs import LISTEN_BACKLOG
+from orbitmesh.runtime.transport.datagrams import AddressBook, DatagramEndpoint
+from orbitmesh.runtime.transport.inbox import create_inboxes
+from orbitmesh.scenario.loading import load_scenario
+from orbitmesh.store.client import create_store_client
+from tests.support.store_processes import EtcdCluster
+
+MAX_CORES = 0.5
+MAX_GAP_MS = 550
+START_DELAY_S = 8.0
+
+
+class MockCluster:
+    """Each run method is the body of one process. For the MockFleet, it is the driver."""
+
+    def __init__(self, deployment, etcd, duration_s):
+        self._fleet = MockFleet(deployment.context)
+        self._deployment = MockDeployment(**vars(deployment), fleet=self._fleet)
+        self._etcd = etcd
+        self._stations = deployment.context.nodes.stations
+        self._gateways = sorted(list_gateways(deployment.context, duration_s))
+        self.shared = SharedMemory(deployment.scenario, deployment.context.nodes.stores.stop)
+        self._book = AddressBook(create_inboxes([*self._gateways, *self._stations]), {}, None)
+        self._drivers = {}
+
+    @property
+    def now(self):
+        return self.shared.clock.get_time()
+
+    def call_at(self, time_s, callback, *arguments):
+        asyncio.get_running_loop().call_later(time_s - self.now, callback, *arguments)
+
+    def call_node(self, node, function, *arguments):
+        self._drivers[node].enter_node(function, *arguments)
+
+    def create_store_client(self):
+        return create_store_client(self._etcd.url, None, self._etcd.tls)
+
+    async def run_station(self, server_socket):
+        driver = self._create_driver(self._stations[0])
+        server = serve_api(driver.environment.node, server_socket, driver.enter_node, 1.0)
+        await asyncio.gather(driver.failure, server)
+
+    async def run_scheduler(self):
+        await self._create_driver(self._stations[-1]).failure
+
+    async def run_fleet(self, station_count):
+        """The measured station gets its share of the link reports of station_count stations."""
+        self._drivers = {gateway: self._create_driver(gateway) for gateway in self._gateways}
+        self._fleet.start(self, [self._stations[0], *[self._stations[-1]] * (station_count - 1)])
+        with suspend_full_collections():
+            await asyncio.gather(*(driver.failure for driver in self._drivers.values()))
+
+    def _create_driver(self, node):
+        endpoint = DatagramEndpoint(node, None, self._book, self.shared.clock)
+        store = self.create_store_client()
+        return GroundDriver(node, self._deployment, self.shared, endpoint, MemoryDisk({}), store)
+
+
+async def start_store(etcd, cluster, deployment):
+    await etcd.start_all_members()
+    client = cluster.create_store_client()
+    await client.execute(deployment.create_bootstrap_transactions())
+    await client.close()
+
+
+async def measure_load(options, deployment, url, pids):
+    """Print a row for each window, and return whether one after the ramp exceeds a limit."""
+
+    def read_times():
+        times_s = [sum(sum(psutil.Process(pid).cpu_times()[:2]) for pid in group) for group in pids.values()]
+        return np.array([time.monotonic(), *times_s])
+
+    await asyncio.sleep(START_DELAY_S)
+    async with create_http_session(None) as session:
+        transport = HttpTransport(session, [url])
+        meter = LoadMeter(transport, deployment, options.sessions, options.ramp_s)
+        times_s, has_failed = read_times(), False
+        for start_s in range(0, options.ramp_s + options.steady_s, options.window_s):
+            await transport.sleep_until(start_s + options.window_s)
+            previous_times_s, times_s = times_s, read_times()
+            duration_s, *cpu_times_s = (times_s - previous_times_s).tolist()
+            row = meter.measure_window()
+            row |= {
+                f"{name} cores": cpu_s / duration_s for name, cpu_s in zip(pids, cpu_times_s, strict=True)
+            }
+            print_row(row, has_header=not start_s)
+            is_over_limit = row["station cores"] > MAX_CORES or row["p99 gap ms"] > MAX_GAP_MS
+            has_failed |= is_over_limit and start_s >= options.ramp_s
+        meter.runner.stop_clients()
+    return has_failed
+
+
+def stop_process(pid):
+    os.kill(pid, signal.SIGKILL)
+    os.waitpid(pid, 0)
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    parser.add_argument("--scenario", default="lumara-10x")
+    parser.add_argument("--set", action="append", default=[], dest="overrides", metavar="KEY=VALUE")
+    parser.add_argument("--sessions", type=int, default=850)
+    parser.add_argument("--ramp-s", type=int, default=90)
+    parser.add_argument("--steady-s", type=int, default=30)
+    parser.add_argument("--window-s", type=int, default=10)
+    parser.add_argument("--store-directory", help="the parent of etcd's temporary directory")
+    options = parser.parse_args()
+    logging.disable(logging.WARNING)
+    raise_descriptor_limit(2 * options.sessions + 1000)
+    scenario = load_scenario(options.scenario, options.overrides)
+    stations = scenario.ground.stations
+    ground = scenario.ground.model_copy(update={"stations": (stations[0], stations[-1])})
+    deployment = create_deployment(
+        scenario.model_copy(update={"ground": ground}), load_checkpoint(None), "mesh"
+    )
+    with ExitStack() as stack:
+        directory = stack.enter_context(tempfile.TemporaryDirectory(dir=options.store_directory))
+        etcd = stack.enter_context(closing(EtcdCluster(Path(directory))))
+        cluster = MockCluster(deployment, etcd, START_DELAY_S + options.ramp_s + options.steady_s)
+        asyncio.run(start_store(etcd, cluster, deployment))
+        server_socket = socket.create_server(("127.0.0.1", 0), backlog=LISTEN_BACKLOG)
+        compile_lateness_recorder()
+        freeze_heap()
+        cluster.shared.clock.advance_time(scenario.emulation.start_time_s)
+        programs = {
+            "station": partial(cluster.run_station, server_socket),
+            "scheduler": cluster.run_scheduler,
+            "mock": partial(cluster.run_fleet, len(stations)),
+        }
+        pids = {}
+        for name, program in programs.items():
+            pids[name] = [fork_process(lambda program=program: asyncio.run(program()))]
+            stack.callback(stop_process, *pids[name])
+        print(f"the station is process {pids['station'][0]}")
+        pids |= {"etcd": [process.pid for process in etcd.processes.values()], "clients": [os.getpid()]}
+        url = f"http://127.0.0.1:{server_socket.getsockname()[1]}"
+        with suspend_full_collections():
+            sys.exit(int(asyncio.run(measure_load(options, deployment, url, pids))))
+
+
+if __name__ == "__main__":
+    main()
