@@ -10,11 +10,8 @@ from contextlib import aclosing
 from unittest.mock import AsyncMock, MagicMock
 
 import httpx
-import msgspec
 import pytest
 
-from orbitmesh.protocol.lane_records import add_checksums
-from orbitmesh.protocol.transactions import Transaction
 from orbitmesh.runtime.host.cluster_file import Host
 from orbitmesh.runtime.launcher import launcher as launcher_module
 from orbitmesh.runtime.launcher import peers
@@ -65,22 +62,11 @@ def test_cancellation_that_coincides_with_a_timeout_ends_the_task(send_request, 
 def create_drains(execute):
     nodes = NodeDirectory(load_scenario("small"))
     cluster, layout = MagicMock(), MagicMock(hosts=(HOST,), local_host=HOST, node_hosts={0: HOST})
-    cluster.deployment.context.nodes, cluster.plans.keys.drains_key = nodes, "drains"
+    cluster.deployment.context.nodes = nodes
     drains = Drains(cluster, layout, MagicMock(execute=execute))
     drains._check_remaining_service = AsyncMock(return_value={})
     drains._list_obstacles = lambda _record: []
     return drains
-
-
-def test_start_converts_the_drains_of_an_earlier_release_once():
-    database = SqliteStore(":memory:")
-    record = {"revision": 4, "nodes_by_owner": {"operator": [9, 49], f"host {HOST.name}": [0]}}
-    database.execute([Transaction(writes=add_checksums({"drains": msgspec.msgpack.encode(record)}))])
-    drains = create_drains(AsyncMock(side_effect=database.execute))
-    assert asyncio.run(drains.restore_local_host()) == {9, 49}
-    assert asyncio.run(drains.list_names()) == ["sat-01-01", "station-01"]
-    asyncio.run(drains.restore_nodes(DrainRequest()))
-    assert asyncio.run(drains.restore_local_host()) == set()
 
 
 @pytest.mark.parametrize("failing_call_index", range(3))

@@ -2,11 +2,13 @@
 
 import asyncio
 from types import SimpleNamespace
+from unittest.mock import patch
 
 import pytest
 
 from orbitmesh.controller.lease import LEASE_PREFIX
 from orbitmesh.errors import UsageError
+from orbitmesh.model.checkpoint.library import ModelLibrary
 from orbitmesh.protocol.lane_records import LAST_EPOCH_KEY, add_checksums
 from orbitmesh.protocol.rollouts import RolloutSnapshot
 from orbitmesh.protocol.streams import Token
@@ -200,7 +202,8 @@ def test_format_1_takes_the_rollout_from_the_state_directory(tiny_model, next_mo
 
     with pytest.raises(UsageError, match="give that model as --model"):  # The manifest of 022d613.
         restore_cluster(tiny_model, path, tmp_path / "refused", **fields)
-    restore_cluster(next_model, path, tmp_path / "other-model", **fields)
+    with patch.object(ModelLibrary, "has_model", lambda _, model: model == digest):  # Its copy in models/.
+        restore_cluster(next_model, path, tmp_path / "other-model", **fields)
 
     fields["rollout_snapshot"] = RolloutSnapshot(rollout, {0: digest, 1: digest})
     restored = restore_cluster(tiny_model, path, tmp_path / "state", **fields)

@@ -143,6 +143,17 @@ def test_deployed_model_continues(tmp_path, release, backup_format):
         assert reply["state_digests"] == [chunk["state_digest"] for chunk in deployed["chunks"]]
 
 
+def test_deployed_model_outlasts_changed_settings_and_another_first_plan(tmp_path):
+    extract_archive("6d5362c", "embedded-rollout", tmp_path)
+    deployed = json.loads((tmp_path / "streams.json").read_bytes())["streams"]["deployed"]
+    for setting in ("service.retention_s=2e10", "constellation.satellites_per_plane=9"):
+        with start_cluster(tmp_path, MODEL_DIRECTORY, *ROLLOUT_OPTIONS, f"--set={setting}") as cluster:
+            body = deployed["body"] | {"stream": False}
+            reply = httpx.post(f"{cluster.station_urls[0]}/v1/completions", json=body, timeout=60).json()
+            assert reply["state_digests"] == [chunk["state_digest"] for chunk in deployed["chunks"]]
+            assert cluster.get_status()["migrated_bytes"] == 0
+
+
 def test_restore_that_would_revert_the_model_of_022d613_is_refused(tmp_path):
     extract_archive("022d613", "embedded-rollout", tmp_path)
     run_command("restore", tmp_path / "streams.backup", tmp_path / "state")

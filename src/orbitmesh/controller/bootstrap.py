@@ -20,7 +20,13 @@ from orbitmesh.protocol.transactions import Transaction
 def get_deployment_keys(initial_plan: Plan, context: NodeContext, placement: str) -> DeploymentKeys:
     parts = [context.model_digest, context.scenario.model_dump_json(), placement]
     parts += [lane_plan.digest.hex() for lane_plan in initial_plan]
-    return DeploymentKeys(hashlib.blake2b("\n".join(parts).encode(), digest_size=8).hexdigest())
+    digest = hashlib.blake2b("\n".join(parts).encode(), digest_size=8).hexdigest()
+    return DeploymentKeys(get_first_model_prefix(context.model_identity.weights_digest) + digest)
+
+
+def get_first_model_prefix(weights_digest: str) -> str:
+    """Return how the id of every deployment of that --model begins, in any release."""
+    return f"{weights_digest[:16]}-"
 
 
 def create_bootstrap_transactions(

@@ -56,10 +56,10 @@ class DeploymentKeys:
         self.revisions_key = self.prefix + "revisions"
         self.drains_key = self.prefix + "drains"
         """Only earlier releases write it. See DRAINS_KEY."""
-        self._lane_prefix = self.prefix + "lanes/"
+        self.lane_prefix = self.prefix + "lanes/"
 
     def get_lane_key(self, lane: int) -> str:
-        return f"{self._lane_prefix}{lane:06d}"
+        return f"{self.lane_prefix}{lane:06d}"
 
     def decode_records(self, values: Mapping[str, bytes]) -> dict[int, LaneRecord]:
         """Return the records that values holds, by lane. values is from verify_values, with any keys."""
@@ -68,7 +68,7 @@ class DeploymentKeys:
             plan = msgspec.msgpack.decode(zlib.decompress(values[self.first_plan_key]), type=Plan)
             records = {lane_plan.lane: LaneRecord(lane_plan) for lane_plan in plan}
         for key, value in values.items():
-            if key.startswith(self._lane_prefix):
+            if key.startswith(self.lane_prefix):
                 record = msgspec.msgpack.decode(value, type=LaneRecord)
                 records[record.plan.lane] = record
         return records

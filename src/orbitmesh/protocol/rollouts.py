@@ -23,7 +23,7 @@ class ModelEntry(msgspec.Struct, frozen=True):
 
 class Rollout(msgspec.Struct, frozen=True):
     deployment: str = ""
-    """The deployment to which the fields other than models apply."""
+    """The deployment whose lanes follow the fields other than models. Its prefix identifies FIRST_MODEL."""
     model: str = FIRST_MODEL
     previous_model: str = FIRST_MODEL
     intent: Literal["running", "cancelled", "failed"] = "running"

@@ -40,9 +40,10 @@ def start_rollout(deployment: Deployment, plans: PlanHistory, checkpoint: Checkp
             )
         return replace(rollout, intent="running", error=None, models=rollout.models | {digest: entry})
     if model != rollout.target_model and len(find_sharing_lanes(lanes, lanes[0])) == len(lanes):
+        first_step = "with the deployed model as --model, and then " if model == FIRST_MODEL else ""
         raise UsageError(
             f"model {source}: a rollout needs two lanes without a common satellite, so that one serves while "
-            "the other switches; restart the cluster with this --model instead"
+            f"the other switches; restart the cluster {first_step}with this --model instead"
         )
     models = {first.identity.weights_digest: _get_entry(deployment, rollout, FIRST_MODEL)} | rollout.models
     for key in (first.identity.get_weights_digest(rollout.target_model), digest):

@@ -116,8 +116,10 @@ class ModelFiles(ModelLibrary):
         self._publish_locations()
         for file in released_files:
             file.close()
+        # A file of another layout or release may be the only copy of a model that is not loaded yet.
+        unloaded_models = set(models).difference(self._sealed_files)
         for path in set(self._directory.glob("*")).difference(map(self._get_path, models)):
-            if FILE_NAME_PATTERN.fullmatch(path.name):
+            if path.stem not in unloaded_models and FILE_NAME_PATTERN.fullmatch(path.name):
                 with suppress(OSError):  # A read-only disk must not block a rollout. Each call retries.
                     path.unlink()
 

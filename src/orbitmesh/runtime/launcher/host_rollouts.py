@@ -5,13 +5,12 @@ import logging
 from collections.abc import Callable
 from contextlib import suppress
 
-from msgspec.structs import replace
 from pydantic import BaseModel, ConfigDict, Field
 
 from orbitmesh.errors import UsageError
 from orbitmesh.model.checkpoint.hub import resolve_source
 from orbitmesh.model.checkpoint.loading import Checkpoint, load_checkpoint
-from orbitmesh.protocol.lane_records import DeploymentKeys, add_checksums
+from orbitmesh.protocol.lane_records import add_checksums
 from orbitmesh.protocol.rollouts import ROLLOUT_KEY, ModelEntry, Rollout, RolloutSnapshot, encode_models
 from orbitmesh.protocol.transactions import Transaction, TransactionResult
 from orbitmesh.runtime.common.rollouts import (
@@ -83,10 +82,13 @@ class HostRollouts:
             self._plans.add_plans(await self._execute_transaction(self._plans.create_read_transaction()))
         await self._try_apply_record()
 
+    def _has_current_record(self) -> bool:
+        """A full store delays transfer_operator_records, so the record may name another deployment."""
+        return bool(self._plans.records) and not self._plans.foreign_deployment
+
     async def _try_apply_record(self) -> bool:
         try:
-            if self._plans.records and not self._plans.is_rollout_damaged:
-                await self._discard_foreign_rollout()
+            if self._has_current_record() and not self._plans.is_rollout_damaged:
                 await self._load_missing_models()
                 await self._save_model_entries()
         except (UsageError, StoreUnavailableError, OSError) as error:
@@ -99,13 +101,6 @@ class HostRollouts:
         if (models := self._plans.rollout.models) != self._saved_models:
             await self._store.execute([Transaction(writes=add_checksums(encode_models(models)))])
             self._saved_models = models
-
-    async def _discard_foreign_rollout(self) -> None:
-        """The other deployment then starts from its own --model again, as the satellites' disks will."""
-        if deployment := self._plans.foreign_deployment:
-            transaction = create_rollout_transaction(self._plans, self._plans.rollout)
-            prefixes = (DeploymentKeys(deployment).prefix,)
-            await self._execute_transaction(replace(transaction, delete_prefixes=prefixes))
 
     async def _load_missing_models(self) -> None:
         async with self._lock:
@@ -168,11 +163,10 @@ class HostRollouts:
             # If a write applied and its reply was lost, its retry has failed the condition.
             if is_written or (written_value and written_value == self._plans.rollout_value):
                 return
-            if not self._plans.records:
+            if not self._has_current_record():
                 raise UsageError("the cluster is still starting; wait for its 'ready' line")
             if self._plans.is_rollout_damaged:
                 raise UsageError(f"{ROLLOUT_KEY} is damaged; retry when a leading controller has rebuilt it")
-            await self._discard_foreign_rollout()
             transaction = create_rollout_transaction(self._plans, create_rollout())
             written_value = transaction.writes[ROLLOUT_KEY]
             is_written = (await self._execute_transaction(transaction)).succeeded

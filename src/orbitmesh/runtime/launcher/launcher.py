@@ -39,6 +39,7 @@ from orbitmesh.runtime.launcher.host_rollouts import HostRollouts
 from orbitmesh.runtime.launcher.local_host import LocalHost
 from orbitmesh.runtime.launcher.node_programs import START_POLL_INTERVAL_S, NodePrograms
 from orbitmesh.runtime.launcher.priorities import SatellitePriority
+from orbitmesh.runtime.launcher.store.deployment_change import transfer_operator_records
 from orbitmesh.runtime.launcher.store.host_store import REPLACEMENT_ADVICE, HostStore, prepare_store_files
 from orbitmesh.scenario.settings import Scenario
 from orbitmesh.store.interface import (
@@ -70,10 +71,6 @@ def run_launcher(scenario: Scenario, options: LaunchOptions) -> None:
     model_files = ModelFiles(deployment.context.catalog, state.get_model_directory())
     deployment = replace(deployment, context=replace(deployment.context, models=model_files))
     if has_foreign_rollout := state.manifest.rollout_deployment not in ("", deployment.get_id()):
-        logger.warning(
-            "the model, scenario or placement differs from that of the last rollout; serving %s on all lanes",
-            deployment.checkpoint.config.name,
-        )
         state.manifest.preloaded_digest = INCOMPLETE_PRELOAD
     nodes = deployment.context.nodes
     layout = create_layout(scenario, deployment.initial_plan, options, store)
@@ -374,6 +371,7 @@ class Launcher:
         if not self._is_store_initialized:
             await self._programs.store.ensure_initialized(store, self._cluster.deployment)
             self._is_store_initialized = True
+        await transfer_operator_records(store, self._cluster.deployment)
         await store.execute(self._cluster.deployment.create_bootstrap_transactions())
         if not (deployment := self._cluster.deployment).context.nodes.controllers:
             (counter,) = await store.execute([Transaction(read_prefixes=(LAST_EPOCH_KEY,))])

@@ -9,7 +9,7 @@ import msgspec
 from pydantic import BaseModel, ConfigDict, Field
 
 from orbitmesh.errors import UsageError
-from orbitmesh.protocol.drains import DRAINS_KEY, DeploymentDrainRecord, DrainRecord, decode_drain_record
+from orbitmesh.protocol.drains import DRAINS_KEY, DrainRecord, decode_drain_record
 from orbitmesh.protocol.lane_records import LaneRecord, add_checksums, verify_values
 from orbitmesh.protocol.serving_lanes import list_serving_lanes
 from orbitmesh.protocol.transactions import Transaction, TransactionResult
@@ -133,7 +133,6 @@ class Drains:
         kept = {OPERATOR, *map(_get_owner, self._layout.hosts)} - {self._host_owner}
         while True:
             try:
-                await self._migrate_record()
                 await self._update_record(
                     lambda owners: {key: names for key, names in owners.items() if key in kept}
                 )
@@ -142,21 +141,6 @@ class Drains:
                 return self._nodes.find_ids(names)
             except StoreUnavailableError:
                 await asyncio.sleep(POLL_INTERVAL_S)
-
-    async def _migrate_record(self) -> None:
-        """Move the drains that an earlier release saved for this deployment to DRAINS_KEY."""
-        key = self._cluster.plans.keys.drains_key
-        values = (await self._execute_transaction(Transaction(read_prefixes=(key,)))).values
-        if not (payload := verify_values(values)[0].get(key)):
-            return
-        old_owners = msgspec.msgpack.decode(payload, type=DeploymentDrainRecord).nodes_by_owner
-        owners = {owner: frozenset(map(self._nodes.get_name, nodes)) for owner, nodes in old_owners.items()}
-        writes = add_checksums({DRAINS_KEY: msgspec.msgpack.encode(DrainRecord(1, owners))})
-        await self._execute_transaction(
-            Transaction(
-                conditions={DRAINS_KEY: None, key: values[key]}, writes=writes, delete_prefixes=(key,)
-            )
-        )
 
     def _resolve_names(self, request: DrainRequest, saved_names: Collection[str] = ()) -> frozenset[str]:
         """saved_names are valid even if this scenario lacks them."""

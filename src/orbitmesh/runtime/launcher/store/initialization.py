@@ -26,11 +26,16 @@ from orbitmesh.protocol.lane_records import (
     is_plan_key,
     verify_values,
 )
-from orbitmesh.protocol.rollouts import ROLLOUT_KEY, RolloutSnapshot, decode_rollout, select_rollout
+from orbitmesh.protocol.rollouts import ROLLOUT_KEY, Rollout, RolloutSnapshot
 from orbitmesh.protocol.transactions import Transaction
 from orbitmesh.runtime.common.deployment import Deployment
 from orbitmesh.runtime.host.state_directory import Manifest
 from orbitmesh.runtime.launcher.store.backup_models import find_last_epoch, infer_model_entries
+from orbitmesh.runtime.launcher.store.deployment_change import (
+    convert_released_drains,
+    decode_snapshot,
+    transfer_snapshot,
+)
 from orbitmesh.runtime.launcher.store.restores import has_backup
 from orbitmesh.store.backup import is_store_initialized, read_backup
 from orbitmesh.store.etcd.members import QUOTA_VARIABLE
@@ -62,11 +67,13 @@ async def initialize_store(
         logger.warning("restoring %s into a new store", path)
         control_entries = await asyncio.to_thread(_read_control_entries, path, quota_bytes)
         payloads, _ = verify_values(control_entries)
+        added_entries = convert_released_drains(payloads, deployment.context.nodes)
         if control_entries:
-            snapshot, added_entries = _decode_snapshot(payloads, keys), {}
+            snapshot = transfer_snapshot(decode_snapshot(payloads), deployment)
         else:
-            snapshot = _get_saved_snapshot(manifest, keys, path)
-            added_entries = await asyncio.to_thread(infer_model_entries, read_backup(path))
+            snapshot = transfer_snapshot(_get_saved_snapshot(manifest, deployment, path), deployment)
+            added_entries |= await asyncio.to_thread(infer_model_entries, read_backup(path))
+        if ROLLOUT_KEY in payloads or not control_entries:
             added_entries |= add_checksums({ROLLOUT_KEY: msgspec.msgpack.encode(snapshot.rollout)})
         last_epoch = int(payloads.get(LAST_EPOCH_KEY, 0)) or await asyncio.to_thread(
             find_last_epoch, read_backup(path)
@@ -97,28 +104,19 @@ def _read_control_entries(path: Path, quota_bytes: int | None) -> dict[str, byte
     return entries
 
 
-def _decode_snapshot(payloads: dict[str, bytes], keys: DeploymentKeys) -> RolloutSnapshot:
-    """Return the models of the deployment of keys. It starts from --model if the backup is of another one."""
-    rollout = decode_rollout(payloads.get(ROLLOUT_KEY))
-    if rollout.deployment not in ("", keys.deployment):
-        logger.warning(
-            "the backup's rollout had another model, scenario or placement; serving --model on all lanes"
-        )
-    lane_models = {lane: record.plan.model for lane, record in keys.decode_records(payloads).items()}
-    return RolloutSnapshot(select_rollout(rollout, keys.deployment), lane_models)
-
-
-def _get_saved_snapshot(manifest: Manifest, keys: DeploymentKeys, path: Path) -> RolloutSnapshot:
+def _get_saved_snapshot(manifest: Manifest, deployment: Deployment, path: Path) -> RolloutSnapshot:
     """Return the models that the state directory remembers, for a backup of format 1. Raises UsageError."""
-    if (snapshot := manifest.rollout_snapshot) and snapshot.rollout.deployment == keys.deployment:
-        return snapshot
-    if snapshot is None and manifest.rollout_deployment == keys.deployment:
+    if manifest.rollout_snapshot:
+        return manifest.rollout_snapshot
+    # The state directory has a copy of each deployed model, and none of the first model.
+    is_deployed = deployment.context.models.has_model(deployment.checkpoint.identity.weights_digest)
+    if manifest.rollout_deployment and not is_deployed:
         raise UsageError(
             f"a rollout has run in this state directory under 022d613, and neither it nor {path} names the "
-            "deployed model; give that model as --model or, if it is the present --model, restore the backup "
+            "deployed model; give that model as --model or, to serve the present --model, restore the backup "
             "in a new directory"
         )
-    return _decode_snapshot({}, keys)
+    return RolloutSnapshot(Rollout(), {})
 
 
 def _create_page_transactions(page: dict[str, bytes]) -> Iterator[Transaction]:
