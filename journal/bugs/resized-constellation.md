@@ -4,7 +4,7 @@
 
 **Cause.** A node's id is its index in the running scenario. Saved tokens held ids, which the API converted with the current names. The drains held ids too, and so were saved per deployment, whose digest changes with any setting.
 
-**Fix.** A traced token carries the names of its satellites, and the API no longer sees the scenario. The drains are names under `control/v1/drains`, and a start converts the earlier record of its own deployment.
+**Fix.** A traced token carries the names of its satellites, and the API no longer sees the scenario. The drains are names under `control/v1/drains`, and a start converts the earlier record of the previous deployment.
 A drain of a node that the scenario lacks stays listed, and applies again if that node returns.
 
 Tokens of earlier releases have no names. The first station that uses a store saves its table under `satellite-names/v1`, and those tokens keep that table.
@@ -21,7 +21,7 @@ If the upgrade itself resizes the constellation, nothing in the store has the ea
 | Value | After a resize |
 | --- | --- |
 | Plans and lane records | They have ids, but belong to one deployment |
-| The rollout | Belongs to one deployment, so the cluster serves its `--model`, as documented |
+| The rollout | [Moves to the new deployment](../deployment-change.md) |
 | A satellite's manifest and blocks | Its directory has its name, and a new first placement preloads it again |
 | `probes/ID`, the controller's lease | No id in them is read |
 | Usage, retention, clock history | No node ids |
