@@ -20,6 +20,7 @@ from orbitmesh.bench.fault_targets import list_exposed_streams, resolve_fault, v
 from orbitmesh.bench.gaps import compute_percentile
 from orbitmesh.bench.history import FaultRecord, Record, RolloutRecord, encode_record
 from orbitmesh.bench.progress import ProgressCallback
+from orbitmesh.bench.public_prefix import publish_system_prompt
 from orbitmesh.bench.recorder import SAMPLE_INTERVAL_S, ClusterRecorder, SampledStatus
 from orbitmesh.bench.workload import Workload
 from orbitmesh.client.http_stations import create_http_session
@@ -70,9 +71,10 @@ def run_http_workload(
             scenario = Scenario.model_validate(await admin.request_json("/scenario"))
             validate_fault_targets(workload, scenario)
             checkpoint = load_checkpoint(model or (await admin.request_json("/status"))["model"])
-            status = await admin.request_json("/status")
-            http_run = HttpRun(session, admin, status, scenario, checkpoint, workload, add_record, api_keys)
-            await http_run.run_workload(report_progress)
+            async with publish_system_prompt(session, admin_url, workload, scenario):
+                status = await admin.request_json("/status")
+                run = HttpRun(session, admin, status, scenario, checkpoint, workload, add_record, api_keys)
+                await run.run_workload(report_progress)
 
     with history_path.open("wb") as file, suspend_full_collections():
         asyncio.run(run(lambda record: file.write(encode_record(record))))

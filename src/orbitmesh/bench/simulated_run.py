@@ -14,11 +14,13 @@ from orbitmesh.bench.clients.simulated_transport import SimulatedTransport
 from orbitmesh.bench.fault_targets import list_exposed_streams, resolve_fault, validate_fault_targets
 from orbitmesh.bench.history import FaultRecord, History, Record, RolloutRecord, create_history
 from orbitmesh.bench.progress import ProgressCallback
+from orbitmesh.bench.public_prefix import add_simulated_prefix
 from orbitmesh.bench.recorder import SAMPLE_INTERVAL_S, ClusterRecorder
 from orbitmesh.bench.workload import ScheduledFault, ScheduledRollout, Workload
 from orbitmesh.errors import UsageError
 from orbitmesh.model.checkpoint.loading import Checkpoint, load_checkpoint
 from orbitmesh.placement.plan import LanePlan
+from orbitmesh.protocol.public_prefixes import PublicPrefix
 from orbitmesh.runtime.simulator.simulation import Simulation
 from orbitmesh.station.node import Station
 
@@ -49,6 +51,8 @@ def simulate_workload(
     scenario = simulation.context.scenario
     validate_fault_targets(workload, scenario)
     _wait_until_ready(simulation)
+    if workload.public_system_prompt:
+        add_simulated_prefix(simulation, PublicPrefix(workload.create_system_messages()))
     records: list[Record] = []
     transport = SimulatedTransport(simulation)
     recorder = ClusterRecorder(workload, records.append)

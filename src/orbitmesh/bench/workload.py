@@ -153,6 +153,8 @@ class Workload(Section):
     """A turn's prompt and reply fit this, and also service.context_limit."""
     system_prompt_tokens: int = Field(default=0, ge=0, le=1_000_000)
     """The length of a system message that starts every conversation of all sessions."""
+    public_system_prompt: bool = False
+    """That message is added as a public prefix before the run."""
     api_key_count: int = Field(default=1, ge=1, le=MAX_KEY_COUNT)
     """The sessions use this many API keys in turn."""
     turns: Turns = Turns()
@@ -168,6 +170,12 @@ class Workload(Section):
     def check_warmup(self) -> Self:
         if self.warmup_s >= self.duration_s:
             raise ValueError(f"warmup_s = {self.warmup_s} must be less than duration_s = {self.duration_s}")
+        return self
+
+    @model_validator(mode="after")
+    def check_system_prompt(self) -> Self:
+        if self.public_system_prompt and not self.system_prompt_tokens:
+            raise ValueError("public_system_prompt = true needs system_prompt_tokens")
         return self
 
     @model_validator(mode="after")

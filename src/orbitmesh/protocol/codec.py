@@ -15,6 +15,7 @@ from orbitmesh.protocol.link_messages import LinkMessage
 from orbitmesh.protocol.message import Bundle, Message
 from orbitmesh.protocol.prefill_messages import PrefillChunk, PrefillMessage
 from orbitmesh.protocol.prefix_messages import PrefixMessage
+from orbitmesh.protocol.public_prefix_messages import PrefixRefresh
 from orbitmesh.protocol.run_messages import RunMessage
 from orbitmesh.protocol.scheduler_messages import SchedulerMessage
 from orbitmesh.protocol.stream_messages import StreamMessage
@@ -30,6 +31,7 @@ _decode: Final = msgspec.msgpack.Decoder(
     | LinkMessage
     | PrefillMessage
     | PrefixMessage
+    | PrefixRefresh
     | RunMessage
     | SchedulerMessage
     | StreamMessage

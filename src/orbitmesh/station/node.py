@@ -8,6 +8,7 @@ from orbitmesh.protocol.context import NodeContext
 from orbitmesh.protocol.environment import Environment
 from orbitmesh.routing.network import Network
 from orbitmesh.station.generator import Generator
+from orbitmesh.station.public_prefixes import PublicPrefixes
 from orbitmesh.station.streams import StreamManager
 from orbitmesh.station.wall_clocks import WallClocks
 
@@ -28,6 +29,7 @@ class Station:
         self.models = self._generator.models
         self.changed_recorders = self._generator.changed_recorders
         self.clocks = WallClocks(environment, network, context.scenario)
+        self.public_prefixes = PublicPrefixes(environment, context, network, self._generator)
         self.streams = StreamManager(
             environment,
             context,
@@ -36,6 +38,7 @@ class Station:
             self.accounts,
             self.clocks,
             network,
+            self.public_prefixes.count_public_rows,
         )
 
     def can_serve(self) -> bool:
@@ -51,4 +54,7 @@ class Station:
 
     def get_status(self) -> dict[str, Any]:
         status = {**self.network.get_status(), **self._generator.get_status(), **self.streams.get_status()}
-        return status | {"unavailable_reason": self.find_unavailable_reason()}
+        return status | {
+            "unavailable_reason": self.find_unavailable_reason(),
+            "public_prefixes": self.public_prefixes.get_states(),
+        }

@@ -79,6 +79,10 @@ class ModelChooser:
             for lane, plan in directory.lanes.items()
         )
 
+    def list_open_models(self) -> list[str]:
+        """Return the models that a new stream can get, without one that a rollout is about to retire."""
+        return list(filter(self.has_open_lane, self._name_selectable_models())) if self.is_loaded else []
+
     def record_request(self, model: str) -> None:
         """Call for each new stream and each resume, also if it is refused."""
         if model != self._directory.rollout.target_model:

@@ -56,7 +56,9 @@ class StreamManager:
         accounts: AccountTable,
         clocks: WallClocks,
         network: Network,
+        count_public_rows: Callable[[StreamRequest], int] = lambda _: 0,
     ) -> None:
+        self._count_public_rows = count_public_rows
         self._environment = environment
         claims = ClaimTable(environment, network, self._list_claims, self._handle_claim_change)
         self._services = StreamServices(
@@ -94,6 +96,7 @@ class StreamManager:
         if model is None and request.requires_named_model and not models.is_selectable(request.model_name):
             message = f"A rollout has replaced the model {request.model_name!r}; name a listed one."
             refusal = StreamError("model_changed", message)
+        request = replace(request, public_row_count=self._count_public_rows(request))
         model = models.choose_model(request) if model is None else model
         request = replace(request, model=model, model_name="", requires_named_model=False)
         if request.sampling.temperature and request.sampling.seed is None:

@@ -23,6 +23,7 @@ from orbitmesh.runtime.host.shared_timelines import TIMELINES_PER_STATION
 from orbitmesh.runtime.launcher.admin.cluster_metrics import ClusterCollector
 from orbitmesh.runtime.launcher.admin.drains import DrainRequest, Drains
 from orbitmesh.runtime.launcher.admin.explanation import explain_stream, parse_id_prefix
+from orbitmesh.runtime.launcher.admin.public_prefixes import create_prefix_router
 from orbitmesh.runtime.launcher.admin.service_report import measure_service
 from orbitmesh.runtime.launcher.admin.usage_report import create_usage_report
 from orbitmesh.runtime.launcher.cluster import Cluster
@@ -161,6 +162,7 @@ def create_admin_app(
     def get_recent_status() -> dict[str, Any]:
         return cluster.get_status(lateness_since=max(cluster.get_time() - WINDOW_S, cluster.ready_time or 0))
 
+    app.include_router(create_prefix_router(cluster))
     contact_plan = cluster.deployment.context.contact_plan
     app.include_router(
         create_dashboard_router(

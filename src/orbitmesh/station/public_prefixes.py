@@ -1,0 +1,198 @@
+"""A station's copy of the public prefixes, and its part in keeping them cached (journal/public-prefixes.md).
+
+A refresh is an ordinary generation of one token. It reuses the rows that exist, and computes the others.
+Stations take over a due refresh in order of rank, so two of them refresh one prefix only in a partition.
+"""
+
+import math
+import zlib
+from collections.abc import Callable
+from dataclasses import dataclass
+
+import numpy as np
+from numpy.typing import NDArray
+
+from orbitmesh.protocol.context import NodeContext, get_context_limit
+from orbitmesh.protocol.environment import Environment
+from orbitmesh.protocol.public_prefix_messages import PrefixRefresh
+from orbitmesh.protocol.public_prefixes import (
+    MIN_PREFIX_CACHE_S,
+    PREFIX_VERSION_KEY,
+    PUBLIC_PREFIXES_PREFIX,
+    PUBLIC_SCOPE,
+    PrefixState,
+    count_common_tokens,
+    decode_prefixes,
+    encode_saved_prefix,
+)
+from orbitmesh.protocol.streams import StreamError, StreamRequest, Token
+from orbitmesh.protocol.transactions import Transaction, TransactionResult
+from orbitmesh.routing.network import Network
+from orbitmesh.station.generation_base import GenerationBase
+from orbitmesh.station.generator import Generator
+from orbitmesh.station.prefix_index import BLOCK_TOKEN_COUNT
+
+POLL_INTERVAL_S = 1.0
+REFRESH_INTERVAL_S = 30.0
+"""A prefix that no request uses is computed again within this time of the loss of its rows."""
+RANK_DELAY_S = 2 * POLL_INTERVAL_S
+"""A station waits this much longer than the one before it, which by then has announced its refresh."""
+
+
+@dataclass
+class _Refresh:
+    """The cache state of one prefix for one model, and the listener of its generation."""
+
+    due_time: float
+    handle_end: Callable[[StreamError | None], None]
+    cached_time: float = -math.inf
+    stream_id: str = ""
+    """Kept after a failure, so that the next attempt continues from the finished rows."""
+    generation: GenerationBase | None = None
+
+    def handle_admitted(self) -> None:
+        pass
+
+    def handle_generated(self, token: Token) -> None:
+        self.handle_end(None)
+
+    def handle_failed(self, error: StreamError) -> None:
+        self.handle_end(error)
+
+
+class PublicPrefixes:
+    def __init__(
+        self, environment: Environment, context: NodeContext, network: Network, generator: Generator
+    ) -> None:
+        self._environment = environment
+        self._context = context
+        self._network = network
+        self._generator = generator
+        self._interval_s = min(REFRESH_INTERVAL_S, context.scenario.service.prefix_cache_s / 2)
+        self._token_ids: dict[str, NDArray[np.int32]] = {}
+        """By prefix id, whole blocks. There are none if the model cannot use the prefix."""
+        self._refreshes: dict[tuple[str, str], _Refresh] = {}
+        """By prefix id and model."""
+        self._errors: dict[str, str] = {}
+        """By prefix id, why this station's last refresh has failed."""
+        self._version: bytes | None = None
+        self._is_reading = False
+        network.subscribe(PrefixRefresh, self._record_refresh)
+        if context.scenario.service.prefix_cache_s >= MIN_PREFIX_CACHE_S:
+            environment.call_at(environment.now, self._run_tick)
+
+    def count_public_rows(self, request: StreamRequest) -> int:
+        """Return the public_row_count of a new stream. A request with a cache_salt shares nothing."""
+        if request.cache_salt or not self._token_ids:
+            return 0
+        prompt = np.array(request.prompt_token_ids[:-1], np.int32)
+        count = max(count_common_tokens(prompt, token_ids) for token_ids in self._token_ids.values())
+        return count - count % BLOCK_TOKEN_COUNT
+
+    def get_states(self) -> dict[str, tuple[PrefixState, str | None]]:
+        """Return each prefix's state and latest error. It is cached if that holds for every open model."""
+        oldest_time = self._environment.now - 2 * self._interval_s
+        states: dict[str, tuple[PrefixState, str | None]] = {}
+        for prefix_id, token_ids in self._token_ids.items():
+            times = [item.cached_time for key, item in self._refreshes.items() if key[0] == prefix_id]
+            is_cached = min(times, default=-math.inf) > oldest_time
+            state: PrefixState = "cached" if is_cached else "pending" if len(token_ids) else "failed"
+            states[prefix_id] = state, self._errors.get(prefix_id)
+        return states
+
+    def _run_tick(self) -> None:
+        now = self._environment.now
+        self._environment.call_at(now + POLL_INTERVAL_S, self._run_tick)
+        if not self._is_reading:
+            self._read_store(PREFIX_VERSION_KEY, self._check_version)
+        self._update_refreshes()
+
+    def _read_store(self, key_prefix: str, handle_values: Callable[[dict[str, bytes]], None]) -> None:
+        def handle_results(results: list[TransactionResult] | None) -> None:
+            self._is_reading = False
+            if results:
+                handle_values(results[0].values)
+
+        self._is_reading = True
+        self._environment.request_store([Transaction(read_prefixes=(key_prefix,))], handle_results)
+
+    def _check_version(self, values: dict[str, bytes]) -> None:
+        if values.get(PREFIX_VERSION_KEY) != self._version:
+            self._read_store(PUBLIC_PREFIXES_PREFIX, self._load_prefixes)
+
+    def _load_prefixes(self, values: dict[str, bytes]) -> None:
+        """A prefix that was added under a higher context limit is shortened."""
+        self._version, previous, self._token_ids = values.get(PREFIX_VERSION_KEY), self._token_ids, {}
+        for prefix_id, prefix in decode_prefixes(values).items():
+            if len(previous.get(prefix_id, ())):
+                self._token_ids[prefix_id] = previous[prefix_id]
+                continue
+            token_ids, _ = encode_saved_prefix(prefix, self._context.tokenizer)
+            count = min(len(token_ids), get_context_limit(self._context) - 2)
+            self._token_ids[prefix_id] = np.array(token_ids[: count - count % BLOCK_TOKEN_COUNT], np.int32)
+        self._errors = {key: error for key, error in self._errors.items() if key in self._token_ids}
+        self._update_refreshes()
+
+    def _update_refreshes(self) -> None:
+        models = self._generator.models.list_open_models() if self._token_ids else []
+        keys = [
+            (prefix_id, model) for prefix_id, ids in self._token_ids.items() if len(ids) for model in models
+        ]
+        for key in [key for key in self._refreshes if key not in keys]:
+            if generation := self._refreshes.pop(key).generation:
+                generation.stop()
+        for key in keys:
+            refresh = self._refreshes.get(key) or self._add_refresh(*key)
+            if refresh.generation is None and self._environment.now >= refresh.due_time:
+                self._start_refresh(refresh, *key)
+            if refresh.generation:
+                self._network.send_to_stations(PrefixRefresh(*key, is_complete=False))
+
+    def _add_refresh(self, prefix_id: str, model: str) -> _Refresh:
+        """The first refresh waits for the next tick, by which all stations have read the prefix."""
+        refresh = self._refreshes[prefix_id, model] = _Refresh(
+            self._get_due_time(prefix_id, POLL_INTERVAL_S / 2),
+            lambda error: self._end_refresh(prefix_id, model, error),
+        )
+        return refresh
+
+    def _get_due_time(self, prefix_id: str, delay_s: float) -> float:
+        """The ranks depend on the prefix, which spreads the prefixes over the stations."""
+        rank = (self._environment.node_id + zlib.crc32(prefix_id.encode())) % len(
+            self._context.nodes.stations
+        )
+        return self._environment.now + delay_s + rank * RANK_DELAY_S
+
+    def _start_refresh(self, refresh: _Refresh, prefix_id: str, model: str) -> None:
+        """A prompt's last row is never reused, so the prompt has one token more than the prefix."""
+        token_ids = self._token_ids[prefix_id].tolist()
+        request = StreamRequest(
+            prompt_token_ids=(*token_ids, token_ids[-1]),
+            max_tokens=1,
+            scope=PUBLIC_SCOPE,
+            public_row_count=len(token_ids),
+            model=model,
+        )
+        refresh.stream_id = refresh.stream_id or f"{self._environment.random.getrandbits(128):032x}"
+        refresh.generation = self._generator.start_generation(refresh.stream_id, request, (), refresh)
+
+    def _end_refresh(self, prefix_id: str, model: str, error: StreamError | None) -> None:
+        """After a failure, every other station has its turn first."""
+        refresh = self._refreshes[prefix_id, model]
+        refresh.generation = None
+        if error:
+            self._errors[prefix_id] = error.message
+            refresh.due_time = self._environment.now + (len(self._context.nodes.stations) + 1) * RANK_DELAY_S
+            return
+        message = PrefixRefresh(prefix_id, model, is_complete=True)
+        self._record_refresh(self._environment.node_id, message)
+        self._network.send_to_stations(message)
+
+    def _record_refresh(self, _station: int, message: PrefixRefresh) -> None:
+        if (refresh := self._refreshes.get((message.prefix_id, message.model))) is None:
+            return
+        delay_s = self._interval_s if message.is_complete else RANK_DELAY_S
+        refresh.due_time = max(refresh.due_time, self._get_due_time(message.prefix_id, delay_s))
+        if message.is_complete:
+            refresh.cached_time, refresh.stream_id = self._environment.now, ""
+            self._errors.pop(message.prefix_id, None)

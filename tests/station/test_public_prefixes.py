@@ -1,0 +1,147 @@
+"""Every key reuses a public prefix and nothing else of other keys, and the prefix stays cached."""
+
+from random import Random
+
+import pytest
+
+from orbitmesh.bench.public_prefix import add_simulated_prefix
+from orbitmesh.errors import UsageError
+from orbitmesh.model.text.vocabulary import create_prompt
+from orbitmesh.protocol.public_prefix_messages import PrefixRefresh
+from orbitmesh.protocol.public_prefixes import PREFIX_ENTRY_PREFIX, PublicPrefix
+from orbitmesh.protocol.transactions import Transaction
+from orbitmesh.runtime.common.public_prefixes import (
+    MAX_PREFIX_COUNT,
+    READ_PREFIXES,
+    create_addition,
+    create_removal,
+    describe_prefixes,
+)
+from orbitmesh.station.public_prefixes import REFRESH_INTERVAL_S
+from tests.support.mesh_client import create_token_ids, open_stream, record_messages
+from tests.support.mesh_cluster import start_mesh
+
+PUBLIC_ROW_COUNT = 64
+
+
+def create_prefix(seed=0, word_count=30):
+    return PublicPrefix([{"role": "system", "content": create_prompt(0, word_count, Random(seed))}])
+
+
+def create_sized_prefix(tokenizer, token_count, seed=0):
+    """Return the shortest prefix with at least token_count tokens."""
+    prefixes = (create_prefix(seed, word_count) for word_count in range(token_count + 1))
+    return next(prefix for prefix in prefixes if len(prefix.encode_tokens(tokenizer)) >= token_count)
+
+
+@pytest.fixture(scope="module")
+def prefix(tiny_model):
+    return create_sized_prefix(tiny_model.tokenizer, PUBLIC_ROW_COUNT)
+
+
+@pytest.fixture(scope="module")
+def prompt(tiny_model, prefix):
+    return (*prefix.encode_tokens(tiny_model.tokenizer), *create_token_ids(40))
+
+
+@pytest.fixture(params=["lanes", "bands"])
+def cluster(request, tiny_model, prefix):
+    cluster = start_mesh(tiny_model, None, f"service.layout={request.param}", "service.prefix_cache_s=60")
+    add_simulated_prefix(cluster, prefix)
+    return cluster
+
+
+def count_cached_tokens(cluster, prompt, scope, station_index=0, **fields):
+    stream = open_stream(cluster, prompt, 3, station_index, scope=scope, **fields)
+    stream.check_reply()
+    cluster.run_for(1)
+    return stream.cached_count
+
+
+def read_values(cluster):
+    return cluster.store.execute([READ_PREFIXES])[0].values
+
+
+def test_keys_share_only_the_public_prefix(cluster, prompt):
+    assert count_cached_tokens(cluster, prompt, "a") == PUBLIC_ROW_COUNT
+    assert count_cached_tokens(cluster, prompt, "b", 1) == PUBLIC_ROW_COUNT
+    assert count_cached_tokens(cluster, prompt, "a", 2) == len(prompt) - 1
+    assert count_cached_tokens(cluster, prompt, "a", cache_salt="x") == 0
+    diverging_prompt = (*prompt[:40], *create_token_ids(40, 1))
+    assert [count_cached_tokens(cluster, diverging_prompt, scope) for scope in "cd"] == [32, 32]
+
+
+def test_removed_prefix_is_neither_shared_nor_refreshed(cluster, prefix, prompt, monkeypatch):
+    cluster.store.execute([create_removal(read_values(cluster), prefix.compute_id())])
+    cluster.run_for(2)
+    refreshes = record_messages(monkeypatch, PrefixRefresh)
+    assert count_cached_tokens(cluster, prompt, "a") == 0
+    cluster.run_for(2 * REFRESH_INTERVAL_S)
+    assert not refreshes and not cluster.find_leaks()
+
+
+def test_unused_prefix_outlasts_the_cache_lifetime_with_one_refresh_per_interval(
+    cluster, prompt, monkeypatch
+):
+    refreshes = record_messages(monkeypatch, PrefixRefresh)
+    cluster.run_for(3.5 * REFRESH_INTERVAL_S)
+    assert sum(message.is_complete for message in refreshes) == 3 * (len(cluster.nodes.stations) - 1)
+    assert count_cached_tokens(cluster, prompt, "a") == PUBLIC_ROW_COUNT
+
+
+@pytest.mark.parametrize("station_index", [0, 1, 2])
+def test_prefix_is_computed_again_after_its_holders_and_any_station_are_lost(cluster, prompt, station_index):
+    statuses = cluster.get_statuses(cluster.nodes.satellites)
+    cluster.inject("kill", [node for node, status in statuses.items() if status["kv_cache_bytes"]], 1)
+    cluster.inject("kill", [cluster.nodes.stations[station_index]])
+    cluster.run_for(1.5 * REFRESH_INTERVAL_S)
+    assert count_cached_tokens(cluster, prompt, "a", (station_index + 1) % 3) == PUBLIC_ROW_COUNT
+
+
+def test_prefix_is_cached_for_the_model_of_a_rollout(cluster, prompt, next_model):
+    cluster.deploy_model(next_model)
+    cluster.wait_until(lambda: cluster.get_status()["deployment"]["state"] == "complete", 600)
+    cluster.run_for(REFRESH_INTERVAL_S + 10)
+    stream = open_stream(cluster, prompt, 3, scope="a")
+    stream.check_reply()
+    assert (stream.request.model, stream.cached_count) == (
+        next_model.identity.weights_digest,
+        PUBLIC_ROW_COUNT,
+    )
+
+
+def test_limits_of_count_and_size(tiny_model):
+    cluster = start_mesh(tiny_model, None, "service.context_limit=256")
+
+    def add_prefix(prefix):
+        return cluster.store.execute([create_addition(read_values(cluster), prefix, cluster.context)])
+
+    tokenizer = tiny_model.tokenizer
+    for prefix, message in [
+        (create_prefix(word_count=0), "multiples of 16"),
+        (create_prefix(word_count=300), "leaves room for 254"),
+        (create_prefix(word_count=40_000), "the limit is 131072"),
+    ]:
+        with pytest.raises(UsageError, match=message):
+            add_prefix(prefix)
+    prefixes = [create_sized_prefix(tokenizer, 52, seed) for seed in range(MAX_PREFIX_COUNT + 1)]
+    for prefix in prefixes[: MAX_PREFIX_COUNT - 1]:
+        add_prefix(prefix)
+    with pytest.raises(UsageError, match="the limit is 1024"):
+        add_prefix(create_sized_prefix(tokenizer, 245))
+    add_prefix(prefixes[-2])
+    add_prefix(prefixes[0])
+    with pytest.raises(UsageError, match="16 public prefixes"):
+        add_prefix(prefixes[-1])
+
+
+def test_damaged_prefix_is_reported_and_repaired_by_adding_it_again(tiny_model, prefix, prompt):
+    cluster = start_mesh(tiny_model, None)
+    cluster.store.execute([create_addition({}, prefix, cluster.context)])
+    cluster.store.execute([Transaction(writes={PREFIX_ENTRY_PREFIX + prefix.compute_id(): b"damaged"})])
+    cluster.run_for(5)
+    (description,) = describe_prefixes(read_values(cluster), cluster.context, [])
+    assert description["state"] == "failed" and "damaged" in description["error"]
+    assert count_cached_tokens(cluster, prompt, "a") == 0
+    add_simulated_prefix(cluster, prefix)
+    assert count_cached_tokens(cluster, prompt, "b") == PUBLIC_ROW_COUNT
