@@ -65,7 +65,9 @@ def test_deletion_ends_open_connections_and_erases_the_content_but_not_the_usage
     assert '"status":"cancelled"' in last_event and end == "data: [DONE]"
     cluster = stations[0].cluster
     entries = cluster.read_values("streams/")
-    assert not any("tokens/" in key or b"private" in value for key, value in entries.items())
+    assert not any(
+        "tokens/" in key or "packs/" in key or b"private" in value for key, value in entries.items()
+    )
     assert read_usage(cluster)["default"][::2] == (1, 1)
     cluster.run_for(1100)
     assert cluster.read_stream_keys() == []

@@ -21,6 +21,7 @@ from tests.support.batches import (
 from tests.support.cluster import wait_until
 from tests.support.last_hop import start_gateway
 from tests.support.stream_api import call_in_loop
+from tests.support.stream_cluster import list_token_keys
 
 LINE_COUNT = 40
 BODY = {"prompt": [1, 2, 3], "max_tokens": 20}
@@ -38,7 +39,7 @@ def start_batch_at_first_station(stations, client):
 
 def count_saved_tokens(stations):
     """The usage counts each token when it is saved."""
-    return sum("/tokens/" in key for key in read_keys(stations, "streams/"))
+    return len(list_token_keys(call_in_loop(stations[0], stations[0].cluster.read_values, "streams/")))
 
 
 def read_keys(stations, prefix):

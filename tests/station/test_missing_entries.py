@@ -8,8 +8,8 @@ from tests.support.stream_cluster import FakeStation, StreamCluster, create_requ
 
 @pytest.mark.parametrize("settlement_delay_s", [0, 30])
 @pytest.mark.parametrize("is_cancelled", [False, True])
-@pytest.mark.parametrize("name", ["request", "tokens/"])
-def test_stream_without_its_request_or_last_token_is_damaged(name, is_cancelled, settlement_delay_s):
+@pytest.mark.parametrize("name", ["request", "tokens/", "packs/"])
+def test_stream_without_its_request_pack_or_last_token_is_damaged(name, is_cancelled, settlement_delay_s):
     cluster = StreamCluster()
     station = FakeStation(cluster)
     first = station.create_stream(create_request(max_tokens=50))

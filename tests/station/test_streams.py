@@ -177,12 +177,12 @@ def test_delete_ends_the_stream_everywhere(cluster, station, other_station, dela
     cluster.run_for(delay_s)
     outcomes = []
     (other_station if is_remote else station).streams.delete_stream(
-        first.stream_id, "", lambda error: outcomes.append((error, cluster.read_stream_keys()))
+        first.stream_id, "", lambda error: outcomes.append((error, cluster.read_token_keys(first.stream_id)))
     )
     cluster.run_for(3)
     second = other_station.resume_stream(first.stream_id)
     cluster.run_for(1)
-    assert outcomes == [(None, cluster.read_stream_keys())]
+    assert outcomes == [(None, cluster.read_token_keys(first.stream_id))]
     assert first.ending == second.ending == ("cancelled", len(first.tokens))
     assert first.tokens == second.tokens
     assert station.generations[0].is_stopped
@@ -231,6 +231,6 @@ def test_retention_runs_from_the_last_activity(cluster, station):
     client = station.create_stream(create_request(max_tokens=40))
     cluster.run_for(400 + 95)
     assert client.ending == ("length", 40)
-    assert len(cluster.read_keys(f"streams/{client.stream_id}/tokens/")) == 40
+    assert len(cluster.read_token_keys(client.stream_id)) == 40
     cluster.run_for(40)
     assert cluster.read_stream_keys() == []

@@ -94,7 +94,7 @@ def test_replayed_tokens_do_not_extend_the_deadline(cluster, stations, replay_s,
     client.connection = stations[1].streams.resume_stream(first.stream_id, "", -1, client, None, elapsed_s)
     wait_for_end(cluster, client, 8.5 - elapsed_s)
     cluster.run_for(15)
-    assert len(cluster.read_keys(f"streams/{first.stream_id}/tokens/")) > len(first.tokens)
+    assert len(cluster.read_token_keys(first.stream_id)) > len(first.tokens)
 
 
 @pytest.mark.parametrize("is_repeated", [False, True])
@@ -137,7 +137,7 @@ def test_abandoned_rebuild_stops_at_its_token_or_its_timeout(cluster, stations, 
     stations[1].resume_stream(first.stream_id)
     cluster.run_for(24 if added_count else 309)
     assert stations[1].generations[0].is_stopped
-    assert len(cluster.read_keys(f"streams/{first.stream_id}/tokens/")) == len(first.tokens) + added_count
+    assert len(cluster.read_token_keys(first.stream_id)) == len(first.tokens) + added_count
 
 
 @pytest.mark.parametrize("failure", ["kill", "error"])
@@ -200,7 +200,7 @@ def test_disconnect_in_a_prefill_saves_no_token(cluster, stations, prefill_s):
     client.disconnect()
     cluster.run_for(2.3)
     assert stations[0].generations[0].is_stopped
-    assert cluster.read_keys(f"streams/{client.stream_id}/tokens/") == []
+    assert cluster.read_token_keys(client.stream_id) == []
 
 
 @pytest.mark.parametrize("station_index", [0, 1])
@@ -217,7 +217,7 @@ def test_prefill_of_a_reconnected_client_stops_at_its_token_or_its_timeout(
     client.disconnect()
     cluster.run_for(min(prefill_s, 41))
     assert [generation.is_stopped for generation in list_generations(stations)] == [True]
-    assert len(cluster.read_keys(f"streams/{client.stream_id}/tokens/")) == expected_count
+    assert len(cluster.read_token_keys(client.stream_id)) == expected_count
 
 
 @pytest.mark.parametrize(

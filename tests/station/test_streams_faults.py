@@ -29,7 +29,7 @@ def test_stalled_generation_gives_an_error_before_ten_seconds(
     assert 7.9 < client.ended_at - client.token_times[-1] < 8.5
     cluster.run_for(stop_time_s - 20)
     assert [generation.is_stopped for generation in station.generations] == [True]
-    assert len(cluster.read_keys(f"streams/{client.stream_id}/tokens/")) == saved_count
+    assert len(cluster.read_token_keys(client.stream_id)) == saved_count
 
 
 def test_store_outage_gives_errors_before_ten_seconds(cluster, station):

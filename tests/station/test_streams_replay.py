@@ -2,9 +2,11 @@
 
 import pytest
 
-from tests.support.stream_cluster import FakeStation, StreamCluster, create_request
+from tests.support.stream_cluster import FakeStation, StreamCluster, create_request, list_token_keys
 
 TOKEN_COUNT = 2000
+LARGE_DIGEST_SUFFIX = "-" * 300
+"""Makes tokens too large for packs, as real traces do. A pack is read whole, and is bounded in bytes."""
 
 
 @pytest.fixture
@@ -23,6 +25,7 @@ def station(cluster):
 
 @pytest.fixture
 def finished(cluster, station):
+    station.digest_suffix = LARGE_DIGEST_SUFFIX
     client = station.create_stream(create_request(TOKEN_COUNT, return_trace=True))
     cluster.run_for(6)
     assert client.ending == ("length", TOKEN_COUNT)
@@ -36,7 +39,7 @@ def record_token_reads(cluster):
     def execute_and_count(transactions):
         results = execute(transactions)
         if transactions in cluster.requests[-64:]:
-            counts.append(sum("/tokens/" in key for result in results for key in result.values))
+            counts.append(sum(len(list_token_keys(result.values)) for result in results))
         return results
 
     cluster.store.execute = execute_and_count
@@ -85,11 +88,12 @@ def test_unread_replay_holds_one_page(cluster, station, finished):
 
 
 def test_concurrent_resumes_of_a_suspended_stream_load_it_once(cluster, station):
+    station.digest_suffix = LARGE_DIGEST_SUFFIX
     first = station.create_stream(create_request(TOKEN_COUNT))
     cluster.run_for(4)
     first.disconnect()
     cluster.run_for(1)
-    saved_count = len(cluster.read_keys(f"streams/{first.stream_id}/tokens/"))
+    saved_count = len(cluster.read_token_keys(first.stream_id))
     station.prefill_s = 3
     counts = record_token_reads(cluster)
     clients = [station.resume_stream(first.stream_id, saved_count - 1) for _ in range(100)]

@@ -7,6 +7,7 @@ import pytest
 
 from orbitmesh.model.sampling_options import SamplingOptions
 from orbitmesh.protocol.transactions import Transaction
+from orbitmesh.station.streams import entries
 from tests.support.stream_cluster import REPLY, ByteTokenizer, FakeStation, StreamCluster, create_request
 
 KEYED_REQUEST = create_request(max_tokens=3, idempotency_key="key", body_digest="body")
@@ -23,12 +24,20 @@ def station(cluster):
     return FakeStation(cluster)
 
 
+@pytest.fixture
+def no_packs(monkeypatch):
+    """Every token keeps its key, as with traces and in earlier releases."""
+    monkeypatch.setattr(entries, "MAX_PACK_BYTES", 0)
+
+
 def flip_bit(value, index):
     return (int.from_bytes(value) ^ (1 << index)).to_bytes(len(value))
 
 
-@pytest.mark.parametrize("entry", ["/request", "/status", "/tokens/00000001", "idempotency/"])
-def test_every_flipped_bit_is_detected(entry, caplog):
+@pytest.mark.parametrize("entry", ["/request", "/status", "/tokens/00000001", "/packs/", "idempotency/"])
+def test_every_flipped_bit_is_detected(entry, caplog, request):
+    if "tokens" in entry:
+        request.getfixturevalue("no_packs")
     cluster = StreamCluster()
     station = FakeStation(cluster)
     caplog.set_level(logging.CRITICAL)
@@ -43,6 +52,7 @@ def test_every_flipped_bit_is_detected(entry, caplog):
 
 
 @pytest.mark.parametrize("damage", ["version", "gap", "moved"])
+@pytest.mark.usefixtures("no_packs")
 def test_unreadable_stream_is_refused(cluster, station, damage):
     first = station.create_stream(create_request())
     cluster.run_for(5)
@@ -59,6 +69,7 @@ def test_unreadable_stream_is_refused(cluster, station, damage):
     assert (second.tokens, second.ending) == ([], "stream_damaged")
 
 
+@pytest.mark.usefixtures("no_packs")
 def test_damaged_token_before_starting_after_is_not_given_to_the_generator(cluster, station):
     first = station.create_stream(create_request())
     cluster.run_for(1.5)
@@ -85,7 +96,7 @@ def test_damaged_retention_entries_delete_nothing_early_and_stop_no_sweep(cluste
     cluster.store.execute([Transaction(writes=writes[damage])])
     cluster.run_for(90)
     later = station.create_stream(create_request(max_tokens=1))
-    assert cluster.read_keys(f"streams/{client.stream_id}/tokens/")
+    assert cluster.read_token_keys(client.stream_id)
     cluster.run_for(210)
     assert later.ending == ("length", 1)
     assert all(later.stream_id in key for key in cluster.read_stream_keys())
@@ -95,11 +106,11 @@ def test_damaged_retention_entries_delete_nothing_early_and_stop_no_sweep(cluste
 def test_token_is_not_saved_after_the_store_has_lost_its_predecessor(cluster, station, lost_count):
     client = station.create_stream(create_request(max_tokens=50))
     cluster.run_for(1.1)
-    keys = cluster.read_keys(f"streams/{client.stream_id}/tokens/")
+    keys = cluster.read_token_keys(client.stream_id)
     cluster.store.execute([Transaction(delete_prefixes=tuple(keys[-lost_count:]))])
     cluster.run_for(20)
     assert (len(client.tokens), client.ending) == (len(keys), "stream_damaged")
-    assert cluster.read_keys(f"streams/{client.stream_id}/tokens/") == keys[:-lost_count]
+    assert cluster.read_token_keys(client.stream_id) == keys[:-lost_count]
 
 
 @pytest.mark.parametrize("time_scale", [0.1, 1, 6, 100])

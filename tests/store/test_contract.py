@@ -3,14 +3,17 @@
 import asyncio
 from contextlib import closing
 from random import Random
+from types import SimpleNamespace
 
 import pytest
 
 from orbitmesh.protocol.transactions import Transaction, TransactionResult
+from orbitmesh.station.streams.entries import BLOCK_TOKEN_COUNT, MAX_PACK_BYTES
 from orbitmesh.store.client import create_store_client
 from orbitmesh.store.etcd import client as etcd_client
 from orbitmesh.store.etcd import gateway as etcd_gateway
 from tests.support.store_processes import EmbeddedStoreProcess, EtcdCluster, execute_with_retries
+from tests.support.stream_cluster import FakeStation, StreamCluster, create_request, list_token_keys
 
 
 @pytest.fixture(scope="module", params=["embedded", "etcd"])
@@ -52,6 +55,37 @@ def read_prefix(execute, prefix="", limit=0):
 def test_empty_request_and_empty_transaction_succeed(execute):
     assert execute() == []
     assert execute(Transaction()) == [TransactionResult(True, {})]
+
+
+def test_packed_stream_survives_a_lost_station_lost_replies_and_repeated_requests(client, execute, runner):
+    """The first block nearly fills a pack."""
+    cluster, token_count, requests = StreamCluster(), BLOCK_TOKEN_COUNT + 3, []
+    cluster.reply_token_ids = [97 + number % 26 for number in range(token_count)]
+    cluster.store = SimpleNamespace(execute=lambda each: requests.append(each) or execute(*each))
+    cluster.draw_store_behavior = lambda: (0.025, None if len(cluster.requests) % 15 == 0 else 0.05)
+    cluster.is_token_saved = lambda *_: True  # The simulated tests check that, at two reads per token.
+    for station in (stations := [FakeStation(cluster, node_id) for node_id in (1, 2)]):
+        station.token_time_s, station.digest_suffix = 0.001, "-" * 180
+    first = stations[0].create_stream(create_request(token_count))
+    cluster.run_for(0.6)
+    stations[0].is_running = False
+    second = stations[1].resume_stream(first.stream_id, len(first.tokens) - 1)
+    cluster.run_for(20)
+    assert first.tokens and second.ending == ("length", token_count)
+    for request in requests[::-1]:
+        execute(*request)
+    replay = stations[1].resume_stream(first.stream_id)
+    cluster.run_for(10)
+    assert replay.tokens == first.tokens + second.tokens
+    prefix = f"streams/{first.stream_id}/"
+    assert cluster.read_keys(prefix + "tokens/") == []
+    assert len(cluster.read_keys(prefix + "packs/")) == 2
+    assert len(cluster.read_values(prefix + "packs/")[prefix + "packs/00000"]) > 0.8 * MAX_PACK_BYTES
+
+    async def read_snapshot():
+        return {key: value async for page in client.read_snapshot() for key, value in page.items()}
+
+    assert len(list_token_keys(runner.run(read_snapshot()))) == token_count
 
 
 def test_read_start_key_skips_lower_keys_under_its_own_prefix_only(execute):

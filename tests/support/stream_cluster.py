@@ -11,7 +11,7 @@ from orbitmesh.protocol.accounts import AccountTable
 from orbitmesh.protocol.streams import StreamError, StreamRequest, Token, TraceEntry
 from orbitmesh.protocol.transactions import STORE_TIMEOUT_S, Transaction
 from orbitmesh.station.streams import StreamManager
-from orbitmesh.station.streams.records import SATELLITE_NAMES_KEY
+from orbitmesh.station.streams.records import SATELLITE_NAMES_KEY, TokenPack, decode_struct
 from orbitmesh.station.streams.usage_records import DAYS_PREFIX, REVISION_KEY
 from orbitmesh.store.embedded.sqlite import SqliteStore
 from tests.support.models import FirstModelOnly
@@ -32,6 +32,17 @@ class ByteTokenizer:
 
 def create_request(max_tokens=10, **fields):
     return StreamRequest(prompt_token_ids=(1, 2, 3), max_tokens=max_tokens, **fields)
+
+
+def list_token_keys(entries):
+    """Return the keys of the tokens among entries, with those that packs have replaced."""
+    keys = [key for key in entries if "/tokens/" in key]
+    for key, value in entries.items():
+        prefix, separator, block_index = key.partition("/packs/")
+        if separator:
+            indexes = range(len(decode_struct(key, value, TokenPack).values))
+            keys += [f"{prefix}/tokens/{block_index}{index:03d}" for index in indexes]
+    return sorted(keys)
 
 
 class StreamCluster:
@@ -75,6 +86,15 @@ class StreamCluster:
 
     def read_keys(self, prefix):
         return list(self.read_values(prefix))
+
+    def is_token_saved(self, stream_id, number):
+        if self.read_keys(f"streams/{stream_id}/tokens/{number:08d}"):
+            return True
+        packs = self.read_values(f"streams/{stream_id}/packs/{number // 1000:05d}")
+        return any(number % 1000 < len(decode_struct(*pack, TokenPack).values) for pack in packs.items())
+
+    def read_token_keys(self, stream_id):
+        return list_token_keys(self.read_values(f"streams/{stream_id}/"))
 
     def read_stream_keys(self):
         return [
@@ -248,7 +268,7 @@ class RecordingClient:
     def handle_token(self, token, text, finish_reason):
         check, number = self._cluster.check_condition, token.sequence_number
         check(self.stream_id is not None and self.ending is None, "token order")
-        check(self._cluster.read_keys(f"streams/{self.stream_id}/tokens/{number:08d}"), "unsaved token")
+        check(self._cluster.is_token_saved(self.stream_id, number), "unsaved token")
         check(not self.tokens or number == self.tokens[-1].sequence_number + 1, "gap")
         self.tokens.append(token)
         self.texts.append(text)

@@ -5,7 +5,7 @@ While another station generates the stream, this one follows it: it sends the to
 
 import logging
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from functools import partial
 
 from msgspec.structs import replace
@@ -60,8 +60,8 @@ class ActiveStream:
         self._renew_stream = renew_stream
         self._is_closed = False
         self._saved_tokens: list[SavedToken] = []
-        self._last_entry: tuple[str, bytes] | None = None
-        """The key and stored value of the last of _saved_tokens."""
+        self._saved_values: list[bytes] = []
+        """The stored value of each of _saved_tokens."""
         self._unsaved_tokens: list[SavedToken] = []
         self._is_busy = False
         self._needs_read = False
@@ -141,7 +141,7 @@ class ActiveStream:
         self._close_if_unused()
         if not (self._is_busy or self._is_closed) and now - self._status_checked_at >= STATUS_POLL_INTERVAL_S:
             self._status_checked_at = now
-            transaction = self._entries.build_check(len(self._saved_tokens), self._renew_lease())
+            transaction = self._entries.build_check(self._saved_values, self._renew_lease())
             self._services.committer.submit_transaction(transaction, self._handle_poll, self.fail)
 
     def fail(self, error: StreamError) -> None:
@@ -235,6 +235,7 @@ class ActiveStream:
         generation, self._generation = self._generation, None
         if generation is not None:
             generation.stop()
+            self._pack_unfinished_stream()
         if had_claim:
             self._services.claims.release_claim(self._entries.stream_id, error if generation else None)
 
@@ -254,8 +255,14 @@ class ActiveStream:
             for connection in list(self.connections):
                 connection.send_finish(last)
 
-    def _add_saved_tokens(self, tokens: list[SavedToken]) -> None:
+    def _pack_unfinished_stream(self) -> None:
+        is_unfinished = self._saved_tokens and not self._saved_tokens[-1].finish_reason
+        if is_unfinished and (packing := self._entries.build_packing(self._saved_values)):
+            self._services.committer.submit_transaction(packing)
+
+    def _add_saved_tokens(self, tokens: list[SavedToken], values: Iterable[bytes]) -> None:
         self._saved_tokens += tokens
+        self._saved_values += values
         if self.has_claim:
             self._retry_deadline, self._expects_reconnect = -math.inf, False
 
@@ -292,9 +299,12 @@ class ActiveStream:
             if account := self._services.accounts.find_account(self._request.scope):
                 self._account_name = account.name
             pending = PendingUsage(self._account_name, int(self._environment.wall_time), usage)
-            transaction = self._entries.build_append(self._last_entry, tokens, pending, self._renew_lease())
+            new_entries, is_finished = self._entries.encode_tokens(tokens), bool(tokens[-1].finish_reason)
+            transaction = self._entries.build_append(
+                self._saved_values, new_entries, is_finished, pending, self._renew_lease()
+            )
             self._services.committer.submit_transaction(
-                transaction, partial(self._handle_save, tokens, transaction.writes), self.fail
+                transaction, partial(self._handle_save, tokens, new_entries), self.fail
             )
 
     def _read_page(self) -> None:
@@ -308,14 +318,15 @@ class ActiveStream:
 
     @fail_on_exception
     def _handle_save(
-        self, tokens: list[SavedToken], writes: dict[str, bytes], result: TransactionResult
+        self, tokens: list[SavedToken], new_entries: dict[str, bytes], result: TransactionResult
     ) -> None:
         self._is_busy = False
         if result.succeeded:
             self._services.counters["saved_token_count"] += len(tokens)
             del self._unsaved_tokens[: len(tokens)]
-            self._add_saved_tokens(tokens)
-            self._record_last_entry(writes)
+            self._add_saved_tokens(tokens, new_entries.values())
+            if self._is_closed:  # This save has failed the conditions of the packing in _close.
+                self._pack_unfinished_stream()
             self._update_connections()
             self._close_if_unused()
             if not self._is_closed:
@@ -345,14 +356,13 @@ class ActiveStream:
                     connection.send_finish(self._saved_tokens[-1] if self._saved_tokens else None)
             self.fail(STREAM_NOT_FOUND)
             return
-        if self._last_entry and result.values.get(self._last_entry[0]) != self._last_entry[1]:
+        if known_count and page.values[:1] != self._saved_values[-1:]:
             raise DamagedValueError(f"the store has lost token {known_count - 1} after confirming it")
         self._services.trace_names.name_earlier_tokens(page.tokens)
-        for saved in page.tokens[1:] if known_count else page.tokens:
+        for saved, value in list(zip(page.tokens, page.values, strict=True))[min(1, known_count) :]:
             if self._unsaved_tokens and not self._verify_token(self._unsaved_tokens.pop(0), saved):
                 return
-            self._add_saved_tokens([saved])
-        self._record_last_entry(result.values)
+            self._add_saved_tokens([saved], [value])
         self._update_connections(page.is_cancelled and not page.has_more)
         self._close_if_unused()
         self._confirm_progress()
@@ -363,11 +373,6 @@ class ActiveStream:
         self._is_busy = False
         self._needs_read |= page.has_more
         self._submit_next_transaction()
-
-    def _record_last_entry(self, values: dict[str, bytes]) -> None:
-        if self._saved_tokens:
-            key = self._entries.get_token_key(len(self._saved_tokens) - 1)
-            self._last_entry = key, values[key]
 
     def _resume_decoder(self) -> None:
         """Restore the decoder's state. The saved text stands, even if this release would decode otherwise."""

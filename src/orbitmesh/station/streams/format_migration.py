@@ -63,7 +63,10 @@ class FormatMigration:
             self._handle_end(None)
             return
         tokens = []
-        for key, value in self._entries.iterate_token_entries(result.values, self._token_count):
+        token_entries = self._entries.iterate_token_entries(
+            result.values, self._token_count, BATCH_TOKEN_COUNT
+        )
+        for key, value in token_entries:
             token = (
                 decode_token(key, value).token if has_checksum(value) else decode_payload(key, value, Token)
             )

@@ -3,6 +3,7 @@
 streams/ID/request      StreamRecord
 streams/ID/status       "open", "cancelled", or "erased": without tokens, and with an empty request
 streams/ID/tokens/N     SavedToken number N, written once, and only while token N - 1 is present
+streams/ID/packs/B      TokenPack: replaces the first tokens of block B, which are N = 1000 B and later
 streams/ID/active       the wall time until which the stream may be in use, for retention
 streams/ID/first-choice in a later choice, the stream id of choice 0, whose lease retains this stream too
 streams/ID/claim        the attempt that claimed the Idempotency-Key, until a client has the stream's id
@@ -54,6 +55,11 @@ class SavedToken(msgspec.Struct, frozen=True, array_like=True, gc=False):
     held_text: str
     """The text after this token's that could begin a stop string. A DELETE releases it."""
     arithmetic_version: int
+
+
+class TokenPack(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    values: list[bytes]
+    """The values of consecutive tokens, exactly as their own keys had them."""
 
 
 class _VersionHeader(msgspec.Struct):

@@ -26,7 +26,7 @@ ACTIVITY_INTERVAL_S = 10.0
 LEASE_S = 2 * ACTIVITY_INTERVAL_S
 SWEEP_INTERVAL_S = 10.0
 SWEEP_BATCH_SIZE = 16
-_CONTENT_NAMES = ("active", "claim", "first-choice", "request", "status", "tokens")
+_CONTENT_NAMES = ("active", "claim", "first-choice", "packs", "request", "status", "tokens")
 """The prefixes of a stream's entries, except its counted usage."""
 
 _Sweep = Generator[list[Transaction], list[TransactionResult] | None, None]
