@@ -5,12 +5,11 @@ after it has checked their model, scope and token ids.
 """
 
 import hashlib
-import math
 from collections import OrderedDict
-from collections.abc import Iterable, Sequence
-from dataclasses import dataclass
+from collections.abc import Iterable, Iterator, Sequence
 from typing import NamedTuple
 
+import msgspec
 import numpy as np
 from msgspec.structs import replace
 
@@ -20,7 +19,6 @@ from orbitmesh.protocol.kv_messages import RowSource
 from orbitmesh.protocol.prefix_messages import (
     CachedPrefixes,
     ExpireRows,
-    PageCursor,
     PrefillLocation,
     PrefixPage,
     PrefixPageRequest,
@@ -28,15 +26,17 @@ from orbitmesh.protocol.prefix_messages import (
 )
 from orbitmesh.protocol.streams import StreamRequest
 from orbitmesh.routing.network import Network
+from orbitmesh.station.digest_table import DigestTable
+from orbitmesh.station.prefix_reader import END_CURSOR, PrefixReader
 
 BLOCK_TOKEN_COUNT = 16
 """A stream is found by each multiple of this, its prompt and its end. Less is not worth a copy."""
 DIGEST_BYTES = 8
-MAX_LOCATION_COUNT = 20_000
+MAX_LOCATION_COUNT = 50_000
 MAX_PREFILL_COUNT = 2_000
-MAX_DIGEST_COUNT = 200_000
-PAGE_DIGEST_COUNT = 1_000
-PAGE_TIMEOUT_S = 2.0
+MAX_DIGEST_COUNT = 1_000_000
+"""4,000 sessions of chat keep about 400,000."""
+PAGE_DIGEST_COUNT = 3_000
 
 
 class PrefixMatch(NamedTuple):
@@ -44,11 +44,10 @@ class PrefixMatch(NamedTuple):
     row_count: int
 
 
-@dataclass(frozen=True)
-class _Entry:
+class _Entry(msgspec.Struct, frozen=True, gc=False):
     prefixes: CachedPrefixes
     expiry_time: float
-    inherited_digests: frozenset[int]
+    inherited_digests: tuple[int, ...]
     """Those of the streams that this one has superseded."""
 
 
@@ -81,18 +80,15 @@ class PrefixIndex:
         self._prefill_sources: OrderedDict[str, RowSource] = OrderedDict()
         self._entries: OrderedDict[str, _Entry] = OrderedDict()
         """By stream id, in order of expiry."""
-        self._entries_by_digest: dict[int, dict[str, _Entry]] = {}
+        self._digests = DigestTable()
         self._digest_count = 0
         network.subscribe(StreamLocation, self._record_location)
         network.subscribe(PrefillLocation, self._record_prefill)
         network.subscribe(CachedPrefixes, self._record_prefixes)
         network.subscribe(PrefixPageRequest, self._send_page)
-        network.subscribe(PrefixPage, self._record_page)
-        self._cursors: dict[int, PageCursor] = {
-            station: (-math.inf, "") for station in context.nodes.stations if station != environment.node_id
-        }
-        """By station, how far this one has read the entries that were announced before it started."""
-        environment.call_at(environment.now, self._request_pages, environment.now + self._lifetime_s)
+        self._reader = PrefixReader(
+            environment, network, context.nodes.stations, self._lifetime_s, self._add_page
+        )
 
     def announce_location(self, location: StreamLocation) -> None:
         self._record_location(self._environment.node_id, location)
@@ -122,7 +118,7 @@ class PrefixIndex:
             dict.fromkeys(
                 stream_id
                 for _, digest in self._list_matches(request, token_ids)
-                for stream_id, entry in self._entries_by_digest[digest].items()
+                for stream_id, entry in self._iterate_entries(digest)
                 if entry.prefixes.digests[-1] == digest
                 and not entry.prefixes.is_running
                 and stream_id != location.stream_id
@@ -153,7 +149,7 @@ class PrefixIndex:
         if not matches:
             return None
         row_count, digest = matches[-1]
-        latest = next(reversed(self._entries_by_digest[digest].values())).prefixes.location
+        latest = next(self._iterate_entries(digest))[1].prefixes.location
         return PrefixMatch(self._locations.get(latest.stream_id, latest), row_count)
 
     def count_shared_rows(self, stream_id: str, request: StreamRequest) -> int:
@@ -174,6 +170,10 @@ class PrefixIndex:
         longest = [model for model, count in row_counts.items() if count == max(row_counts.values())]
         return longest[0] if len(longest) == 1 else None
 
+    def _iterate_entries(self, digest: int) -> Iterator[tuple[str, _Entry]]:
+        """Yield the stream id and the entry of each stream that has digest, the latest first."""
+        return ((key, self._entries[key]) for key in self._digests.iterate_streams(digest))
+
     def _list_matches(
         self, request: StreamRequest, token_ids: Sequence[int], excluded_stream_id: str = ""
     ) -> list[tuple[int, int]]:
@@ -182,7 +182,7 @@ class PrefixIndex:
         def is_indexed(digest: int) -> bool:
             return any(
                 stream_id != excluded_stream_id or digest in entry.inherited_digests
-                for stream_id, entry in self._entries_by_digest.get(digest, {}).items()
+                for stream_id, entry in self._iterate_entries(digest)
             )
 
         self._expire_entries()
@@ -211,26 +211,23 @@ class PrefixIndex:
 
     def _record_prefixes(self, station: int, prefixes: CachedPrefixes) -> None:
         previous = self._entries.get(prefixes.location.stream_id)
-        inherited_digests = previous.inherited_digests if previous else frozenset()
+        inherited_digests = set(previous.inherited_digests if previous else ())
         for stream_id in prefixes.superseded_ids:
             if entry := self._entries.get(stream_id):
-                inherited_digests = inherited_digests.union(entry.prefixes.digests)
+                inherited_digests.update(entry.prefixes.digests)
             self._remove_entry(stream_id)
             self._locations.pop(stream_id, None)
         stream_id = prefixes.location.stream_id
         self._record_location(station, prefixes.location)
         self._remove_entry(stream_id)
-        self._add_entry(prefixes, self._lifetime_s, inherited_digests)
+        self._add_entry(prefixes, self._lifetime_s, tuple(inherited_digests))
         self._expire_entries()
 
-    def _request_pages(self, deadline: float) -> None:
-        for station, cursor in self._cursors.items():
-            self._network.send(station, PrefixPageRequest(cursor))
-        if self._cursors and self._environment.now < deadline:
-            self._environment.call_at(self._environment.now + PAGE_TIMEOUT_S, self._request_pages, deadline)
-
     def _send_page(self, station: int, request: PrefixPageRequest) -> None:
-        page, digest_count = PrefixPage(request.cursor, request.cursor, []), 0
+        page, digest_count = (
+            PrefixPage(request.cursor, END_CURSOR if self._reader.is_complete else request.cursor, []),
+            0,
+        )
         cursors = ((entry.expiry_time, stream_id) for stream_id, entry in self._entries.items())
         for expiry_time, stream_id in sorted(cursor for cursor in cursors if cursor > request.cursor):
             prefixes = self._entries[stream_id].prefixes
@@ -242,32 +239,22 @@ class PrefixIndex:
                 break
         self._network.send(station, page)
 
-    def _record_page(self, station: int, page: PrefixPage) -> None:
-        if self._cursors.get(station) != page.cursor:
-            return
-        if not page.entries:
-            del self._cursors[station]
-            return
-        self._cursors[station] = page.next_cursor
-        self._network.send(station, PrefixPageRequest(page.next_cursor))
+    def _add_page(self, station: int, page: PrefixPage) -> None:
         new_entries = [entry for entry in page.entries if entry[0].location.stream_id not in self._entries]
         for prefixes, lifetime_s in new_entries:
             if prefixes.location.stream_id not in self._locations:
                 self._record_location(station, prefixes.location)
-            self._add_entry(prefixes, lifetime_s, frozenset())
+            self._add_entry(prefixes, lifetime_s, ())
         if new_entries:
             self._entries = OrderedDict(sorted(self._entries.items(), key=lambda item: item[1].expiry_time))
             self._expire_entries()
 
     def _add_entry(
-        self, prefixes: CachedPrefixes, lifetime_s: float, inherited_digests: frozenset[int]
+        self, prefixes: CachedPrefixes, lifetime_s: float, inherited_digests: tuple[int, ...]
     ) -> None:
         stream_id = prefixes.location.stream_id
-        entry = self._entries[stream_id] = _Entry(
-            prefixes, self._environment.now + lifetime_s, inherited_digests
-        )
-        for digest in prefixes.digests:
-            self._entries_by_digest.setdefault(digest, {})[stream_id] = entry
+        self._entries[stream_id] = _Entry(prefixes, self._environment.now + lifetime_s, inherited_digests)
+        self._digests.add_stream(stream_id, prefixes.digests)
         self._digest_count += len(prefixes.digests)
 
     def _expire_entries(self) -> None:
@@ -280,7 +267,4 @@ class PrefixIndex:
     def _remove_entry(self, stream_id: str) -> None:
         if entry := self._entries.pop(stream_id, None):
             self._digest_count -= len(entry.prefixes.digests)
-            for digest in set(entry.prefixes.digests):
-                del self._entries_by_digest[digest][stream_id]
-                if not self._entries_by_digest[digest]:
-                    del self._entries_by_digest[digest]
+            self._digests.remove_stream(stream_id, entry.prefixes.digests)
