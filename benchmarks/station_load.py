@@ -34,6 +34,7 @@ from orbitmesh.runtime.common.deployment import create_deployment
 from orbitmesh.runtime.common.disks import MemoryDisk
 from orbitmesh.runtime.drivers.ground_driver import GroundDriver
 from orbitmesh.runtime.drivers.process_driver import compile_lateness_recorder
+from orbitmesh.runtime.host.collection_pacer import pace_full_collections
 from orbitmesh.runtime.host.forking import fork_process
 from orbitmesh.runtime.host.heap import freeze_heap
 from orbitmesh.runtime.host.ports import raise_descriptor_limit
@@ -79,10 +80,10 @@ class MockCluster:
     async def run_station(self, server_socket):
         driver = self._create_driver(self._stations[0])
         server = serve_api(driver.environment.node, server_socket, driver.enter_node, 1.0)
-        await asyncio.gather(driver.failure, server)
+        await asyncio.gather(driver.failure, server, pace_full_collections())
 
     async def run_scheduler(self):
-        await self._create_driver(self._stations[-1]).failure
+        await asyncio.gather(self._create_driver(self._stations[-1]).failure, pace_full_collections())
 
     async def run_fleet(self, station_count):
         """The measured station gets its share of the link reports of station_count stations."""

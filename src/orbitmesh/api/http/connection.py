@@ -70,7 +70,7 @@ class Connection:
         self._request_time = self._get_time() - request_age_s / time_scale
         self._meter: StreamMeter | None = None
         """None during the replay of saved tokens, and after the connection has closed."""
-        self._subscription: Cancellable = enter_node(self._open_stream, open_stream)
+        self._subscription: Cancellable | None = enter_node(self._open_stream, open_stream)
 
     @property
     def is_between_pages(self) -> bool:
@@ -88,7 +88,7 @@ class Connection:
 
     def handle_start(self, stream_id: str, request: StreamRequest) -> None:
         open_from_start, self._open_from_start = self._open_from_start, None
-        if open_from_start and needs_all_tokens(request):
+        if open_from_start and self._subscription and needs_all_tokens(request):
             self._subscription.cancel()
             self._subscription = self._open_stream(open_from_start)
             return
@@ -137,11 +137,12 @@ class Connection:
 
     def close(self) -> None:
         """Stop listening, which suspends the stream, and discard the unsent tokens."""
-        if not self.is_closed:
+        if self._subscription and not self.is_closed:
             self._mark_closed()
             self._enter_node(self._subscription.cancel)
         self.deliveries.clear()
         self.finish, self.encoded_traces = None, []
+        self._subscription = None  # It refers to this listener.
 
     async def wait_for_change(self) -> None:
         """Wait for the station. The caller has taken the tokens so far, so a replay may continue."""

@@ -90,6 +90,7 @@ class LimitedHttpProtocol(H11Protocol, asyncio.BufferedProtocol):
         self._sockets.remove_socket(self.transport)
         _cancel_timer(self._read_timer)
         _cancel_timer(self._write_timer)
+        self.cycle = None  # type: ignore[assignment]  # It refers to this object.
 
     def get_buffer(self, sizehint: int) -> bytearray:
         self._buffer = bytearray(READ_BYTES)
