@@ -7,10 +7,12 @@ characters that a stream has already sent. A UTF-8 decoder never revises its out
 import codecs
 import re
 from collections.abc import Collection, Sequence
+from functools import lru_cache
 from typing import Any
 
 BYTE_TOKEN_PATTERN = re.compile(r"<0x([0-9A-Fa-f]{2})>")
 MAX_INCOMPLETE_BYTE_COUNT = 3
+CACHED_TOKEN_COUNT = 16_384
 
 
 class TokenBytes:
@@ -23,8 +25,9 @@ class TokenBytes:
         self.special_ids = frozenset(
             token_id for token_id, token in tokenizer.added_tokens_decoder.items() if token.special
         )
+        self.get_bytes = lru_cache(CACHED_TOKEN_COUNT)(self._compute_bytes)
 
-    def get_bytes(self, token_id: int, is_first: bool) -> bytes | None:
+    def _compute_bytes(self, token_id: int, is_first: bool) -> bytes | None:
         """Return None for an id that only pads the model's vocabulary.
 
         is_first means that the token starts a text, where SentencePiece drops a leading space.

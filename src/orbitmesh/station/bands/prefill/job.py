@@ -82,16 +82,18 @@ class PrefillJob:
     def list_finished_counts(self) -> tuple[int, ...]:
         """Return finished_counts for the scheduler. A lost layer before the last one starts again."""
         *counts, last_count = self.finished_counts
-        return (*(0 if layer in self._plan.lost_layers else n for layer, n in enumerate(counts)), last_count)
+        for layer in self._plan.lost_layers:
+            if layer < len(counts):
+                counts[layer] = 0
+        return (*counts, last_count)
 
     def record_progress(self, satellite: int, layer: int, position: int) -> None:
         """Record that layer, and so every earlier one, has finished the positions below position."""
         count = min(position, len(self._request.token_ids)) - self.start_position
         if self.finished_counts[layer] == self.finished_counts[-1] or layer in self._plan.lost_layers:
             self._report_time = self._directory.environment.now
-        self.finished_counts = tuple(
-            max(known, count) if index <= layer else known for index, known in enumerate(self.finished_counts)
-        )
+        earlier_counts = [known if known > count else count for known in self.finished_counts[: layer + 1]]
+        self.finished_counts = (*earlier_counts, *self.finished_counts[layer + 1 :])
         # A lost worker may still report, but nobody copies its rows.
         if satellite not in self._plan.list_holders(layer):
             return
@@ -113,8 +115,7 @@ class PrefillJob:
 
     def get_source(self) -> RowSource:
         """Return where the finished rows are."""
-        holders = {layer: self._plan.list_holders(layer) for layer in range(len(self.finished_counts))}
-        return RowSource(self._owner.stream_id, self.row_count, holders)
+        return RowSource(self._owner.stream_id, self.row_count, self._plan.get_holders())
 
     def get_final_source(self) -> RowSource | None:
         """Return where all rows will be, while the last chunk is between the first layer and the last."""
@@ -227,5 +228,5 @@ class PrefillJob:
 
 def _find_lost_layers(plan: PrefillPlan, lost_satellites: set[int]) -> set[int]:
     """A replaced owner may have had the only copy of some rows, as its successor confirms no copy."""
-    layers = range(len(list_owners(plan.workers)))
-    return {layer for layer in layers if not lost_satellites.isdisjoint(plan.list_holders(layer))}
+    holders = plan.get_holders() if lost_satellites else {}
+    return {layer for layer, keys in holders.items() if not lost_satellites.isdisjoint(keys)}
