@@ -1,51 +1,79 @@
-"""The scheduler offers no more seats to new prompts than the pipelines can serve in time."""
+"""The scheduler admits no more prompts than the pipelines can serve in time."""
 
 import pytest
 from msgspec.structs import replace
 
 from orbitmesh.station.bands.prefill.scheduler import LAYOUT_INTERVAL_S
-from orbitmesh.station.bands.scheduler.backlog import MAX_SLACK_S, MAX_WAIT_S, Backlog, WaitingWork
+from orbitmesh.station.bands.scheduler import backlog
+from orbitmesh.station.bands.scheduler.backlog import (
+    MAX_SLACK_S,
+    MAX_WAIT_S,
+    MIN_PROMPT_LIMIT,
+    PROMPTS_PER_PIPELINE,
+    SHORT_POSITION_COUNT,
+    Backlog,
+    WaitingWork,
+)
 from tests.bands.test_seating import SchedulerDriver, create_requirements
 
-SLOW_WIDE_SHELL = ("constellation.plane_count=33", "constellation.raan_spread_deg=165", "board.gflops=0.2")
+
+@pytest.fixture
+def driver(tiny_model, monkeypatch):
+    """Its lanes have more slots than its pipelines take prompts."""
+    monkeypatch.setattr(backlog, "PROMPTS_PER_PIPELINE", 1)
+    driver = SchedulerDriver(tiny_model, "constellation.plane_count=33", "constellation.raan_spread_deg=165")
+    place_prompts(driver, [])
+    return driver
+
+
+def create_prompts(keys, prompt_length, scope="key"):
+    return [
+        replace(create_requirements(key, False, prompt_length), prefill_count=prompt_length - 1, scope=scope)
+        for key in keys
+    ]
+
+
+def place_prompts(driver, prompts, station_index=0):
+    for _ in range(2):  # The second layout includes the seats of the prompts that wait.
+        placements = driver.place_streams(prompts, station_index)
+        driver.cluster.run_for(LAYOUT_INTERVAL_S)
+    return sorted(placements)
 
 
 def get_seat_offer(driver, prompt_count, prompt_length):
-    prompts = [
-        replace(create_requirements(key, context_length=prompt_length), prefill_count=prompt_length - 1)
-        for key in range(prompt_count)
-    ]
-    for _ in range(2):  # The second layout includes the seats of the prompts that wait.
-        assert len(driver.place_streams(prompts)) == prompt_count
-        driver.cluster.run_for(LAYOUT_INTERVAL_S)
+    place_prompts(driver, [])
+    place_prompts(driver, create_prompts(range(prompt_count), prompt_length))
     return driver.scheduler.create_message(driver.cluster.nodes.stations[0], {})
 
 
-def predict_loads(*prompts, slowdown=1.0):
-    """Each of prompts is (count, scope, weight, work_s, slack_s). There are four pipelines."""
+def predict_loads(*prompts, slowdown=1.0, speed=4.0):
+    """Each of prompts is (count, scope, weight, work_s, slack_s). A short prompt takes 0.5 s."""
     work = [WaitingWork(*fields) for count, *fields in prompts for _ in range(count)]
-    return Backlog(work, 4.0, 0.5).predict_loads(slowdown)
+    return Backlog(work, speed, 0.5 / SHORT_POSITION_COUNT).predict_loads(slowdown)
 
 
-def test_offer_shrinks_until_short_prompts_close_their_key_and_reopens_at_once(tiny_model):
-    driver = SchedulerDriver(tiny_model, *SLOW_WIDE_SHELL)
-    idle, loaded, full, drained = (get_seat_offer(driver, count, 5) for count in (1, 16, 64, 1))
+def test_offer_shrinks_until_short_prompts_close_their_key_and_reopens_at_once(driver):
+    idle, loaded, full, drained = (get_seat_offer(driver, count, 5) for count in (1, 24, 64, 1))
     assert idle.free_slot_count > loaded.free_slot_count > 0 and not loaded.backlogged_scopes
     assert idle.load < loaded.load < 1 < full.load
     assert full.backlogged_scopes == ("key",) and full.free_slot_count > 0
     assert not drained.backlogged_scopes
 
 
-def test_stations_together_are_offered_the_prompts_that_reach_the_limit(tiny_model):
-    driver = SchedulerDriver(tiny_model, *SLOW_WIDE_SHELL[:2], "board.gflops=0.5")
-    offered_count = get_seat_offer(driver, 0, 65).free_slot_count * len(driver.cluster.nodes.stations)
-    prompts = [
-        replace(create_requirements(key, context_length=65), prefill_count=64) for key in range(offered_count)
-    ]
-    backlog = driver.scheduler._prefill.get_backlog(driver.cluster.now)
-    driver.place_streams(prompts)
-    work_s = sum(item.work_s for item in driver.scheduler._prefill.get_backlog(driver.cluster.now).prompts)
-    assert work_s / backlog.speed == pytest.approx(MAX_WAIT_S, rel=0.1)
+def test_burst_is_admitted_only_up_to_the_limit_and_the_rest_in_order_of_arrival(driver):
+    limit = MIN_PROMPT_LIMIT
+    burst, later = create_prompts(range(limit + 5), 5), create_prompts([1000], 5)
+    assert place_prompts(driver, burst, station_index=1) == list(range(limit))
+    assert place_prompts(driver, later) == []
+    assert place_prompts(driver, burst[-7:], station_index=1) == list(range(limit - 2, limit + 5))
+    assert place_prompts(driver, later) == [1000]
+
+
+def test_full_pipelines_still_admit_a_resume_a_cached_prompt_and_another_key(driver):
+    resume = replace(create_prompts([1000], 5)[0], is_resume=True)
+    others = [resume, create_requirements(1001), *create_prompts([1002], 5, "other")]
+    assert len(place_prompts(driver, create_prompts(range(40), 5))) == MIN_PROMPT_LIMIT
+    assert place_prompts(driver, [*create_prompts([999], 5), *others], station_index=1) == [1000, 1001, 1002]
 
 
 @pytest.mark.parametrize(("prompt_count", "backlogged_scopes"), [(12, ()), (17, ("key",))])
@@ -67,8 +95,19 @@ def test_huge_prompts_leave_admission_open_while_a_pipeline_is_free():
 
 
 def test_slow_hosts_stretch_the_wait():
-    loads = [predict_loads((10, "a", 1, 2, -1), slowdown=slowdown)[0]["a"] for slowdown in (1, 3)]
+    loads = [predict_loads((5, "a", 1, 4, -1), slowdown=slowdown)[0]["a"] for slowdown in (1, 3)]
     assert loads == pytest.approx([5 / MAX_WAIT_S, 15 / MAX_WAIT_S])
+
+
+@pytest.mark.parametrize(
+    ("speed", "slowdown", "limit"),
+    [(1, 1, MIN_PROMPT_LIMIT), (10, 1, 10 * PROMPTS_PER_PIPELINE), (10, 2, 5 * PROMPTS_PER_PIPELINE)],
+)
+def test_prompts_without_unstarted_work_count_toward_the_limit(speed, slowdown, limit):
+    below, full = (
+        predict_loads((count, "a", 1, 0, 0), speed=speed, slowdown=slowdown) for count in (limit - 1, limit)
+    )
+    assert below.get_load("a") <= 1 < full.get_load("a")
 
 
 def test_backlog_of_one_key_closes_no_other():
@@ -82,5 +121,5 @@ def test_key_with_more_weight_may_have_a_longer_backlog():
 
 
 def test_many_keys_with_one_prompt_each_close_admission_for_a_new_key():
-    prompts = [(1, str(index), 1, 2, 0) for index in range(130)]
-    assert predict_loads(*prompts[:110])[1] < 1 < predict_loads(*prompts)[1]
+    prompts = [(1, str(index), 1, 2, 0) for index in range(MIN_PROMPT_LIMIT)]
+    assert predict_loads(*prompts[:-1])[1] <= 1 < predict_loads(*prompts)[1]

@@ -62,7 +62,6 @@ class BandBackend:
         assert isinstance(generation, BandGeneration)
         if not (generation.has_output or self._may_request_slot(generation)):
             return False
-        self._free_slot_count -= 1
         generation.start(self._services)
         self._generations[generation.key] = generation
         self._report_change(())
@@ -100,11 +99,16 @@ class BandBackend:
         return self._host.list_pipelines()
 
     def _may_request_slot(self, generation: BandGeneration) -> bool:
-        """Without a free slot, one request per key waits at the scheduler, and competes with the resumes."""
+        """The offer limits each key's requests that wait at the scheduler.
+
+        Without a free slot, one per key waits there, and competes with the resumes.
+        """
         scope = generation.request.scope
-        if self.is_full(generation):
-            return not any(item.is_unplaced and item.request.scope == scope for item in self._list_running())
-        return self._free_slot_count > 0 and scope not in self._backlogged_scopes
+        offered_count = 0 if scope in self._backlogged_scopes else self._free_slot_count
+        limit = 1 if self.is_full(generation) else offered_count
+        return limit > 0 and limit > sum(
+            item.is_unplaced and item.request.scope == scope for item in self._list_running()
+        )
 
     def _list_running(self) -> list[BandGeneration]:
         return [generation for generation in self._generations.values() if not generation.is_stopped]

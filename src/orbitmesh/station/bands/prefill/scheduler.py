@@ -29,8 +29,6 @@ COLUMN_DELAY_S = 0.02
 """A copy along a ring shares its links with pairs, so each column counts as this much more delay."""
 TRAILING_ROW_COUNT = 16
 """The new rows whose copy to the lane is not hidden behind the prefill."""
-SHORT_POSITION_COUNT = 32
-"""For admission, every prompt has at least this many positions."""
 TRANSFER_COST_S = 2.0
 """A running prompt changes its pipeline only to save more than this, beyond the copy of its rows."""
 
@@ -61,14 +59,15 @@ class PrefillScheduler:
         return True
 
     def get_backlog(self, now: float) -> Backlog:
-        prompts = [prompt.describe_work(now) for prompt in self._prompts.values() if prompt.unstarted_count]
+        unfinished = (prompt for stream, prompt in self._prompts.items() if stream.requirements.prefill_count)
+        prompts = [prompt.describe_work(now) for prompt in unfinished]
         position_s = self._depths.stop_time.get_interval(0, 1)
         prompts += [
             WaitingWork(item.scope, item.weight, position_s * item.prefill_count, MAX_SLACK_S, is_resume=True)
             for item in self._postponed
         ]
         speed = sum(1 / pipeline.slowdown for pipeline in self._layout.pipelines)
-        return Backlog(prompts, speed or 1.0, SHORT_POSITION_COUNT * position_s)
+        return Backlog(prompts, speed or 1.0, position_s)
 
     def list_pipelines(self) -> list[tuple[int, ...]]:
         """Return the satellites of each pipeline, in the order of their first stops."""

@@ -31,28 +31,44 @@ class SlotAdmission:
         self._full_stations: set[int] = set()
         """The stations that reach only a part of the shell, in which one of their streams found no slot."""
         self._backlogged_scopes: tuple[str, ...] | None = ()
+        self._waiting: list[ScheduledStream] = []
+        """The streams without a lane, in the order of their arrival."""
+        self._backlog = Backlog((), 1.0, 0.0)
+        """That of the last offer, with the prompts that have got a lane since."""
+        self._slowdown = 1.0
+        self._loads = self._backlog.predict_loads(self._slowdown)
 
     def record_lateness(self, station: int, lateness_s: float) -> None:
         self._lateness_by_station[station] = lateness_s
 
     def assign_waiting_streams(self, streams: list[ScheduledStream]) -> Iterator[None]:
-        """Give lanes to the streams without one, first to the API key with the fewest slots by weight."""
+        """Give lanes to the streams without one, first to the API key with the fewest slots by weight.
+
+        Offers only limit the streams that wait here. This admits each prompt, and so cannot overshoot.
+        """
         assigned = [stream.requirements for stream in streams if stream.lane]
         slot_counts = Counter(item.scope for item in assigned)
         limit = RecoveryLimit((item for item in assigned if item.ready_holders is None), len(assigned))
         resuming_scopes, full_stations = set(), set()
         shares: dict[ScheduledStream, float] = {}
+        ranks = {stream: rank for rank, stream in enumerate(self._waiting)}
         waiting = (stream for stream in streams if stream.lane is None)
-        for stream in sorted(waiting, key=lambda item: not item.requirements.is_resume):
+        self._waiting = sorted(waiting, key=lambda item: ranks.get(item, len(ranks)))
+        for stream in sorted(self._waiting, key=lambda item: not item.requirements.is_resume):
             shares[stream] = slot_counts[stream.requirements.scope] / stream.requirements.weight
             slot_counts[stream.requirements.scope] += 1
         for stream in sorted(shares, key=shares.__getitem__):
-            if not limit.may_start(stream.requirements):
-                resuming_scopes.add(stream.requirements.scope)
+            item = stream.requirements
+            if not limit.may_start(item):
+                resuming_scopes.add(item.scope)
                 continue
-            self._cell.budget.release_earlier_generations(stream.requirements)
+            if item.prefill_count and not item.is_resume and self._loads.get_load(item.scope) > 1:
+                continue
+            self._cell.budget.release_earlier_generations(item)
             if self._allocator.assign_lane(stream, np.inf):
-                limit.record_start(stream.requirements)
+                limit.record_start(item)
+                if item.prefill_count:
+                    self._record_backlog(self._backlog.add_prompt(item))
             else:
                 full_stations.add(stream.station)
             yield
@@ -64,14 +80,13 @@ class SlotAdmission:
 
     def update_offer(self, streams: list[ScheduledStream], backlog: Backlog) -> None:
         """streams have lanes, and backlog has their prompts."""
-        slowdown = get_host_slowdown([self._lateness_by_station[stream.station] for stream in streams])
-        loads, new_scope_load = backlog.predict_loads(slowdown)
+        self._slowdown = get_host_slowdown([self._lateness_by_station[item.station] for item in streams])
+        self._record_backlog(backlog)
+        loads, new_scope_load = self._loads
         scopes = tuple(scope for scope, load in loads.items() if load > 1)
         self._backlogged_scopes = None if new_scope_load > 1 else scopes
-        # Every station may take all the slots that it is offered, before the next call sees its prompts.
         open_load = max([new_scope_load, *(load for load in loads.values() if load <= 1)])
-        prompt_count = backlog.count_fitting_prompts(open_load, slowdown)
-        share = math.ceil(prompt_count / len(self._cell.context.nodes.stations))
+        share = math.ceil((1 - open_load) * backlog.prompt_limit / len(self._cell.context.nodes.stations))
         free_count = 0 if self._is_full else max(self._allocator.count_slots() - len(streams), 1)
         self._free_slot_count = min(free_count, max(share, 1))
         slot_share = 1 - free_count / max(free_count + len(streams), 1)
@@ -83,6 +98,9 @@ class SlotAdmission:
         is_full = self._is_full and scopes is not None
         scopes = tuple(sorted(self._resuming_scopes.union(scopes or ())))
         return Placements(placements, slot_count, scopes, self._cell.view.get_lost(), is_full, self._load)
+
+    def _record_backlog(self, backlog: Backlog) -> None:
+        self._backlog, self._loads = backlog, backlog.predict_loads(self._slowdown)
 
 
 def get_host_slowdown(lateness_by_stream: Sequence[float]) -> float:

@@ -1,15 +1,26 @@
 """Predicts how long prompts wait for the pipelines, which decides whether an API key may send another."""
 
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import NamedTuple
 
 import numpy as np
+
+from orbitmesh.orbit.geometry import FloatArray
+from orbitmesh.orbit.link_graph import IntArray
+from orbitmesh.protocol.scheduler_messages import StreamRequirements
+from orbitmesh.satellite.bands.prefill.prompt_order import DEADLINE_PER_POSITION_S
 
 MAX_WAIT_S = 15.0
 """A key gets no slot while a new prompt, or one of its admitted ones, is predicted to wait longer."""
 MAX_SLACK_S = 45.0
 """A long prompt may also wait until its deadline, but only this much longer."""
+SHORT_POSITION_COUNT = 32
+"""The length of that new prompt."""
+PROMPTS_PER_PIPELINE = 8
+MIN_PROMPT_LIMIT = 32
+"""The pipelines take that many prompts each, or this many together. Each move of a stop sends a plan and
+copies rows for every prompt of its pipeline, so more would slow them all (journal/pipeline-overload.md)."""
 
 
 class WaitingWork(NamedTuple):
@@ -22,42 +33,69 @@ class WaitingWork(NamedTuple):
     is_resume: bool = False
 
 
+class Loads(NamedTuple):
+    """Each is a ratio to a limit. A scope may send a prompt while its load is at most 1."""
+
+    by_scope: dict[str, float]
+    new_scope: float
+    """That of a scope without prompts."""
+
+    def get_load(self, scope: str) -> float:
+        return self.by_scope.get(scope, self.new_scope)
+
+
 @dataclass(frozen=True)
 class Backlog:
     prompts: Sequence[WaitingWork]
     speed: float
     """That of all pipelines together, in pipelines of the full depth."""
-    short_work_s: float
-    """The work of a short prompt. Each prompt counts as at least that, for its plans, reports and copies."""
+    position_s: float
+    """The work of one position."""
+
+    @property
+    def prompt_limit(self) -> float:
+        return max(PROMPTS_PER_PIPELINE * self.speed, MIN_PROMPT_LIMIT)
 
     def get_duration(self) -> float:
         return sum(prompt.work_s for prompt in self.prompts) / self.speed
 
-    def count_fitting_prompts(self, load: float, slowdown: float) -> float:
-        """Return how many more prompts of twice short_work_s would raise load to 1."""
-        return (1 - load) * MAX_WAIT_S * self.speed / (2 * slowdown * self.short_work_s)
+    def add_prompt(self, item: StreamRequirements) -> "Backlog":
+        """Return the backlog with a prompt that has no pipeline yet."""
+        work_s, slack_s = self.position_s * item.prefill_count, DEADLINE_PER_POSITION_S * item.prefill_count
+        work = WaitingWork(item.scope, item.weight, work_s, slack_s, item.is_resume)
+        return replace(self, prompts=[*self.prompts, work])
 
-    def predict_loads(self, slowdown: float) -> tuple[dict[str, float], float]:
-        """Return the largest ratio of a wait to its limit for each scope, and for a scope without prompts.
+    def predict_loads(self, slowdown: float) -> Loads:
+        """Give each scope one more prompt, and find the one that is nearest to a limit.
 
-        Each scope gets one more short prompt. A prompt waits for the more urgent ones of its scope, and for
-        as much work of each other scope as the entrances' weights give that one. slowdown stretches all work.
+        A prompt waits for the more urgent ones of its scope, and for as much of each other scope as the
+        entrances' weights give that one. slowdown stretches all work.
         """
         weights = {prompt.scope: prompt.weight for prompt in self.prompts}
         indexes = {scope: index for index, scope in enumerate(weights)}
         rows = [(indexes[item.scope], not item.is_resume, item.slack_s, item.work_s) for item in self.prompts]
-        rows += [(index, True, 0.0, 0.0) for index in range(len(weights) + 1)]
+        short_work_s = SHORT_POSITION_COUNT * self.position_s
+        rows += [(index, True, 0.0, short_work_s) for index in range(len(weights) + 1)]
         columns = np.array(sorted(rows)).T
-        scopes, slacks = columns[0].astype(np.int64), columns[2].clip(0, MAX_SLACK_S)
+        scopes, scope_weights = columns[0].astype(np.int64), np.array([*weights.values(), 1.0])
         # A prompt has one pipeline, so even the longest delays the others only as much as that one's share.
-        works = np.minimum(slowdown * np.maximum(columns[3], self.short_work_s), MAX_WAIT_S + MAX_SLACK_S)
-        totals, scope_weights = np.bincount(scopes, works), np.array([*weights.values(), 1.0])
+        works = np.minimum(slowdown * columns[3], MAX_WAIT_S + MAX_SLACK_S)
+        totals = np.bincount(scopes, works)
         own_works = works.cumsum() - (totals.cumsum() - totals)[scopes]
-        other_works = np.minimum(
-            totals - slowdown * self.short_work_s, np.outer(own_works / scope_weights[scopes], scope_weights)
-        ).clip(0)
-        other_works[np.arange(len(scopes)), scopes] = 0.0
-        waits = (own_works - works + other_works.sum(axis=1)) / self.speed
-        loads = np.zeros(len(totals))
-        np.maximum.at(loads, scopes, waits / (MAX_WAIT_S + slacks))
-        return dict(zip(weights, loads.tolist(), strict=False)), float(loads[-1])
+        admitted_works = (totals - slowdown * short_work_s).clip(0)
+        other_works = _sum_other_scopes(own_works, scopes, admitted_works, scope_weights)
+        waits = (own_works - works + other_works) / self.speed
+        counts: FloatArray = np.bincount(scopes).astype(np.float64)
+        other_counts = _sum_other_scopes(counts, np.arange(len(counts)), counts - 1.0, scope_weights)
+        loads = slowdown * (counts + other_counts) / self.prompt_limit
+        np.maximum.at(loads, scopes, waits / (MAX_WAIT_S + columns[2].clip(0, MAX_SLACK_S)))
+        return Loads(dict(zip(weights, loads.tolist(), strict=False)), float(loads[-1]))
+
+
+def _sum_other_scopes(
+    amounts: FloatArray, scopes: IntArray, totals: FloatArray, weights: FloatArray
+) -> FloatArray:
+    """Return how much of the other scopes' totals is served while each of scopes gets its amount."""
+    others = np.minimum(totals, np.outer(amounts / weights[scopes], weights))
+    others[np.arange(len(scopes)), scopes] = 0.0
+    return np.asarray(others.sum(axis=1))
