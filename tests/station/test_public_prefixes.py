@@ -18,6 +18,7 @@ from orbitmesh.runtime.common.public_prefixes import (
     describe_prefixes,
 )
 from orbitmesh.station.public_prefixes import REFRESH_INTERVAL_S
+from tests.control.test_rollouts import BANDS, wait_for_end
 from tests.support.mesh_client import create_token_ids, open_stream, record_messages
 from tests.support.mesh_cluster import start_mesh
 
@@ -87,6 +88,7 @@ def test_unused_prefix_outlasts_the_cache_lifetime_with_one_refresh_per_interval
     cluster.run_for(3.5 * REFRESH_INTERVAL_S)
     assert sum(message.is_complete for message in refreshes) == 3 * (len(cluster.nodes.stations) - 1)
     assert count_cached_tokens(cluster, prompt, "a") == PUBLIC_ROW_COUNT
+    assert cluster.sum_statuses("prefix_hit_tokens", cluster.nodes.stations) == PUBLIC_ROW_COUNT
 
 
 @pytest.mark.parametrize("station_index", [0, 1, 2])
@@ -98,10 +100,11 @@ def test_prefix_is_computed_again_after_its_holders_and_any_station_are_lost(clu
     assert count_cached_tokens(cluster, prompt, "a", (station_index + 1) % 3) == PUBLIC_ROW_COUNT
 
 
-def test_prefix_is_cached_for_the_model_of_a_rollout(cluster, prompt, next_model):
+def test_prefix_is_cached_for_the_model_of_a_rollout(tiny_model, next_model, prefix, prompt):
+    cluster = start_mesh(tiny_model, None, *BANDS)
+    add_simulated_prefix(cluster, prefix)
     cluster.deploy_model(next_model)
-    cluster.wait_until(lambda: cluster.get_status()["deployment"]["state"] == "complete", 600)
-    cluster.run_for(REFRESH_INTERVAL_S + 10)
+    wait_for_end(cluster)
     stream = open_stream(cluster, prompt, 3, scope="a")
     stream.check_reply()
     assert (stream.request.model, stream.cached_count) == (

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from orbitmesh.model.sampling import needs_logits
 from orbitmesh.protocol.kv_messages import count_reserved_rows
+from orbitmesh.protocol.public_prefixes import PUBLIC_SCOPE
 from orbitmesh.protocol.run_messages import RunSampling
 from orbitmesh.protocol.streams import GenerationListener, StreamError, StreamRequest, Token
 from orbitmesh.protocol.timeouts import PROGRESS_TIMEOUT_S
@@ -155,8 +156,9 @@ class GenerationBase(ABC):
     def _record_prefix_hit(self, row_count: int, count_event: Callable[[str, int], None]) -> None:
         self._sequence.cached_count = min(row_count, self.shared_row_count)
         self._recorder.timeline.cached_token_count = row_count
-        count_event("prefix_query_tokens", len(self.token_ids))
-        count_event("prefix_hit_tokens", row_count)
+        if self.request.scope != PUBLIC_SCOPE:
+            count_event("prefix_query_tokens", len(self.token_ids))
+            count_event("prefix_hit_tokens", row_count)
 
     def _fail_if_prefill_stalled(self, now: float) -> bool:
         is_stalled = self._stalls.has_progress_timed_out(now)

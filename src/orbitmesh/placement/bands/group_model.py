@@ -35,8 +35,8 @@ ATTENTION, EXPERTS, FIRST_HEAD, LAST_HEAD = range(4)
 FIRST_RING_SHARD_COUNT = HEAD_SHARD_COUNT // 2
 GROUP_SIZES = (2, 3)
 DELAY_COUNT = 8
-MAX_CONTEXT_COUNT = 9
-"""Schedules are optimized for context lengths up to twice LONG_CONTEXT_LENGTH."""
+MAX_CONTEXT_COUNT = 16
+"""Schedules and times cover contexts of up to 7,680 tokens, which exceeds what two rings of `lumara` hold."""
 DETOUR_FACTOR = 2.0
 """How much longer a layer takes when a pair exchanges over the next ring."""
 _GROWTH_FACTORS = (2.0, 1.0, 1.15, 1.3, 1.6, 2.5, 4.0)
