@@ -5,10 +5,8 @@ import pytest
 from tests.support.mesh_client import create_token_ids, open_stream
 from tests.support.mesh_cluster import start_mesh
 
-EVICTS_SOURCE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="A holder evicts its source")
 
-
-@pytest.mark.parametrize("memory_mb", [30, pytest.param(12, marks=EVICTS_SOURCE)])
+@pytest.mark.parametrize("memory_mb", [30, 12])
 def test_next_turns_keep_their_prefix_on_an_idle_cluster(tiny_model, memory_mb):
     """12 MB hold one copy of a member's rows, and not two."""
     overrides = ("service.layout=bands", "service.context_limit=256", f"board.kv_memory_mb={memory_mb}")

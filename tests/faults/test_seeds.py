@@ -11,7 +11,8 @@ import sys
 import pytest
 
 from orbitmesh.native import get_build_directory
-from orbitmesh.satellite.kv.kv_cache import KvCache, LayerRows
+from orbitmesh.satellite.kv.kv_cache import KvCache
+from orbitmesh.satellite.kv.layer_rows import LayerRows
 from orbitmesh.station.lanes import generation
 from orbitmesh.station.lanes.lane_chooser import LaneChooser
 from tests.support.band_coverage import SITUATIONS, BandCoverage

@@ -20,7 +20,8 @@ from orbitmesh.satellite.bands.decode.pass_memory import (
     PassMemory,
     StepKernels,
 )
-from orbitmesh.satellite.kv.kv_cache import LayerRows, StreamRows
+from orbitmesh.satellite.kv.kv_cache import StreamRows
+from orbitmesh.satellite.kv.layer_rows import LayerRows
 from orbitmesh.scenario.loading import load_scenario
 from tests.support.models import ForwardPass, create_chat_prompt
 
@@ -85,6 +86,8 @@ class StepGroup:
         ]
         self.rows: list[np.ndarray] = []
         self._kernels = kernels
+        self._streams: list[StreamRows] = []
+        """The passes have the addresses of their page tables."""
 
     def start_step(self, step_number: int, kind: int, rows: np.ndarray) -> list[float]:
         """Return the members' end times, on boards that are free from the time -1 on."""
@@ -93,6 +96,7 @@ class StepGroup:
         for memory, schedule, own_rows in zip(self.memories, self.schedules, self.rows, strict=True):
             stream = StreamRows(b"", len(rows))
             stream.layers[steps.get_step_layer(step_number)] = LayerRows(own_rows)
+            self._streams.append(stream)
             memory.assign_work(step_number, kind, tuple(range(len(self.memories))), schedule, stream)
             memory.free_time = -1.0
             memory.call_function(b"", -1.0, step_number + 1)

@@ -19,6 +19,7 @@ from orbitmesh.runtime.simulator.impairments import Impairments
 from orbitmesh.runtime.simulator.simulation import Simulation
 from orbitmesh.scenario.loading import load_scenario
 from orbitmesh.station.bands.scheduler import scheduler_host
+from tests.support.kv_pages import count_leaked_pages, get_cache
 from tests.support.stepped_simulation import SteppedSimulation
 
 RELIABLE_LINKS = ("links.failure_probability=0", "links.frame_loss_probability=0")
@@ -46,6 +47,7 @@ IDLE_KEYS = (
     "run_count",
     "pass_count",
     "kv_bytes",
+    "leaked_page_count",
     "running_count",
     "waiting_count",
     "kv_usage",
@@ -122,6 +124,8 @@ class MeshCluster(SteppedSimulation):
 
     def find_leaks(self) -> list[str]:
         statuses = self.get_statuses([*self.nodes.satellites, *self.nodes.stations])
+        for satellite in statuses.keys() & self.nodes.satellites:
+            statuses[satellite]["leaked_page_count"] = count_leaked_pages(get_cache(self.get_node(satellite)))
         return [
             f"{self.nodes.get_name(node)} has {key}={status[key]}"
             for node, status in statuses.items()

@@ -75,7 +75,16 @@ def _run_layers(
             input_state = view_as_readonly(state)
             expert_inputs, expert_gates = view_as_readonly(normalized), view_as_readonly(gates)
         is_valid &= run_attention(
-            parameters, frequencies, block, input_state, position, rows[layer], zero, model.group_count, state
+            parameters,
+            frequencies,
+            block,
+            input_state,
+            position,
+            rows[layer],
+            zero,
+            model.group_count,
+            state,
+            zero,
         )
         is_valid &= run_router(parameters, weights[offsets[index + 1] :], input_state, normalized, gates)
         for expert in range(model.expert_count):

@@ -77,6 +77,13 @@ class RowRange(msgspec.Struct, array_like=True, gc=False):
     """Identifies the model, the scope and the first digest_row_count token ids."""
 
 
+class PrefixName(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """The last whole page of another stream's rows. Any stream that has this page may serve them."""
+
+    page_index: int
+    digest: bytes
+
+
 class RowsRequest(LazyMessage):
     """Asks for one RowsReply per range, and one RowsRefusal for all the ranges that the holder lacks."""
 
@@ -88,6 +95,9 @@ class RowsRequest(LazyMessage):
     """Whether a prefill is still computing these rows. Their owner may not even have its plan yet."""
     earlier_senders: tuple[int, ...] = ()
     """If former owners of the layers have forwarded the request: the requester, then all but the last one."""
+    prefix: PrefixName | None = None
+    copied_layers: tuple[int, ...] = ()
+    """In the first request of a long copy of prefix, all its layers. The holder may then send RowPeers."""
 
 
 class RowsReply(Message):
@@ -110,4 +120,11 @@ class RowsRefusal(Message):
     has_stream: bool
 
 
-KvMessage = Mirror | RowsRequest | RowsReply | RowsRefusal
+class RowPeers(Message):
+    """Precedes a first reply, and names the satellites that have started the same copy earlier."""
+
+    request_id: int
+    peers: list[int]
+
+
+KvMessage = Mirror | RowsRequest | RowsReply | RowsRefusal | RowPeers

@@ -94,12 +94,15 @@ class MessageChecks:
 
     def is_valid_rows_request(self, request: RowsRequest, stream: StreamRows | None) -> bool:
         capacity = self._max_position_count if stream is None else stream.capacity
-        return all(0 <= sender < self._satellite_count for sender in request.earlier_senders) and all(
+        return self.are_satellites(request.earlier_senders) and all(
             0 <= part.layer < self._layer_count
             and 0 <= part.first_row < part.end_row <= min(capacity, part.first_row + self._frame_row_count)
             and 0 <= part.digest_row_count <= part.end_row
             for part in request.ranges
         )
+
+    def are_satellites(self, node_ids: Sequence[int]) -> bool:
+        return all(0 <= node_id < self._satellite_count for node_id in node_ids)
 
     def is_valid_expert_request(self, request: ExpertRequest) -> bool:
         return (

@@ -57,7 +57,17 @@ class Kernels:
         parameters = numba.from_dtype(PARAMETER_DTYPE)[::1]
         self._embed_tokens = specialize_operation(operations.embed_tokens, parameters, block, index[::1])
         self._run_attention = specialize_operation(
-            operations.run_attention, parameters, frequencies, block, state, index, rows, index, index, fixed
+            operations.run_attention,
+            parameters,
+            frequencies,
+            block,
+            state,
+            index,
+            rows,
+            index,
+            index,
+            fixed,
+            index,
         )
         self._write_rows = specialize_operation(
             operations.write_rows, parameters, frequencies, block, state, index, rows
@@ -122,12 +132,25 @@ class Kernels:
         first_group: int,
         end_group: int,
         partial: FixedArray | None = None,
+        page_table: int = 0,
     ) -> FixedArray:
-        """Write the groups' rows from position onward, and return their sum, added to partial if given."""
+        """Write the groups' rows from position onward, and return their sum, added to partial if given.
+
+        page_table is as in operations.attend_groups.
+        """
         if partial is None:
             partial = self.allocate_partial(len(state))
         if not self._run_attention(
-            self.parameters, self.frequencies, block, state, position, rows, first_group, end_group, partial
+            self.parameters,
+            self.frequencies,
+            block,
+            state,
+            position,
+            rows,
+            first_group,
+            end_group,
+            partial,
+            page_table,
         ):
             raise NumericRangeError("attention")
         return partial

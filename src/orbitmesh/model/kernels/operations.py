@@ -33,6 +33,8 @@ from orbitmesh.pointers import allocate_stack, view_memory
 EXPERT_SLICE_COUNT: Final = 16
 """Each slice is rounded to fixed point by itself, so this number is part of the arithmetic."""
 HEAD_SHARD_COUNT: Final = 16
+PAGE_ROW_COUNT: Final = 16
+"""The positions of a page, the unit in which streams share KV rows."""
 MAX_STACK_SCORE_COUNT: Final = 4096
 """Temporary arrays are on the stack, because malloc misses the caches in a process that has just woken up.
 The scores of a longer context could overflow it."""
@@ -132,8 +134,25 @@ def rotate_heads(
 
 
 @compile_inline
+def _view_page_owner(rows: FloatArray, page_table: int, position: int) -> FloatArray:
+    """Return the array that has the page of position, at the same indexes as rows."""
+    page = position // PAGE_ROW_COUNT
+    address: Any = np.int64(rows.ctypes.data)
+    if page_table:
+        address = view_memory(page_table, page + 1, np.int64)[page]
+    owner: FloatArray = view_memory(address, rows.shape, np.float32)
+    return owner
+
+
+@compile_inline
 def attend_head(
-    head: FloatArray, rows: FloatArray, first_group: int, lane_count: int, scale: float, scores: FloatArray
+    head: FloatArray,
+    rows: FloatArray,
+    page_table: int,
+    first_group: int,
+    lane_count: int,
+    scale: float,
+    scores: FloatArray,
 ) -> None:
     """Replace the queries in head [head_size, lanes] by their attention outputs, one group per lane.
 
@@ -143,11 +162,11 @@ def attend_head(
     stride = 2 * head_size * group_count
     maximum, weight_sum = broadcast_scalar(-np.inf), broadcast_scalar(0.0)
     for position in range(len(scores)):
-        offset = position * stride + first_group
+        owner, offset = _view_page_owner(rows, page_table, position), position * stride + first_group
         score = broadcast_scalar(0.0)
         for index in range(0, head_size, 2):
-            first_key = load_lanes(rows, offset + index * group_count, lane_count)
-            second_key = load_lanes(rows, offset + (index + 1) * group_count, lane_count)
+            first_key = load_lanes(owner, offset + index * group_count, lane_count)
+            second_key = load_lanes(owner, offset + (index + 1) * group_count, lane_count)
             first_term = first_key * load_vector(head, index * LANE_COUNT)
             score = score + (first_term + second_key * load_vector(head, (index + 1) * LANE_COUNT))
         score = score * scale
@@ -162,9 +181,10 @@ def attend_head(
         first_total = second_total = broadcast_scalar(0.0)
         for position in range(len(scores)):
             offset = position * stride + (head_size + index) * group_count + first_group
+            owner = _view_page_owner(rows, page_table, position)
             weight = load_vector(scores, position * LANE_COUNT)
-            first_total = first_total + weight * load_lanes(rows, offset, lane_count)
-            second_total = second_total + weight * load_lanes(rows, offset + group_count, lane_count)
+            first_total = first_total + weight * load_lanes(owner, offset, lane_count)
+            second_total = second_total + weight * load_lanes(owner, offset + group_count, lane_count)
         store_vector(head, index * LANE_COUNT, first_total / weight_sum)
         store_vector(head, (index + 1) * LANE_COUNT, second_total / weight_sum)
 
@@ -207,8 +227,13 @@ def attend_groups(
     first_group: int,
     end_group: int,
     attended: FloatArray,
+    page_table: int,
 ) -> None:
-    """Write the groups' part of rows[position], and their heads' outputs to attended [query_size]."""
+    """Write the groups' part of rows[position], and their heads' outputs to attended [query_size].
+
+    page_table is 0 if rows has the whole context. Otherwise it is the address of an int64 for each page: the
+    address of the array from which that page is read, which is rows unless the page is shared.
+    """
     model = parameters[0]
     head_size, query_width = model.head_size, model.query_size // model.group_count
     group_width = query_width + 2 * head_size
@@ -229,7 +254,7 @@ def attend_groups(
             for index in range(head_size):
                 for lane in range(lane_count):
                     head[index, lane] = projected[(group + lane) * group_width + column + index]
-            attend_head(head, rows, group, lane_count, model.attention_scale, scores)
+            attend_head(head, rows, page_table, group, lane_count, model.attention_scale, scores)
             for index in range(head_size):
                 for lane in range(lane_count):
                     attended[(group + lane) * query_width + column + index] = head[index, lane]
@@ -295,6 +320,7 @@ def run_attention(
     first_group: int,
     end_group: int,
     partial: FixedArray,
+    page_table: int,
 ) -> bool:
     model, is_valid = parameters[0], True
     check_attention_arguments(model, state, position, rows)
@@ -303,7 +329,16 @@ def run_attention(
     attended = view_memory(allocate_stack(4 * model.query_size), model.query_size, np.float32)
     for row in range(len(state)):
         attend_groups(
-            parameters, frequencies, block, state[row], position + row, rows, first_group, end_group, attended
+            parameters,
+            frequencies,
+            block,
+            state[row],
+            position + row,
+            rows,
+            first_group,
+            end_group,
+            attended,
+            page_table,
         )
         for group in range(first_group, end_group):
             is_valid &= add_group_output(model, block, attended, group, partial[row])

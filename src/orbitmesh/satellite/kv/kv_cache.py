@@ -1,21 +1,20 @@
-"""KV rows by stream, within the board's KV memory."""
+"""KV rows by stream, within the board's KV memory. A page that several streams reference counts once."""
 
 import hashlib
 from array import array
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Sequence
 from typing import Final
 
 import numpy as np
-from numpy.typing import NDArray
 
-from orbitmesh.pointers import get_address
 from orbitmesh.protocol.context import NodeContext
 from orbitmesh.protocol.holder_messages import HoldRows
-from orbitmesh.protocol.kv_messages import count_reserved_rows
+from orbitmesh.protocol.kv_messages import RowSource, count_reserved_rows
 from orbitmesh.protocol.lane_messages import OpenRun
 from orbitmesh.protocol.streams import StreamError
+from orbitmesh.satellite.kv.layer_rows import PAGE_ROW_COUNT, LayerRows
+from orbitmesh.satellite.kv.pages import PagePool
 
-Rows = NDArray[np.float32]
 UNKNOWN_TOKEN_ID: Final = -1
 GROWTH_ROW_COUNT: Final = 32
 TOKEN_CONFLICT: Final = StreamError(
@@ -31,59 +30,6 @@ def get_backup_id(stream_id: str) -> str:
     return f"{stream_id}/backup"
 
 
-class LayerRows:
-    """One stream's rows in one layer. They may arrive in any order; row_count is the gapless prefix."""
-
-    __slots__ = ("_bytes", "_is_present", "_row_bytes", "_waiters", "address", "row_count", "rows")
-
-    def __init__(self, rows: Rows) -> None:
-        self.rows = rows
-        self.address = get_address(rows)
-        self.row_count = 0
-        self._bytes = rows.data.cast("B")
-        """A slice of this touches far less memory than one of NumPy (journal/shared-inboxes.md)."""
-        self._row_bytes: int = rows.strides[0]
-        self._is_present = bytearray(len(rows) + 1)
-        """Marks the rows that arrived after a gap."""
-        self._waiters: dict[int, list[Callable[[], None]]] = {}
-
-    def read_rows(self, position: int, end_position: int) -> bytes:
-        return bytes(self._bytes[position * self._row_bytes : end_position * self._row_bytes])
-
-    def write_rows(self, position: int, data: bytes) -> None:
-        start = position * self._row_bytes
-        self._bytes[start : start + len(data)] = data
-        self.mark_present(position, len(data) // self._row_bytes)
-
-    def mark_present(self, position: int, count: int) -> None:
-        previous_count = self.row_count
-        if position <= previous_count:
-            self.row_count = max(previous_count, position + count)
-        else:
-            self._is_present[position : position + count] = b"\x01" * count
-        while self._is_present[self.row_count]:
-            self.row_count += 1
-        if self._waiters:
-            for row_count in range(previous_count + 1, self.row_count + 1):
-                for callback in self._waiters.pop(row_count, ()):
-                    callback()
-
-    def wait_for_rows(self, row_count: int, callback: Callable[[], None]) -> None:
-        self._waiters.setdefault(row_count, []).append(callback)
-
-    def get_next_event_count(self) -> int:
-        """Return the least row_count that calls a waiter or closes a gap, or the capacity plus 1."""
-        count = self._is_present.find(1, self.row_count)
-        count = len(self._is_present) if count < 0 else count
-        for awaited_count in self._waiters:
-            if self.row_count < awaited_count < count:
-                count = awaited_count
-        return count
-
-    def clear_waiters(self) -> None:
-        self._waiters.clear()
-
-
 class StreamRows:
     """One stream's token ids, and its rows in the layers that this satellite serves."""
 
@@ -97,6 +43,10 @@ class StreamRows:
         self.capacity: Final = capacity
         self._ids = self.token_ids.data
         self.layers: dict[int, LayerRows] = {}
+        self.page_digests: list[bytes] = []
+        """Each includes the previous one. extend_page_digests brings them up to date."""
+        self.reference_count = 0
+        """The pages that all layers reference."""
         self.reserved_count = 0
         """The rows per layer that count against the KV memory. The others are never written."""
         self.run_count = 0
@@ -118,11 +68,11 @@ class StreamRows:
         return tuple(self._ids[position:end_position])
 
     def get_layer_addresses(self, layer_count: int) -> bytes:
-        """Return an int64 for each layer: the address of its rows, or 0."""
+        """Return two int64 for each layer: the addresses of its rows and of its page table, or 0."""
         if self._addresses[0] != len(self.layers):
-            addresses = [
-                self.layers[layer].address if layer in self.layers else 0 for layer in range(layer_count)
-            ]
+            addresses = [0] * (2 * layer_count)
+            for layer, rows in self.layers.items():
+                addresses[2 * layer : 2 * layer + 2] = [rows.address, rows.page_table_address]
             self._addresses = (len(self.layers), array("q", addresses).tobytes())
         return self._addresses[1]
 
@@ -133,40 +83,104 @@ class StreamRows:
 
     def get_chain_digest(self, row_count: int) -> bytes:
         """Return the identity of the first row_count rows: the model, the scope and the token ids."""
+        self.extend_page_digests()
+        return self._hash_tokens(
+            min(max(row_count - 1, 0) // PAGE_ROW_COUNT, len(self.page_digests)), row_count
+        )
+
+    def extend_page_digests(self) -> None:
+        """Add the pages whose token ids have become known."""
+        while (end := (len(self.page_digests) + 1) * PAGE_ROW_COUNT) <= self.capacity:
+            if UNKNOWN_TOKEN_ID in self.read_tokens(end - PAGE_ROW_COUNT, end):
+                return
+            self.page_digests.append(self._hash_tokens(len(self.page_digests), end))
+
+    def has_page(self, index: int, digest: bytes) -> bool:
+        return 0 <= index < len(self.page_digests) and self.page_digests[index] == digest
+
+    def count_common_rows(self, other: "StreamRows") -> int:
+        """Return the rows of the pages that both streams reference."""
+        count = 0
+        while count < len(self.page_digests) and other.has_page(count, self.page_digests[count]):
+            count += 1
+        return count * PAGE_ROW_COUNT
+
+    def count_private_rows(self) -> int:
+        """Return the reserved rows of all layers that are in no page."""
+        return len(self.layers) * self.reserved_count - self.reference_count * PAGE_ROW_COUNT
+
+    def _hash_tokens(self, page_count: int, row_count: int) -> bytes:
+        """Continue the chain of the first page_count pages up to row_count. A public prefix has no scope."""
         root = self.chain_root if row_count > self._public_row_count else self._public_root
-        return hashlib.blake2b(self._ids[:row_count], key=root, digest_size=16).digest()
+        chain = hashlib.blake2b(
+            self.page_digests[page_count - 1] if page_count else b"", key=root, digest_size=16
+        )
+        chain.update(self._ids[page_count * PAGE_ROW_COUNT : row_count])
+        return chain.digest()
 
 
 class KvCache:
-    """Rows of streams with an open run are pinned. The rest are evicted, oldest first, or expire."""
+    """Streams with an open run pin their rows. The other streams are evicted, oldest first, or expire."""
 
     def __init__(self, context: NodeContext) -> None:
         self._context = context
-        self._streams: dict[str, StreamRows] = {}
+        self._capacity: int = context.costs.kv_capacity_bytes // context.costs.kv_row_bytes
+        """In rows of one layer."""
+        self.streams: Final[dict[str, StreamRows]] = {}
+        self.pool: Final = PagePool(context.model.shape.layer_count)
 
     def get_stream(self, stream_id: str) -> StreamRows | None:
-        return self._streams.get(stream_id)
+        return self.streams.get(stream_id)
+
+    def list_streams_with_page(self, index: int, digest: bytes) -> list[str]:
+        return [key for key, stream in self.streams.items() if stream.has_page(index, digest)]
 
     def acquire_stream(self, request: OpenRun | HoldRows, layers: Sequence[int]) -> StreamRows | None:
         """Pin the rows that request reserves in each of layers, or return None if they do not fit.
 
-        The rows of its source are evicted last, because the caller is about to copy them.
+        The new layers take the rows of request.source that are here, before anything is evicted.
         """
-        stream, capacity = self._streams.get(request.stream_id), request.row_capacity
+        stream, capacity = self.streams.get(request.stream_id), request.row_capacity
         if stream is None:
             public_root = hashlib.sha256((request.model or self._context.model_digest).encode()).digest()
             root = hashlib.sha256(public_root + request.scope.encode()).digest()
             stream = StreamRows(root, capacity, public_root, request.public_row_count)
+        stream.record_tokens(0, request.token_ids)  # The caller's record_tokens reports a conflict.
         new_layers = [layer for layer in layers if layer not in stream.layers]
         row_count = max(count_reserved_rows(len(request.token_ids), capacity), stream.reserved_count)
-        source_id = request.source.stream_id if request.source else None
-        if not self._reserve_rows(stream, len(stream.layers) + len(new_layers), row_count, source_id):
+        if not self._can_pin(stream, [*stream.layers, *new_layers], row_count):
             return None
         for layer in new_layers:
             stream.layers[layer] = LayerRows(self._context.kernels.allocate_rows(capacity))
+        if not stream.run_count:
+            for rows in stream.layers.values():
+                self.pool.pin_pages(rows.pages)
         stream.run_count += 1
-        self._streams[request.stream_id] = stream
+        stream.reserved_count = row_count
+        self.streams[request.stream_id] = stream
+        self._update_pages(stream)
+        if request.source is not None and new_layers:
+            self.share_rows(stream, request.source, new_layers)
+        self._evict_streams()
         return stream
+
+    def share_rows(self, stream: StreamRows, source: RowSource, layers: Sequence[int]) -> None:
+        """Give stream the rows of source that are here: any stream's pages, and a copy of the rest."""
+        self._update_pages(stream)
+        for key in self.list_streams_with_page(0, stream.page_digests[0]) if stream.page_digests else []:
+            self._update_pages(self.streams[key])
+        origin, row_count = self.streams.get(source.stream_id), source.row_count
+        if origin is stream or (
+            origin is not None and origin.get_chain_digest(row_count) != stream.get_chain_digest(row_count)
+        ):
+            origin = None
+        for layer in layers:
+            rows = stream.layers[layer]
+            rows.seal_pages(row_count)
+            if origin is not None and layer in origin.layers:
+                end_row = min(row_count, origin.layers[layer].row_count)
+                if rows.row_count < end_row:
+                    rows.write_rows(rows.row_count, origin.layers[layer].read_rows(rows.row_count, end_row))
 
     def record_tokens(
         self, stream: StreamRows, position: int, token_ids: Sequence[int]
@@ -175,51 +189,81 @@ class KvCache:
         end_position = position + len(token_ids)
         if end_position > stream.reserved_count:
             row_count = min(end_position + GROWTH_ROW_COUNT, stream.capacity)
-            if not self._reserve_rows(stream, len(stream.layers), row_count, None):
+            if not self._can_pin(stream, list(stream.layers), row_count):
                 return MEMORY_FULL
+            stream.reserved_count = row_count
+            self._update_pages(stream)
+            self._evict_streams()
         return None if stream.record_tokens(position, token_ids) else TOKEN_CONFLICT
 
     def release_stream(self, stream: StreamRows, expiry_time: float) -> None:
         """Keep the rows until at least expiry_time. A stream's runs can close in any order."""
+        if stream.run_count == 1:
+            known_positions = np.flatnonzero(stream.token_ids != UNKNOWN_TOKEN_ID)
+            stream.reserved_count = min(int(known_positions.max(initial=-1)) + 1, stream.reserved_count)
+            self._update_pages(stream)
+            for rows in stream.layers.values():
+                self.pool.unpin_pages(rows.pages)
+                # No more rows can arrive, and a blocked visit would keep the stream in a reference cycle.
+                rows.clear_waiters()
         stream.run_count -= 1
         stream.expiry_time = max(stream.expiry_time, expiry_time)
-        if not stream.run_count:
-            known_positions = np.flatnonzero(stream.token_ids != UNKNOWN_TOKEN_ID)
-            stream.reserved_count = int(known_positions.max(initial=-1)) + 1
-            # No more rows can arrive, and a blocked visit would keep the stream alive in a reference cycle.
-            for rows in stream.layers.values():
-                rows.clear_waiters()
 
     def expire_streams(self, now: float) -> None:
-        for stream_id, stream in list(self._streams.items()):
+        for stream_id, stream in list(self.streams.items()):
             if stream.expiry_time < now and not stream.run_count:
-                del self._streams[stream_id]
+                self._remove_stream(stream_id)
 
     def get_status(self) -> dict[str, int]:
-        streams = self._streams.values()
+        pinned_count, row_bytes = self._count_pinned_rows(), self._context.costs.kv_row_bytes
         return {
-            "kv_bytes": self._count_bytes(stream for stream in streams if stream.run_count),
-            "kv_cache_bytes": self._count_bytes(stream for stream in streams if not stream.run_count),
+            "kv_bytes": pinned_count * row_bytes,
+            "kv_cache_bytes": (self._count_used_rows() - pinned_count) * row_bytes,
         }
 
-    def _count_bytes(self, streams: Iterable[StreamRows]) -> int:
-        row_count = sum(len(stream.layers) * stream.reserved_count for stream in streams)
-        return row_count * self._context.costs.kv_row_bytes
+    def _count_pinned_rows(self) -> int:
+        private_count = sum(
+            stream.count_private_rows() for stream in self.streams.values() if stream.run_count
+        )
+        return self.pool.pinned_count * PAGE_ROW_COUNT + private_count
 
-    def _reserve_rows(
-        self, stream: StreamRows, layer_count: int, row_count: int, source_id: str | None
-    ) -> bool:
-        """Evict other streams until row_count rows fit in layer_count layers. Return False if they cannot."""
-        costs = self._context.costs
-        others = {key: rows for key, rows in self._streams.items() if rows is not stream}
-        required_bytes = layer_count * row_count * costs.kv_row_bytes
-        excess_bytes = self._count_bytes(others.values()) + required_bytes - costs.kv_capacity_bytes
-        evictable = {key: rows for key, rows in others.items() if not rows.run_count}
-        if excess_bytes > self._count_bytes(evictable.values()):
-            return False
-        for key in sorted(evictable, key=lambda key: (key == source_id, evictable[key].expiry_time)):
-            if excess_bytes <= 0:
-                break
-            excess_bytes -= self._count_bytes([self._streams.pop(key)])
-        stream.reserved_count = row_count
-        return True
+    def _count_used_rows(self) -> int:
+        private_count = sum(stream.count_private_rows() for stream in self.streams.values())
+        return self.pool.page_count * PAGE_ROW_COUNT + private_count
+
+    def _can_pin(self, stream: StreamRows, layers: list[int], row_count: int) -> bool:
+        """Return whether row_count rows in each of layers fit beside the rows that other streams pin."""
+        stream.extend_page_digests()
+        digests = stream.page_digests[: row_count // PAGE_ROW_COUNT]
+        page_count = sum(self.pool.count_unpinned_pages(layer, digests) for layer in layers)
+        private_count = len(layers) * (row_count - len(digests) * PAGE_ROW_COUNT)
+        private_count -= stream.count_private_rows() if stream.run_count else 0
+        return self._count_pinned_rows() + page_count * PAGE_ROW_COUNT + private_count <= self._capacity
+
+    def _update_pages(self, stream: StreamRows) -> None:
+        """Reference the reserved pages whose token ids are known, and fill those whose rows are present.
+
+        No pass calls this, so a token costs the host nothing for pages.
+        """
+        stream.extend_page_digests()
+        digests = stream.page_digests[: stream.reserved_count // PAGE_ROW_COUNT]
+        for layer, rows in stream.layers.items():
+            if len(rows.pages) < len(digests):
+                pages = [self.pool.acquire_page(layer, digest) for digest in digests[len(rows.pages) :]]
+                rows.pages += pages
+                stream.reference_count += len(pages)
+                if stream.run_count:
+                    self.pool.pin_pages(pages)
+            rows.seal_pages(0)
+
+    def _evict_streams(self) -> None:
+        """An evicted stream frees only the pages that no other stream references."""
+        if self._count_used_rows() > self._capacity:
+            evictable = [key for key, stream in self.streams.items() if not stream.run_count]
+            evictable.sort(key=lambda key: self.streams[key].expiry_time, reverse=True)
+            while evictable and self._count_used_rows() > self._capacity:
+                self._remove_stream(evictable.pop())
+
+    def _remove_stream(self, stream_id: str) -> None:
+        for layer, rows in self.streams.pop(stream_id).layers.items():
+            self.pool.release_pages(layer, rows.pages)

@@ -1,4 +1,8 @@
-"""Copying of KV rows between streams and between satellites."""
+"""Copying of KV rows between satellites.
+
+Simultaneous copies of one prefix share the work. On a satellite, one copy follows another and takes its
+pages. Between satellites, each pulls from the nearest that started earlier, so the copies form a tree.
+"""
 
 from collections import defaultdict, deque
 from collections.abc import Callable
@@ -13,6 +17,8 @@ from orbitmesh.protocol.context import NodeContext
 from orbitmesh.protocol.environment import MAX_LATENESS_S, Cancellable, Environment
 from orbitmesh.protocol.kv_messages import (
     MAX_PRIORITY_ROW_COUNT,
+    PrefixName,
+    RowPeers,
     RowRange,
     RowSource,
     RowsRefusal,
@@ -21,6 +27,8 @@ from orbitmesh.protocol.kv_messages import (
 )
 from orbitmesh.routing.network import Network
 from orbitmesh.satellite.kv.kv_cache import KvCache, StreamRows, get_backup_id
+from orbitmesh.satellite.kv.layer_rows import PAGE_ROW_COUNT
+from orbitmesh.satellite.kv.prefix_readers import PrefixReaders
 from orbitmesh.satellite.message_checks import MessageChecks
 
 CHUNK_BYTES: Final = 304 * 1024
@@ -68,6 +76,8 @@ class RowTransfers:
             self.chunk_row_count * context.costs.kv_row_bytes
         )
         self.copies: dict[int, RowCopy] = {}
+        """By request id."""
+        self.open_copies: list[RowCopy] = []
         self.copied_row_count = 0
         self.timeout_times: dict[int, float] = {}
         """By holder, when a request to it last timed out."""
@@ -78,10 +88,12 @@ class RowTransfers:
         self._early_requests: list[tuple[int, RowsRequest]] = []
         """They have overtaken their prefill's plan."""
         self._cache = cache
+        self._readers = PrefixReaders()
         self.checks = MessageChecks(context)
         network.subscribe(RowsRequest, self._handle_request)
         network.subscribe(RowsReply, self._handle_reply)
         network.subscribe(RowsRefusal, self._handle_refusal)
+        network.subscribe(RowPeers, self._handle_peers)
 
     def start_copy(
         self, stream: StreamRows, source: RowSource, handle_progress: Callable[[bool], None]
@@ -90,7 +102,7 @@ class RowTransfers:
 
         handle_progress(is_finished) runs after each reply that brings rows, and at the end.
         """
-        self._copy_local_rows(stream, source)
+        self._cache.share_rows(stream, source, list(source.holders))
         known_count, size = source.row_count - source.pending_count, self.chunk_row_count
         chunks = deque(
             Chunk(layer, first_row, min(first_row + size, end_row), remote_holders)
@@ -99,7 +111,12 @@ class RowTransfers:
             if (remote_holders := tuple(holder for holder in holders if holder != self.environment.node_id))
             for first_row in range(max(start_row, stream.layers[layer].row_count), end_row, size)
         )
-        return RowCopy(self, stream, source, chunks, handle_progress) if chunks else None
+        if not chunks:
+            return None
+        page_count, prefix = min(known_count // PAGE_ROW_COUNT, len(stream.page_digests)), None
+        if page_count and self._cache.get_stream(source.stream_id) is not stream:
+            prefix = PrefixName(page_count - 1, stream.page_digests[page_count - 1])
+        return RowCopy(self, stream, source, prefix, chunks, handle_progress)
 
     def get_window_size(self, holder: int) -> int:
         """Return the number of outstanding chunks with which a copy from holder uses a link's whole rate."""
@@ -123,18 +140,29 @@ class RowTransfers:
                 del self._waiting_requests[request_id]
                 self._serve_rows(sender, request)
 
-    def _copy_local_rows(self, stream: StreamRows, source: RowSource) -> None:
-        origin = self._cache.get_stream(source.stream_id)
-        row_count = source.row_count
-        if origin is None or origin is stream:
-            return
-        if origin.get_chain_digest(row_count) != stream.get_chain_digest(row_count):
-            return
-        for layer in origin.layers.keys() & stream.layers.keys():
-            rows = origin.layers[layer]
-            stream.layers[layer].write_rows(0, rows.read_rows(0, min(row_count, rows.row_count)))
+    def _choose_stream(self, request: RowsRequest, prefix: PrefixName) -> str:
+        """Return the id of the stream with the most rows of prefix. The named one wins a tie."""
+        layer, end_row = request.ranges[0].layer, request.ranges[0].end_row
+        best_id, best_rank = request.stream_id, (0, False, False)
+        for stream_id in self._cache.list_streams_with_page(prefix.page_index, prefix.digest):
+            stream = self._cache.streams[stream_id]
+            if layer in stream.layers:
+                row_count = min(stream.layers[layer].row_count, end_row)
+                rank = (row_count, stream_id == request.stream_id, self._is_copying(stream))
+                if rank > best_rank:
+                    best_id, best_rank = stream_id, rank
+        return best_id
+
+    def _is_copying(self, stream: StreamRows) -> bool:
+        return any(copy.stream is stream for copy in self.open_copies)
 
     def _handle_request(self, sender: int, request: RowsRequest) -> None:
+        if (prefix := request.prefix) is not None and request.ranges:
+            request = structs.replace(request, stream_id=self._choose_stream(request, prefix))
+            if request.copied_layers and not request.earlier_senders:
+                key = (prefix.digest, request.copied_layers)
+                if peers := self._readers.add_reader(key, sender, self.environment.now):
+                    self.network.send(sender, RowPeers(request.ranges[0].request_id, peers))
         stream = self._cache.get_stream(request.stream_id)
         if request.awaits_prefill and (
             stream is None
@@ -180,7 +208,7 @@ class RowTransfers:
                 refused_ids.append(part.request_id)
             elif stream.layers[part.layer].row_count < part.end_row and (
                 part.digest_row_count <= stream.layers[part.layer].row_count
-                or (request.may_wait and any(copy.stream is stream for copy in self.copies.values()))
+                or (request.may_wait and self._is_copying(stream))
             ):
                 send_rows = partial(self._send_rows, requester, request.stream_id, part)
                 stream.layers[part.layer].wait_for_rows(part.end_row, send_rows)
@@ -240,6 +268,12 @@ class RowTransfers:
         if copies:
             copies[0].handle_refusal(holder, refusal)
 
+    def _handle_peers(self, _holder: int, message: RowPeers) -> None:
+        if not (message.peers and self.checks.are_satellites(message.peers)):
+            self.network.count_malformed_message()
+        elif copy := self.copies.get(message.request_id):
+            copy.use_peer(min(message.peers, key=self.network.get_route_delay))
+
 
 class RowCopy:
     """A windowed pull of one stream's rows. It skips the rows that no holder has."""
@@ -249,12 +283,21 @@ class RowCopy:
         transfers: RowTransfers,
         stream: StreamRows,
         source: RowSource,
+        prefix: PrefixName | None,
         chunks: deque[Chunk],
         handle_progress: Callable[[bool], None],
     ) -> None:
         self._transfers = transfers
         self.stream = stream
         self._source = source
+        self._prefix = prefix
+        """Set if the rows are another stream's."""
+        self._peer = -1
+        """A satellite that is making the same copy, and is asked before the source's holders."""
+        self._is_announced = prefix is None or len(chunks) <= WINDOW_SIZE
+        """Until the first reply, a long copy of a prefix requests one chunk, as it may get a peer."""
+        self._leader: RowCopy | None = None
+        """A copy on this satellite that brings the same pages. This one requests nothing until that ends."""
         self._due_time = transfers.environment.now + source.pending_s
         self._chunks = chunks
         self._handle_progress = handle_progress
@@ -270,11 +313,25 @@ class RowCopy:
         self._timer: Cancellable | None = None
         self.refused_layers: set[int] = set()
         """Those with rows that every holder has said that it lacks, as opposed to a timeout."""
-        self._send_requests()
+        transfers.open_copies.append(self)
+        self._start_requests()
+
+    def use_peer(self, peer: int) -> None:
+        if self._peer < 0 and peer != self._transfers.environment.node_id:
+            self._peer = peer
+            for chunk in self._chunks:
+                chunk.holders = tuple(dict.fromkeys((peer, *chunk.holders)))
 
     def cancel(self) -> None:
         if self._timer:
             self._timer.cancel()
+        environment, open_copies = self._transfers.environment, self._transfers.open_copies
+        if self in open_copies:
+            open_copies.remove(self)
+        for copy in open_copies:
+            if copy._leader is self:
+                copy._timer = environment.call_at(environment.now, copy._start_requests)
+        self._leader = None
         for request_id in [*self._requests, *self._overdue_requests]:
             del self._transfers.copies[request_id]
         self._requests.clear()
@@ -296,6 +353,8 @@ class RowCopy:
             self.stream.layers[chunk.layer].write_rows(chunk.first_row, reply.rows)
             self._timeout_count = 0
             self._window_limit += 1
+            for copy in [item for item in self._transfers.open_copies if item._leader is self]:
+                copy._take_pages(self.stream, chunk.layer)
             self._handle_progress(False)
         self._send_requests()
 
@@ -307,6 +366,38 @@ class RowCopy:
             for layer in self._source.holders:
                 self._record_end_row(holder, layer, 0)
         self._send_requests()
+
+    def _start_requests(self) -> None:
+        self._leader = next((copy for copy in self._transfers.open_copies if self._should_follow(copy)), None)
+        if self._leader is None:
+            self._send_requests()
+
+    def _should_follow(self, other: "RowCopy") -> bool:
+        """Return whether most of the rows that other has yet to bring are missing pages of this copy."""
+        layers, other_holders = self._source.holders, other._source.holders
+        if (
+            other.stream is self.stream
+            or other._leader is not None
+            or not layers.keys() <= other_holders.keys()
+        ):
+            return False
+        layer = next(iter(layers))
+        if self._prefix is None and layers[layer][:1] != other_holders[layer][:1]:
+            return False  # The holder of other may itself be waiting for this stream's rows.
+        end_row = other._source.row_count
+        common_count = min(self.stream.count_common_rows(other.stream), self._source.row_count, end_row)
+        missing_count = common_count - min(self.stream.layers[key].row_count for key in layers)
+        is_useful = missing_count >= max(PAGE_ROW_COUNT, end_row - common_count)
+        return is_useful and len(layers) * 2 > len(other_holders)
+
+    def _take_pages(self, origin: StreamRows, layer: int) -> None:
+        if layer in self._source.holders:
+            rows = self.stream.layers[layer]
+            row_count = rows.row_count
+            origin.layers[layer].seal_pages(0)
+            rows.seal_pages(self._source.row_count)
+            if rows.row_count > row_count:
+                self._handle_progress(False)
 
     def _finish_request(self, holder: int, request_id: int, row_count: int) -> Chunk:
         """Queue the chunk's rows after row_count for its next holder, and return the chunk."""
@@ -365,6 +456,9 @@ class RowCopy:
         window_size = (
             min(self._transfers.get_window_size(chunk.holders[0]), self._window_limit) if chunk else 0
         )
+        copied_layers = () if self._is_announced else tuple(self._source.holders)
+        if not self._is_announced:
+            window_size, self._is_announced = 1, True
         free_count = window_size - len(self._requests)
         is_batch_due = 2 * free_count >= min(window_size, WINDOW_SIZE)
         while chunk is not None and is_batch_due and len(self._requests) < window_size:
@@ -380,7 +474,10 @@ class RowCopy:
             chunk = self._get_next_chunk()
         for holder in ranges:
             source = self._source
-            request = RowsRequest(source.stream_id, ranges[holder], source.may_wait, source.awaits_prefill)
+            may_wait, awaits_prefill = source.may_wait or holder == self._peer, source.awaits_prefill
+            request = RowsRequest(
+                source.stream_id, ranges[holder], may_wait, awaits_prefill, (), self._prefix, copied_layers
+            )
             self._transfers.network.send(holder, request)
         if self._timer:
             self._timer.cancel()

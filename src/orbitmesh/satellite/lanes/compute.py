@@ -56,10 +56,17 @@ class StepComputer:
     ) -> tuple[Array, float]:
         """Return the groups' sum, added to partial if given, and the cost."""
         block = self._get_block(self._block_ids[visit.step])
-        rows = visit.run.stream.layers[steps.get_step_layer(visit.step)].rows
+        layer = visit.run.stream.layers[steps.get_step_layer(visit.step)]
         position = visit.header.position
         partial = self._kernels.run_attention(
-            block, visit.state, position, rows, first_group, end_group, partial
+            block,
+            visit.state,
+            position,
+            layer.rows,
+            first_group,
+            end_group,
+            partial,
+            layer.page_table_address,
         )
         work = self._costs.get_attention_work(
             position, len(partial), (end_group - first_group) / self._group_count
@@ -81,12 +88,19 @@ class StepComputer:
             visit.state = visit.state + partial
             return duration
         block = self._get_block(self._block_ids[visit.step])
-        rows = visit.run.stream.layers[steps.get_step_layer(visit.step)].rows
-        self._kernels.write_rows(block, visit.state[:unused_count], header.position, rows)
+        layer = visit.run.stream.layers[steps.get_step_layer(visit.step)]
+        self._kernels.write_rows(block, visit.state[:unused_count], header.position, layer.rows)
         used_state = visit.state[unused_count:]
         visit.state = self._kernels.allocate_partial(count)
         visit.state[unused_count:] = used_state + self._kernels.run_attention(
-            block, used_state, header.position + unused_count, rows, 0, self._group_count
+            block,
+            used_state,
+            header.position + unused_count,
+            layer.rows,
+            0,
+            self._group_count,
+            None,
+            layer.page_table_address,
         )
         return self._costs.get_duration(self._costs.get_attention_work(header.position, count, 1.0))
 

@@ -30,7 +30,7 @@ class SoloRunner(Runner):
         run, header = visit.run, visit.header
         if run.partner is None:
             return
-        positions = slice(header.position, header.position + len(header.token_ids))
+        end_position = header.position + len(header.token_ids)
         costs, count = self._context.costs, len(header.token_ids)
         # Only a present partner's next chunk waits for the rows, which limits how many are in flight.
         is_awaited = header.is_prefill and run.partner not in header.absent_members
@@ -38,7 +38,9 @@ class SoloRunner(Runner):
         batch_size = max((costs.background_row_count if is_bulk else costs.frame_row_count) // count, 1)
         for start in range(0, max(len(layers), 1), batch_size):
             batch = layers[start : start + batch_size]
-            rows = {layer: run.stream.layers[layer].rows[positions].tobytes() for layer in batch}
+            rows = {
+                layer: run.stream.layers[layer].read_rows(header.position, end_position) for layer in batch
+            }
             is_finished = is_stage_finished and not is_bulk and start + batch_size >= len(layers)
             mirror = Mirror(run.run_id, header.position, header.token_ids, rows, is_finished, visit.next_turn)
             self._network.send(run.partner, mirror, is_bulk=is_bulk)

@@ -54,7 +54,7 @@ PASS_DTYPE: Final = np.dtype(
         ("head_kind", np.int64),
         ("row_capacity", np.int64),
         ("schedule", np.int64),
-        ("layer_rows", np.int64),  # The address of each layer's rows.
+        ("layer_rows", np.int64),  # For each layer, the addresses of its rows and of its page table.
         ("gates", np.int64),  # The router's result in each layer.
         ("slots", np.int64),
         ("inbox", np.int64),
@@ -112,9 +112,16 @@ def view_gates(record: Any) -> FloatArray:
 
 
 @compile_inline
+def _get_layer_address(record: Any, index: int) -> int:
+    """Return the address of the rows of the step's layer for index 0, and of its page table for 1."""
+    addresses = view_memory(record.layer_rows, (record.layer_count + 1, 2), np.int64)
+    address: int = addresses[(record.step - 1) // 2, index]
+    return address
+
+
+@compile_inline
 def _view_rows(record: Any) -> FloatArray:
-    model = view_model(record)
-    address = view_memory(record.layer_rows, record.layer_count + 1, np.int64)[(record.step - 1) // 2]
+    model, address = view_model(record), _get_layer_address(record, 0)
     rows: FloatArray = view_memory(
         address, (record.row_capacity, 2 * model.head_size, model.group_count), np.float32
     )
@@ -178,6 +185,7 @@ def _start_step(record: Any, schedule: Any, weights: Block, now: float) -> bool:
         view_memory(schedule.steps, KIND_COUNT, STEP_DTYPE),
         slots,
         _view_rows(record),
+        _get_layer_address(record, 1),
         view_gates(record),
         record.step,
         kind,

@@ -109,7 +109,7 @@ class StepKernels:
         self.burst_bytes: int = self.share_bytes + TIMES_BYTES
         self.slot_bytes: int = self.burst_bytes + TIMES_BYTES
         gates_word_count = ((self.layer_count + 1) * self.expert_count + 1) // 2
-        self.gates_offset: int = _ROWS_OFFSET + (self.layer_count + 1) * WORD_BYTES
+        self.gates_offset: int = _ROWS_OFFSET + (self.layer_count + 1) * 2 * WORD_BYTES
         self.slots_offset: int = self.gates_offset + gates_word_count * WORD_BYTES
         self.inbox_offset: int = self.slots_offset + step.SLOT_COUNT * self.slot_bytes
         self.outbox_offset: int = self.inbox_offset + pass_function.INBOX_SIZE * (

@@ -196,6 +196,7 @@ def _compute_attention(
     step: Any,
     slots: FixedArray,
     rows: FloatArray,
+    page_table: int,
 ) -> bool:
     model, is_valid, position = parameters[0], True, slots[STATE_SLOT, POSITION]
     state, preview = _get_sum(model, slots[STATE_SLOT]), _get_preview(model, slots[STATE_SLOT])
@@ -210,7 +211,16 @@ def _compute_attention(
             continue
         end = _find_range_end(step, first, False)
         attend_groups(
-            parameters, frequencies, block, view_as_readonly(state), position, rows, first, end, attended
+            parameters,
+            frequencies,
+            block,
+            view_as_readonly(state),
+            position,
+            rows,
+            first,
+            end,
+            attended,
+            page_table,
         )
         for group in range(first, end):
             slot = slots[step.portions[group]]
@@ -285,6 +295,7 @@ def run_step(
     steps: Steps,
     slots: FixedArray,
     rows: FloatArray,
+    page_table: int,
     gates: FloatArray,
     step_number: int,
     kind: int,
@@ -292,7 +303,7 @@ def run_step(
 ) -> float:
     """Fill the portions' slots, and return when the board is free again, or NaN if a value is out of range.
 
-    rows and gates are those of the step's layer. free_time is the end of the board's previous work.
+    rows, page_table and gates are those of the step's layer. free_time ends the board's previous work.
     """
     model, step = parameters[0], steps[kind]
     state, layer = slots[STATE_SLOT], (step_number - 1) // 2
@@ -313,7 +324,9 @@ def run_step(
     block_index = 1 + layer * (2 + model.expert_count)
     block = weights[offsets[block_index] :]
     if kind == ATTENTION:
-        is_valid = _compute_attention(parameters, frequencies, block, previews[layer], step, slots, rows)
+        is_valid = _compute_attention(
+            parameters, frequencies, block, previews[layer], step, slots, rows, page_table
+        )
     elif kind == EXPERTS:
         is_valid = _compute_experts(parameters, weights, offsets[block_index + 1 :], step, slots, gates)
     else:

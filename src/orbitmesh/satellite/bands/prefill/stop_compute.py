@@ -145,6 +145,7 @@ class StopComputer:
         self._follow_blocks()
         layer = get_next_layer(task)
         receiver: int = run.plan.workers[end_task] if end_task < run.end_task else -1
+        rows = run.held.stream.layers[layer] if end_task > get_attention_task(layer) else None
         _pack_stop(
             memory,
             offset,
@@ -153,7 +154,8 @@ class StopComputer:
             end_task,
             run.end_task,
             -1 if receiver == self._node_id else receiver,
-            run.held.stream.layers[layer].address if end_task > get_attention_task(layer) else 0,
+            0 if rows is None else rows.address,
+            0 if rows is None else rows.page_table_address,
             output_address,
             0.0,
         )

@@ -53,6 +53,7 @@ STOP_FIELDS: Final = [
     ("run_end_task", np.int64),
     ("receiver", np.int64),  # -1 if the output does not leave the satellite.
     ("rows", np.int64),  # The address of the layer's rows, or 0 if the stop has no ATTENTION_TASK.
+    ("page_table", np.int64),  # The address of the layer's page table, or 0 likewise.
     ("output", np.int64),  # The function writes a chunk here.
     ("duration_s", np.float64),  # And its board time here.
 ]
@@ -112,9 +113,10 @@ def _view_rows(model: Any, address: int, row_count: int) -> FloatArray:
 
 @compile_kernel
 def _run_attention(
-    worker: Any, block: Block, states: FixedArray, position: int, rows_address: int, makes_only_rows: bool
+    stop: Any, block: Block, states: FixedArray, position: int, rows_address: int, makes_only_rows: bool
 ) -> bool:
     """Write the positions' rows, and add their attention to states unless makes_only_rows."""
+    worker = view_worker(stop.worker)
     parameters = _view_parameters(worker)
     model, is_valid = parameters[0], True
     zero: Any = np.int64(0)  # With a literal, Numba would compile the kernels a second time.
@@ -130,7 +132,7 @@ def _run_attention(
         if makes_only_rows:
             project_groups(*arguments, values)
         else:
-            attend_groups(*arguments, values[: model.query_size])
+            attend_groups(*arguments, values[: model.query_size], stop.page_table)
             for group in range(model.group_count):
                 is_valid &= add_group_output(model, block, values[: model.query_size], group, states[row])
     return is_valid
@@ -182,7 +184,7 @@ def _run_rows_task(stop: Any, weights: Block, layer: int, states: FixedArray) ->
         address = stop.output + CHUNK_HEADER_BYTES + output.state_bytes - output.position * worker.row_bytes
     if not stop.rows or TASKS_PER_LAYER * layer + QUARTER_TASK == stop.run_end_task:
         block = _get_block(worker, weights, layer, 0)
-        _run_attention(worker, block, states, output.position, address, np.bool_(True))  # type: ignore[arg-type]
+        _run_attention(stop, block, states, output.position, address, np.bool_(True))  # type: ignore[arg-type]
     return COMPUTED
 
 
@@ -193,7 +195,7 @@ def _run_attention_task(stop: Any, weights: Block, layer: int, states: FixedArra
     if not holds_blocks(worker, layer, ATTENTION_BLOCK):
         return MISSING_BLOCK
     block = _get_block(worker, weights, layer, 0)
-    if not _run_attention(worker, block, states, output.position, stop.rows, np.bool_(False)):  # type: ignore[arg-type]
+    if not _run_attention(stop, block, states, output.position, stop.rows, np.bool_(False)):  # type: ignore[arg-type]
         return ATTENTION_OVERFLOW
     row_count = count * (output.position + (count + 1) / 2)
     _charge_work(stop, count * worker.attention_work[0], worker.attention_work[1])
