@@ -34,7 +34,7 @@ def run_sessions(checkpoint, serve_connection, **fields):
 
 
 @pytest.mark.parametrize("kind", ["error", "broken", "truncated"])
-def test_client_resumes_at_the_next_station_after_its_last_token(kind):
+def test_client_resumes_at_another_station_after_its_last_token(kind):
     transport = FakeTransport()
     client = start_client(transport)
     client.handle_start()
@@ -43,11 +43,23 @@ def test_client_resumes_at_the_next_station_after_its_last_token(kind):
     client.handle_end(Ending(kind))
     transport.run_until(0)
     resumed = transport.connections[1]
-    assert (resumed.station, resumed.starting_after) == (0, 1)
+    assert resumed.station != 2 and resumed.starting_after == 1
     resumed.send_token(2, "c")
     client.handle_end(Ending("done"))
     assert (client.text, client.record.outcome) == ("abc", "completed")
     assert [(item.ending, item.token_count) for item in client.record.connections] == [(kind, 2), ("done", 1)]
+
+
+def test_clients_of_one_station_spread_evenly_and_try_each_station_once_per_round():
+    next_stations = Counter()
+    for request_id in range(200):
+        transport = FakeTransport(lambda connection: connection.listener.handle_end(Ending("broken")))
+        StreamClient(transport, ChatRequest(request_id, [], 4), 2, lambda _client: None, lambda _text: None)
+        transport.run_until(5)
+        stations = [connection.station for connection in transport.connections]
+        assert sorted(stations[:3]) == sorted(stations[3:6]) == [0, 1, 2]
+        next_stations[stations[1]] += 1
+    assert 80 < next_stations[0] < 120
 
 
 def test_client_repeats_the_request_after_five_seconds_without_a_keep_alive():

@@ -85,7 +85,7 @@ class RelayClient(ResumingClient):
         self._final_events: list[StreamEvent] = []
         """Events without a number, which a resume would repeat. They are held until [DONE]."""
         policy = RetryPolicy(stations.station_count, retry_timeout_s, retries_refusal=True)
-        super().__init__(stations, station, policy, None)
+        super().__init__(stations, station, policy, None, secrets.SystemRandom())
 
     def handle_end(self, ending: Ending) -> None:
         """Limit Retry-After to the longest that a station sends, and to the rest of the retry timeout."""

@@ -4,6 +4,8 @@ import math
 from abc import ABC, abstractmethod
 from collections.abc import Callable
 from dataclasses import dataclass
+from itertools import cycle
+from random import Random
 from typing import Any, Literal, Protocol
 
 from orbitmesh.protocol.environment import Cancellable
@@ -66,8 +68,13 @@ class Stations(Protocol):
 class ResumingClient(ABC):
     """One request. The constructor opens the first connection."""
 
-    def __init__(self, stations: Stations, station: int, policy: RetryPolicy, stream_id: str | None) -> None:
+    def __init__(
+        self, stations: Stations, station: int, policy: RetryPolicy, stream_id: str | None, random: Random
+    ) -> None:
         """stream_id is that of an existing stream. A subclass sets it once a GET can resume the stream."""
+        others = [other for other in range(stations.station_count) if other != station]
+        self._next_stations = cycle([*random.sample(others, len(others)), station])
+        """A random order spreads a lost station's clients over all others."""
         self.station = station
         self.stream_id = stream_id
         self.ending = Ending("open")
@@ -121,7 +128,7 @@ class ResumingClient(ABC):
         elif ending.kind == "rejected" or (has_timed_out and self._failure_count >= policy.failure_count):
             self._end_request("failed")
         else:
-            self.station = (self.station + 1) % self._stations.station_count
+            self.station = next(self._next_stations)
             delay_s = max(ending.retry_after_s, min(MAX_BACKOFF_S, 0.25 * (self._failure_count - 1)))
             self._timer = self._stations.call_at(now + delay_s, self._open_connection)
 

@@ -1,6 +1,7 @@
 """One request of a workload, and its record."""
 
 from collections.abc import Callable
+from random import Random
 
 import msgspec
 
@@ -42,7 +43,9 @@ class StreamClient(ResumingClient):
         self._transport = transport
         self._on_end = on_end
         self._on_text = on_text
-        super().__init__(transport, station, RetryPolicy(max_failure_count), replayed_stream_id)
+        super().__init__(
+            transport, station, RetryPolicy(max_failure_count), replayed_stream_id, Random(request.request_id)
+        )
 
     def handle_start(self) -> None:
         self.record.connections[-1].started_s = self._transport.get_time()
