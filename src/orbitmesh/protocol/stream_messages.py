@@ -19,6 +19,28 @@ class StreamRelease(Message):
     """The error that ended the sender's generation, if any."""
 
 
+class GenerationOfferQuery(Message):
+    """From a station without a link to all others, repeatedly."""
+
+
+class GenerationOffer(Message):
+    """The reply of a station that can generate."""
+
+    running_count: int
+
+
+class GenerationRequest(Message):
+    """Asks for the generation of a saved stream. The receiver's claim or StreamRelease is the reply."""
+
+    stream_id: str
+
+
+class GenerationAdmitted(Message):
+    """Tells a stream's followers that its generation has capacity."""
+
+    stream_id: str
+
+
 class IdleTimeouts(Message):
     """How long a stream's later generations may continue without a client."""
 
@@ -34,4 +56,13 @@ class ClockReading(Message):
     wall_time: float
 
 
-StreamMessage = StreamClaims | StreamRelease | IdleTimeouts | ClockReading
+StreamMessage = (
+    StreamClaims
+    | StreamRelease
+    | GenerationOfferQuery
+    | GenerationOffer
+    | GenerationRequest
+    | GenerationAdmitted
+    | IdleTimeouts
+    | ClockReading
+)

@@ -1,7 +1,7 @@
 """Starts admitted generations, and runs the periodic work that they share."""
 
 from collections import Counter, deque
-from collections.abc import Iterator, Sequence
+from collections.abc import Container, Iterator, Sequence
 from typing import Any
 
 import msgspec
@@ -20,8 +20,10 @@ from orbitmesh.station.bands.generation.backend import BandBackend
 from orbitmesh.station.generation_base import GenerationBase
 from orbitmesh.station.lane_health import LaneHealth
 from orbitmesh.station.lanes.backend import LaneBackend
+from orbitmesh.station.link_outage import LinkOutage
 from orbitmesh.station.plan_directory import PlanDirectory
 from orbitmesh.station.prefix_index import PrefixIndex
+from orbitmesh.station.streams.errors import NO_LINK
 from orbitmesh.station.timeline import TimelineRecorder
 
 TICK_INTERVAL_S = 0.1
@@ -53,7 +55,8 @@ class Generator:
         self.models = ModelChooser(
             environment, context, network, self._directory, self._prefixes, self._count_model_streams
         )
-        self.health = LaneHealth(environment, context, network, self._directory)
+        self._health = LaneHealth(environment, context, network, self._directory)
+        self._outage = LinkOutage(environment, context, network, self._count_offered_load)
         self._services = StationServices(
             environment,
             context,
@@ -90,6 +93,26 @@ class Generator:
     def is_drained(self) -> bool:
         return self._environment.node_id in self._directory.drained_nodes
 
+    def find_unavailable_reason(self) -> str | None:
+        """Return what is missing to generate a token now, here or at another station, or None."""
+        if not self._outage.is_active or self._backend is None:
+            return self._health.find_unavailable_reason()
+        if self._outage.can_delegate:
+            return None
+        return "the station has no link to a satellite, and no other station can generate"
+
+    def choose_station(
+        self,
+        stream_id: str,
+        request: StreamRequest,
+        generated_token_ids: Sequence[int],
+        excluded_stations: Container[int],
+    ) -> int | None:
+        token_ids = [*request.prompt_token_ids, *generated_token_ids]
+        match = self._prefixes.find_rows(stream_id, request, token_ids)
+        holders = match.location.holders[0] if match and match.location.holders else ()
+        return self._outage.choose_station(next(iter(holders), None), excluded_stations)
+
     def has_limited_request(self, scope: str) -> bool:
         return self._admission.has_limited_request(scope)
 
@@ -125,6 +148,7 @@ class Generator:
             "lane_groups": self._backend.get_lane_groups() if self._backend else {},
             "pipelines": self._backend.list_pipelines() if self._backend else [],
             "streams": [*self._stopped_statuses, *self._iterate_running_statuses()],
+            "is_delegating": self._outage.can_delegate,
             "is_host_congested": self._window.is_congested,
             **self._counters,
             **self._directory.get_status(),
@@ -147,6 +171,10 @@ class Generator:
             for generation in self._running
             if generation.request.model == plan.model and not generation.is_stopped
         )
+
+    def _count_offered_load(self) -> int | None:
+        is_available = self.is_ready and not self.is_drained and not self._health.find_unavailable_reason()
+        return len(self._running) if is_available else None
 
     def _count_model_streams(self) -> Counter[str]:
         return Counter(item.request.model for item in self._running if not item.is_stopped)
@@ -174,6 +202,10 @@ class Generator:
             return True
         if error := self._backend_type.find_scenario_error(self._services.context):
             generation.fail(error)
+            return True
+        if backend and self._outage.can_delegate:
+            self._admission.record_delegation(generation)
+            generation.fail(NO_LINK)
             return True
         if not (
             backend

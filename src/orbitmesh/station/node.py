@@ -50,7 +50,7 @@ class Station:
             return "the station is drained"
         if not self.streams.is_store_reachable:
             return self.environment.store_refusal or "the store does not confirm writes"
-        return self._generator.health.find_unavailable_reason()
+        return self._generator.find_unavailable_reason()
 
     def get_status(self) -> dict[str, Any]:
         status = {**self.network.get_status(), **self._generator.get_status(), **self.streams.get_status()}

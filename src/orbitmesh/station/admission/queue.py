@@ -127,6 +127,8 @@ class AdmissionQueue(Generic[Generation]):
 
         Each counts as a running generation, so a request that never fits takes at most its key's share.
         """
+        self._delegations: deque[tuple[float, str]] = deque()
+        """The expiry time and the scope of each stream that another station has yet to report."""
         self._report_time = -math.inf
         self._has_reported_usage = False
         network.subscribe(KeyUsage, self._record_usage)
@@ -171,6 +173,10 @@ class AdmissionQueue(Generic[Generation]):
         """Queue a generation whose capacity another station has taken. It waits as from arrival_time."""
         self._running.remove(generation)
         insort(self._entries, _QueueEntry(generation, arrival_time), key=lambda entry: entry.arrival_time)
+
+    def record_delegation(self, generation: Generation) -> None:
+        """Count a stream that another station will generate against max_streams, until that reports it."""
+        self._delegations.append((self._environment.now + 2 * ROUND_INTERVAL_S, generation.request.scope))
 
     def serve_queue(self, may_preempt: bool) -> None:
         """Call several times per ROUND_INTERVAL_S. may_preempt is false if free capacity would not help."""
@@ -368,6 +374,7 @@ class AdmissionQueue(Generic[Generation]):
 
     def _count_usage(self) -> Counter[str]:
         usage = self._count_local_usage()
+        usage.update(scope for _, scope in self._delegations)
         for peer in self._peer_usage.values():
             usage.update(peer.running_counts)
         return usage
@@ -418,5 +425,7 @@ class AdmissionQueue(Generic[Generation]):
         }
         self._deferred_until = {scope: time for scope, time in self._deferred_until.items() if time > now}
         self._limited_until = {scope: time for scope, time in self._limited_until.items() if time > now}
+        while self._delegations and self._delegations[0][0] <= now:
+            self._delegations.popleft()
         while self._claims and self._claims[0][0] <= now:
             self._claims.popleft()

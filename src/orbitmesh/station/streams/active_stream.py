@@ -17,7 +17,7 @@ from orbitmesh.protocol.timeouts import GAP_TIMEOUT_S
 from orbitmesh.protocol.transactions import TransactionResult
 from orbitmesh.station.streams.connection import StreamConnection
 from orbitmesh.station.streams.entries import StreamEntries, get_page_size
-from orbitmesh.station.streams.errors import STREAM_NOT_FOUND, fail_on_exception
+from orbitmesh.station.streams.errors import NO_LINK, STREAM_NOT_FOUND, fail_on_exception
 from orbitmesh.station.streams.group_commit import STORE_UNAVAILABLE
 from orbitmesh.station.streams.idle_timeouts import MIN_REBUILD_TIMEOUT_S, RECONNECT_TIMEOUT_S
 from orbitmesh.station.streams.records import SavedToken, StreamRecord
@@ -35,6 +35,8 @@ _STALLED = StreamError(
     "generation_stalled", f"No token was generated for {GAP_TIMEOUT_S:g} s. Resume the stream."
 )
 _KEY_REMOVED = StreamError("invalid_api_key", "The API key was removed; send a configured key.")
+_STATION_ERROR_CODES = ("no_lane_available", "store_unavailable")
+"""Another station may not have these errors. Any other one of a delegated generation ends the connections."""
 
 _logger = logging.getLogger(__name__)
 
@@ -54,6 +56,7 @@ class ActiveStream:
         self._services = services
         self._environment = services.environment
         self._entries = StreamEntries(stream_id)
+        self._record = record
         self._request = record.request
         self._account_name = services.accounts.get_limits(record.request.scope).name
         self._handle_close = handle_close
@@ -75,6 +78,12 @@ class ActiveStream:
         self._has_generated_last_token = False
         self._has_generated_token = False
         self._is_following = False
+        self._is_requested = False
+        """Another station waits for this one's claim."""
+        self._announces_admission = False
+        self._asked_stations: set[int] = set()
+        """Those that were asked to generate the stream, and have not saved a token since."""
+        self._is_delegated = False
         self._has_reconnected = False
         self._expects_reconnect = False
         """The last client had reconnected, and left before this generation's first token."""
@@ -103,11 +112,18 @@ class ActiveStream:
             self._update_connections()
 
     def adopt_generation(self, generation: GenerationHandle, connection: StreamConnection) -> None:
-        """Begin a new stream with the admitted generation of its request."""
+        """Begin a new stream with the generation of its request."""
         self._register_connection(connection)
         self._generation = generation
         self._services.claims.announce_claim(self._entries.stream_id, self.get_claim())
-        self.handle_admitted()
+
+    def generate_for_follower(self) -> None:
+        self._has_reconnected = self._announces_admission = True
+        if self._generation is None:
+            self._is_requested = True
+            self.read_from_store()
+        elif self._is_admitted:
+            self._services.claims.announce_admission(self._entries.stream_id)
 
     def read_from_store(self) -> None:
         """Learn of the tokens and the DELETE that other stations have saved."""
@@ -123,6 +139,8 @@ class ActiveStream:
         has_lost_generator = self._is_following and not self._can_follow()
         if has_lost_generator and error and error.code == _STALLED.code and not self._saved_tokens:
             # These connections have no deadline, and a new generation would count repeated work as progress.
+            self.fail(error)
+        elif has_lost_generator and error and self._is_delegated and error.code not in _STATION_ERROR_CODES:
             self.fail(error)
         elif has_lost_generator or (saved_count or 0) > len(self._saved_tokens):
             self.read_from_store()
@@ -152,6 +170,8 @@ class ActiveStream:
 
     def handle_admitted(self) -> None:
         self._is_admitted = True
+        if self._announces_admission and self._generation is not None:
+            self._services.claims.announce_admission(self._entries.stream_id)
         self._update_connections()
 
     @fail_on_exception
@@ -176,8 +196,25 @@ class ActiveStream:
         elif self._verify_token(generated, self._saved_tokens[token.sequence_number]):
             self._confirm_progress()
 
+    @fail_on_exception
     def handle_failed(self, error: StreamError) -> None:
-        self.fail(error)
+        if not (error is NO_LINK and self.connections and self._delegate_generation()):
+            self.fail(error)
+
+    def _delegate_generation(self) -> bool:
+        """Ask another station to continue from the saved tokens, and return whether one was left to ask."""
+        stream_id, token_ids = self._entries.stream_id, [saved.token.token_id for saved in self._saved_tokens]
+        station = self._services.generator.choose_station(
+            stream_id, self._request, token_ids, self._asked_stations
+        )
+        if station is None:
+            return False
+        self._asked_stations.add(station)
+        self._generation, self._is_following, self._is_delegated = None, True, True
+        self._unsaved_tokens.clear()
+        self._decoder, self._decoded_count = self._services.create_decoder(self._record), 0
+        self._services.claims.request_generation(stream_id, station)
+        return True
 
     def _register_connection(self, connection: StreamConnection) -> None:
         self.connections.append(connection)
@@ -194,7 +231,8 @@ class ActiveStream:
         """Close unless a client of any station waits for the next token, or is expected to return for it."""
         now, is_generating = self._environment.now, self._generation is not None
         if self.connections or (
-            is_generating and self._services.claims.has_follower(self._entries.stream_id)
+            (is_generating or self._is_requested)
+            and self._services.claims.has_follower(self._entries.stream_id)
         ):
             self._idle_since = math.inf
             return
@@ -229,7 +267,7 @@ class ActiveStream:
     def _close(self, error: StreamError | None = None) -> None:
         if self._is_closed:
             return
-        self._is_closed, had_claim = True, self.has_claim
+        self._is_closed, had_claim = True, self.has_claim or self._is_requested
         self._handle_close(self._entries.stream_id)
         # The generation refers to this stream, and a cycle needs a full collection.
         generation, self._generation = self._generation, None
@@ -237,7 +275,9 @@ class ActiveStream:
             generation.stop()
             self._pack_unfinished_stream()
         if had_claim:
-            self._services.claims.release_claim(self._entries.stream_id, error if generation else None)
+            self._services.claims.release_claim(
+                self._entries.stream_id, error if generation or self._is_requested else None
+            )
 
     def _update_connections(self, is_cancelled: bool = False) -> None:
         last = self._saved_tokens[-1] if self._saved_tokens else None
@@ -262,6 +302,7 @@ class ActiveStream:
 
     def _add_saved_tokens(self, tokens: list[SavedToken], values: Iterable[bytes]) -> None:
         self._saved_tokens += tokens
+        self._asked_stations.clear()
         self._saved_values += values
         if self.has_claim:
             self._retry_deadline, self._expects_reconnect = -math.inf, False
@@ -329,7 +370,7 @@ class ActiveStream:
                 self._pack_unfinished_stream()
             self._update_connections()
             self._close_if_unused()
-            if not self._is_closed:
+            if self._generation is not None:
                 self._services.claims.announce_tokens(self._entries.stream_id, len(self._saved_tokens))
             self._confirm_progress()
         else:
@@ -387,14 +428,15 @@ class ActiveStream:
 
     def _claim_stream(self) -> None:
         """Follow the station that generates the stream, or else generate it here."""
+        is_awaited, self._is_requested = self.connections or self._is_requested, False
         if self._can_follow():
             if not self._is_following:
                 self._is_following = True
                 self._services.claims.announce_claim(self._entries.stream_id, self.get_claim())
                 self.handle_admitted()
-        elif self.connections or not self._is_following:
+        elif is_awaited or not self._is_following:
             self._start_generation()
-            self._is_following = self._is_admitted = False
+            self._is_following = self._is_admitted = self._is_delegated = False
             self._services.claims.announce_claim(self._entries.stream_id, self.get_claim())
         else:
             self._close()

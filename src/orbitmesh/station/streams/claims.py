@@ -7,7 +7,12 @@ from collections.abc import Callable, Mapping
 from typing import NamedTuple
 
 from orbitmesh.protocol.environment import Environment
-from orbitmesh.protocol.stream_messages import StreamClaims, StreamRelease
+from orbitmesh.protocol.stream_messages import (
+    GenerationAdmitted,
+    GenerationRequest,
+    StreamClaims,
+    StreamRelease,
+)
 from orbitmesh.protocol.streams import StreamError
 from orbitmesh.routing.network import Network
 
@@ -57,6 +62,16 @@ class ClaimTable:
         """Have the other stations that serve the stream read its new tokens now."""
         for station in self._get_claims(stream_id):
             self._network.send(station, StreamClaims({stream_id: saved_count}))
+
+    def request_generation(self, stream_id: str, station: int) -> None:
+        """Follow station, which counts as the stream's generator until its claim is overdue."""
+        self.announce_claim(stream_id, None)
+        self._network.send(station, GenerationRequest(stream_id))
+        self._claims.setdefault(stream_id, {})[station] = _Claim(0, self._environment.now + CLAIM_LIFETIME_S)
+
+    def announce_admission(self, stream_id: str) -> None:
+        for station in self._get_claims(stream_id):
+            self._network.send(station, GenerationAdmitted(stream_id))
 
     def release_claim(self, stream_id: str, error: StreamError | None) -> None:
         self._network.send_to_stations(StreamRelease(stream_id, error))

@@ -7,7 +7,7 @@ from orbitmesh.protocol.streams import GenerationListener, StreamError, StreamRe
 from orbitmesh.protocol.transactions import Transaction, TransactionResult
 from orbitmesh.station.streams.connection import StreamConnection
 from orbitmesh.station.streams.entries import Conditions, StreamEntries
-from orbitmesh.station.streams.errors import fail_on_exception, report_exception
+from orbitmesh.station.streams.errors import NO_LINK, fail_on_exception, report_exception
 from orbitmesh.station.streams.group_commit import STORE_UNAVAILABLE
 from orbitmesh.station.streams.idempotency import KeyLookup, SavedStream
 from orbitmesh.station.streams.records import StreamRecord, get_idempotency_key
@@ -87,7 +87,7 @@ class StreamCreation:
     def handle_failed(self, error: StreamError) -> None:
         if self._stream is not None:
             self._stream.handle_failed(error)
-        elif self._idempotency_key is None and not self._is_admitted:
+        elif self._idempotency_key is None and not (self._is_admitted or error is NO_LINK):
             self.fail(error)
         else:
             self._error = error  # The Idempotency-Key may name a stream that needs no admission.
@@ -133,7 +133,8 @@ class StreamCreation:
     def _advance(self) -> None:
         if not self._is_saved or self._is_writing or self._connection.is_closed:
             return
-        if not self._is_admitted:
+        # Another station can admit only a stream that has begun. The connection starts after that.
+        if not (self._is_admitted or self._error is NO_LINK):
             if self._error is not None:
                 self.fail(self._error)
         elif (key := self._idempotency_key) is None:
@@ -167,6 +168,8 @@ class StreamCreation:
             return
         generation, self._generation, self._stream = self._generation, None, stream
         stream.adopt_generation(generation, self._connection)
+        if self._is_admitted:
+            stream.handle_admitted()
         for token in self._tokens:
             stream.handle_generated(token)
         if self._error is not None:

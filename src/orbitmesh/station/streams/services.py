@@ -1,7 +1,7 @@
 """What the streams of one station share."""
 
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Container, Sequence
 from functools import cached_property
 from typing import Protocol
 
@@ -58,6 +58,15 @@ class TokenGenerator(Protocol):
 
     def has_capacity_shortage(self) -> bool:
         """Return whether a request waits for capacity at any station."""
+
+    def choose_station(
+        self,
+        stream_id: str,
+        request: StreamRequest,
+        generated_token_ids: Sequence[int],
+        excluded_stations: Container[int],
+    ) -> int | None:
+        """Return another station that can continue a generation that ended with NO_LINK, if there is one."""
 
     def start_generation(
         self,
