@@ -1,6 +1,6 @@
 """The interface between a station's generator and its layout: fixed lanes or bands."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Set
 from dataclasses import dataclass
 from typing import ClassVar, Protocol
 
@@ -51,6 +51,12 @@ class GenerationBackend(Protocol):
         """Return whether generation waits for capacity that the end of another one would free."""
 
     def run_tick(self, is_congested: bool) -> None: ...
+
+    def get_lost_satellites(self) -> Set[int]:
+        """Return the satellites that are known to be useless, even with a usable link to them."""
+
+    def hold_slots(self) -> None:
+        """Keep the slots of the generations that stop now, for the stations that continue them."""
 
     def get_epochs_in_use(self) -> set[tuple[int, int]]:
         """Return each (lane or band, epoch) that a pass of this station may use."""

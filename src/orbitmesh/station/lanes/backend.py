@@ -1,6 +1,7 @@
 """A station's generations on fixed lanes, which it chooses by itself."""
 
 from collections import deque
+from collections.abc import Set
 from typing import ClassVar
 
 from orbitmesh.protocol.context import NodeContext
@@ -78,6 +79,12 @@ class LaneBackend:
             self._running.rotate()
             if self._running[0].consider_migration(moving_count / len(self._running)):
                 break
+
+    def get_lost_satellites(self) -> Set[int]:
+        return frozenset()
+
+    def hold_slots(self) -> None:
+        """Resumes have their own reserve of slots."""
 
     def get_epochs_in_use(self) -> set[tuple[int, int]]:
         return {(run.plan.lane, epoch) for run in self._registry.runs.values() for epoch in run.epochs}

@@ -2,7 +2,7 @@
 
 import math
 import zlib
-from collections.abc import Sequence
+from collections.abc import Sequence, Set
 from typing import ClassVar
 
 from orbitmesh.protocol.context import NodeContext
@@ -22,6 +22,8 @@ from orbitmesh.station.bands.scheduler.scheduler_host import (
 from orbitmesh.station.bands.services import BandServices
 from orbitmesh.station.generation_base import GenerationBase
 
+SLOT_HOLD_S = 2 * HEARTBEAT_INTERVAL_S
+"""Exceeds the time in which another station reads a stream from the store, and reports it."""
 SLOW_LINKS_ERROR = StreamError(
     "overloaded",
     "The links are too slow for bands: one token's link time exceeds the gap timeout. "
@@ -46,6 +48,7 @@ class BandBackend:
         self._generations: dict[int, BandGeneration] = {}
         self._suspects: set[int] = set()
         self._is_report_due = False
+        self._hold_end_time = -math.inf
         self._free_slot_count = 1
         self._load = 0.0
         self._full_until = -math.inf
@@ -74,6 +77,12 @@ class BandBackend:
 
     def run_tick(self, is_congested: bool) -> None:
         """The scheduler does the periodic work."""
+
+    def get_lost_satellites(self) -> Set[int]:
+        return self._services.lost_satellites
+
+    def hold_slots(self) -> None:
+        self._hold_end_time = self._environment.now + SLOT_HOLD_S
 
     def get_epochs_in_use(self) -> set[tuple[int, int]]:
         return {key for item in self._list_running() for key in item.routes.get_epochs_in_use()}
@@ -140,6 +149,9 @@ class BandBackend:
             self._environment.call_at(time, self._send_requirements)
 
     def _send_requirements(self) -> None:
+        if self._environment.now < self._hold_end_time:
+            self._is_report_due = False  # The next heartbeat repeats the report.
+            return
         self._generations = {generation.key: generation for generation in self._list_running()}
         streams = [generation.get_requirements() for generation in self._generations.values()]
         for stream in streams:
