@@ -34,6 +34,8 @@ class NodeContext:
     group_model: GroupModel | None = None
     """Set if the placement has bands, as is previews."""
     previews: FloatArray | None = None
+    host_indexes: tuple[int, ...] = ()
+    """By satellite, the host that runs it. Empty for one host."""
 
 
 def get_context_limit(context: NodeContext) -> int:

@@ -30,6 +30,13 @@ class Lane(msgspec.Struct, frozen=True, array_like=True, gc=False):
     ends the slides which the failure caused, also in lanes whose groups the scheduler leaves unchanged."""
 
 
+class ReplicaRoute(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """The run of a stream's replica in another band, and its pair in each ring."""
+
+    run_id: int
+    groups: tuple[Group, ...]
+
+
 class Route(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """Travels with each pass. The highest (version, attempt) wins wherever two meet."""
 
@@ -46,6 +53,7 @@ class Route(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """When to switch to this version, or when this attempt began. The later of two routes keeps a board."""
     absent_members: Group = ()
     """The satellites that were silent, declined a pass or went to another lane in this version's attempts."""
+    replica: ReplicaRoute | None = None
 
 
 class RouteUpdate(LazyMessage):

@@ -2,13 +2,17 @@
 
 from orbitmesh.model.checkpoint.identity import FIRST_MODEL
 from orbitmesh.protocol.decode_messages import Group
-from orbitmesh.protocol.kv_messages import RowSource
+from orbitmesh.protocol.environment import MAX_LATENESS_S
+from orbitmesh.protocol.kv_messages import Mirror, RowSource
 from orbitmesh.protocol.message import LazyMessage
 from orbitmesh.protocol.prefill_messages import PrefillPlan
 from orbitmesh.protocol.run_messages import CloseRun, RunSampling
+from orbitmesh.scenario.costs import CostModel
 
 RELEASE_DELAY_S = 3.0
 """A holder that the placement no longer names is kept until the passes in flight have left it."""
+MAX_REPLICA_LATENESS_S = MAX_LATENESS_S / 2
+"""A later host drops the writes and postpones the copies of replicas, before it counts as congested."""
 
 
 class HoldRows(LazyMessage):
@@ -31,6 +35,8 @@ class HoldRows(LazyMessage):
     sampling: RunSampling | None = None
     model: str = FIRST_MODEL
     public_row_count: int = 0
+    is_replica: bool = False
+    """Whether the satellite closes this run when another kind of run needs its memory."""
 
 
 class RowsHeld(LazyMessage):
@@ -61,6 +67,17 @@ class HolderAbsent(LazyMessage):
     satellite: int
 
 
+class ReplicaWrite(LazyMessage):
+    """New rows for a replica's run. A receiver without that run tells the station."""
+
+    mirror: Mirror
+    station: int
+    next_receiver: int | None
+
+    def get_extra_bytes(self, costs: CostModel) -> int:
+        return self.mirror.get_extra_bytes(costs)
+
+
 class RunIdle(LazyMessage):
     """Tells the station that a run's lease was not renewed in time. It repeats a CloseRun that was lost."""
 
@@ -77,4 +94,4 @@ class WorkerChain(LazyMessage):
     """Distinguishes a repeated chain from a duplicate, which the network makes and no worker forwards."""
 
 
-HolderMessage = HoldRows | RowsHeld | RefusedLayers | HolderAbsent | RunIdle | WorkerChain
+HolderMessage = HoldRows | RowsHeld | RefusedLayers | HolderAbsent | ReplicaWrite | RunIdle | WorkerChain

@@ -1,5 +1,6 @@
 """Messages of the prefix index: where cached KV rows are, and how a new station reads the others' indexes."""
 
+from orbitmesh.protocol.decode_messages import Lane
 from orbitmesh.protocol.kv_messages import RowSource
 from orbitmesh.protocol.message import LazyMessage, Message
 
@@ -13,6 +14,8 @@ class StreamLocation(Message):
     """By stage."""
     stalled_lanes: tuple[int, ...] = ()
     """The fixed lanes on which generations of the stream have stalled since its last token, latest first."""
+    replica: Lane | None = None
+    """On bands, the stream's complete replica."""
 
 
 class PrefillLocation(Message):

@@ -1,5 +1,7 @@
 """Messages between the stations and the scheduler of the bands."""
 
+from enum import IntEnum
+
 import msgspec
 
 from orbitmesh.model.checkpoint.identity import FIRST_MODEL
@@ -7,6 +9,12 @@ from orbitmesh.protocol.decode_messages import Group, Lane
 from orbitmesh.protocol.kv_messages import count_reserved_rows
 from orbitmesh.protocol.message import Message
 from orbitmesh.protocol.prefill_messages import Workers
+
+
+class ReplicaState(IntEnum):
+    COPYING = 0
+    COMPLETE = 1
+    FAILED = 2
 
 
 class Placement(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -21,6 +29,12 @@ class Placement(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """False while another lane still computes on the groups' boards."""
     has_detour: bool = False
     """Whether a group of the lane has working members, and no working link between them."""
+    replica: Lane | None = None
+    """The pairs in another band that also get the rows. They have no slot."""
+    failover_count: int = 0
+    """Increased by the station when it moves the stream to its replica. A placement with less is obsolete."""
+    is_failover: bool = False
+    """Whether lane is a former replica, which may share its boards with other lanes."""
 
 
 class StreamRequirements(msgspec.Struct, array_like=True, gc=False):
@@ -48,6 +62,9 @@ class StreamRequirements(msgspec.Struct, array_like=True, gc=False):
     """Those that have refused the stream's rows for lack of KV memory since it last decoded."""
     stream_digest: int | None = None
     """Unlike key, the same in all generations of a stream, which share their rows on a satellite."""
+    replica_id: int = -1
+    """The lane id of the latest replica that the station has started."""
+    replica_state: ReplicaState = ReplicaState.FAILED
 
     @property
     def reserved_count(self) -> int:

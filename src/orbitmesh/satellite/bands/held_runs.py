@@ -23,6 +23,7 @@ from orbitmesh.protocol.holder_messages import (
 from orbitmesh.protocol.kv_messages import Mirror, RowSource
 from orbitmesh.protocol.prefill_messages import PrefillPlan
 from orbitmesh.protocol.run_messages import CloseRun, RunFailed, RunRejected
+from orbitmesh.protocol.streams import StreamError
 from orbitmesh.routing.network import Network
 from orbitmesh.satellite.kv.kv_cache import MEMORY_FULL, KvCache, StreamRows
 from orbitmesh.satellite.kv.row_transfer import RowCopy, RowTransfers
@@ -83,7 +84,7 @@ class HeldRuns:
         network.subscribe(HoldRows, self._handle_request)
         network.subscribe(WorkerChain, self._handle_chain)
         network.subscribe(CloseRun, self._handle_close)
-        network.subscribe(Mirror, self._handle_mirror)
+        network.subscribe(Mirror, self.handle_mirror)
         network.subscribe(PassDeclined, self._report_absence)
 
     def get_status(self) -> dict[str, int]:
@@ -92,22 +93,22 @@ class HeldRuns:
 
     def record_tokens(self, run: HeldRun, position: int, token_ids: Sequence[int]) -> bool:
         """Record the ids, or fail the run and return False if they conflict or their rows do not fit."""
-        error = self._cache.record_tokens(run.stream, position, token_ids)
+        error = self._reserve_tokens(run, position, token_ids)
         if error is not None:
             self._network.send(run.station, RunFailed(run.run_id, position, error))
         return error is None
 
-    def send_mirrors(
-        self, run: HeldRun, position: int, end_position: int, layers: Sequence[int], receivers: list[int]
-    ) -> None:
-        """Send those rows in as many frames as they need."""
-        token_ids = run.stream.read_tokens(position, end_position)
-        batch_size = self._frame_row_count // len(token_ids)
-        for start in range(0, len(layers) if receivers else 0, batch_size):
+    def create_mirrors(
+        self, run: HeldRun, position: int, layers: Sequence[int], run_id: int, is_bulk: bool
+    ) -> list[Mirror]:
+        """Return the rows of position in as many frames as they need, for the holders of run_id."""
+        token_ids, mirrors = run.stream.read_tokens(position, position + 1), []
+        batch_size = self._transfers.chunk_row_count if is_bulk else self._frame_row_count
+        for start in range(0, len(layers), batch_size):
             batch = layers[start : start + batch_size]
-            rows = {layer: run.stream.layers[layer].read_rows(position, end_position) for layer in batch}
-            for receiver in receivers:
-                self._network.send(receiver, Mirror(run.run_id, position, token_ids, rows, False, 0))
+            rows = {layer: run.stream.layers[layer].read_rows(position, position + 1) for layer in batch}
+            mirrors.append(Mirror(run_id, position, token_ids, rows, False, 0))
+        return mirrors
 
     def fetch_rows(self, run: HeldRun, row_count: int, layers: Iterable[int], holders: Sequence[int]) -> None:
         """Copy the missing rows below row_count, unless a copy is in progress."""
@@ -116,6 +117,20 @@ class HeldRuns:
             sources = dict.fromkeys(layers, tuple(holders))
             source = RowSource(run.request.stream_id, row_count, sources, pending_count)
             run.row_copy = self._copy_rows(run, source)
+
+    def _reserve_tokens(self, run: HeldRun, position: int, token_ids: Sequence[int]) -> StreamError | None:
+        while True:
+            error = self._cache.record_tokens(run.stream, position, token_ids)
+            if error is not MEMORY_FULL or not self._evict_replica(run.request):
+                return error
+
+    def _evict_replica(self, request: HoldRows) -> bool:
+        """Close the oldest replica's run unless request is one too, and return whether there was one."""
+        for run in self.runs.values():
+            if run.request.is_replica and not request.is_replica:
+                self._close_run(run, is_handover=True)
+                return True
+        return False
 
     def _handle_chain(self, _sender: int, chain: WorkerChain) -> None:
         """Each leg can duplicate a chain, so forwarded duplicates would grow exponentially along it."""
@@ -163,6 +178,8 @@ class HeldRuns:
         ):
             return RunRejected(request.run_id, 0)
         stream = self._cache.acquire_stream(request, request.layers)
+        while stream is None and self._evict_replica(request):
+            stream = self._cache.acquire_stream(request, request.layers)
         if stream is None:
             return RunRejected(request.run_id, 0, is_memory_full=True)
         run = self.runs.get(request.run_id)
@@ -234,13 +251,13 @@ class HeldRuns:
         reply = RowsHeld(run.run_id, request.request_number, row_count, is_copying, total_count)
         self._network.send(run.station, reply)
 
-    def _handle_mirror(self, sender: int, mirror: Mirror) -> None:
+    def handle_mirror(self, sender: int, mirror: Mirror) -> None:
         run = self.runs.get(mirror.run_id)
         if run is None:
             self._network.send(sender, PassDeclined(mirror.run_id, mirror.position))
         elif not self.checks.is_valid_mirror(mirror, run.stream):
             self._network.count_malformed_message()
-        elif (error := self._cache.record_tokens(run.stream, mirror.position, mirror.token_ids)) is not None:
+        elif (error := self._reserve_tokens(run, mirror.position, mirror.token_ids)) is not None:
             # A mirror without memory costs only redundancy. The next Mirror is declined.
             if error is not MEMORY_FULL:
                 self._network.send(run.station, RunFailed(run.run_id, mirror.position, error))

@@ -86,7 +86,12 @@ class Decoder:
         return len(self._queue.list_runs())
 
     def get_status(self) -> dict[str, int]:
-        return {"sharded_pass_total": self.runner.pass_total, "repair_total": self._repair.repair_total}
+        return {
+            "sharded_pass_total": self.runner.pass_total,
+            "repair_total": self._repair.repair_total,
+            "replica_write_total": self._output.replica_writes.sent_total,
+            "dropped_replica_write_total": self._output.replica_writes.dropped_total,
+        }
 
     def handle_burst(self, burst: bytes) -> None:
         if len(burst) != self._kernels.burst_bytes:

@@ -31,6 +31,7 @@ from orbitmesh.satellite.bands.decode.group_pass import GroupPass
 from orbitmesh.satellite.bands.decode.routes import is_same_plan, list_served
 from orbitmesh.satellite.bands.decode.sampled_head import SampledHead
 from orbitmesh.satellite.bands.held_runs import HeldRun, HeldRuns
+from orbitmesh.satellite.bands.replica_writes import ReplicaWrites
 from orbitmesh.satellite.run_sampler import RunSampler
 
 
@@ -88,6 +89,7 @@ class PassOutput:
         self._context = context
         self._network = network
         self._held = held
+        self.replica_writes: Final = ReplicaWrites(environment, context, network, held)
         self._layer_count: int = context.model.shape.layer_count
         self.head_step: int = steps.get_step_count(self._layer_count) - 1
         self.embedding_s: float = context.costs.get_duration(context.costs.get_embedding_work(1))
@@ -116,7 +118,15 @@ class PassOutput:
         route = run.latest_route or current.handoff.route
         mirrors = [holder for holder in route.holders[current.ring] if holder not in current.group]
         receivers = list_served(self._node_id, current.group, mirrors)
-        self._held.send_mirrors(run.held, current.position, current.position + 1, layers, receivers)
+        if receivers:
+            for mirror in self._held.create_mirrors(
+                run.held, current.position, layers, current.run_id, False
+            ):
+                for receiver in receivers:
+                    self._network.send(receiver, mirror)
+        if route.replica is not None and self._node_id == current.group[-1]:
+            pair = route.replica.groups[current.ring]
+            self.replica_writes.send_rows(run.held, current.position, layers, route.replica.run_id, pair)
 
     def send_state(self, run: DecodeRun, current: GroupPass, route: Route) -> None:
         """Hand the pass to the next ring. After the last layer, that is the first ring's part of the head."""

@@ -70,6 +70,8 @@ class BandGeneration(GenerationBase):
         self._may_restart = True
         """False while the hosts are congested. A timeout is then no evidence of a loss."""
         self._has_decoded = False
+        self._replayed_positions = range(0)
+        """Those of the known tokens that the present run decodes again."""
 
     @fail_on_exception
     def start(self, services: BandServices) -> None:
@@ -101,7 +103,7 @@ class BandGeneration(GenerationBase):
         return CONGESTION_WAIT_S if self.has_output else 0.0
 
     def get_requirements(self) -> StreamRequirements:
-        source = self._replicas.source
+        source, remote = self._replicas.source, self._replicas.remote
         return StreamRequirements(
             self.key,
             len(self.token_ids),
@@ -116,10 +118,14 @@ class BandGeneration(GenerationBase):
             self._prefill.list_finished_counts(),
             self.request.model,
             full_satellites=tuple(sorted(self._replicas.full_satellites)),
+            replica_id=remote.lane.lane_id if remote.lane else -1,
+            replica_state=remote.state,
         )
 
     @fail_on_exception
     def handle_placement(self, placement: Placement) -> None:
+        if self._placement and placement.failover_count < self._placement.failover_count:
+            return
         self._placement = placement
         if self.phase is Phase.WAITING:
             self._listener.handle_admitted()
@@ -232,7 +238,12 @@ class BandGeneration(GenerationBase):
             self._advance_phase()
         if self.phase is not Phase.DECODING:
             return  # From a trailing pass that was canceled.
-        if self._receive_token(report.token, now, self._services.context.model.eos_token_ids):
+        if report.token.sequence_number in self._replayed_positions:
+            # The members have compared it with the known one.
+            self.record_progress("replay", report.token.sequence_number)
+            self._pass_start_time = now
+            self._stalls.expect_token(now, self._get_token_time())
+        elif self._receive_token(report.token, now, self._services.context.model.eos_token_ids):
             self._pass_start_time = now
             self._stalls.expect_token(now, self._get_token_time())
             if report.absent_members:
@@ -255,7 +266,22 @@ class BandGeneration(GenerationBase):
 
     def _enter_first_phase(self) -> None:
         """Start with the first phase that the stream's rows require."""
+        if self._replicas.count_missing_rows() and (replica := self._replicas.switch_to_replica()):
+            self._fail_over(replica)
         self._enter_phase(Phase.PREFILLING if self._replicas.count_missing_rows() else Phase.COPYING)
+
+    def _fail_over(self, replica: Lane) -> None:
+        """Decode on the replica without a slot. If it has lost a member, it is only the source."""
+        assert self._placement is not None
+        self._services.count_event("replica_failover_total", 1)
+        self.record_event("failover", f"to the replica in {self._describe_lane(replica)}")
+        self.routes.end_passes()
+        if self._is_in_plan(replica) and self._services.lost_satellites.isdisjoint(chain(*replica.groups)):
+            # As on a detour, the forecast does not hold on boards that may be shared.
+            count = self._placement.failover_count + 1
+            self._placement = Placement(
+                replica, replica.groups, (), 0, True, has_detour=True, failover_count=count, is_failover=True
+            )
 
     def _advance_phase(self) -> None:
         """Do whatever the placement and the replies so far allow."""
@@ -274,6 +300,7 @@ class BandGeneration(GenerationBase):
             and self._replicas.drop_unobtainable_rows(placement)
         ):
             self._restart_prefill()
+        placement = self._placement or placement  # A failover replaces it.
         self._cancel_misplaced_pass(placement.lane)
         final_source = self._prefill.get_final_source()
         self._replicas.update_holders(placement, self.routes.groups, final_source)
@@ -329,9 +356,8 @@ class BandGeneration(GenerationBase):
         trailing, end_position = self.routes.trailing_pass, self._get_credit_limit()
         is_intact = trailing is not None and self._replicas.have_members_run(trailing.route.lane)
         if not (is_intact and self.routes.confirm_trailing_pass(end_position)):
-            self.routes.start_run(
-                self._replicas.run_id, self.token_ids, end_position, self.request.return_trace
-            )
+            token_ids = self.token_ids[: self._replayed_positions.start]
+            self.routes.start_run(self._replicas.run_id, token_ids, end_position, self.request.return_trace)
 
     def _is_in_plan(self, lane: Lane) -> bool:
         plan = self._services.directory.lanes[lane.band]
@@ -354,8 +380,8 @@ class BandGeneration(GenerationBase):
         if ready != self._ready_holders:
             self._ready_holders = ready
             self._services.report_change(())
-        holders = self._replicas.list_holders()
-        self.routes.set_route(lane, plans[lane.band], holders, self._get_credit_limit())
+        holders, replica = self._replicas.list_holders(), self._replicas.remote.get_route()
+        self.routes.set_route(lane, plans[lane.band], holders, self._get_credit_limit(), replica)
         if previous is None:
             self._start_decoding(())
             self._start_first_pass()
@@ -391,6 +417,7 @@ class BandGeneration(GenerationBase):
         self._has_decoded = True
         self._replicas.announce_prefixes(route, is_running=True)
         self._enter_phase(Phase.DECODING)
+        self._replayed_positions = range(self._replicas.row_count + 1, len(self.token_ids))
         self._replicas.start_mirroring(set(chain(*route.lane.groups)).difference(absent_members))
         self._prefill.close_job()
         self.record_progress("first_pass", len(self.token_ids))

@@ -6,7 +6,15 @@ from collections.abc import Sequence
 from msgspec.structs import replace
 
 from orbitmesh.placement.plan import LanePlan
-from orbitmesh.protocol.decode_messages import ROUTE_LEAD_S, Group, GroupHandoff, Lane, Route, RouteUpdate
+from orbitmesh.protocol.decode_messages import (
+    ROUTE_LEAD_S,
+    Group,
+    GroupHandoff,
+    Lane,
+    ReplicaRoute,
+    Route,
+    RouteUpdate,
+)
 from orbitmesh.protocol.environment import Environment
 from orbitmesh.protocol.holder_messages import RELEASE_DELAY_S
 from orbitmesh.protocol.timeouts import PREFILL_STALL_S
@@ -93,7 +101,14 @@ class RouteSender:
         for member in handoff.route.lane.groups[0]:
             self._network.send(member, handoff, is_repeated=True)
 
-    def set_route(self, lane: Lane, plan: LanePlan, holders: tuple[Group, ...], end_position: int) -> None:
+    def set_route(
+        self,
+        lane: Lane,
+        plan: LanePlan,
+        holders: tuple[Group, ...],
+        end_position: int,
+        replica: ReplicaRoute | None = None,
+    ) -> None:
         """Make a new version if anything differs, and send it unless it is the run's first."""
         if self._plan and not plan.has_groups(lane.groups):
             plan = self._plan  # A member has left its ring, so the lane stays in the previous epoch.
@@ -101,14 +116,13 @@ class RouteSender:
         if self.trailing_pass:
             self.route = self.trailing_pass.route
         previous, now = self.route, self._environment.now
-        if previous and (previous.lane, previous.plan_digest, previous.holders) == (
-            lane,
-            plan.digest,
-            holders,
-        ):
+        fields = (lane, plan.digest, holders, replica)
+        if previous and (previous.lane, previous.plan_digest, previous.holders, previous.replica) == fields:
             return
         version = self._take_version()
-        self.route = Route(version, 0, lane, plan.epoch, plan.digest, holders, now + ROUTE_LEAD_S)
+        self.route = Route(
+            version, 0, lane, plan.epoch, plan.digest, holders, now + ROUTE_LEAD_S, (), replica
+        )
         self._epoch_times = {
             key: min(time, now + RELEASE_DELAY_S) for key, time in self._epoch_times.items() if time > now
         }

@@ -12,7 +12,13 @@ from orbitmesh.protocol.message import Message
 from orbitmesh.protocol.run_messages import CloseRun, RunRejected
 from orbitmesh.protocol.timeouts import MEMBER_TIMEOUT_S, RESEND_INTERVAL_S
 from orbitmesh.satellite.kv.run_lease import LEASE_RENEWAL_S
-from orbitmesh.station.bands.run_directory import RunDirectory, RunOwner, RunReply, create_hold_request
+from orbitmesh.station.bands.run_directory import (
+    ReplyHandler,
+    RunDirectory,
+    RunOwner,
+    RunReply,
+    create_hold_request,
+)
 
 
 @dataclass
@@ -54,8 +60,17 @@ class Holder:
 
 
 class HolderSet:
-    def __init__(self, directory: RunDirectory, owner: RunOwner, is_bundled: bool) -> None:
+    def __init__(
+        self,
+        directory: RunDirectory,
+        owner: RunOwner,
+        handle_reply: ReplyHandler,
+        is_bundled: bool,
+        is_replica: bool = False,
+    ) -> None:
         """A bundle is lost if the satellite that unpacks it has failed, so a recovery sends none."""
+        self._forward_reply = handle_reply
+        self._is_replica = is_replica
         self._is_bundled = is_bundled
         self._directory = directory
         self._environment = directory.environment
@@ -76,6 +91,7 @@ class HolderSet:
             return
         self.request_number += 1
         now, template = self._environment.now, create_hold_request(self._owner, self.run_id, tuple(token_ids))
+        template.is_replica = self._is_replica
         for satellite, (layers, source) in sources.items():
             request = replace(template, request_number=self.request_number, layers=layers, source=source)
             holder = Holder(request, now, now)
@@ -128,7 +144,7 @@ class HolderSet:
             return
         elif isinstance(reply, RunRejected):
             self.record_failure(satellite)
-        self._owner.handle_reply(satellite, reply)
+        self._forward_reply(satellite, reply)
 
     def release_holders(self, satellites: Iterable[int], caching: Iterable[int] = ()) -> None:
         """Close the run on satellites. Those in caching keep its rows for a later prompt."""

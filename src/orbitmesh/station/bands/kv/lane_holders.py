@@ -30,6 +30,8 @@ class LaneHolders:
         self.run = run
         self.progress = PrefillProgressFilter()
         """Of this run's copies alone."""
+        self.replay_count = 0
+        """The last positions, whose rows the holders need not get because the run decodes them again."""
         self._lost = lost
         self._environment = environment
         self._stream_id = stream_id
@@ -42,6 +44,10 @@ class LaneHolders:
         self._prefill_end_time = math.inf
         self._first_request_number = 0
         """Earlier requests named another source, so their failures say nothing about the present one."""
+
+    @property
+    def is_mirroring(self) -> bool:
+        return bool(self._mirrored)
 
     def list_ready(self, row_count: int) -> tuple[int, ...]:
         return tuple(sorted(key for key in self.run.holders if self._count_rows(key, row_count) >= row_count))
@@ -72,6 +78,7 @@ class LaneHolders:
     def start_mirroring(self, row_count: int, complete: Iterable[int]) -> None:
         """Record that passes start, and keep the holders with row_count rows, and those in complete, so."""
         self._mirrored.update(self.list_ready(row_count), self.run.holders.keys() & complete)
+        self.replay_count = 0
 
     def record_absence(self, satellite: int) -> None:
         if satellite in self._mirrored:
@@ -124,7 +131,7 @@ class LaneHolders:
 
         With source.awaits_prefill, it names the workers that are computing the last of its rows.
         """
-        now, row_count = self._environment.now, len(token_ids) - 1
+        now, row_count = self._environment.now, len(token_ids) - 1 - self.replay_count
         for satellite in self._mirrored & self._lost:
             self._drop_lost_holder(satellite)
         if in_use:

@@ -1,4 +1,4 @@
-"""The one owner of where a stream's KV rows are: in a source, and on the holders around its lane."""
+"""The one owner of where a stream's KV rows are: in a source, around its lane, and in its replica."""
 
 from collections.abc import Collection, Iterable, Sequence
 from itertools import chain
@@ -11,15 +11,18 @@ from orbitmesh.protocol.run_messages import RunRejected
 from orbitmesh.protocol.scheduler_messages import Placement
 from orbitmesh.station.bands.kv.holder_set import HolderSet
 from orbitmesh.station.bands.kv.lane_holders import LaneHolders
+from orbitmesh.station.bands.kv.remote_replica import RemoteReplica
 from orbitmesh.station.bands.run_directory import RunOwner
 from orbitmesh.station.bands.services import BandServices
 from orbitmesh.station.row_location import RowLocation
 
 CACHED_COPY_COUNT = 2
+MAX_REPLAY_COUNT = 8
+"""Up to this many lost rows of the reply are decoded again. A prefill would first copy all the others."""
 
 
 class KvReplicaSet:
-    """Until open_run, only source, full_satellites, count_missing_rows and list_satellites may be used."""
+    """Until open_run, only the attributes, source, count_missing_rows and list_satellites may be used."""
 
     def __init__(self, services: BandServices, owner: RunOwner) -> None:
         """Start with the stream's cached rows, or else with the longest cached prefix."""
@@ -33,6 +36,10 @@ class KvReplicaSet:
         self._has_run = False
         self._lane: LaneHolders
         match = services.prefixes.find_rows(owner.stream_id, owner.request, owner.token_ids)
+        is_own = match is not None and match.location.stream_id == owner.stream_id
+        earlier_replica = match.location.replica if match and is_own else None
+        self.remote = RemoteReplica(services, owner, earlier_replica, self._announce_replica)
+        self._announced_band = 0
         if location := RowLocation.from_match(match, services.directory.lanes):
             self._set_source(location.get_source(range(services.context.model.shape.layer_count), 0))
         if source := services.prefixes.find_prefill(owner.stream_id):
@@ -50,24 +57,25 @@ class KvReplicaSet:
         return self._lane.run.run_id
 
     @property
-    def _row_count(self) -> int:
-        """The rows that the next pass needs."""
-        return len(self._owner.token_ids) - 1
+    def row_count(self) -> int:
+        """The rows that the next pass needs, which is also its position."""
+        return len(self._owner.token_ids) - 1 - (self._lane.replay_count if self._has_run else 0)
 
     def count_missing_rows(self) -> int:
         """Return the rows that source lacks. A decoding stream has no source."""
-        return self._row_count - (self._source.row_count if self._source else 0)
+        return self.row_count - (self._source.row_count if self._source else 0)
 
     def list_satellites(self) -> list[int]:
         sources = self._source.holders.values() if self._source else ()
-        return [*(self._lane.run.holders if self._has_run else ()), *chain(*sources)]
+        holders = self._lane.run.holders if self._has_run else ()
+        return [*holders, *chain(*sources), *self.remote.list_satellites()]
 
     def list_holders(self) -> tuple[Group, ...]:
         """Return the lane's holders by ring."""
         return self._lane.list_by_ring(self._lane.run.holders)
 
     def list_ready_holders(self) -> tuple[int, ...]:
-        return self._lane.list_ready(self._row_count)
+        return self._lane.list_ready(self.row_count)
 
     def have_members_rows(self, placement: Placement, row_count: int) -> bool:
         return set(self._lane.list_ready(row_count)).issuperset(chain(*placement.lane.groups))
@@ -77,7 +85,7 @@ class KvReplicaSet:
 
     def is_settled(self, placement: Placement) -> bool:
         """Return whether update_holders has nothing to do for a decoding stream."""
-        return self._lane.is_settled(placement)
+        return self._lane.is_settled(placement) and placement.replica == self.remote.lane
 
     def find_refused_layers(self, placement: Placement, row_count: int) -> set[int]:
         """Return the layers that source lacked in a member's copy of at least row_count rows."""
@@ -85,7 +93,7 @@ class KvReplicaSet:
 
     def open_run(self) -> None:
         services = self._services
-        run = HolderSet(services.runs, self._owner, is_bundled=not self._has_run)
+        run = HolderSet(services.runs, self._owner, self._owner.handle_reply, is_bundled=not self._has_run)
         plan, lost = services.directory.lanes[0], services.lost_satellites
         self._lane = LaneHolders(services.environment, run, self._owner.stream_id, plan, lost)
         self._has_run = True
@@ -93,14 +101,24 @@ class KvReplicaSet:
     def reopen_run(self, was_decoding: bool) -> None:
         """Replace a stalled run. The holders of one that was decoding become the source."""
         if was_decoding:
-            self._set_source(self._lane.get_source(self._row_count))
+            self._set_source(self._lane.get_source(self.row_count))
         self._lane.run.close()
         self.open_run()
+
+    def switch_to_replica(self) -> Lane | None:
+        """Make a complete replica the source of a new run, and return it, unless it is lost too."""
+        lane, lost = self.remote.get_complete_lane(), self._services.lost_satellites
+        if lane is None or any(map(lost.issuperset, lane.groups)):
+            return None
+        self.reopen_run(was_decoding=False)
+        self._source, self._failed_source = self.remote.take_source().exclude_holders(lost), None
+        return lane
 
     def close_run(self, route: Route | None) -> None:
         """Keep the rows cached on the members of route, or on all holders if the stream does not decode."""
         members = [key for group in route.lane.groups for key in group[:CACHED_COPY_COUNT]] if route else []
         self._lane.run.close(members or list(self._lane.run.holders))
+        self.remote.close_run()
         if route:
             self.announce_prefixes(route, is_running=False)
 
@@ -113,10 +131,12 @@ class KvReplicaSet:
         """
         source = self._failed_source or final_source or self._source
         self._lane.update_holders(placement, decoding_groups, self._owner.token_ids, source)
+        if decoding_groups:
+            self.remote.follow_placement(placement.replica, lambda: self._lane.get_source(self.row_count))
 
     def start_mirroring(self, members: Iterable[int]) -> None:
         """Call when members have all rows. From then on, the lane's holders have the only ones."""
-        self._lane.start_mirroring(self._row_count, members)
+        self._lane.start_mirroring(self.row_count, members)
         self.full_satellites.clear()
         self._source = None
 
@@ -139,6 +159,7 @@ class KvReplicaSet:
     def check_replies(self, is_decoding: bool, may_time_out: bool) -> None:
         """Repeat overdue requests, and report the holders that have become unresponsive."""
         services, window = self._services, self._services.window
+        self.remote.check_replies(may_time_out)
         if failed := self._lane.run.check_replies(window.host_delay_s, not is_decoding, may_time_out):
             # Other streams would leave a suspect, so it must have had a fair chance to reply.
             has_evidence = services.network.has_usable_link and not window.is_recently_congested
@@ -161,7 +182,7 @@ class KvReplicaSet:
 
     def record_computed_rows(self, source: RowSource) -> None:
         """Take the output of a prefill, which includes the rows of the present source."""
-        self._source = source
+        self._source, self._lane.replay_count = source, 0
 
     def truncate_source(self, row_count: int) -> None:
         assert self._source is not None
@@ -169,7 +190,7 @@ class KvReplicaSet:
 
     def merge_sources(self, failed_satellites: Collection[int]) -> None:
         """Add the lane's holders to source, and remove failed_satellites. A new prefill starts from that."""
-        copied = self._lane.get_source(self._row_count)
+        copied = self._lane.get_source(self.row_count)
         source = self._source or copied
         holders = {}
         for layer, satellites in source.holders.items():
@@ -179,13 +200,20 @@ class KvReplicaSet:
         self._set_source(merged.exclude_holders(failed_satellites))
 
     def drop_unobtainable_rows(self, placement: Placement) -> bool:
-        """Shorten source to the rows that the lane can get, and return whether any must be recomputed."""
+        """Shorten source to the rows that the lane can get, and return whether the rest needs a prefill."""
         if (source := self._source) is None:
             return False
         row_count = self._lane.count_obtainable_rows(placement, source, self._services.lost_satellites)
-        if row_count < source.row_count:
-            self._source, self._failed_source = RowSource(source.stream_id, row_count, source.holders), source
-        return row_count < source.row_count
+        if row_count >= source.row_count:
+            return False
+        self._source = RowSource(source.stream_id, row_count, source.holders)
+        missing_count = len(self._owner.token_ids) - 1 - row_count
+        is_in_reply = row_count >= max(len(self._owner.request.prompt_token_ids) - 1, 1)
+        if is_in_reply and missing_count <= MAX_REPLAY_COUNT:
+            self._lane.replay_count = missing_count
+            return False
+        self._lane.replay_count, self._failed_source = 0, source
+        return True
 
     def recover_failed_source(self, placement: Placement) -> bool:
         """Return whether the members have copied the dropped rows after all. They then replace source."""
@@ -199,12 +227,12 @@ class KvReplicaSet:
         return False
 
     def announce_holders(self, band: int) -> None:
-        location = StreamLocation(self._owner.stream_id, band, self.list_holders())
-        self._services.prefixes.announce_location(location)
+        self._announced_band = band
+        self._services.prefixes.announce_location(self._create_location(band, self.list_holders()))
 
     def announce_prefixes(self, route: Route, is_running: bool) -> None:
         owner = self._owner
-        location = StreamLocation(owner.stream_id, route.lane.band, route.lane.groups)
+        location = self._create_location(route.lane.band, route.lane.groups)
         self._services.prefixes.announce_prefixes(location, owner.request, owner.token_ids, is_running)
 
     def announce_source(self) -> bool:
@@ -214,11 +242,18 @@ class KvReplicaSet:
         self._services.prefixes.announce_prefill(self._source)
         return True
 
+    def _create_location(self, band: int, holders: tuple[Group, ...]) -> StreamLocation:
+        return StreamLocation(self._owner.stream_id, band, holders, replica=self.remote.get_complete_lane())
+
+    def _announce_replica(self) -> None:
+        if self._lane.is_mirroring:
+            self.announce_holders(self._announced_band)
+
     def _set_source(self, source: RowSource) -> None:
         # An earlier generation may have announced the rows of tokens that it never saved.
-        row_count = min(source.row_count, self._row_count)
+        row_count = min(source.row_count, self.row_count)
         source.row_count = self._owner.prompt_logprobs.limit_row_count(row_count)
-        if source.row_count < self._row_count:
+        if source.row_count < self.row_count:
             source = source.exclude_holders(self._services.lost_satellites)
         self._source = source if source.row_count > 0 and all(source.holders.values()) else None
 

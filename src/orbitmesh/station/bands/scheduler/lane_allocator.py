@@ -70,7 +70,10 @@ class LaneAllocator:
             yield band
 
     def adopt_stream(self, stream: ScheduledStream, placement: Placement) -> None:
-        """Continue with the lane that an earlier scheduler chose, if it has a free slot."""
+        """Continue with the lane that an earlier scheduler or a failover chose, if it has a free slot."""
+        stream.failover_count = placement.failover_count
+        is_known = placement.replica and self._cell.has_satellites(placement.replica.groups)
+        stream.replica = placement.replica if is_known else None
         self._set_holders(stream, set(chain(*placement.holders)))
         band = self.bands[placement.lane.band]
         lane = next((lane for lane in band.lanes if lane.lane_id == placement.lane.lane_id), None)
@@ -81,15 +84,20 @@ class LaneAllocator:
                 for first, group in zip(columns, placement.lane.groups, strict=True)
             ]
             lane = ScheduledLane(placement.lane.lane_id, placement.lane.band, columns[0], spans)
-            band.lanes = sorted([*band.lanes, lane], key=lambda lane: lane.base_index)
+            if placement.is_failover:
+                lane.message, lane.has_detour, lane.is_failover = placement.lane, True, True
+            else:
+                band.lanes = sorted([*band.lanes, lane], key=lambda lane: lane.base_index)
         if len(lane.streams) < self._cell.ring_count:
             stream.lane = lane
             lane.streams.append(stream)
             self._stale_bands.add(lane.band)
+        stream.update_placement(self._view)
 
     def remove_stream(self, stream: ScheduledStream) -> None:
         for lane in (stream.lane, stream.next_lane):
             self._leave_lane(stream, lane)
+        stream.lane = stream.next_lane = stream.placement = None
 
     def assign_lane(self, stream: ScheduledStream, max_cost: float, delay_cost: float = 0.0) -> bool:
         """Give the stream its cheapest slot, as its lane or its next one, if that costs under max_cost.
@@ -146,6 +154,8 @@ class LaneAllocator:
         self._leave_lane(stream, stream.next_lane)
         stream.next_lane = None
         self._stale_groups.add(stream.lane.band)
+        if stream.lane.is_failover:
+            self._update_holders(stream)
 
     def update_idle_board_cost(self, backlog_s: float, now: float) -> None:
         """An idle board is worth more the longer the idle boards need for the admitted prompts."""
@@ -178,7 +188,7 @@ class LaneAllocator:
     def _leave_lane(self, stream: ScheduledStream, lane: ScheduledLane | None) -> None:
         if lane is not None:
             lane.streams.remove(stream)
-            if not lane.streams:
+            if not (lane.streams or lane.is_failover):
                 self.bands[lane.band].lanes.remove(lane)
             self._stale_groups.add(lane.band)
 
@@ -189,7 +199,9 @@ class LaneAllocator:
             member_count = sum(end - first for first, end in lane.spans)
             for index, satellite in enumerate(self.bands[lane.band].list_window(lane)):
                 if index < member_count or (
-                    is_usable[satellite] and self._budget.can_mirror(stream.requirements, satellite)
+                    not lane.is_failover
+                    and is_usable[satellite]
+                    and self._budget.can_mirror(stream.requirements, satellite)
                 ):
                     holders.add(satellite)
         self._set_holders(stream, holders)

@@ -6,6 +6,7 @@ from dataclasses import dataclass, field
 
 import numpy as np
 
+from orbitmesh.orbit.geometry import FloatArray
 from orbitmesh.orbit.link_graph import IntArray
 from orbitmesh.placement.plan import LanePlan
 from orbitmesh.protocol.context import NodeContext
@@ -60,6 +61,10 @@ class RowBudget:
         counts[list(self._reservations[requirements.key].holders)] = np.iinfo(counts.dtype).max
         counts[list(requirements.full_satellites)] = 0
         return counts
+
+    def count_free_positions(self) -> FloatArray:
+        """Return how many more positions fit each satellite, in all layers of its ring."""
+        return self._free_rows / self._layer_count
 
     def find_room(self, requirements: StreamRequirements) -> np.ndarray:
         """Return whether each satellite can be a member for the stream."""

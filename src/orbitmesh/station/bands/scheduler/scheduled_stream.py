@@ -5,7 +5,7 @@ from dataclasses import dataclass, field
 
 from orbitmesh.protocol.decode_messages import Lane
 from orbitmesh.protocol.prefill_messages import Workers
-from orbitmesh.protocol.scheduler_messages import Placement, StreamRequirements
+from orbitmesh.protocol.scheduler_messages import Placement, ReplicaState, StreamRequirements
 from orbitmesh.station.bands.scheduler.fleet_view import FleetView
 
 LOOKAHEAD_TOKEN_COUNT = 50
@@ -41,6 +41,17 @@ class ScheduledStream:
     holders: set[int] = field(default_factory=set)
     prefill: PrefillAssignment = field(default_factory=PrefillAssignment)
     placement: Placement | None = None
+    failover_count: int = 0
+    replica: Lane | None = None
+    replica_origin: tuple[int, int] = (-1, -1)
+    """The band and the id of the lane for which replica was chosen."""
+    replica_retry_time: float = -math.inf
+
+    def get_replica_state(self) -> ReplicaState | None:
+        if self.replica is None:
+            return None
+        is_started = self.requirements.replica_id == self.replica.lane_id
+        return self.requirements.replica_state if is_started else ReplicaState.COPYING
 
     def update_placement(self, view: FleetView) -> None:
         """Call after a change of holders, prefill or the lane's groups."""
@@ -55,6 +66,9 @@ class ScheduledStream:
                 self.prefill.job_number,
                 self.lane.is_vacant,
                 has_detour=self.lane.has_detour,
+                replica=self.replica,
+                failover_count=self.failover_count,
+                is_failover=self.lane.is_failover,
             )
 
     def describe_load(self, token_time_s: float) -> tuple[float, float]:
@@ -79,6 +93,8 @@ class ScheduledLane:
     saving: float = 0.0
     """By how much the band's cost would fall without this lane."""
     message: Lane | None = None
+    is_failover: bool = False
+    """Whether it is its stream's former replica. It is then not among its band's lanes, and never changes."""
 
     def list_decoding_streams(self) -> list[ScheduledStream]:
         return [

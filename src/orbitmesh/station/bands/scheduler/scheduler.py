@@ -18,6 +18,7 @@ from orbitmesh.station.bands.prefill.scheduler import PrefillScheduler
 from orbitmesh.station.bands.scheduler.admission import SlotAdmission
 from orbitmesh.station.bands.scheduler.cell import Cell
 from orbitmesh.station.bands.scheduler.lane_allocator import LaneAllocator
+from orbitmesh.station.bands.scheduler.replica_placer import ReplicaPlacer
 from orbitmesh.station.bands.scheduler.scheduled_stream import ScheduledStream
 from orbitmesh.station.bands.scheduler.stream_mover import StreamMover
 
@@ -39,6 +40,7 @@ class BandScheduler:
         """By station and key."""
         self._allocator = LaneAllocator(cell, random, now)
         self._mover = StreamMover(cell, self._allocator, now)
+        self._replicas = ReplicaPlacer(cell, random)
         self._admission = SlotAdmission(cell, self._allocator)
         self._prefill = PrefillScheduler(cell)
 
@@ -73,6 +75,9 @@ class BandScheduler:
             self._cell.budget.record_requirements(requirements)
             known.requirements = requirements
             known.is_reassigned = known.is_reassigned and requirements.ready_holders is None
+            if (placement := requirements.placement) and placement.failover_count > known.failover_count:
+                self._allocator.remove_stream(known)
+                self._allocator.adopt_stream(known, placement)
 
     def review_band(self, is_move_delayed: Callable[[int], bool]) -> Iterator[None]:
         """Review the next band in turn. Placements change in the next call of schedule."""
@@ -90,6 +95,7 @@ class BandScheduler:
             self._mover.record_delays(band)
             yield
         streams = [stream for stream in streams if stream.lane]
+        yield from self._replicas.update_replicas(streams, now)
         yield from self._prefill.schedule(streams, now)
         backlog = self._prefill.get_backlog(now)
         self._allocator.update_idle_board_cost(backlog.get_duration(), now)
@@ -113,6 +119,7 @@ class BandScheduler:
     def _adopt_stream(self, station: int, requirements: StreamRequirements, now: float) -> ScheduledStream:
         """Continue with an earlier scheduler's placement, if all its satellites are in the cell."""
         stream, placement = ScheduledStream(station, requirements), requirements.placement
+        stream.failover_count = placement.failover_count if placement else 0
         if (
             placement
             and self._cell.has_satellites(placement.lane.groups)

@@ -6,6 +6,7 @@ from itertools import chain
 import numpy as np
 
 from orbitmesh.orbit.geometry import FloatArray
+from orbitmesh.protocol.scheduler_messages import ReplicaState
 from orbitmesh.station.bands.scheduler.band_lanes import BLOCKED_SLOT_COST, VACANCY_TIMEOUT_S, BandLanes
 from orbitmesh.station.bands.scheduler.cell import Cell
 from orbitmesh.station.bands.scheduler.lane_allocator import LaneAllocator
@@ -22,6 +23,10 @@ MIN_MOVE_LIMIT = 4
 holder, so unlimited moves overload the links and hosts, which causes more (journal/overload.md)."""
 COPY_LINK_SHARE = 1 / 3
 """The share of a link's rate that a pair leaves for a copy of rows."""
+
+
+def get_move_limit(stream_count: int) -> int:
+    return max(MIN_MOVE_LIMIT, int(MOVING_SHARE * stream_count))
 
 
 class StreamMover:
@@ -70,6 +75,9 @@ class StreamMover:
         ]
         for lane in lost_lanes:
             for stream in [item for item in lane.streams if item.next_lane is None]:
+                if self._will_fail_over(stream):
+                    self._allocator.invalidate_bands([lane.band])
+                    continue
                 self._allocator.assign_lane(stream, np.inf, RECOVERY_COST_PER_S)
                 yield
         yield from self._move_delayed_streams(streams)
@@ -88,13 +96,14 @@ class StreamMover:
         self._blocked_streams.update(band.list_blocked_streams())
 
     def _move_delayed_streams(self, streams: list[ScheduledStream]) -> Iterator[None]:
-        """Move streams off detours and blocked slots, those with the fewest rows first."""
+        """Move streams off detours, former replicas and blocked slots, those with the fewest rows first."""
         moving_count = sum(bool(stream.next_lane) or stream.is_reassigned for stream in streams)
-        self._move_quota = max(MIN_MOVE_LIMIT, int(MOVING_SHARE * len(streams))) - moving_count
+        self._move_quota = get_move_limit(len(streams)) - moving_count
         for stream in sorted(streams, key=lambda item: item.requirements.context_length):
             if self._move_quota <= 0:
                 break
-            if stream.lane in self._detoured_lanes and stream.next_lane is None:
+            is_on_replica = stream.lane and stream.lane.is_failover and stream.requirements.ready_holders
+            if (is_on_replica or stream.lane in self._detoured_lanes) and stream.next_lane is None:
                 self._try_move(stream, np.inf)
                 yield
             elif stream in self._blocked_streams and (
@@ -104,6 +113,15 @@ class StreamMover:
                 yield
         self._detoured_lanes.clear()
         self._blocked_streams.clear()
+
+    def _will_fail_over(self, stream: ScheduledStream) -> bool:
+        """Return whether the stream decodes, has a replica, and a ring without a live holder."""
+        return (
+            stream.get_replica_state() is ReplicaState.COMPLETE
+            and stream.requirements.ready_holders is not None
+            and stream.placement is not None
+            and any(map(self._cell.view.get_lost().issuperset, stream.placement.holders))
+        )
 
     def _try_move(self, stream: ScheduledStream, max_cost: float) -> bool:
         if not self._has_time_to_move(stream):
@@ -131,6 +149,8 @@ class StreamMover:
         if not (stream.lane and stream.lane.message) or stream.requirements.ready_holders is not None:
             return False
         members = list(chain(*stream.lane.message.groups))
+        if stream.lane.is_failover and not self._cell.view.get_usable()[members].all():
+            return True  # It has no mirror to slide to.
         is_unreachable = route_delays[members].min() == np.inf
         return bool(is_unreachable) or not set(members).isdisjoint(stream.requirements.full_satellites)
 
