@@ -201,12 +201,13 @@ def record_delivery(address: int, sender_address: int, burst: bytes, now: float,
     elif source >= 0:
         _check_time(check, EARLY_ROUTED_SHARE, now - check.skew_s, sender.completion_times[source])
     index = _find_key(check.delivery_keys, key)
+    check.delivery_count += 1
     if index >= 0:
         check.copy_counts[index] += 1
+        check.delivery_numbers[index] = check.delivery_count
         return
     index = check.delivery_numbers.argmin()
     check.copy_counts[index] = 1
-    check.delivery_count += 1
     check.delivery_keys[index], check.delivery_numbers[index] = key, check.delivery_count
     if is_routed or source < 0:
         # If the sender has restarted or moved on, only the last piece's time is known.
@@ -325,6 +326,10 @@ def advance_checked_pass(address: int, burst: int, now: float) -> int:
             if unit_mask & inbox[index, UNIT_MASK]:
                 _report_violation(check, DOUBLE_UNITS, 0.0)
             unit_mask |= inbox[index, UNIT_MASK]
+            # No step uses a stage's last shares. They must not displace those of a suspended pass.
+            entry = _find_key(check.delivery_keys, _hash_header(inbox[index]))
+            if entry >= 0 and check.copy_counts[entry] == 1:
+                check.delivery_numbers[entry] = 1
     if record.is_step_started and (is_joined or not was_started):
         write_arrival(arrivals[0], now, 1.0, 0.0)  # The input of a pass's first step.
         count = 0
