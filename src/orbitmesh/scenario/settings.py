@@ -212,7 +212,8 @@ class ServiceSettings(Section):
     mirror_count: int = Field(default=1, ge=0, le=3)
     """In bands, the satellites on each side of a pair that also hold its KV rows."""
     kv_replica: bool = False
-    """In bands, keep each stream's KV rows in a second band too, where it continues if the first is lost."""
+    """In bands, keep each stream's KV rows in a second band too, where it continues if the first is lost.
+    Off until a full-size run has measured its CPU cost (journal/kv-replicas.md)."""
     spare_price: NonNegativeFloat = 1.0
     """In bands, what an idle board is worth to prefill. A lower value lends more of them to slow lanes."""
     stage_count: PositiveInt | None = None
