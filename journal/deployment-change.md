@@ -38,4 +38,4 @@ Measured once each on real processes, with the directories and backups that 022d
 ## Limits
 
 - The copy in `models/` has the blocks of one layout and `ARITHMETIC_VERSION`. After a change of either, the model loads from its source, or appears in `model_errors`. The copy stays until then.
-- If the rollout's record is damaged at such a start, `--model` serves.
+- A damaged record is rebuilt from the previous deployment's lanes, which loses a request that had changed no lane.

@@ -123,6 +123,12 @@ def test_return_to_an_earlier_scenario_ignores_its_stored_lanes(deployment, chan
     assert list_models(start_deployment(store, deployment)) == [DEPLOYED, DEPLOYED]
 
 
+def test_damaged_rollout_is_rebuilt_from_the_previous_lanes(deployment, changed_deployment):
+    store = create_store(deployment)
+    store.execute([Transaction(writes={ROLLOUT_KEY: b"damaged"})])
+    assert list_models(start_deployment(store, changed_deployment)) == [DEPLOYED, DEPLOYED]
+
+
 def test_other_first_model_discards_the_rollout(deployment, next_model):
     store = create_store(deployment)
     plans = start_deployment(store, create_test_deployment(next_model))

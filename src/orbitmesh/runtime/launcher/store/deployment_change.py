@@ -20,7 +20,15 @@ from orbitmesh.protocol.lane_records import (
     encode_first_plan,
     verify_values,
 )
-from orbitmesh.protocol.rollouts import ROLLOUT_KEY, Rollout, RolloutSnapshot, decode_rollout
+from orbitmesh.protocol.rollouts import (
+    MODEL_PREFIX,
+    ROLLOUT_KEY,
+    Rollout,
+    RolloutSnapshot,
+    decode_models,
+    decode_rollout,
+    rebuild_rollout,
+)
 from orbitmesh.protocol.transactions import Transaction
 from orbitmesh.runtime.common.deployment import Deployment
 from orbitmesh.runtime.common.rollouts import MAX_MODEL_COUNT
@@ -32,17 +40,20 @@ logger = logging.getLogger(__name__)
 
 async def transfer_operator_records(store: StoreClient, deployment: Deployment) -> None:
     """Call before DEPLOYMENT_KEY names deployment. Hosts may race. Raises StoreUnavailableError."""
-    request_keys = (DEPLOYMENT_KEY, LAST_EPOCH_KEY, ROLLOUT_KEY, DRAINS_KEY)
-    nodes = deployment.context.nodes
+    request_keys = (DEPLOYMENT_KEY, LAST_EPOCH_KEY, ROLLOUT_KEY, DRAINS_KEY, MODEL_PREFIX)
+    nodes, deployment_id = deployment.context.nodes, deployment.get_id()
     prefixes: tuple[str, ...] = ()
     while True:
         (result,) = await store.execute([Transaction(read_prefixes=(*request_keys, *prefixes))])
-        payloads, _ = verify_values(result.values)
-        if prefixes != (required_prefixes := _list_required_prefixes(payloads, deployment.get_id())):
+        payloads, damaged_keys = verify_values(result.values)
+        if ROLLOUT_KEY in damaged_keys and (keys := _get_previous_keys(payloads)).deployment != deployment_id:
+            records, models = keys.decode_records(payloads).values(), decode_models(payloads, damaged_keys)
+            payloads[ROLLOUT_KEY] = msgspec.msgpack.encode(rebuild_rollout(keys.deployment, records, models))
+        if prefixes != (required_prefixes := _list_required_prefixes(payloads, deployment_id)):
             prefixes = required_prefixes
         elif DRAINS_KEY not in result.values and (drains := convert_released_drains(payloads, nodes)):
             await store.execute([Transaction(conditions={DRAINS_KEY: None}, writes=drains)])
-        elif decode_rollout(payloads.get(ROLLOUT_KEY)).deployment not in ("", deployment.get_id()):
+        elif decode_rollout(payloads.get(ROLLOUT_KEY)).deployment not in ("", deployment_id):
             await store.execute([_create_rollout_transfer(result.values, payloads, deployment)])
         else:
             return
@@ -50,7 +61,7 @@ async def transfer_operator_records(store: StoreClient, deployment: Deployment) 
 
 def convert_released_drains(payloads: Mapping[str, bytes], nodes: NodeDirectory) -> dict[str, bytes]:
     """Return the entry of DRAINS_KEY for the node ids that an earlier release saved, or no entry."""
-    payload = payloads.get(_get_released_drains_key(payloads))
+    payload = payloads.get(_get_previous_keys(payloads).drains_key)
     if not payload or DRAINS_KEY in payloads:
         return {}
     nodes_by_owner = msgspec.msgpack.decode(payload, type=DeploymentDrainRecord).nodes_by_owner
@@ -95,14 +106,16 @@ def has_first_model(rollout: Rollout, weights_digest: str) -> bool:
     return weights_digest not in lane_models if is_incomplete else weights_digest in candidates
 
 
-def _get_released_drains_key(payloads: Mapping[str, bytes]) -> str:
-    return DeploymentKeys(payloads.get(DEPLOYMENT_KEY, b"").decode()).drains_key
+def _get_previous_keys(payloads: Mapping[str, bytes]) -> DeploymentKeys:
+    return DeploymentKeys(payloads.get(DEPLOYMENT_KEY, b"").decode())
 
 
 def _list_required_prefixes(payloads: Mapping[str, bytes], deployment_id: str) -> tuple[str, ...]:
-    previous_id = decode_rollout(payloads.get(ROLLOUT_KEY)).deployment
-    plan_prefixes = () if previous_id in ("", deployment_id) else (DeploymentKeys(previous_id).prefix,)
-    return (_get_released_drains_key(payloads), *plan_prefixes)
+    named_ids = {
+        _get_previous_keys(payloads).deployment,
+        decode_rollout(payloads.get(ROLLOUT_KEY)).deployment,
+    }
+    return tuple(DeploymentKeys(each).prefix for each in sorted(named_ids - {"", deployment_id}))
 
 
 def _can_continue_rollout(snapshot: RolloutSnapshot, plan: Plan) -> bool:
