@@ -3,6 +3,7 @@
 import codecs
 import json
 
+import openai
 import pytest
 
 from orbitmesh.api.batch.lines import InputParser
@@ -88,6 +89,15 @@ def test_line_gets_no_other_model_than_the_listed_one_that_it_names(stations, cl
     assert [result["custom_id"] for result in read_results(client, batch.output_file_id)] == ["gpt-4o"]
     (result,) = read_results(client, batch.error_file_id)
     assert (result["custom_id"], result["error"]["code"]) == (name, "model_changed")
+
+
+def test_station_that_has_not_read_its_models_creates_no_batch(stations, client):
+    """The batch would record the name of the first model, although a rollout may have replaced it."""
+    for station in stations:
+        station.models.is_loaded = False
+    with pytest.raises(openai.APIStatusError) as error:
+        submit_batch(client.with_options(max_retries=0), encode_line("a", {"prompt": "a"}))
+    assert error.value.code == "not_ready"
 
 
 def test_result_is_one_line_for_splitlines(client):

@@ -65,6 +65,22 @@ def test_next_cold_start_preloads_a_host_that_joined_with_an_empty_directory():
     assert starts == [(False, False), (False, False), (True, True), (False, False)]
 
 
+@pytest.mark.parametrize("is_rejoining", [False, True])
+def test_start_is_recorded_before_time_starts_and_an_empty_host_awaits_its_blocks(is_rejoining):
+    launcher = MagicMock(
+        _wait_for_store=AsyncMock(), _wait_for_prepared_hosts=AsyncMock(), _wait_for_blocks=AsyncMock()
+    )
+    launcher._programs.state.manifest, launcher._programs.store.open_store = Manifest(), AsyncMock()
+    launcher._cluster.clock.configure_mock(is_started=is_rejoining, time_scale=1.0)
+    launcher._cluster.get_station_urls.side_effect = EOFError  # The last call before `ready` is printed.
+    launcher._programs.ports.admin_address = ("127.0.0.1", 0)
+    with pytest.raises(EOFError):
+        asyncio.run(Launcher._start_cluster(launcher, AsyncMock(), AsyncMock()))
+    expected = ["_wait_for_prepared_hosts", "_programs.store.complete_start", "_local_host.advance_time"]
+    assert [name for name, _, _ in launcher.mock_calls if name in expected] == expected
+    assert launcher._wait_for_blocks.called == is_rejoining
+
+
 def test_wait_for_blocks_ends_once_each_satellite_that_can_fetch_has_been_complete():
     """Satellite 2 is killed, 3 is isolated, no plan names 4, and 5 belongs to another host."""
     complete, incomplete = ({"epochs": [[0, 1]], "incomplete_epochs": epochs} for epochs in ([], [[0, 1]]))

@@ -77,6 +77,17 @@ def test_accepted_loss_holds_for_one_start_and_a_restore_until_it_is_loaded(tmp_
     assert has_pending_restore(False)
 
 
+def test_staged_restore_of_a_returning_host_is_neither_claimed_nor_kept(tmp_path):
+    state = StateDirectory(tmp_path)
+    state.manifest.store_id = "aaaaaaaa"
+    stage_restore(state, None)
+    host_store = open_host_store(state, create_layout(1), "aaaaaaaa")
+    assert not host_store.get_claim().has_pending_restore
+    host_store.save_store_id()
+    assert not state.get_pending_restore_path().exists()
+    assert (tmp_path / "cancelled-restore").exists()
+
+
 def test_export_refuses_a_directory_without_the_store_that_the_environment_names(tmp_path):
     (tmp_path / "store-0/aaaaaaaa").mkdir(parents=True)
     (tmp_path / "lock").touch()

@@ -13,6 +13,12 @@ def test_restore_creates_a_store_with_later_epochs_and_keeps_the_earlier_one(tmp
         stream, earlier_id = create_stream(cluster), cluster.get_status()["store_id"]
         run_command("backup", backup_path, state)
         later_stream = create_stream(cluster)
+        assert earlier_id in run_command(
+            "backup", backup_path, state, "--store-id=aaaaaaaa", expected_status=2
+        )
+    model_path = state / f"models/{'d' * 64}.v1-2-1"
+    model_path.parent.mkdir(exist_ok=True)
+    model_path.write_bytes(b"the only copy of deployed weights")
     store_id = run_command("restore", backup_path, state).split()[-1]
     # The setting makes this another deployment, whose first plan no controller can commit.
     with start_cluster(tmp_path, tiny_model_directory, "--set", "service.controller_count=0") as cluster:
@@ -21,6 +27,7 @@ def test_restore_creates_a_store_with_later_epochs_and_keeps_the_earlier_one(tmp
         assert create_stream(cluster)["choices"] == stream["choices"]
         status = cluster.get_status()
         assert (status["store_id"], status["epoch"]) == (store_id, 1 + EPOCH_GAP)
+    assert (model_path.parent / earlier_id / model_path.name).exists()
     run_command("backup", backup_path, state, "--offline", "--store-id", earlier_id)
     run_command("restore", backup_path, state)
     with start_cluster(tmp_path, tiny_model_directory) as cluster:
