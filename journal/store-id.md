@@ -125,15 +125,24 @@ The commit index alone would be wrong: a deposed leader's tail stays in the file
 
 Measured on real processes, with three hosts and one directory of a copy that had served under 6d5362c: all three exited, and the etcd files kept their hashes. With the right directory back, all 3 confirmed streams replayed.
 
+### A host that joins running hosts
+
+The first design compared only stopped logs, so a copy that was behind joined as an old disk. Now a joining host with such a log waits for the logs of all members' hosts. Its member needs both others anyway.
+A running host reads its log once, in a thread, and sends it only in reply to a poll that asks for it.
+
+The first build passed its unit tests and hung on real processes. The joining host had adopted the cluster's time from the first reply, took itself for running, and ignored the later conflict. A host now counts as running only once its store is open.
+
+Measured once on real processes, with three hosts, and with the lists of starts deleted to imitate an earlier release: the clone's witness was at revision 99, and the first listed start at 266. The clone exited with its etcd files unchanged.
+An old directory of the same history then joined, and all 7 streams replayed.
+
 ### What remains
 
 - **The embedded store.** One host has the data. The others' witnesses hold a generation and a revision, and copies share the generation. Take a witness of the original at revision r, and the clone's store at r or above.
   The clone passed r too, and wrote the same witness file there. So the pair equals the clone with an old disk, which must start. The original's database is in the directory that was left out, so the start cannot delete it.
 - **No common index.** Let one log end at index n, and the other begin after n, because etcd has purged its earlier segments or sent it a snapshot. Nothing in the second log depends on its entries up to n, so it equals
-  a continuation of the first. The databases do not decide it in general: compaction and retention can have removed every key that was written up to n.
-- **A host that joins running hosts** is not compared, although their logs might show the difference. The running store loses nothing.
+  a continuation of the first, unless its first term is below the other's last, which is a conflict. The databases do not decide it in general: compaction and retention can have removed every key that was written up to n.
 
-In the last two, a member copies another's data, and used to delete its own. A member without a completed start now marks its directory with `retain-etcd`, and renames replaced data until it has served.
+In the second case, a member copies another's data, and used to delete its own. A member without a completed start now marks its directory with `retain-etcd`, and renames replaced data until it has served.
 That costs one spare copy for each member that is behind at the upgrade.
 
 Measured once each on real processes: an old etcd directory at the upgrade caught up, and its retained files kept their hashes. With the embedded store, the clone's directory started. The original's was then refused as

@@ -52,6 +52,15 @@ def test_host_adopts_neither_time_nor_faults_from_a_peer_with_another_store(clus
     )
 
 
+def test_joining_host_exits_for_a_conflict_that_follows_the_first_reply(cluster):
+    cluster._programs.store.get_store_id.return_value = ""
+    receive_state(cluster, "a", b"own", 5.0)
+    assert cluster.clock.is_started
+    cluster._programs.store.record_peer_claim.return_value = "has another copy"
+    with pytest.raises(UsageError, match="has another copy"):
+        receive_state(cluster, "a", b"own", 6.0)
+
+
 def test_starting_host_exits_beside_a_running_peer_with_other_keys(cluster):
     with pytest.raises(UsageError, match="has other API keys"):
         receive_state(cluster, "b", b"other", 5.0)
@@ -65,6 +74,7 @@ def test_peer_of_another_release_ends_only_a_starting_host(cluster, monkeypatch,
     # The second poll ends the loop.
     monkeypatch.setattr(peers, "send_signed_request", AsyncMock(side_effect=[reply, EOFError]))
     cluster.exchange.peers = [host := MagicMock()]
+    cluster.exchange._needs_logs = lambda: False
     with pytest.raises(EOFError if is_running else UsageError) as error:
         asyncio.run(cluster.exchange._poll_peer(None, host))
     assert "runs another release" in (caplog.text if is_running else str(error.value))

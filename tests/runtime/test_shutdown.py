@@ -39,7 +39,7 @@ async def poll_peer(port, monkeypatch):
     local_host = Host.model_construct(name="a", address="127.0.0.1", base_port=0)
     hosts = (local_host, Host.model_construct(name="b", address="127.0.0.1", base_port=port))
     layout = MagicMock(hosts=hosts, local_host=local_host, cluster_key=b"key")
-    await peers.PeerExchange(layout, MagicMock(), MagicMock(), MagicMock(), MagicMock()).exchange_states()
+    await peers.PeerExchange(layout, *[MagicMock()] * 5).exchange_states()
 
 
 @pytest.mark.parametrize("iteration_count", range(4))

@@ -1,12 +1,15 @@
 """Hosts compare the committed entries of written logs, and retain data that may be another copy's."""
 
 import asyncio
-from unittest.mock import MagicMock
+from unittest.mock import AsyncMock, MagicMock
 
 import google_crc32c
 import pytest
 
 from orbitmesh.runtime.host.state_directory import StateDirectory
+from orbitmesh.runtime.launcher.cluster import Cluster
+from orbitmesh.runtime.launcher.peers import StateRequest
+from orbitmesh.runtime.launcher.store import host_store
 from orbitmesh.runtime.launcher.store.agreement import ColdStart, StoreClaim
 from orbitmesh.runtime.launcher.store.host_store import HostStore
 from orbitmesh.store.etcd import log as etcd_log
@@ -65,6 +68,12 @@ DISJOINT = [create_snapshot(3, 90), *create_entries(3, 91, content=1), create_st
         ),
         pytest.param([*ORIGINAL, create_snapshot(3, 4)], (1, 6), False, id="local-snapshot"),
         pytest.param(DISJOINT, (91, 1), False, id="no-overlap"),
+        pytest.param(
+            [create_snapshot(2, 90), *create_entries(2, 91), create_state(2, 91)],
+            (91, 1),
+            True,
+            id="later-index-of-an-earlier-term",
+        ),
         pytest.param(CLONE, (1, 3), True, id="same-term"),
         pytest.param([*DEPOSED, create_state(2, 3)], (1, 3), True, id="other-term"),
     ],
@@ -80,8 +89,9 @@ def create_host_store(directory, host, records, starts=()):
     state = StateDirectory(directory / host.name)
     state.write_json(f"store-starts-{STORE_ID}", starts)
     disk = write_log(state.get_store_directory("store-0", STORE_ID), records)
-    layout = MagicMock(store="etcd", cluster_key=None, hosts=HOSTS, local_host=host, node_hosts=[host])
-    ports = MagicMock(etcd_members={0: EtcdMember("store-0", host.address, 0, 0)}, store_url="")
+    layout = MagicMock(store="etcd", cluster_key=None, hosts=HOSTS, local_host=host, node_hosts=HOSTS)
+    members = {index: EtcdMember("store-0", each.address, index, index) for index, each in enumerate(HOSTS)}
+    ports = MagicMock(etcd_members=members, store_url="")
     nodes, options = MagicMock(stations=(), controllers=()), MagicMock(store_id=STORE_ID)
     return HostStore(nodes, layout, ports, state, options), disk
 
@@ -106,7 +116,7 @@ def test_data_without_a_common_index_is_retained_when_it_is_replaced(tmp_path):
     files, directory = read_files(disk.data_directory), disk.data_directory.parent
     assert original.record_peer_claim(HOSTS[1], clone.get_claim()) is None
     asyncio.run(original.open_store(original.choose_store()))
-    assert original.get_claim().logs is None
+    assert original.get_claim(includes_logs=False).logs is None
     for _ in range(2):  # The second replacement follows the end of the retention.
         disk.deactivate_data()
         disk.delete_previous_data()
@@ -115,10 +125,39 @@ def test_data_without_a_common_index_is_retained_when_it_is_replaced(tmp_path):
         write_log(directory, DISJOINT)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="An open host reports no log")
 def test_running_host_refuses_a_copy_that_is_behind(tmp_path):
     original, _ = create_host_store(tmp_path, HOSTS[0], ORIGINAL)
     original.record_peer_claim(HOSTS[1], StoreClaim(logs=()))
     asyncio.run(original.open_store(original.choose_store()))
     clone, _ = create_host_store(tmp_path, HOSTS[1], CLONE)
     assert clone.record_peer_claim(HOSTS[0], original.get_claim())
+
+
+@pytest.mark.parametrize(("records", "has_conflict"), [(CLONE, True), (SHARED, False)], ids=["clone", "old"])
+def test_joining_host_waits_for_the_logs_that_a_running_host_has_not_read(
+    tmp_path, monkeypatch, records, has_conflict
+):
+    monkeypatch.setattr(host_store, "MemberMaintainer", lambda *_: AsyncMock())
+    running, _ = create_host_store(tmp_path, HOSTS[0], ORIGINAL, (ColdStart("upgrade", 6),))
+    joining, _ = create_host_store(tmp_path, HOSTS[1], records)
+    cluster = MagicMock(**{"_programs.store": running})
+
+    def poll_running_host(needs_logs):
+        return Cluster._get_peer_state(cluster, StateRequest(False, needs_logs)).store_claim
+
+    async def join_running_host():
+        running.record_peer_claim(HOSTS[1], StoreClaim())
+        await running.open_store(running.choose_store())
+        maintenance = asyncio.create_task(running.maintain_store())
+        assert joining.record_peer_claim(HOSTS[0], poll_running_host(True)) is None
+        assert joining.choose_store() is None
+        running.record_peer_claim(HOSTS[1], joining.get_claim())
+        async with asyncio.timeout(30):
+            while poll_running_host(True).logs is None:
+                await asyncio.sleep(0.01)
+        maintenance.cancel()
+
+    asyncio.run(join_running_host())
+    assert bool(joining.record_peer_claim(HOSTS[0], poll_running_host(True))) == has_conflict
+    assert (joining.choose_store() is None) == has_conflict
+    assert poll_running_host(False).logs is None

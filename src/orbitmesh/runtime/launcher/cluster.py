@@ -21,7 +21,7 @@ from orbitmesh.runtime.host.lateness import LatenessHistory, get_percentile_ms
 from orbitmesh.runtime.launcher.cpu_meter import CpuUsage, summarize_usages
 from orbitmesh.runtime.launcher.local_host import HostReport, LocalHost
 from orbitmesh.runtime.launcher.node_programs import NodePrograms
-from orbitmesh.runtime.launcher.peers import PeerExchange, PeerState
+from orbitmesh.runtime.launcher.peers import PeerExchange, PeerState, StateRequest
 
 
 class Cluster:
@@ -33,7 +33,12 @@ class Cluster:
         self.clock = programs.shared.clock
         self.plans = PlanHistory(self.deployment)
         self.exchange = PeerExchange(
-            layout, self._get_peer_state, self._handle_peer_state, self._refuse_host, programs.timelines
+            layout,
+            self._get_peer_state,
+            lambda: programs.store.get_claim().needs_logs,
+            self._handle_peer_state,
+            self._refuse_host,
+            programs.timelines,
         )
         self.peer_states: dict[str, PeerState] = {}
         self.is_prepared = False
@@ -141,7 +146,7 @@ class Cluster:
             for node, host in self._layout.node_hosts.items()
         }
 
-    def _get_peer_state(self, is_report_requested: bool) -> PeerState:
+    def _get_peer_state(self, request: StateRequest) -> PeerState:
         cleared_ids = self.local_host.cleared_fault_ids
         return PeerState(
             self._launch_id,
@@ -150,14 +155,17 @@ class Cluster:
             self.is_prepared,
             [record for key, record in self.local_host.recent_faults.items() if key not in cleared_ids],
             list(cleared_ids),
-            self.local_host.get_report() if is_report_requested else None,
-            self._programs.store.get_claim(),
+            self.local_host.get_report() if request.needs_report else None,
+            self._programs.store.get_claim(includes_logs=request.needs_logs),
             self.clock.get_time(),
         )
 
     def _refuse_host(self, host: Host, reason: str) -> None:
-        """A running cluster outlasts a wrongly started host, which reports the error itself."""
-        if not self.clock.is_started:
+        """A running cluster outlasts a wrongly started host, which reports the error itself.
+
+        A joining host has the cluster's time while it still waits for the logs that may conflict.
+        """
+        if not (self.clock.is_started and self._programs.store.get_store_id()):
             raise UsageError(f"host {host.name!r} {reason}")
 
     def _handle_peer_state(self, host: Host, state: PeerState) -> None:

@@ -33,6 +33,12 @@ STATE_PATH = "/v1/state"
 TIMELINES_PATH = "/v1/timelines"
 
 
+class StateRequest(msgspec.Struct, frozen=True):
+    needs_report: bool
+    needs_logs: bool
+    """As in StoreClaim. The logs' checksums can take megabytes."""
+
+
 class PeerState(msgspec.Struct, frozen=True):
     launch_id: str
     configuration_digest: str
@@ -51,7 +57,8 @@ class PeerExchange:
     def __init__(
         self,
         layout: Layout,
-        get_state: Callable[[bool], PeerState],
+        get_state: Callable[[StateRequest], PeerState],
+        needs_logs: Callable[[], bool],
         handle_state: Callable[[Host, PeerState], None],
         refuse_host: Callable[[Host, str], None],
         timelines: SharedTimelines,
@@ -60,6 +67,7 @@ class PeerExchange:
         self.peers = [host for host in layout.hosts if host != layout.local_host]
         self._layout = layout
         self._get_state = get_state
+        self._needs_logs = needs_logs
         self._handle_state = handle_state
         self._refuse_host = refuse_host
         self._timelines = timelines
@@ -123,7 +131,7 @@ class PeerExchange:
         return msgspec.msgpack.encode(self._timelines.find_timelines(id_prefix.decode()))
 
     async def _serve_state(self, body: bytes) -> bytes:
-        return msgspec.msgpack.encode(self._get_state(msgspec.msgpack.decode(body, type=bool)))
+        return msgspec.msgpack.encode(self._get_state(msgspec.msgpack.decode(body, type=StateRequest)))
 
     async def _poll_peer(self, session: aiohttp.ClientSession, host: Host) -> None:
         next_report_time = -math.inf
@@ -155,7 +163,7 @@ class PeerExchange:
         self, session: aiohttp.ClientSession, host: Host, is_report_requested: bool
     ) -> PeerState:
         assert self._layout.cluster_key is not None
-        body = msgspec.msgpack.encode(is_report_requested)
+        body = msgspec.msgpack.encode(StateRequest(is_report_requested, self._needs_logs()))
         async with asyncio.timeout(PEER_TIMEOUT_S):
             reply = await send_signed_request(session, self._layout.cluster_key, host, STATE_PATH, body)
         return msgspec.msgpack.decode(reply, type=PeerState)

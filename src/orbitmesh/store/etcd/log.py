@@ -42,10 +42,14 @@ class CommittedEntries(NamedTuple):
     first_index: int = 0
     checksums: bytes = b""
     """The CRC-32C of each entry, which includes its term."""
+    first_term: int = 0
+    last_term: int = 0
 
     def has_conflict(self, other: "CommittedEntries") -> bool:
         earlier, later = sorted((self, other))
         overlap = earlier.checksums[(later.first_index - earlier.first_index) * _CHECKSUM_BYTES :]
+        if not overlap:  # Within one history, no committed entry has a lower term than an earlier one.
+            return earlier.last_term > later.first_term
         return overlap[: len(later.checksums)] != later.checksums[: len(overlap)]
 
 
@@ -107,7 +111,10 @@ def read_committed_entries(data_directory: Path) -> CommittedEntries:
                 # An entry of an earlier term may be one that a snapshot is about to supersede.
                 if has_entry(numbers.get(3, 0), numbers.get(1, 0)):
                     committed_count = numbers.get(3, 0) - first_index + 1
-    return CommittedEntries(first_index, bytes(checksums[: committed_count * _CHECKSUM_BYTES]))
+    if not committed_count:
+        return CommittedEntries()
+    committed_checksums = bytes(checksums[: committed_count * _CHECKSUM_BYTES])
+    return CommittedEntries(first_index, committed_checksums, terms[0], terms[committed_count - 1])
 
 
 def commit_last_entry(copied_directory: Path) -> None:

@@ -97,10 +97,11 @@ class MemberDisk:
                     return MemberReport(is_running, positions[0], positions[1], peer_urls)
 
     def read_committed_entries(self) -> CommittedEntries:
-        """Return those of the data that activate_best_data would choose. The member must be stopped."""
-        return read_committed_entries(
-            max(self.data_directory, self._previous_directory, key=read_log_position)
-        )
+        """Return those of the data that activate_best_data would choose."""
+        while True:  # Repeat if a running member purges a segment or renames its directories meanwhile.
+            with suppress(FileNotFoundError):
+                directory = max(self.data_directory, self._previous_directory, key=read_log_position)
+                return read_committed_entries(directory)
 
     def activate_best_data(self) -> None:
         report = self.read_report()

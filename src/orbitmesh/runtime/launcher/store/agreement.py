@@ -38,8 +38,13 @@ class StoreClaim(msgspec.Struct, frozen=True):
     evidence: Evidence = Evidence()
     starts: tuple[ColdStart, ...] = ()
     logs: tuple[CommittedEntries, ...] | None = None
-    """Those of the host's stopped etcd members, or None if unread. A host reads them if starts has no
-    completed one, or if a peer has some. An open host has none."""
+    """Those of the host's etcd members, or None if unread. A host reads them once per launch, if starts
+    has no completed one, or if a peer needs them. An open host sends them only to such a peer."""
+
+    @property
+    def needs_logs(self) -> bool:
+        """Whether the host must compare logs with its peers before it opens the store."""
+        return bool(self.logs) and not self.is_open
 
 
 def find_conflict(own: StoreClaim, peer: StoreClaim) -> str | None:

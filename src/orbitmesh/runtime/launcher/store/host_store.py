@@ -41,6 +41,7 @@ from orbitmesh.store.client import DeferredStoreClient, StoreClient, create_stor
 from orbitmesh.store.embedded.sqlite import SqliteStore
 from orbitmesh.store.etcd.client import list_store_ids
 from orbitmesh.store.etcd.gateway import EtcdGateway
+from orbitmesh.store.etcd.log import CommittedEntries
 from orbitmesh.store.etcd.maintenance import MemberMaintainer
 from orbitmesh.store.etcd.members import EtcdMember, MemberDisk, MemberReport, get_quota_bytes
 from orbitmesh.store.etcd.start import (
@@ -126,6 +127,7 @@ class HostStore:
         self.maintainers: dict[str, MemberMaintainer] = {}
         self._witness: Witness | None = None
         self._has_opened = asyncio.Event()
+        self._are_logs_requested = asyncio.Event()
         self._peer_claims: dict[Host, StoreClaim] = {}
         pending_id = read_pending_store_id(state.get_pending_restore_path())
         self._claim = self._read_claim(options.store_id or pending_id or state.find_store_id())
@@ -140,8 +142,9 @@ class HostStore:
         """Return "" until the store is open."""
         return self._shared_texts.read_value(0) or ""
 
-    def get_claim(self) -> StoreClaim:
-        return replace(self._claim, evidence=self._evidence.get_evidence()) if self._witness else self._claim
+    def get_claim(self, includes_logs: bool = True) -> StoreClaim:
+        claim = self._claim if includes_logs or not self._claim.is_open else replace(self._claim, logs=None)
+        return replace(claim, evidence=self._evidence.get_evidence()) if self._witness else claim
 
     def derive_key(self, purpose: str) -> bytes:
         """A process of another store, or of a host that the cluster file has replaced, has another key."""
@@ -151,8 +154,11 @@ class HostStore:
 
     def record_peer_claim(self, host: Host, claim: StoreClaim) -> str | None:
         """Return the conflict instead, if there is one."""
-        if claim.logs and self._claim.logs is None and not self._claim.is_open:
-            self._add_logs_to_claim()
+        if claim.needs_logs and self._claim.logs is None:
+            if self._claim.is_open:
+                self._are_logs_requested.set()
+            else:
+                self._add_logs_to_claim()
         if conflict := find_conflict(self.get_claim(), claim):
             return conflict
         is_first_reply = host not in self._peer_claims
@@ -172,7 +178,12 @@ class HostStore:
     def choose_store(self) -> StoreClaim | None:
         """Return None until the hosts have agreed. Raises UsageError."""
         layout, claims = self._layout, {**self._peer_claims, self._layout.local_host: self._claim}
-        return choose_store(layout.local_host.name, {host.name: claims.get(host) for host in layout.hosts})
+        chosen = choose_store(layout.local_host.name, {host.name: claims.get(host) for host in layout.hosts})
+        # A local member cannot start without both others either, so this wait costs no availability.
+        has_all_logs = all(
+            claims.get(host, StoreClaim()).logs is not None for host in self._member_hosts.values()
+        )
+        return chosen if has_all_logs or not self._claim.needs_logs else None
 
     async def open_store(self, chosen: StoreClaim) -> None:
         """Raises UsageError and OSError."""
@@ -180,7 +191,7 @@ class HostStore:
         store_id = chosen.store_id or await self._find_external_store_id() or stage_restore(state, None)
         for disk in self._retained_disks:
             disk.begin_retention()
-        self._claim = replace(self._read_claim(store_id), is_open=True)
+        self._claim = replace(self._read_claim(store_id), is_open=True, logs=self._claim.logs)
         self._save_starts(chosen.starts)
         witness = Witness(self._evidence, len(self._client_nodes), state.get_witness_path(store_id))
         for claim in (self._claim, *self._peer_claims.values()):
@@ -298,6 +309,7 @@ class HostStore:
         await self._has_opened.wait()
         assert self._witness is not None
         async with asyncio.TaskGroup() as group:
+            group.create_task(self._read_logs_on_request())
             for member, host in self._member_hosts.items():
                 if host == self._layout.local_host and self._tls:
                     maintainer = MemberMaintainer(member, self._get_disk(member), self._tls, self._witness)
@@ -357,12 +369,21 @@ class HostStore:
 
     def _add_logs_to_claim(self) -> list[MemberDisk]:
         """Return the disks that have committed entries."""
+        logs = self._read_logs()
+        self._claim = replace(self._claim, logs=tuple(logs.values()))
+        return list(logs)
+
+    async def _read_logs_on_request(self) -> None:
+        """A running launcher must keep answering its peers, and a read takes seconds."""
+        await self._are_logs_requested.wait()
+        logs = await asyncio.to_thread(self._read_logs)
+        self._claim = replace(self._claim, logs=tuple(logs.values()))
+
+    def _read_logs(self) -> dict[MemberDisk, CommittedEntries]:
         store_id, local_host = self._claim.store_id, self._layout.local_host
         members = [member for member, host in self._member_hosts.items() if store_id and host == local_host]
         disks = [self._get_disk(member, store_id) for member in members]
-        logs = {disk: log for disk in disks if (log := disk.read_committed_entries()).checksums}
-        self._claim = replace(self._claim, logs=tuple(logs.values()))
-        return list(logs)
+        return {disk: log for disk in disks if (log := disk.read_committed_entries()).checksums}
 
     def _save_starts(self, starts: tuple[ColdStart, ...]) -> None:
         self._state.write_json(f"{STARTS_NAME}-{self._claim.store_id}", starts)
