@@ -16,6 +16,7 @@ from orbitmesh.protocol.transactions import Transaction
 from orbitmesh.runtime.host.ports import find_free_ports
 from orbitmesh.store.client import create_store_client
 from orbitmesh.store.etcd import client as etcd_client
+from orbitmesh.store.etcd import compaction
 from orbitmesh.store.etcd import gateway as etcd_gateway
 from orbitmesh.store.etcd import maintenance as etcd_maintenance
 from orbitmesh.store.etcd.log import LogPosition, read_log_position
@@ -340,7 +341,7 @@ def test_log_position_ends_before_a_damaged_record(cluster, client, run):
 
 
 def test_history_is_compacted(cluster, client, run, monkeypatch):
-    monkeypatch.setattr(etcd_client, "COMPACTION_INTERVAL_S", 0.05)
+    monkeypatch.setattr(compaction, "COMPACTION_INTERVAL_S", 0.05)
     write_key(run, client, "first")
     write_key(run, client, "first")
 

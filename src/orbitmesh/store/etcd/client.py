@@ -4,11 +4,11 @@ import asyncio
 import re
 from base64 import b64decode
 from collections.abc import AsyncIterator, Iterator, Sequence
-from contextlib import aclosing, suppress
 from functools import partial
 from typing import Any
 
 from orbitmesh.protocol.transactions import Transaction, TransactionResult
+from orbitmesh.store.etcd.compaction import CompactionPostponement, compact_periodically
 from orbitmesh.store.etcd.gateway import EtcdGateway
 from orbitmesh.store.etcd.log import LogPosition
 from orbitmesh.store.etcd.tls import TlsFiles
@@ -32,7 +32,6 @@ MAX_OPERATIONS = 128
 """etcd's default --max-txn-ops. It limits the nested transactions plus the operations of each one."""
 MAX_BATCH_BYTES = 1_000_000
 """Below etcd's default --max-request-bytes of 1.5 MiB."""
-COMPACTION_INTERVAL_S = 300.0
 SNAPSHOT_PAGE_SIZE = 1000
 SNAPSHOT_TIMEOUT_S = 30.0
 _OPERATION_OVERHEAD_BYTES = 128
@@ -71,8 +70,6 @@ class EtcdStoreClient:
         self._compaction_task: asyncio.Task[None] | None = None
 
     async def execute(self, transactions: list[Transaction]) -> list[TransactionResult]:
-        if self._compaction_task is None:
-            self._compaction_task = asyncio.create_task(self._compact_periodically())
         results: list[TransactionResult] = []
         namespace = self._root + _ENTRY_PREFIX
         for batch in split_transactions(transactions):
@@ -80,6 +77,9 @@ class EtcdStoreClient:
             has_writes = any(transaction.writes for transaction in batch)
             reply = await self._call_with_version_check(operations, has_writes)
             self._revision = int(reply["header"]["revision"])
+            if self._compaction_task is None:
+                compaction = compact_periodically(EtcdGateway(self._addresses, self._tls), self._revision)
+                self._compaction_task = asyncio.create_task(compaction)
             batch_results = [
                 _decode_result(namespace, response["response_txn"])
                 for response in reply["responses"][: len(batch)]
@@ -92,7 +92,9 @@ class EtcdStoreClient:
 
     async def read_snapshot(self) -> AsyncIterator[dict[str, bytes]]:
         reply = await retry_store_call(partial(self._call_with_version_check, [], False))
+        postponement = CompactionPostponement(self._gateway)
         async for page in _read_pages(self._gateway, reply["header"]["revision"], self._root):
+            await postponement.renew_if_due()
             yield page
 
     async def close(self) -> None:
@@ -142,15 +144,6 @@ class EtcdStoreClient:
         if int(status["header"]["revision"]) < etcd_revision:
             raise StoreUnavailableError(f"no etcd member reports the log index of revision {etcd_revision}")
         return decode_log_position(status)
-
-    async def _compact_periodically(self) -> None:
-        """Discard the revisions that are older than one interval. Fails if another client was first."""
-        async with aclosing(EtcdGateway(self._addresses, self._tls)) as gateway:
-            while True:
-                revision = self._revision
-                await asyncio.sleep(COMPACTION_INTERVAL_S)
-                with suppress(StoreUnavailableError):
-                    await gateway.call_method("kv/compaction", {"revision": revision})
 
 
 def decode_log_position(status: dict[str, Any]) -> LogPosition:
