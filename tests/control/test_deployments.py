@@ -4,10 +4,16 @@ import dataclasses
 
 import pytest
 
-from orbitmesh.controller.lease import LEASE_PREFIX, TAKEOVER_TIMEOUT_S
 from orbitmesh.controller.record_store import RELOAD_INTERVAL_S
-from orbitmesh.protocol.lane_records import CONTROL_PREFIX, DEPLOYMENT_KEY, LAST_EPOCH_KEY, verify_values
+from orbitmesh.protocol.lane_records import (
+    CONTROL_PREFIX,
+    DEPLOYMENT_KEY,
+    LAST_EPOCH_KEY,
+    LEASE_PREFIX,
+    verify_values,
+)
 from orbitmesh.protocol.transactions import Transaction
+from orbitmesh.store.lease import TAKEOVER_TIMEOUT_S
 from tests.support.control_cluster import SPARE, ControlCluster, replace_satellite
 
 

@@ -2,7 +2,7 @@
 
 import pytest
 
-from orbitmesh.controller.lease import OWNER_KEY
+from orbitmesh.controller.record_store import OWNER_KEY
 from orbitmesh.protocol.transactions import Transaction
 from orbitmesh.runtime.simulator.impairments import Impairments
 from tests.support.control_cluster import SPARE, ControlCluster, replace_satellite

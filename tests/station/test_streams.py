@@ -212,7 +212,7 @@ def test_delete_checks_the_scope_and_keeps_a_finish_reason(cluster, station):
 
 
 def test_streams_are_retained_across_a_restart_then_swept_in_batches(cluster, station):
-    for index in range(50):
+    for index in range(3 * SWEEP_BATCH_SIZE + 2):
         station.create_stream(create_request(max_tokens=2, idempotency_key=str(index)))
     cluster.run_for(50)
     keys = cluster.read_stream_keys()

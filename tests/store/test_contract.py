@@ -7,11 +7,15 @@ from types import SimpleNamespace
 
 import pytest
 
+from orbitmesh.protocol.accounts import Account
 from orbitmesh.protocol.transactions import Transaction, TransactionResult
 from orbitmesh.station.streams.entries import BLOCK_TOKEN_COUNT, MAX_PACK_BYTES
+from orbitmesh.station.streams.retention import SWEEP_BATCH_SIZE
+from orbitmesh.station.streams.usage_ledger import SETTLEMENT_BATCH_SIZE
 from orbitmesh.store.client import create_store_client
 from orbitmesh.store.etcd import client as etcd_client
 from orbitmesh.store.etcd import gateway as etcd_gateway
+from tests.station.test_settler import read_settled_counts
 from tests.support.store_processes import EmbeddedStoreProcess, EtcdCluster, execute_with_retries
 from tests.support.stream_cluster import FakeStation, StreamCluster, create_request, list_token_keys
 
@@ -86,6 +90,18 @@ def test_packed_stream_survives_a_lost_station_lost_replies_and_repeated_request
         return {key: value async for page in client.read_snapshot() for key, value in page.items()}
 
     assert len(list_token_keys(runner.run(read_snapshot()))) == token_count
+
+
+def test_full_pages_of_settlement_and_retention_fit_the_store(execute):
+    """Every stream has an account of its own, which maximizes a transaction's operations."""
+    cluster, stream_count = StreamCluster(retention_s=1), SETTLEMENT_BATCH_SIZE + SWEEP_BATCH_SIZE
+    cluster.store = SimpleNamespace(execute=lambda transactions: execute(*transactions))
+    station, scopes = FakeStation(cluster), list(map(str, range(stream_count)))
+    station.accounts.accounts = {scope: Account(scope) for scope in scopes}
+    for scope in scopes:
+        station.create_stream(create_request(1, scope=scope, idempotency_key="key"))
+    cluster.run_for(45)
+    assert (cluster.read_stream_keys(), read_settled_counts(cluster)) == ([], (stream_count, stream_count))
 
 
 def test_read_start_key_skips_lower_keys_under_its_own_prefix_only(execute):

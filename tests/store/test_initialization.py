@@ -6,10 +6,9 @@ from unittest.mock import patch
 
 import pytest
 
-from orbitmesh.controller.lease import LEASE_PREFIX
 from orbitmesh.errors import UsageError
 from orbitmesh.model.checkpoint.library import ModelLibrary
-from orbitmesh.protocol.lane_records import LAST_EPOCH_KEY, add_checksums
+from orbitmesh.protocol.lane_records import LAST_EPOCH_KEY, LEASE_PREFIX, add_checksums
 from orbitmesh.protocol.rollouts import RolloutSnapshot
 from orbitmesh.protocol.streams import Token
 from orbitmesh.protocol.transactions import Transaction

@@ -12,7 +12,7 @@ from orbitmesh.protocol.streams import StreamError, StreamRequest, Token, TraceE
 from orbitmesh.protocol.transactions import STORE_TIMEOUT_S, Transaction
 from orbitmesh.station.streams import StreamManager
 from orbitmesh.station.streams.records import SATELLITE_NAMES_KEY, TokenPack, decode_struct
-from orbitmesh.station.streams.usage_records import DAYS_PREFIX, REVISION_KEY
+from orbitmesh.station.streams.usage_records import DAYS_PREFIX, REVISION_KEY, SETTLER_PREFIX
 from orbitmesh.store.embedded.sqlite import SqliteStore
 from tests.support.models import FirstModelOnly
 
@@ -100,7 +100,7 @@ class StreamCluster:
         return [
             key
             for key in self.read_keys("")
-            if not key.startswith(("probes/", DAYS_PREFIX, REVISION_KEY, SATELLITE_NAMES_KEY))
+            if not key.startswith(("probes/", DAYS_PREFIX, REVISION_KEY, SETTLER_PREFIX, SATELLITE_NAMES_KEY))
         ]
 
 

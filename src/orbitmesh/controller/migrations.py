@@ -8,12 +8,12 @@ from dataclasses import dataclass, field
 from typing import Any
 
 from orbitmesh.controller.fleet import Fleet
-from orbitmesh.controller.lease import LEADERSHIP_TIMEOUT_S
 from orbitmesh.placement.memory import get_total_bytes
 from orbitmesh.placement.plan import LanePlan
 from orbitmesh.protocol.lane_records import ROLLOUT_PHASES, LaneRecord, Phase
 from orbitmesh.scenario.costs import CostModel
 from orbitmesh.scenario.nodes import NodeDirectory
+from orbitmesh.store.lease import LEADERSHIP_TIMEOUT_S
 
 PHASE_TIMEOUTS_S: dict[Phase, float] = {
     "preparing": 120.0,

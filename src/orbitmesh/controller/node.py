@@ -5,7 +5,6 @@ from typing import Any
 from orbitmesh.controller.activations import ActivationHistory
 from orbitmesh.controller.bootstrap import get_deployment_keys
 from orbitmesh.controller.fleet import Fleet
-from orbitmesh.controller.lease import Lease
 from orbitmesh.controller.migrations import MigrationTracker
 from orbitmesh.controller.record_store import RecordStore
 from orbitmesh.controller.rollout import RolloutDriver
@@ -14,8 +13,10 @@ from orbitmesh.placement.plan import LanePlan, Plan
 from orbitmesh.protocol.context import NodeContext
 from orbitmesh.protocol.control_messages import SatelliteReport, StationReport, UnreadySatellites
 from orbitmesh.protocol.environment import Environment
+from orbitmesh.protocol.lane_records import LEASE_PREFIX
 from orbitmesh.routing.network import Network
 from orbitmesh.station.admission.model_loads import ModelLoadTable
+from orbitmesh.store.lease import Lease
 
 TICK_INTERVAL_S = 1.0
 
@@ -32,7 +33,7 @@ class Controller:
         self.handle_frame = network.handle_frame
         self.handle_terrestrial = network.handle_terrestrial
         self.handle_link_change = network.handle_link_change
-        self._lease = Lease(environment)
+        self._lease = Lease(environment, LEASE_PREFIX)
         self._fleet = Fleet(context, self._network)
         self._activations = ActivationHistory(context.costs.shape)
         self._tracker = MigrationTracker(context.nodes, context.costs, self._fleet)

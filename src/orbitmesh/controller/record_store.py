@@ -5,13 +5,13 @@ from collections.abc import Callable, Mapping, Sequence
 
 import msgspec
 
-from orbitmesh.controller.lease import OWNER_KEY
 from orbitmesh.placement.plan import LanePlan, Plan
 from orbitmesh.protocol.drains import DRAINS_KEY, decode_drain_record
 from orbitmesh.protocol.environment import Environment
 from orbitmesh.protocol.lane_records import (
     DEPLOYMENT_KEY,
     LAST_EPOCH_KEY,
+    LEASE_PREFIX,
     DeploymentKeys,
     LaneRecord,
     add_checksums,
@@ -29,7 +29,9 @@ from orbitmesh.protocol.rollouts import (
 )
 from orbitmesh.protocol.transactions import Transaction, TransactionResult
 from orbitmesh.scenario.nodes import NodeDirectory
+from orbitmesh.store.lease import get_owner_key
 
+OWNER_KEY = get_owner_key(LEASE_PREFIX)
 RELOAD_INTERVAL_S = 60.0
 """A damaged value stops the stations that read it, until the leader has read and replaced it too."""
 

@@ -16,6 +16,7 @@ DEPLOYMENT_KEY = CONTROL_PREFIX + "deployment"
 """The digest of the deployment that is running."""
 LAST_EPOCH_KEY = CONTROL_PREFIX + "last-epoch"
 """The highest epoch number that any deployment has allocated, in decimal."""
+LEASE_PREFIX = CONTROL_PREFIX + "lease/"
 _PLAN_KEY_PATTERN = re.compile(CONTROL_PREFIX + "plans/[^/]+/(first|revisions|lanes/.*)")
 
 Phase = Literal[

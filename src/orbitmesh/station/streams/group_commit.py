@@ -9,8 +9,13 @@ from orbitmesh.protocol.environment import Environment
 from orbitmesh.protocol.streams import StreamError
 from orbitmesh.protocol.transactions import STORE_TIMEOUT_S, Transaction, TransactionResult
 
-COALESCING_INTERVAL_S = 0.002
-"""The least time between requests. A transaction after a longer idle time is sent at once."""
+MIN_COALESCING_INTERVAL_S = 0.002
+MAX_COALESCING_INTERVAL_S = 0.025
+LOW_TRANSACTION_RATE = 250.0
+"""Per second. Above it, a request per transaction delays a station's tokens more than groups do."""
+LOW_CLUSTER_STREAM_COUNT = 600
+"""Above it, the same holds for the store (journal/store-throughput.md)."""
+RATE_WINDOW_S = 2.0
 MAX_GROUP_SIZE = 64
 RETRY_DELAY_S = 0.2
 OPERATION_TIMEOUT_S = 8.0
@@ -22,6 +27,15 @@ STORE_UNAVAILABLE = StreamError(
 )
 
 
+def get_coalescing_interval(transaction_rate: float, cluster_stream_count: int) -> float:
+    """Return the least time between a station's requests, which a group adds to a token's gap at most.
+
+    Above a low load it grows with the square of the load, so that the rate of requests falls.
+    """
+    load = max(1.0, transaction_rate / LOW_TRANSACTION_RATE, cluster_stream_count / LOW_CLUSTER_STREAM_COUNT)
+    return min(MAX_COALESCING_INTERVAL_S, MIN_COALESCING_INTERVAL_S * load**2)
+
+
 @dataclass(eq=False, slots=True)
 class _Operation:
     transaction: Transaction
@@ -30,7 +44,10 @@ class _Operation:
 
 
 class GroupCommitter:
-    """Requests overlap, so a transaction never waits for an earlier commit."""
+    """Requests overlap, so a transaction never waits for an earlier commit.
+
+    A transaction after an idle time of get_coalescing_interval is sent at once.
+    """
 
     def __init__(self, environment: Environment) -> None:
         self._environment = environment
@@ -39,6 +56,9 @@ class GroupCommitter:
         self._flushed_at = -math.inf
         self._written_at = -math.inf
         self._probed_at = -math.inf
+        self._transaction_rate = 0.0
+        """A moving average as of _flushed_at."""
+        self._cluster_stream_count = 0
         self.request_count = 0
         self.failed_request_count = 0
 
@@ -46,6 +66,9 @@ class GroupCommitter:
     def is_store_reachable(self) -> bool:
         """Whether a write was confirmed recently. Reads do not count: a full store still serves them."""
         return self._environment.now - self._written_at < REACHABILITY_TIMEOUT_S
+
+    def set_cluster_stream_count(self, stream_count: int) -> None:
+        self._cluster_stream_count = stream_count
 
     def get_unavailable_error(self) -> StreamError:
         if refusal := self._environment.store_refusal:
@@ -82,13 +105,16 @@ class GroupCommitter:
 
     def _enqueue_operations(self, operations: list[_Operation]) -> None:
         if not self._group:
-            flush_time = max(self._environment.now, self._flushed_at + COALESCING_INTERVAL_S)
+            interval_s = get_coalescing_interval(self._transaction_rate, self._cluster_stream_count)
+            flush_time = max(self._environment.now, self._flushed_at + interval_s)
             self._environment.call_at(flush_time, self._flush_group)
         self._group += operations
 
     def _flush_group(self) -> None:
         operations = [operation for operation in self._group if operation in self._deadlines]
         self._group = []
+        decay = math.exp((self._flushed_at - self._environment.now) / RATE_WINDOW_S)
+        self._transaction_rate = decay * self._transaction_rate + len(operations) / RATE_WINDOW_S
         self._flushed_at = self._environment.now
         for start in range(0, len(operations), MAX_GROUP_SIZE):
             self._send_group(operations[start : start + MAX_GROUP_SIZE])

@@ -33,8 +33,10 @@ from orbitmesh.station.streams.records import (
 from orbitmesh.station.streams.replay import MODELS_UNKNOWN, Replay
 from orbitmesh.station.streams.retention import RetentionSweeper
 from orbitmesh.station.streams.services import StreamServices, TokenGenerator
-from orbitmesh.station.streams.usage_ledger import UsageSettler
+from orbitmesh.station.streams.usage_records import SETTLER_LEASE_PREFIX
+from orbitmesh.station.streams.usage_settler import UsageReader, UsageSettler
 from orbitmesh.station.wall_clocks import WallClocks
+from orbitmesh.store.lease import Lease
 
 TIMEOUT_CHECK_INTERVAL_S = 0.25
 
@@ -67,8 +69,10 @@ class StreamManager:
         self._committer = self._services.committer
         self._streams: dict[str, ActiveStream] = {}
         self._migration_callbacks: dict[str, list[CompletionCallback]] = {}
-        RetentionSweeper(environment, clocks, context.scenario.service.retention_s)
-        UsageSettler(environment, accounts)
+        lease = Lease(environment, SETTLER_LEASE_PREFIX)
+        RetentionSweeper(environment, lease, clocks, context.scenario.service.retention_s)
+        UsageSettler(environment, lease)
+        UsageReader(environment, accounts, self._committer.set_cluster_stream_count)
         environment.call_at(environment.now, self._check_timeouts)
 
     @property

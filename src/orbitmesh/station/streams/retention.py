@@ -20,12 +20,13 @@ from orbitmesh.station.streams.records import (
     parse_retention_key,
 )
 from orbitmesh.station.wall_clocks import WallClocks
+from orbitmesh.store.lease import Lease
 
 ACTIVITY_INTERVAL_S = 10.0
 """A stream in use renews its lease this often, instead of with every token."""
 LEASE_S = 2 * ACTIVITY_INTERVAL_S
 SWEEP_INTERVAL_S = 10.0
-SWEEP_BATCH_SIZE = 16
+SWEEP_BATCH_SIZE = 64
 _CONTENT_NAMES = ("active", "claim", "first-choice", "packs", "request", "status", "tokens")
 """The prefixes of a stream's entries, except its counted usage."""
 
@@ -47,19 +48,23 @@ class _DueEntry(NamedTuple):
     idempotency_key: str
     """Empty if the stream has none."""
 
-    def list_read_keys(self) -> list[str]:
-        keys = [self.stream.activity_key, self.stream.first_choice_key, self.stream.pending_usage_key]
-        return [*keys, self.idempotency_key] if self.idempotency_key else keys
+    def build_read(self) -> Transaction:
+        keys = (self.stream.activity_key, self.stream.first_choice_key, self.stream.pending_usage_key)
+        return Transaction(read_prefixes=(*keys, self.idempotency_key) if self.idempotency_key else keys)
 
 
 class RetentionSweeper:
-    """Every station sweeps. All state is in the store, and each deletion is conditional.
+    """All state is in the store, and each deletion is conditional, so sweeps may race.
 
-    A lease starts by the latest of the stations' clocks, and expires by the earliest.
+    A station sweeps unless another holds the settler's lease, which nobody can renew in a full store.
+    A stream's lease starts by the latest of the stations' clocks, and expires by the earliest.
     """
 
-    def __init__(self, environment: Environment, clocks: WallClocks, retention_s: float) -> None:
+    def __init__(
+        self, environment: Environment, settler_lease: Lease, clocks: WallClocks, retention_s: float
+    ) -> None:
         self._environment = environment
+        self._settler_lease = settler_lease
         self._clocks = clocks
         self._retention_s = retention_s
         self._schedule_sweep()
@@ -72,6 +77,9 @@ class RetentionSweeper:
         return min(self._clocks.list_wall_times()) - active_until > self._retention_s
 
     def _start_sweep(self) -> None:
+        if self._settler_lease.is_held_by_other_node():
+            self._schedule_sweep()
+            return
         sweep = self._sweep_entries()
         self._environment.request_store(next(sweep), partial(self._continue_sweep, sweep))
 
@@ -90,10 +98,9 @@ class RetentionSweeper:
             )
             if not (results := (yield [page])) or not (due := self._list_due_entries(results[0].values)):
                 return
-            keys = tuple(key for entry in due for key in entry.list_read_keys())
-            if not (results := (yield [Transaction(read_prefixes=keys)])):
+            if not (results := (yield [entry.build_read() for entry in due])):
                 return
-            values = results[0].values
+            values = {key: value for result in results for key, value in result.values.items()}
             first_choices = [_find_first_choice(entry.stream, values) for entry in due]
             if keys := tuple(sorted({each.activity_key for each in first_choices if each})):
                 if not (results := (yield [Transaction(read_prefixes=keys)])):

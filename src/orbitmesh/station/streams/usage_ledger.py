@@ -6,14 +6,12 @@ The procedures are generators that yield store requests, so that a station and t
 import logging
 from collections.abc import Generator, Mapping
 from datetime import date
-from functools import partial
+from random import Random
+from typing import NamedTuple
 
-from orbitmesh.protocol.accounts import AccountTable
 from orbitmesh.protocol.checksums import DamagedValueError
-from orbitmesh.protocol.environment import Environment
 from orbitmesh.protocol.transactions import Transaction, TransactionResult
 from orbitmesh.station.streams.entries import StreamEntries
-from orbitmesh.station.streams.group_commit import RETRY_DELAY_S
 from orbitmesh.station.streams.records import Record, decode_struct, encode_struct
 from orbitmesh.station.streams.usage_records import (
     DAYS_PREFIX,
@@ -23,13 +21,13 @@ from orbitmesh.station.streams.usage_records import (
     PendingUsage,
     TokenUsage,
     get_day_prefix,
-    get_utc_day,
     parse_total_key,
 )
 
-SETTLEMENT_INTERVAL_S = 10.0
-SETTLEMENT_BATCH_SIZE = 24
+SETTLEMENT_BATCH_SIZE = 48
 """Streams per transaction, within etcd's limit on operations."""
+SETTLEMENT_PAGE_SIZE = 5 * SETTLEMENT_BATCH_SIZE
+"""Streams per three round trips. A larger page would hold up the station's tokens for longer."""
 TOTALS_PAGE_SIZE = 2000
 
 Procedure = Generator[list[Transaction], list[TransactionResult], Record]
@@ -39,17 +37,32 @@ DailyTotals = dict[tuple[str, str], TokenUsage]
 _logger = logging.getLogger(__name__)
 
 
-def settle_usage(wall_time: float) -> Procedure[None]:
-    """Make the totals include every token that was saved before this began. Settlements may race."""
-    start_key = PENDING_PREFIX
-    while True:
-        (page,) = yield [_build_page_read(PENDING_PREFIX, start_key, SETTLEMENT_BATCH_SIZE)]
+class _Changes(NamedTuple):
+    writes: dict[str, bytes]
+    """The counted usage of a batch of streams."""
+    increments: dict[str, TokenUsage]
+    """By the key of a total."""
+    removals: list[Transaction]
+
+
+def settle_usage(random: Random) -> Procedure[int]:
+    """Make the totals include every token that was saved before this began. Settlements may race.
+
+    Return the number of pending streams. Any of the requests may be repeated, and may apply late.
+    """
+    stream_count = 0
+    (page,) = yield [_build_page_read(PENDING_PREFIX, PENDING_PREFIX, SETTLEMENT_PAGE_SIZE)]
+    while page.values:
         streams = [StreamEntries(key.removeprefix(PENDING_PREFIX)) for key in page.values]
-        if streams and not (yield from _settle_streams(streams, wall_time)):
-            continue
-        if len(streams) < SETTLEMENT_BATCH_SIZE:
-            return
-        start_key = max(page.values) + "\0"
+        updates, removals = yield from _prepare_settlement(streams, random.random())
+        next_page_read = _build_page_read(PENDING_PREFIX, max(page.values) + "\0", SETTLEMENT_PAGE_SIZE)
+        results = yield [*updates, *removals, next_page_read]
+        if results[len(updates) - 1].succeeded:  # Otherwise another settlement has changed a total.
+            stream_count += len(streams)
+            if len(streams) < SETTLEMENT_PAGE_SIZE:
+                break
+            page = results[-1]
+    return stream_count
 
 
 def read_totals(first_day: date, last_day: date) -> Procedure[DailyTotals]:
@@ -72,36 +85,51 @@ def _build_page_read(prefix: str, start_key: str, page_size: int) -> Transaction
     return Transaction(read_prefixes=(prefix,), read_start_key=start_key, read_limit=page_size)
 
 
-def _settle_streams(streams: list[StreamEntries], wall_time: float) -> Procedure[bool]:
-    """Return False if another settlement has changed a total meanwhile."""
+def _prepare_settlement(
+    streams: list[StreamEntries], nonce: float
+) -> Procedure[tuple[list[Transaction], list[Transaction]]]:
+    """Return a chain of updates, each conditional on its predecessor, and the removals of pending usage.
+
+    The revision is read first, so the first update fails if a total has changed since any of the reads.
+    """
+    size = SETTLEMENT_BATCH_SIZE
+    batches = [streams[start : start + size] for start in range(0, len(streams), size)]
+    head, *states = yield [Transaction(read_prefixes=(REVISION_KEY,)), *map(_build_state_read, batches)]
+    changes = [_compute_changes(batch, state.values) for batch, state in zip(batches, states, strict=True)]
+    total_reads = yield [Transaction(read_prefixes=tuple(each.increments)) for each in changes]
+    totals = {key: value for result in total_reads for key, value in result.values.items()}
+    previous = head.values.get(REVISION_KEY)
+    revision = _decode_or_log(head.values, REVISION_KEY, LedgerRevision, None) or LedgerRevision()
+    updates = []
+    for number, (writes, increments, _) in enumerate(changes, revision.number + 1):
+        for key, increment in increments.items():
+            if total := _decode_or_log(totals, key, TokenUsage, TokenUsage()):
+                totals[key] = writes[key] = encode_struct(key, total.add_counts(increment))
+        writes[REVISION_KEY] = encode_struct(REVISION_KEY, LedgerRevision(number, nonce))
+        updates.append(Transaction(conditions={REVISION_KEY: previous}, writes=writes))
+        previous = writes[REVISION_KEY]
+    return updates, [removal for each in changes for removal in each.removals]
+
+
+def _build_state_read(streams: list[StreamEntries]) -> Transaction:
+    """Read each stream's two keys atomically, because retention deletes one once the other is absent."""
     keys = (key for entries in streams for key in (entries.pending_usage_key, entries.counted_usage_key))
-    (state,) = yield [Transaction(read_prefixes=(REVISION_KEY, *keys))]
-    writes: dict[str, bytes] = {}
-    increments: dict[str, TokenUsage] = {}
-    removals = []
+    return Transaction(read_prefixes=tuple(keys))
+
+
+def _compute_changes(streams: list[StreamEntries], values: Mapping[str, bytes]) -> _Changes:
+    changes = writes, increments, removals = _Changes({}, {}, [])
     for entries in streams:
         pending_key, counted_key = entries.pending_usage_key, entries.counted_usage_key
-        conditions = {pending_key: state.values.get(pending_key)}
-        if pending := _decode_or_log(state.values, pending_key, PendingUsage, None):
+        conditions = {pending_key: values.get(pending_key)}
+        if pending := _decode_or_log(values, pending_key, PendingUsage, None):
             conditions[counted_key] = writes[counted_key] = encode_struct(counted_key, pending.usage)
-            if counted := _decode_or_log(state.values, counted_key, TokenUsage, TokenUsage()):
+            if counted := _decode_or_log(values, counted_key, TokenUsage, TokenUsage()):
                 increment = increments.get(key := pending.get_total_key(), TokenUsage())
                 increments[key] = increment.add_counts(pending.usage).add_counts(counted, -1)
         # A stream that has saved a further token stays pending.
         removals.append(Transaction(conditions=conditions, delete_prefixes=(pending_key,)))
-    (totals,) = yield [Transaction(read_prefixes=tuple(increments))]
-    for key, increment in increments.items():
-        if total := _decode_or_log(totals.values, key, TokenUsage, TokenUsage()):
-            writes[key] = encode_struct(key, total.add_counts(increment))
-    revision = LedgerRevision(_decode_revision(state.values).number + 1, wall_time)
-    writes[REVISION_KEY] = encode_struct(REVISION_KEY, revision)
-    update = Transaction(conditions={REVISION_KEY: state.values.get(REVISION_KEY)}, writes=writes)
-    results = yield [update, *removals]
-    return results[0].succeeded
-
-
-def _decode_revision(values: Mapping[str, bytes]) -> LedgerRevision:
-    return _decode_or_log(values, REVISION_KEY, LedgerRevision, None) or LedgerRevision()
+    return changes
 
 
 def _decode_or_log(
@@ -113,43 +141,3 @@ def _decode_or_log(
     except DamagedValueError as error:
         _logger.error("usage omits the tokens of a damaged value: %s", error)
         return None
-
-
-class UsageSettler:
-    """Settles unless another station just has, and reads the totals that tokens_per_day limits."""
-
-    def __init__(self, environment: Environment, accounts: AccountTable) -> None:
-        self._environment = environment
-        self._accounts = accounts
-        environment.call_at(environment.now, self._start_round)
-
-    def _start_round(self) -> None:
-        procedure = self._run_round(self._environment.wall_time)
-        self._environment.request_store(next(procedure), partial(self._continue_round, procedure))
-
-    def _continue_round(self, procedure: Procedure[None], results: list[TransactionResult] | None) -> None:
-        try:
-            if results is not None:
-                transactions = procedure.send(results)
-                self._environment.request_store(transactions, partial(self._continue_round, procedure))
-                return
-            self._accounts.daily_token_counts = None
-        except StopIteration:
-            pass
-        except DamagedValueError as error:
-            _logger.error("tokens_per_day is not enforced: %s", error)
-            self._accounts.daily_token_counts = {}
-        delay_s = SETTLEMENT_INTERVAL_S * self._environment.random.uniform(0.5, 1.0)
-        if self._accounts.daily_token_counts is None and self._accounts.has_daily_limits():
-            delay_s = RETRY_DELAY_S  # New requests wait for the totals.
-        self._environment.call_at(self._environment.now + delay_s, self._start_round)
-
-    def _run_round(self, wall_time: float) -> Procedure[None]:
-        (state,) = yield [Transaction(read_prefixes=(REVISION_KEY,))]
-        if abs(wall_time - _decode_revision(state.values).wall_time) >= SETTLEMENT_INTERVAL_S:
-            yield from settle_usage(wall_time)
-        day = get_utc_day(wall_time)
-        totals = (yield from read_totals(day, day)) if self._accounts.has_daily_limits() else {}
-        self._accounts.daily_token_counts = {
-            name: usage.prompt_tokens + usage.completion_tokens for (_, name), usage in totals.items()
-        }

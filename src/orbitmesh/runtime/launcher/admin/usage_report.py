@@ -1,7 +1,7 @@
 """The body of the admin API's GET /usage."""
 
-import time
 from datetime import date
+from random import SystemRandom
 from typing import Any, TypeVar, cast
 
 from msgspec.structs import asdict
@@ -16,9 +16,9 @@ Result = TypeVar("Result")
 async def create_usage_report(store: StoreClient, first_day: date, last_day: date) -> dict[str, Any]:
     """Include every token that was saved before the call. Raises StoreUnavailableError, DamagedValueError."""
     try:
-        await _run_procedure(store, settle_usage(time.time()))
+        await _run_procedure(store, settle_usage(SystemRandom()))
     except StoreUnavailableError:  # A new client of etcd starts at any member, and has now moved to the next.
-        await _run_procedure(store, settle_usage(time.time()))
+        await _run_procedure(store, settle_usage(SystemRandom()))
     totals: dict[str, TokenUsage] = {}
     for (_, name), usage in (await _run_procedure(store, read_totals(first_day, last_day))).items():
         totals[name] = totals.get(name, TokenUsage()).add_counts(usage)

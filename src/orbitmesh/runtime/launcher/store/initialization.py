@@ -15,12 +15,12 @@ from pathlib import Path
 import msgspec
 
 from orbitmesh.controller.bootstrap import assign_epoch, create_initial_transaction
-from orbitmesh.controller.lease import LEASE_PREFIX
 from orbitmesh.errors import UsageError
 from orbitmesh.protocol.lane_records import (
     CONTROL_PREFIX,
     DEPLOYMENT_KEY,
     LAST_EPOCH_KEY,
+    LEASE_PREFIX,
     DeploymentKeys,
     add_checksums,
     is_plan_key,

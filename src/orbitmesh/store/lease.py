@@ -4,13 +4,8 @@ import logging
 import math
 
 from orbitmesh.protocol.environment import Environment
-from orbitmesh.protocol.lane_records import CONTROL_PREFIX
 from orbitmesh.protocol.transactions import Transaction, TransactionResult
 
-LEASE_PREFIX = CONTROL_PREFIX + "lease/"
-OWNER_KEY = LEASE_PREFIX + "owner"
-"""The fencing token: the leader's node id and a random number that is new for each term."""
-HEARTBEAT_KEY = LEASE_PREFIX + "heartbeat"
 RENEWAL_INTERVAL_S = 1.0
 LEADERSHIP_TIMEOUT_S = 4.0
 """A leader stops acting this long after it sent its last successful renewal."""
@@ -20,11 +15,19 @@ TAKEOVER_TIMEOUT_S = 5.0
 logger = logging.getLogger(__name__)
 
 
-class Lease:
-    """The timeouts serve only liveness. Safety comes from making every write conditional on the token."""
+def get_owner_key(prefix: str) -> str:
+    """Its value is the fencing token: the leader's node id and a random number that is new for each term."""
+    return prefix + "owner"
 
-    def __init__(self, environment: Environment) -> None:
+
+class Lease:
+    """The timeouts serve only liveness. Safety comes from conditional writes, such as on the token."""
+
+    def __init__(self, environment: Environment, prefix: str) -> None:
         self._environment = environment
+        self._prefix = prefix
+        self._owner_key = get_owner_key(prefix)
+        self._heartbeat_key = prefix + "heartbeat"
         self._token_prefix = b"%d:" % environment.node_id
         self._token: bytes | None = None
         self._expiry_time = -math.inf
@@ -33,11 +36,17 @@ class Lease:
         environment.call_at(environment.now, self._read_lease)
 
     def get_token(self) -> bytes | None:
-        """Return the value of OWNER_KEY while this node leads, and otherwise None."""
+        """Return the value of the owner key while this node leads, and otherwise None."""
         return self._token if self._environment.now < self._expiry_time else None
 
+    def is_held_by_other_node(self) -> bool:
+        """Return whether a read has shown a recent renewal by another node."""
+        owner = self._observed_values.get(self._owner_key)
+        is_vacant = owner is None or owner.startswith(self._token_prefix)
+        return not is_vacant and self._environment.now - self._observed_time < TAKEOVER_TIMEOUT_S
+
     def _read_lease(self) -> None:
-        self._environment.request_store([Transaction(read_prefixes=(LEASE_PREFIX,))], self._handle_read)
+        self._environment.request_store([Transaction(read_prefixes=(self._prefix,))], self._handle_read)
 
     def _handle_read(self, results: list[TransactionResult] | None) -> None:
         now = self._environment.now
@@ -47,17 +56,15 @@ class Lease:
         values = results[0].values
         if values != self._observed_values:
             self._observed_values, self._observed_time = values, now
-        owner = values.get(OWNER_KEY)
-        is_vacant = owner is None or owner.startswith(self._token_prefix)
-        if is_vacant or now - self._observed_time >= TAKEOVER_TIMEOUT_S:
-            token = self._token_prefix + self._create_nonce()
-            self._write_lease(token, {OWNER_KEY: owner, HEARTBEAT_KEY: values.get(HEARTBEAT_KEY)})
-        else:
+        if self.is_held_by_other_node():
             self._environment.call_at(now + RENEWAL_INTERVAL_S, self._read_lease)
+        else:
+            conditions = {key: values.get(key) for key in (self._owner_key, self._heartbeat_key)}
+            self._write_lease(self._token_prefix + self._create_nonce(), conditions)
 
     def _write_lease(self, token: bytes, conditions: dict[str, bytes | None]) -> None:
         send_time = self._environment.now
-        writes = {OWNER_KEY: token, HEARTBEAT_KEY: self._create_nonce()}
+        writes = {self._owner_key: token, self._heartbeat_key: self._create_nonce()}
         self._environment.request_store(
             [Transaction(conditions=conditions, writes=writes)],
             lambda results: self._handle_write(token, send_time, results),
@@ -70,12 +77,11 @@ class Lease:
         elif results is not None:
             self._token = None
         if self._token != previous_token:
-            logger.info(
-                "controller %d %s the lease", self._environment.node_id, "took" if self._token else "lost"
-            )
+            action = "took" if self._token else "lost"
+            logger.info("node %d %s the lease %s", self._environment.node_id, action, self._prefix)
         next_time = max(self._environment.now, send_time + RENEWAL_INTERVAL_S)
         if self._token:
-            self._environment.call_at(next_time, self._write_lease, token, {OWNER_KEY: token})
+            self._environment.call_at(next_time, self._write_lease, token, {self._owner_key: token})
         else:
             self._environment.call_at(next_time, self._read_lease)
 

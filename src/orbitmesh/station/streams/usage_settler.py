@@ -1,0 +1,107 @@
+"""A station's periodic work on usage: settles it while it holds the lease, and reads the totals."""
+
+import logging
+from collections.abc import Callable
+from contextlib import suppress
+from functools import partial
+
+from orbitmesh.protocol.accounts import AccountTable
+from orbitmesh.protocol.checksums import DamagedValueError
+from orbitmesh.protocol.environment import Environment
+from orbitmesh.protocol.transactions import Transaction, TransactionResult
+from orbitmesh.station.streams.group_commit import RETRY_DELAY_S
+from orbitmesh.station.streams.records import decode_struct, encode_struct
+from orbitmesh.station.streams.usage_ledger import Procedure, read_totals, settle_usage
+from orbitmesh.station.streams.usage_records import LOAD_KEY, SettledLoad, get_utc_day
+from orbitmesh.store.lease import RENEWAL_INTERVAL_S, Lease
+
+SETTLEMENT_INTERVAL_S = 10.0
+
+_logger = logging.getLogger(__name__)
+
+
+class UsageSettler:
+    """The lease only avoids conflicts. Totals stay exact with two settlers, or with none for a while."""
+
+    def __init__(self, environment: Environment, lease: Lease) -> None:
+        self._environment = environment
+        self._lease = lease
+        self._start_time = environment.now
+        environment.call_at(environment.now + RENEWAL_INTERVAL_S, self._start_settlement)
+
+    def _start_settlement(self) -> None:
+        procedure, self._start_time = self._settle_and_publish_load(), self._environment.now
+        self._send_request(procedure, next(procedure))
+
+    def _settle_and_publish_load(self) -> Procedure[None]:
+        stream_count = yield from settle_usage(self._environment.random)
+        yield [Transaction(writes={LOAD_KEY: encode_struct(LOAD_KEY, SettledLoad(stream_count))})]
+
+    def _send_request(self, procedure: Procedure[None], transactions: list[Transaction]) -> None:
+        if self._lease.get_token() is None:
+            self._environment.call_at(self._environment.now + RENEWAL_INTERVAL_S, self._start_settlement)
+        else:
+            self._environment.request_store(
+                transactions, partial(self._handle_results, procedure, transactions)
+            )
+
+    def _handle_results(
+        self,
+        procedure: Procedure[None],
+        transactions: list[Transaction],
+        results: list[TransactionResult] | None,
+    ) -> None:
+        now = self._environment.now
+        if results is None:  # A new settlement would begin at the first page, and might never reach the last.
+            self._environment.call_at(now + RETRY_DELAY_S, self._send_request, procedure, transactions)
+            return
+        try:
+            self._send_request(procedure, procedure.send(results))
+        except StopIteration:
+            self._environment.call_at(
+                max(now, self._start_time + SETTLEMENT_INTERVAL_S), self._start_settlement
+            )
+
+
+class UsageReader:
+    """Reads the totals that tokens_per_day limits, and the number of streams in the last settlement."""
+
+    def __init__(
+        self, environment: Environment, accounts: AccountTable, set_stream_count: Callable[[int], None]
+    ) -> None:
+        self._environment = environment
+        self._accounts = accounts
+        self._set_stream_count = set_stream_count
+        environment.call_at(environment.now, self._start_round)
+
+    def _start_round(self) -> None:
+        procedure = self._run_round()
+        self._environment.request_store(next(procedure), partial(self._continue_round, procedure))
+
+    def _continue_round(self, procedure: Procedure[None], results: list[TransactionResult] | None) -> None:
+        try:
+            if results is not None:
+                transactions = procedure.send(results)
+                self._environment.request_store(transactions, partial(self._continue_round, procedure))
+                return
+            self._accounts.daily_token_counts = None
+        except StopIteration:
+            pass
+        except DamagedValueError as error:
+            _logger.error("tokens_per_day is not enforced: %s", error)
+            self._accounts.daily_token_counts = {}
+        delay_s = SETTLEMENT_INTERVAL_S * self._environment.random.uniform(0.5, 1.0)
+        if self._accounts.daily_token_counts is None and self._accounts.has_daily_limits():
+            delay_s = RETRY_DELAY_S  # New requests wait for the totals.
+        self._environment.call_at(self._environment.now + delay_s, self._start_round)
+
+    def _run_round(self) -> Procedure[None]:
+        (state,) = yield [Transaction(read_prefixes=(LOAD_KEY,))]
+        if value := state.values.get(LOAD_KEY):
+            with suppress(DamagedValueError):  # The next settlement replaces it.
+                self._set_stream_count(decode_struct(LOAD_KEY, value, SettledLoad).stream_count)
+        day = get_utc_day(self._environment.wall_time)
+        totals = (yield from read_totals(day, day)) if self._accounts.has_daily_limits() else {}
+        self._accounts.daily_token_counts = {
+            name: usage.prompt_tokens + usage.completion_tokens for (_, name), usage in totals.items()
+        }
