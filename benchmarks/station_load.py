@@ -3,8 +3,10 @@
     python -m benchmarks.station_load [--scenario lumara-10x] [--sessions 850] [--set KEY=VALUE]
 
 The sessions start evenly over the ramp, so its rows show every lower load. The mock's gap is 500 ms. A second
-station runs the scheduler, and the other stations do not run. The exit status is 1 if a row after the ramp
-exceeds MAX_CORES or MAX_GAP_MS.
+station runs the scheduler, and the others do not run. The exit status is 1 if a row after the ramp exceeds
+MAX_CORES or MAX_GAP_MS.
+
+`--scenario lumara --sessions 400 --all-stations --store embedded` gives the stations the main job's load.
 """
 
 import argparse
@@ -17,7 +19,6 @@ import sys
 import tempfile
 import time
 from contextlib import ExitStack, closing
-from functools import partial
 from pathlib import Path
 
 import numpy as np
@@ -44,24 +45,27 @@ from orbitmesh.runtime.transport.datagrams import AddressBook, DatagramEndpoint
 from orbitmesh.runtime.transport.inbox import create_inboxes
 from orbitmesh.scenario.loading import load_scenario
 from orbitmesh.store.client import create_store_client
-from tests.support.store_processes import EtcdCluster
+from orbitmesh.store.witness import EvidenceTable, Witness
+from tests.support.store_processes import EmbeddedStoreProcess, EtcdCluster, execute_with_retries
 
 MAX_CORES = 0.5
 MAX_GAP_MS = 550
 START_DELAY_S = 8.0
+STORE_TYPES = {"etcd": EtcdCluster, "embedded": EmbeddedStoreProcess}
 
 
 class MockCluster:
     """Each run method is the body of one process. For the MockFleet, it is the driver."""
 
-    def __init__(self, deployment, etcd, duration_s):
+    def __init__(self, deployment, store, directory, duration_s):
         self._fleet = MockFleet(deployment.context)
         self._deployment = MockDeployment(**vars(deployment), fleet=self._fleet)
-        self._etcd = etcd
+        self._store, self._directory = store, directory
         self._stations = deployment.context.nodes.stations
         self._gateways = sorted(list_gateways(deployment.context, duration_s))
         self.shared = SharedMemory(deployment.scenario, deployment.context.nodes.stores.stop)
         self._book = AddressBook(create_inboxes([*self._gateways, *self._stations]), {}, None)
+        self._evidence = EvidenceTable(len(self._stations))
         self._drivers = {}
 
     @property
@@ -74,38 +78,40 @@ class MockCluster:
     def call_node(self, node, function, *arguments):
         self._drivers[node].enter_node(function, *arguments)
 
-    def create_store_client(self):
-        return create_store_client(self._etcd.url, None, self._etcd.tls)
-
-    async def run_station(self, server_socket):
-        driver = self._create_driver(self._stations[0])
+    async def run_station(self, index, server_socket):
+        witness = Witness(self._evidence, index, self._directory / f"witness-{index}")
+        client = create_store_client(self._store.url, None, self._store.tls, witness)
+        driver = self._create_driver(self._stations[index], client)
         server = serve_api(driver.environment.node, server_socket, driver.enter_node, 1.0)
         await asyncio.gather(driver.failure, server, pace_full_collections())
 
-    async def run_scheduler(self):
-        await asyncio.gather(self._create_driver(self._stations[-1]).failure, pace_full_collections())
-
     async def run_fleet(self, station_count):
-        """The measured station gets its share of the link reports of station_count stations."""
-        self._drivers = {gateway: self._create_driver(gateway) for gateway in self._gateways}
-        self._fleet.start(self, [self._stations[0], *[self._stations[-1]] * (station_count - 1)])
+        """The last station also gets the link reports of those of station_count stations that do not run."""
+        client = create_store_client(self._store.url, None, self._store.tls)
+        self._drivers = {gateway: self._create_driver(gateway, client) for gateway in self._gateways}
+        omitted_count = station_count - len(self._stations)
+        self._fleet.start(self, [*self._stations, *[self._stations[-1]] * omitted_count])
         with suspend_full_collections():
             await asyncio.gather(*(driver.failure for driver in self._drivers.values()))
 
-    def _create_driver(self, node):
+    def _create_driver(self, node, client):
         endpoint = DatagramEndpoint(node, None, self._book, self.shared.clock)
-        store = self.create_store_client()
-        return GroundDriver(node, self._deployment, self.shared, endpoint, MemoryDisk({}), store)
+        return GroundDriver(node, self._deployment, self.shared, endpoint, MemoryDisk({}), client)
 
 
-async def start_store(etcd, cluster, deployment):
-    await etcd.start_all_members()
-    client = cluster.create_store_client()
-    await client.execute(deployment.create_bootstrap_transactions())
+async def start_store(store, deployment):
+    """Return the ids of the store's processes."""
+    is_etcd = isinstance(store, EtcdCluster)
+    if is_etcd:
+        await store.start_all_members()
+    client = create_store_client(store.url, None, store.tls)
+    for transaction in deployment.create_bootstrap_transactions():
+        await execute_with_retries(client, transaction)
     await client.close()
+    return [process.pid for process in (store.processes.values() if is_etcd else [store.process])]
 
 
-async def measure_load(options, deployment, url, pids):
+async def measure_load(options, deployment, urls, pids):
     """Print a row for each window, and return whether one after the ramp exceeds a limit."""
 
     def read_times():
@@ -114,7 +120,7 @@ async def measure_load(options, deployment, url, pids):
 
     await asyncio.sleep(START_DELAY_S)
     async with create_http_session(None) as session:
-        transport = HttpTransport(session, [url])
+        transport = HttpTransport(session, urls)
         meter = LoadMeter(transport, deployment, options.sessions, options.ramp_s)
         times_s, has_failed = read_times(), False
         for start_s in range(0, options.ramp_s + options.steady_s, options.window_s):
@@ -126,15 +132,18 @@ async def measure_load(options, deployment, url, pids):
                 f"{name} cores": cpu_s / duration_s for name, cpu_s in zip(pids, cpu_times_s, strict=True)
             }
             print_row(row, has_header=not start_s)
-            is_over_limit = row["station cores"] > MAX_CORES or row["p99 gap ms"] > MAX_GAP_MS
+            is_over_limit = row["busiest cores"] > MAX_CORES or row["p99 gap ms"] > MAX_GAP_MS
             has_failed |= is_over_limit and start_s >= options.ramp_s
         meter.runner.stop_clients()
     return has_failed
 
 
-def stop_process(pid):
-    os.kill(pid, signal.SIGKILL)
-    os.waitpid(pid, 0)
+def start_process(stack, program, *arguments):
+    """Run the coroutine function program in a child, until stack exits."""
+    pid = fork_process(lambda: asyncio.run(program(*arguments)))
+    stack.callback(os.waitpid, pid, 0)
+    stack.callback(os.kill, pid, signal.SIGKILL)
+    return pid
 
 
 def main():
@@ -145,39 +154,41 @@ def main():
     parser.add_argument("--ramp-s", type=int, default=90)
     parser.add_argument("--steady-s", type=int, default=30)
     parser.add_argument("--window-s", type=int, default=10)
-    parser.add_argument("--store-directory", help="the parent of etcd's temporary directory")
+    parser.add_argument("--all-stations", action="store_true", help="spread the sessions as `chat` does")
+    parser.add_argument("--store", choices=STORE_TYPES, default="etcd")
+    parser.add_argument("--store-directory", help="the parent of the store's temporary directory")
     options = parser.parse_args()
     logging.disable(logging.WARNING)
     raise_descriptor_limit(2 * options.sessions + 1000)
     scenario = load_scenario(options.scenario, options.overrides)
-    stations = scenario.ground.stations
-    ground = scenario.ground.model_copy(update={"stations": (stations[0], stations[-1])})
-    deployment = create_deployment(
-        scenario.model_copy(update={"ground": ground}), load_checkpoint(None), "mesh"
+    all_stations = scenario.ground.stations
+    stations = all_stations if options.all_stations else (all_stations[0], all_stations[-1])
+    scenario = scenario.model_copy(
+        update={"ground": scenario.ground.model_copy(update={"stations": stations})}
     )
+    deployment = create_deployment(scenario, load_checkpoint(None), "mesh")
     with ExitStack() as stack:
-        directory = stack.enter_context(tempfile.TemporaryDirectory(dir=options.store_directory))
-        etcd = stack.enter_context(closing(EtcdCluster(Path(directory))))
-        cluster = MockCluster(deployment, etcd, START_DELAY_S + options.ramp_s + options.steady_s)
-        asyncio.run(start_store(etcd, cluster, deployment))
-        server_socket = socket.create_server(("127.0.0.1", 0), backlog=LISTEN_BACKLOG)
+        directory = Path(stack.enter_context(tempfile.TemporaryDirectory(dir=options.store_directory)))
+        store = stack.enter_context(closing(STORE_TYPES[options.store](directory)))
+        cluster = MockCluster(deployment, store, directory, START_DELAY_S + options.ramp_s + options.steady_s)
+        store_pids = asyncio.run(start_store(store, deployment))
+        sockets = [socket.create_server(("127.0.0.1", 0), backlog=LISTEN_BACKLOG) for _ in stations]
         compile_lateness_recorder()
         freeze_heap()
         cluster.shared.clock.advance_time(scenario.emulation.start_time_s)
-        programs = {
-            "station": partial(cluster.run_station, server_socket),
-            "scheduler": cluster.run_scheduler,
-            "mock": partial(cluster.run_fleet, len(stations)),
+        station_pids = [start_process(stack, cluster.run_station, *item) for item in enumerate(sockets)]
+        pids = {
+            "busiest": station_pids[:1],
+            "scheduler": station_pids[-1:],
+            "all stations": station_pids,
+            "store": store_pids,
+            "mock": [start_process(stack, cluster.run_fleet, len(all_stations))],
+            "clients": [os.getpid()],
         }
-        pids = {}
-        for name, program in programs.items():
-            pids[name] = [fork_process(lambda program=program: asyncio.run(program()))]
-            stack.callback(stop_process, *pids[name])
-        print(f"the station is process {pids['station'][0]}")
-        pids |= {"etcd": [process.pid for process in etcd.processes.values()], "clients": [os.getpid()]}
-        url = f"http://127.0.0.1:{server_socket.getsockname()[1]}"
+        urls = [f"http://127.0.0.1:{item.getsockname()[1]}" for item in sockets]
         with suspend_full_collections():
-            sys.exit(int(asyncio.run(measure_load(options, deployment, url, pids))))
+            load = measure_load(options, deployment, urls if options.all_stations else urls[:1], pids)
+            sys.exit(int(asyncio.run(load)))
 
 
 if __name__ == "__main__":
