@@ -12,7 +12,7 @@ from orbitmesh.protocol.holder_messages import HolderMessage
 from orbitmesh.protocol.kv_messages import KvMessage
 from orbitmesh.protocol.lane_messages import LaneMessage
 from orbitmesh.protocol.link_messages import LinkMessage
-from orbitmesh.protocol.message import Bundle, Message
+from orbitmesh.protocol.message import Bundle, Message, MessageBatch
 from orbitmesh.protocol.prefill_messages import PrefillChunk, PrefillMessage
 from orbitmesh.protocol.prefix_messages import PrefixMessage
 from orbitmesh.protocol.public_prefix_messages import PrefixRefresh
@@ -36,6 +36,7 @@ _decode: Final = msgspec.msgpack.Decoder(
     | SchedulerMessage
     | StreamMessage
     | Bundle
+    | MessageBatch
 ).decode
 
 

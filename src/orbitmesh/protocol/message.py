@@ -15,6 +15,12 @@ class LazyMessage(Message):
     """Acknowledged late, so that one acknowledgement covers many. A loss takes longer to repair."""
 
 
+class MessageBatch(Message):
+    """Encoded messages from one station to another, in the order of their sending."""
+
+    payloads: list[bytes]
+
+
 class Bundle(LazyMessage):
     """Encoded messages without tensors, by destination. The receiver sends them on for the source."""
 

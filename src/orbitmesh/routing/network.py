@@ -12,11 +12,12 @@ from orbitmesh.pointers import get_address
 from orbitmesh.protocol.codec import decode_message, encode_message
 from orbitmesh.protocol.context import NodeContext
 from orbitmesh.protocol.environment import Environment
-from orbitmesh.protocol.message import Bundle, LazyMessage, Message
+from orbitmesh.protocol.message import Bundle, LazyMessage, Message, MessageBatch
 from orbitmesh.routing.channel import RoutinePacketSender
 from orbitmesh.routing.counters import RoutingCounters
 from orbitmesh.routing.forwarder import Forwarder
 from orbitmesh.routing.frames import Packet, decode_packet, encode_packet
+from orbitmesh.routing.ground_batches import GroundBatches
 from orbitmesh.routing.link import Link
 from orbitmesh.routing.link_functions import compile_link_functions
 from orbitmesh.routing.relay import ChannelTable
@@ -61,7 +62,9 @@ class Network:
         """For the simulator, which sees each destination and message of send."""
         self.intercept_payload: Callable[[bytes], bool] | None = None
         """For the simulator, which sees each payload for this node first, and returns True to take it."""
+        self._batches = GroundBatches(environment, len(context.nodes.stations) - 1)
         self.subscribe(Bundle, self._unpack_bundle)
+        self.subscribe(MessageBatch, self._unpack_batch)
 
     def subscribe(self, message_type: type[MessageType], handler: Callable[[int, MessageType], None]) -> None:
         """Call handler(source, message) for each received message of exactly this type."""
@@ -82,7 +85,7 @@ class Network:
         """Send a message. A bulk message uses only idle link time, and should be under 512 KiB charged.
 
         is_repeated suits a small message that a token waits for (Packet.is_repeated). is_lazy treats
-        the message as a LazyMessage.
+        the message as a LazyMessage, and between ground nodes lets it wait for a batch.
         """
         if self.send_observer is not None:
             self.send_observer(destination, message)
@@ -91,7 +94,7 @@ class Network:
             return
         payload = encode_message(message)
         if self._is_terrestrial(destination):
-            self._environment.send_terrestrial(destination, payload)
+            self._batches.send_payload(destination, payload, is_lazy)
             return
         extra_bytes = message.get_extra_bytes(self._costs)
         is_lazy = is_lazy or is_bulk or isinstance(message, LazyMessage)
@@ -113,10 +116,10 @@ class Network:
         self._usable_links[neighbor].channel.send_packet(packet, ready_time)
 
     def send_to_stations(self, message: Message) -> None:
-        """Send a message from a station to all the others."""
+        """Send a message from a station to all the others, in their next batches."""
         for station in self._context.nodes.stations:
             if station != self._node_id:
-                self.send(station, message)
+                self.send(station, message, is_lazy=True)
 
     def send_bundle(self, messages: Mapping[int, Message]) -> None:
         """Send messages without tensors to a group of nearby satellites, with one packet for the long route.
@@ -254,6 +257,10 @@ class Network:
                 self.deliver_payload(source, payload)
             else:
                 self._forwarder.forward_packet(Packet(source, destination, payload, 0, is_lazy=True))
+
+    def _unpack_batch(self, source: int, batch: MessageBatch) -> None:
+        for payload in batch.payloads:
+            self.deliver_payload(source, payload)
 
     def _is_terrestrial(self, destination: int) -> bool:
         return self._node_id >= self._satellite_count and destination >= self._satellite_count
