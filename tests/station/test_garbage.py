@@ -6,8 +6,9 @@ import pytest
 
 from orbitmesh.protocol.kv_messages import Mirror, RowsReply
 from orbitmesh.satellite.kv.kv_cache import StreamRows
+from orbitmesh.station.bands.generation.generation import BandGeneration
 from tests.support.mesh_client import create_token_ids, filter_messages, open_stream
-from tests.support.mesh_cluster import create_lane, start_mesh
+from tests.support.mesh_cluster import BANDS, create_lane, start_mesh
 
 
 @pytest.fixture
@@ -48,3 +49,10 @@ def test_expired_rows_are_freed_without_a_collection(tiny_model, monkeypatch, di
     assert count_stream_rows() == expected_count + 5  # The four members' rows, and one backup.
     cluster.run_for(45)
     assert count_stream_rows() == expected_count
+
+
+def test_ended_stream_on_bands_is_freed_without_a_collection(tiny_model, disable_collection):
+    cluster = start_mesh(tiny_model, None, *BANDS, "service.ring_count=2")
+    open_stream(cluster, create_token_ids(70), 30).check_reply()
+    cluster.run_for(2)
+    assert not any(type(instance) is BandGeneration for instance in gc.get_objects())

@@ -50,7 +50,10 @@ class PrefixPageRequest(Message):
 
 
 class PrefixPage(Message):
-    """The entries after cursor, up to next_cursor. An empty page is the last."""
+    """The entries after cursor, up to next_cursor. An empty page is the last.
+
+    Its next_cursor is END_CURSOR unless the sender is itself still reading (station/prefix_reader.py).
+    """
 
     cursor: PageCursor
     next_cursor: PageCursor

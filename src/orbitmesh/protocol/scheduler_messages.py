@@ -72,12 +72,22 @@ class StreamRequirements(msgspec.Struct, array_like=True, gc=False):
 
 
 class StationRequirements(Message):
-    """From a station to the scheduler: all its streams, and the satellites that have failed them."""
+    """From a station to the scheduler: its streams, and the satellites that have failed them."""
 
     streams: list[StreamRequirements]
     suspects: tuple[int, ...]
     lateness_s: float = 0.0
     """The moving average of the lateness that the satellites report to the station."""
+    sequence_number: int = 0
+    ended_keys: tuple[int, ...] | None = None
+    """None if streams is complete. Otherwise both have only the changes since the previous message."""
+
+
+class CompleteListRequest(Message):
+    """From a scheduler that is new, or has missed a StationRequirements."""
+
+    sequence_number: int | None = None
+    """The latest that it has received."""
 
 
 class Placements(Message):
@@ -95,4 +105,4 @@ class Placements(Message):
     """The used share of the slots, or of the limit on a prompt's predicted wait if that is higher."""
 
 
-SchedulerMessage = StationRequirements | Placements
+SchedulerMessage = StationRequirements | CompleteListRequest | Placements

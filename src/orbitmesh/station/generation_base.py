@@ -105,6 +105,13 @@ class GenerationBase(ABC):
     def get_lane_id(self) -> int | None:
         """Return the id of the lane that computes the next token, if there is one."""
 
+    def is_check_due(self, now: float) -> bool:
+        """Return False if check_deadlines would do nothing at now, unless the hosts are congested."""
+        return True
+
+    def break_cycles(self) -> None:  # noqa: B027
+        """Call once it has stopped and no event is using it, so that reference counting frees it."""
+
     def get_status(self, now: float) -> dict[str, Any]:
         if self.is_stopped:
             state = "finished" if self._is_finished else "stopped"

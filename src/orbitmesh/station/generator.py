@@ -83,6 +83,7 @@ class Generator:
         self._stopped_statuses: deque[dict[str, Any]] = deque(maxlen=MAX_LISTED_STOPPED_COUNT)
         self._counters = Counter(prefix_query_tokens=0, prefix_hit_tokens=0)
         self._last_service_time = environment.now
+        self._checked_change_count = 0
         environment.call_at(environment.now + environment.random.random() * TICK_INTERVAL_S, self._run_tick)
 
     @property
@@ -247,8 +248,27 @@ class Generator:
             self._backend = self._backend_type(self._services)
         if not self.is_drained:
             self._last_service_time = self._environment.now
+        self._check_generations()
+        for generation in self._running:
+            if generation.is_stopped:
+                self._stopped_statuses.append(generation.get_status(self._environment.now))
+                generation.break_cycles()
+        self._running = [generation for generation in self._running if not generation.is_stopped]
+        self._window.update_size(len(self._running))
+        self._admission.serve_queue(may_preempt=self.is_ready)
+        if self._backend:
+            self._backend.run_tick(self._window.is_congested)
+
+    def _list_due_generations(self) -> list[GenerationBase]:
+        has_changed = self._directory.change_count != self._checked_change_count
+        self._checked_change_count, now = self._directory.change_count, self._environment.now
+        if has_changed or self.is_drained or self._window.is_congested:
+            return list(self._running)
+        return [generation for generation in self._running if generation.is_check_due(now)]
+
+    def _check_generations(self) -> None:
         running_count = sum(not generation.is_stopped for generation in self._running)
-        for generation in list(self._running):
+        for generation in self._list_due_generations():
             if generation.is_stopped:
                 continue
             generation.follow_epoch()
@@ -269,13 +289,3 @@ class Generator:
             running_count -= generation.is_stopped or (
                 should_shed and generation.max_wait_s > 0 and generation.needs_recovery(0.0)
             )
-        self._stopped_statuses.extend(
-            generation.get_status(self._environment.now)
-            for generation in self._running
-            if generation.is_stopped
-        )
-        self._running = [generation for generation in self._running if not generation.is_stopped]
-        self._window.update_size(len(self._running))
-        self._admission.serve_queue(may_preempt=self.is_ready)
-        if self._backend:
-            self._backend.run_tick(self._window.is_congested)

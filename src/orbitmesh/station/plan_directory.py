@@ -65,6 +65,8 @@ class PlanDirectory:
         self.draining_lanes: set[int] = set()
         """The lanes that a migration or a rollout has closed, or that cannot avoid the drained satellites."""
         self.drained_nodes: frozenset[int] = frozenset()
+        self.change_count = 0
+        """Increases with each change of the plans, the drains or the rollout."""
         self.rollout = Rollout()
         self.model_entries: dict[str, ModelEntry] = {}
         """By weights digest, the models of all rollouts."""
@@ -186,6 +188,7 @@ class PlanDirectory:
         """A model's last lane stays open while it empties, because its streams have no other."""
         records, drained = self._records, self._nodes.find_ids(self._drains.names)
         self.drained_nodes = drained
+        self.change_count += 1
         self.is_rollout_pending = bool(self.rollout.list_pending_lanes(records.values()))
         self.rollout_phases = {
             lane: item.phase for lane, item in records.items() if item.phase in ROLLOUT_PHASES

@@ -64,6 +64,10 @@ class StallDetector:
         """Shorten the deadline after the report of a failed member, which follows any repair by its group."""
         self._deadline = min(self._deadline, now + self._backoff * token_time_s)
 
+    def get_next_deadline(self) -> float:
+        """Return the time up to which neither is_run_stalled nor has_progress_timed_out holds."""
+        return min(self._deadline, self._progress_time + PROGRESS_TIMEOUT_S)
+
     def is_run_stalled(self, now: float) -> bool:
         return now > self._deadline
 

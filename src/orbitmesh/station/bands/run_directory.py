@@ -1,6 +1,6 @@
 """A station's open runs: their ids, their requests, and the delivery of the satellites' replies."""
 
-from collections.abc import Callable, Hashable
+from collections.abc import Callable, Hashable, Sequence
 from typing import Protocol, get_args
 
 from orbitmesh.protocol.environment import Environment
@@ -48,6 +48,9 @@ class RunOwner(Protocol):
 
     def handle_reply(self, satellite: int, reply: RunReply) -> None:
         """Take a reply from one of the lane's holders."""
+
+    def report_change(self, suspects: Sequence[int] = ()) -> None:
+        """Have the stream's requirements sent to the scheduler soon. suspects have failed the stream."""
 
     def record_progress(self, key: Hashable, count: int) -> None:
         """Postpone the progress timeout, if count is the maximum of key since the last token."""

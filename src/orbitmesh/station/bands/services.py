@@ -12,5 +12,9 @@ class BandServices(StationServices):
     runs: RunDirectory
     report_change: Callable[[Sequence[int]], None]
     """Has the requirements sent to the scheduler soon. Takes satellites that have failed."""
+    token_time_s: float
+    """The forecast for a typical lane."""
+    changed_keys: dict[int, None] = field(default_factory=dict)
+    """Of the generations whose requirements may differ from those that were last sent."""
     lost_satellites: set[int] = field(default_factory=set)
     """As the scheduler last reported them."""

@@ -7,10 +7,11 @@ from typing import ClassVar
 
 from orbitmesh.protocol.context import NodeContext
 from orbitmesh.protocol.decode_messages import Group
-from orbitmesh.protocol.scheduler_messages import Placements, StationRequirements
+from orbitmesh.protocol.scheduler_messages import CompleteListRequest, Placements
 from orbitmesh.protocol.streams import StreamError
 from orbitmesh.station.backend import StationServices
 from orbitmesh.station.bands.generation.generation import BandGeneration
+from orbitmesh.station.bands.requirement_changes import RequirementEncoder
 from orbitmesh.station.bands.run_directory import RunDirectory
 from orbitmesh.station.bands.scheduler.band_lanes import get_stream_limit
 from orbitmesh.station.bands.scheduler.row_budget import get_row_limit
@@ -44,7 +45,12 @@ class BandBackend:
         self._row_count_limit = self.max_row_count * len(directory.lanes) * len(plan.stages[0].members)
         self._host = SchedulerHost(environment, context, network, directory)
         runs = RunDirectory(environment, network)
-        self._services = BandServices(**vars(services), runs=runs, report_change=self._report_change)
+        assert context.group_model is not None
+        token_time_s = context.group_model.get_typical_token_time()
+        self._services = BandServices(
+            **vars(services), runs=runs, report_change=self._report_change, token_time_s=token_time_s
+        )
+        self._encoder = RequirementEncoder(environment.random)
         self._generations: dict[int, BandGeneration] = {}
         self._suspects: set[int] = set()
         self._is_report_due = False
@@ -55,6 +61,7 @@ class BandBackend:
         """A scheduler's report that no slot is free is valid until this time."""
         self._backlogged_scopes: tuple[str, ...] = ()
         network.subscribe(Placements, self._handle_placements)
+        network.subscribe(CompleteListRequest, self._handle_list_request)
 
     @staticmethod
     def find_scenario_error(context: NodeContext) -> StreamError | None:
@@ -67,7 +74,7 @@ class BandBackend:
             return False
         generation.start(self._services)
         self._generations[generation.key] = generation
-        self._report_change(())
+        generation.report_change()
         return True
 
     def is_full(self, generation: GenerationBase) -> bool:
@@ -141,6 +148,10 @@ class BandBackend:
                 generation.handle_losses(new_losses)
         self._report_change(())
 
+    def _handle_list_request(self, _station: int, request: CompleteListRequest) -> None:
+        self._encoder.record_request(request)
+        self._report_change(())
+
     def _report_change(self, suspects: Sequence[int]) -> None:
         self._suspects.update(suspects)
         if not self._is_report_due:
@@ -152,12 +163,16 @@ class BandBackend:
         if self._environment.now < self._hold_end_time:
             self._is_report_due = False  # The next heartbeat repeats the report.
             return
-        self._generations = {generation.key: generation for generation in self._list_running()}
-        streams = [generation.get_requirements() for generation in self._generations.values()]
+        changed = [self._generations[key] for key in self._services.changed_keys if key in self._generations]
+        self._services.changed_keys.clear()
+        ended_keys = [self._generations.pop(item.key).key for item in changed if item.is_stopped]
+        streams = [generation.get_requirements() for generation in changed if not generation.is_stopped]
         for stream in streams:
             stream.weight = self._services.accounts.get_limits(stream.scope).weight
             stream.stream_digest = zlib.crc32(self._generations[stream.key].stream_id.encode())
         suspects, lateness_s = tuple(sorted(self._suspects)), self._services.window.average_lateness_s
-        self._network.send(self._host.leader, StationRequirements(streams, suspects, lateness_s))
+        self._network.send(
+            self._host.leader, self._encoder.create_message(streams, ended_keys, suspects, lateness_s)
+        )
         self._suspects.clear()
         self._is_report_due = False

@@ -27,6 +27,8 @@ from orbitmesh.station.timeline import PhaseName, TimelineRecorder
 
 CONGESTION_WAIT_S = RUN_LEASE_S / 2
 """Waiting adds no load, and keeps the holders. A resume would copy every row to those of another slot."""
+CONTEXT_REPORT_STEP = 8
+"""The scheduler learns of a reply's first token, and then of every token that is this many later."""
 
 _logger = logging.getLogger(__name__)
 
@@ -62,6 +64,7 @@ class BandGeneration(GenerationBase):
     ) -> None:
         super().__init__(stream_id, request, generated_token_ids, listener, recorder)
         self.key = 0
+        """0 until start."""
         self.phase = Phase.WAITING
         self._placement: Placement | None = None
         self._ready_holders: tuple[int, ...] | None = None
@@ -70,6 +73,8 @@ class BandGeneration(GenerationBase):
         self._may_restart = True
         """False while the hosts are congested. A timeout is then no evidence of a loss."""
         self._has_decoded = False
+        self._is_settled = False
+        """Whether it decodes, and only a message, a new plan or the deadline of its token can change that."""
         self._replayed_positions = range(0)
         """Those of the known tokens that the present run decodes again."""
 
@@ -86,6 +91,10 @@ class BandGeneration(GenerationBase):
 
     def list_satellites(self) -> list[int]:
         return [*self._prefill.list_satellites(), *self._replicas.list_satellites()]
+
+    def break_cycles(self) -> None:
+        if hasattr(self, "_prefill"):
+            del self._replicas.remote, self._replicas, self._prefill
 
     def get_decoding_lane(self) -> Lane | None:
         return self.routes.route.lane if self.routes.route else None
@@ -146,7 +155,7 @@ class BandGeneration(GenerationBase):
             self._stalls.expect_repaired_token(self._environment.now, 0.0)
         elif any(member in satellites for group in self._placement.lane.groups for member in group):
             # The scheduler has no group without that member.
-            self._stalls.expect_repaired_token(self._environment.now, self._get_token_time())
+            self._stalls.expect_repaired_token(self._environment.now, self._services.token_time_s)
         self._advance_phase()
 
     @fail_on_exception
@@ -158,7 +167,7 @@ class BandGeneration(GenerationBase):
             and self._is_credit_due(self.routes.end_position)
         ):
             if self._is_out_of_credit():
-                self._stalls.expect_token(self._environment.now, 2 * self._get_token_time())
+                self._stalls.expect_token(self._environment.now, 2 * self._services.token_time_s)
             self.routes.extend_credit(self._get_credit_limit())
 
     @fail_on_exception
@@ -175,9 +184,13 @@ class BandGeneration(GenerationBase):
             return False
         return self._stalls.is_run_stalled(self._environment.now - extension_s)
 
+    def is_check_due(self, now: float) -> bool:
+        return not self._is_settled or now > self._stalls.get_next_deadline()
+
     @fail_on_exception
     def check_deadlines(self, may_restart: bool) -> None:
         now, is_decoding = self._environment.now, self.phase is Phase.DECODING
+        self._record_change()
         if self._placement is None:
             if now > self._start_time + MAX_QUEUE_TIME_S:
                 self.fail(StreamError("overloaded", "Every lane is at capacity. Retry later."))
@@ -192,6 +205,7 @@ class BandGeneration(GenerationBase):
         if may_restart and self.needs_recovery(self._services.window.host_delay_s):
             self._restart_run()
         elif is_decoding and self._replicas.is_settled(self._placement):
+            self._is_settled = may_restart and not self._replicas.awaits_replies()
             return
         self._advance_phase()
 
@@ -210,6 +224,10 @@ class BandGeneration(GenerationBase):
         elif isinstance(reply, HolderAbsent | RowsHeld):
             self._replicas.handle_reply(satellite, reply)
         self._advance_phase()
+
+    def report_change(self, suspects: Sequence[int] = ()) -> None:
+        self._record_change()
+        self._services.report_change(suspects)
 
     def record_progress(self, key: Hashable, count: int) -> None:
         if self.progress.record_count(key, count):
@@ -242,19 +260,22 @@ class BandGeneration(GenerationBase):
             # The members have compared it with the known one.
             self.record_progress("replay", report.token.sequence_number)
             self._pass_start_time = now
-            self._stalls.expect_token(now, self._get_token_time())
+            self._stalls.expect_token(now, self._services.token_time_s)
         elif self._receive_token(report.token, now, self._services.context.model.eos_token_ids):
             self._pass_start_time = now
-            self._stalls.expect_token(now, self._get_token_time())
+            self._stalls.expect_token(now, self._services.token_time_s)
+            if (len(self.token_ids) - len(self.request.prompt_token_ids)) % CONTEXT_REPORT_STEP == 1:
+                self._services.changed_keys[self.key] = None
             if report.absent_members:
-                self.routes.renew_route(self._get_token_time())
+                self.routes.renew_route(self._services.token_time_s)
+
+    def _record_change(self) -> None:
+        """Have the next tick check the generation, and the next report to the scheduler include it."""
+        self._is_settled = False
+        self._services.changed_keys[self.key] = None
 
     def _is_out_of_credit(self) -> bool:
         return len(self.token_ids) > self.routes.end_position
-
-    def _get_token_time(self) -> float:
-        assert self._services.context.group_model is not None
-        return self._services.context.group_model.get_typical_token_time()
 
     def _enter_phase(self, phase: Phase) -> None:
         assert phase in TRANSITIONS[self.phase], f"{self.phase} cannot become {phase}"
@@ -262,7 +283,7 @@ class BandGeneration(GenerationBase):
         self.record_event(PHASE_NAMES[phase])
         self._replicas.reset_failures(keeps_failed_source=phase is Phase.PREFILLING)
         self._stalls.expect_progress(self._environment.now)
-        self._services.report_change(())
+        self.report_change()
 
     def _enter_first_phase(self) -> None:
         """Start with the first phase that the stream's rows require."""
@@ -288,6 +309,7 @@ class BandGeneration(GenerationBase):
         placement = self._placement
         if self.is_stopped or placement is None:
             return
+        self._record_change()
         if self._replicas.recover_failed_source(placement):
             self._restart_prefill()
         if self._prefill.repair_job(placement) and self.phase is Phase.COPYING:
@@ -379,7 +401,7 @@ class BandGeneration(GenerationBase):
             lane = previous.lane
         if ready != self._ready_holders:
             self._ready_holders = ready
-            self._services.report_change(())
+            self.report_change()
         holders, replica = self._replicas.list_holders(), self._replicas.remote.get_route()
         self.routes.set_route(lane, plans[lane.band], holders, self._get_credit_limit(), replica)
         if previous is None:
@@ -422,11 +444,13 @@ class BandGeneration(GenerationBase):
         self._prefill.close_job()
         self.record_progress("first_pass", len(self.token_ids))
         self._pass_start_time = now
-        self._stalls.expect_token(now, 2 * self._get_token_time())
+        self._stalls.expect_token(now, 2 * self._services.token_time_s)
 
     @fail_on_exception
     def _release_rows(self) -> None:
+        if self.key:
+            self._record_change()
         if self.phase is not Phase.WAITING:
             self._prefill.suspend_job()
             self._replicas.close_run(self.routes.route)
-            self._services.report_change(())
+            self.report_change()

@@ -53,6 +53,10 @@ class RemoteReplica:
         if lane:
             self._start_copy(lane, get_source())
 
+    @property
+    def is_copying(self) -> bool:
+        return self._run is not None and self.state is ReplicaState.COPYING
+
     def check_replies(self, may_time_out: bool) -> None:
         if self._run and self.state is ReplicaState.COPYING:
             self._run.check_replies(self._services.window.host_delay_s, False, may_time_out)
@@ -108,4 +112,4 @@ class RemoteReplica:
             self.state = ReplicaState.COMPLETE
             self._handle_completion()
         if self.state is not previous:
-            self._services.report_change(())
+            self._owner.report_change()

@@ -87,6 +87,10 @@ class KvReplicaSet:
         """Return whether update_holders has nothing to do for a decoding stream."""
         return self._lane.is_settled(placement) and placement.replica == self.remote.lane
 
+    def awaits_replies(self) -> bool:
+        """Return whether check_replies has a request to repeat for a decoding stream."""
+        return self.remote.is_copying or any(holder.is_pending for holder in self._lane.run.holders.values())
+
     def find_refused_layers(self, placement: Placement, row_count: int) -> set[int]:
         """Return the layers that source lacked in a member's copy of at least row_count rows."""
         return self._lane.find_refused_layers(placement, row_count)
@@ -163,7 +167,7 @@ class KvReplicaSet:
         if failed := self._lane.run.check_replies(window.host_delay_s, not is_decoding, may_time_out):
             # Other streams would leave a suspect, so it must have had a fair chance to reply.
             has_evidence = services.network.has_usable_link and not window.is_recently_congested
-            services.report_change(failed if has_evidence else ())
+            self._owner.report_change(failed if has_evidence else ())
 
     def handle_reply(self, satellite: int, reply: RowsHeld | HolderAbsent) -> None:
         if isinstance(reply, HolderAbsent):
@@ -178,7 +182,7 @@ class KvReplicaSet:
         """A satellite without memory for this stream still serves the others."""
         if reply.is_memory_full:
             self.full_satellites.add(satellite)
-        self._services.report_change(() if reply.is_memory_full else [satellite])
+        self._owner.report_change(() if reply.is_memory_full else [satellite])
 
     def record_computed_rows(self, source: RowSource) -> None:
         """Take the output of a prefill, which includes the rows of the present source."""

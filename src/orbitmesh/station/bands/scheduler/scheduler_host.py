@@ -5,15 +5,14 @@ import math
 from collections.abc import Iterator
 from functools import partial
 
-from msgspec.structs import replace
-
 from orbitmesh.placement.plan import Stage
 from orbitmesh.protocol.context import NodeContext
 from orbitmesh.protocol.environment import Environment
 from orbitmesh.protocol.link_messages import LINK_REPORT_INTERVAL_S, LinkReport, LinkReportAcknowledgement
-from orbitmesh.protocol.scheduler_messages import Placements, StationRequirements
+from orbitmesh.protocol.scheduler_messages import CompleteListRequest, Placements, StationRequirements
 from orbitmesh.routing.network import Network
 from orbitmesh.routing.outages import OutageNotices
+from orbitmesh.station.bands.requirement_changes import RequirementDecoder
 from orbitmesh.station.bands.scheduler.fleet_view import REFRESH_INTERVAL_S
 from orbitmesh.station.bands.scheduler.scheduler import BandScheduler
 from orbitmesh.station.bands.scheduler.silence_filter import SilenceFilter
@@ -59,8 +58,9 @@ class SchedulerHost:
         self._is_scheduled = False
         self._pass: Iterator[None] | None = None
         """The rest of the scheduler's present pass."""
-        self._requirements: dict[int, StationRequirements] = {}
-        """By station, the latest that have arrived since the start of that pass."""
+        self._decoders: dict[int, RequirementDecoder] = {}
+        self._reporting_stations: dict[int, None] = {}
+        """Those whose requirements have arrived since the start of that pass."""
         self._outages = OutageNotices(environment, context, network)
         self._silences = SilenceFilter(environment, self._record_links)
         self._direct_reports: dict[int, tuple[float, LinkReport]] = {}
@@ -108,12 +108,14 @@ class SchedulerHost:
         if self._scheduler:
             self._station_times[station] = self._environment.now
             self._sent_placements.pop(station, None)
-            self._queue_requirements(station, message)
+            if station not in self._decoders:
+                self._decoders[station] = RequirementDecoder()
+            if request := self._decoders[station].record_message(message):
+                self._network.send(station, request)
+            self._queue_requirements(station)
 
-    def _queue_requirements(self, station: int, message: StationRequirements) -> None:
-        if previous := self._requirements.get(station):
-            message = replace(message, suspects=previous.suspects + message.suspects)
-        self._requirements[station] = message
+    def _queue_requirements(self, station: int) -> None:
+        self._reporting_stations[station] = None
         self._request_schedule()
 
     def _send_heartbeats(self) -> None:
@@ -128,14 +130,18 @@ class SchedulerHost:
                 self._context, self._directory.lanes, self._directory.draining_lanes, environment.random, now
             )
             self._start_time = self._refresh_time = self._review_time = now
-            self._requirements.clear()
+            self._decoders.clear()
+            self._reporting_stations.clear()
+            for station in self._context.nodes.stations:
+                self._network.send(station, CompleteListRequest())
             self._repeat_silences(environment.node_id)
         if now >= self._refresh_time + REFRESH_INTERVAL_S - HEARTBEAT_INTERVAL_S / 2:
             self._refresh_time = now
             self._scheduler.view.refresh_links(now)
         for station in [key for key, time in self._station_times.items() if now > time + STATION_TIMEOUT_S]:
             del self._station_times[station]
-            self._queue_requirements(station, StationRequirements([], ()))
+            self._decoders[station] = RequirementDecoder()
+            self._queue_requirements(station)
         self._outages.announce_outage(self._scheduler.view.find_silent_satellites())
         for station in self._context.nodes.stations:
             self._network.send(station, self._scheduler.create_message(station, {}))
@@ -168,8 +174,9 @@ class SchedulerHost:
         self._pass = None
 
     def _create_pass(self, scheduler: BandScheduler, now: float) -> Iterator[None]:
-        for station in list(self._requirements):
-            scheduler.record_requirements(station, self._requirements.pop(station), now)
+        for station in list(self._reporting_stations):
+            del self._reporting_stations[station]
+            scheduler.record_requirements(station, self._decoders[station].take_requirements(), now)
             yield
         scheduler.record_drains(self._directory.drained_nodes)
         review_s = REVIEW_INTERVAL_S / len(self._directory.lanes)
