@@ -63,6 +63,8 @@ class Network:
         self.intercept_payload: Callable[[bytes], bool] | None = None
         """For the simulator, which sees each payload for this node first, and returns True to take it."""
         self._batches = GroundBatches(environment, len(context.nodes.stations) - 1)
+        self.relay_station: int | None = None
+        """While set, this station's messages to satellites go up there. They must have no tensors."""
         self.subscribe(Bundle, self._unpack_bundle)
         self.subscribe(MessageBatch, self._unpack_batch)
 
@@ -95,6 +97,9 @@ class Network:
         payload = encode_message(message)
         if self._is_terrestrial(destination):
             self._batches.send_payload(destination, payload, is_lazy)
+            return
+        if self.relay_station is not None:
+            self.send(self.relay_station, Bundle({destination: payload}))
             return
         extra_bytes = message.get_extra_bytes(self._costs)
         is_lazy = is_lazy or is_bulk or isinstance(message, LazyMessage)

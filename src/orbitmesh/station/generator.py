@@ -242,10 +242,27 @@ class Generator:
         else:
             generation.fail(StreamError("overloaded", HOST_OVERLOAD_MESSAGE))
 
+    def _check_links(self, backend: GenerationBackend) -> None:
+        """Without a link, end the generations, whose streams then ask other stations to continue."""
+        self._outage.update_state(backend.get_lost_satellites())
+        if not (self._outage.can_delegate and self._running):
+            return
+        backend.hold_slots()
+        # A run that is not closed would use the lane until its credit ends.
+        self._network.relay_station = self._outage.get_relay_station()
+        try:
+            for generation in self._running:
+                if not generation.is_stopped:
+                    generation.fail(NO_LINK)
+        finally:
+            self._network.relay_station = None
+
     def _run_tick(self) -> None:
         self._environment.call_at(self._environment.now + TICK_INTERVAL_S, self._run_tick)
         if self._backend is None and self._directory.lanes:
             self._backend = self._backend_type(self._services)
+        if self._backend:
+            self._check_links(self._backend)
         if not self.is_drained:
             self._last_service_time = self._environment.now
         self._check_generations()

@@ -12,6 +12,7 @@ from orbitmesh.protocol.accounts import AccountTable
 from orbitmesh.protocol.checksums import DamagedValueError
 from orbitmesh.protocol.context import NodeContext
 from orbitmesh.protocol.environment import Cancellable, Environment
+from orbitmesh.protocol.stream_messages import GenerationAdmitted
 from orbitmesh.protocol.streams import RequestPredicate, StreamError, StreamListener, StreamRequest
 from orbitmesh.protocol.transactions import Transaction, TransactionResult
 from orbitmesh.routing.network import Network
@@ -19,6 +20,7 @@ from orbitmesh.station.streams.active_stream import ActiveStream
 from orbitmesh.station.streams.claims import ClaimTable
 from orbitmesh.station.streams.connection import StreamConnection
 from orbitmesh.station.streams.creation import StreamCreation
+from orbitmesh.station.streams.delegation import DelegationServer
 from orbitmesh.station.streams.entries import StreamEntries
 from orbitmesh.station.streams.errors import STREAM_NOT_FOUND, report_exception
 from orbitmesh.station.streams.format_migration import FormatMigration
@@ -73,6 +75,8 @@ class StreamManager:
         RetentionSweeper(environment, lease, clocks, context.scenario.service.retention_s)
         UsageSettler(environment, lease)
         UsageReader(environment, accounts, self._committer.set_cluster_stream_count)
+        DelegationServer(self._services, self, network)
+        network.subscribe(GenerationAdmitted, self._handle_remote_admission)
         environment.call_at(environment.now, self._check_timeouts)
 
     @property
@@ -228,6 +232,10 @@ class StreamManager:
 
     def _list_claims(self) -> dict[str, int | None]:
         return {key: stream.get_claim() for key, stream in self._streams.items() if stream.has_claim}
+
+    def _handle_remote_admission(self, _station: int, message: GenerationAdmitted) -> None:
+        if (stream := self._streams.get(message.stream_id)) and stream.get_claim() is None:
+            stream.handle_admitted()
 
     def _handle_claim_change(self, stream_id: str, error: StreamError | None) -> None:
         if stream := self._streams.get(stream_id):
