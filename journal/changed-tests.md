@@ -195,8 +195,6 @@ Generations, omitted hosts, learners, restores in place and the release of an `I
 
 ## Prefill pipelines
 
-Except for the etcd test at the end, these tests are at e850929, and [not in the product](pipeline-overload.md).
-
 The [independent tester](pipeline-check.md) read the changes to the band and fault tests from 33887d5 to fbaf4fe. It ran the earlier workloads on the new code, and removed eight guards, one at a time, to see whether a test fails.
 
 | Test | Finding | On fbaf4fe |

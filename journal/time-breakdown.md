@@ -67,7 +67,7 @@ After the move to packages and the fixes of the store and the API (f287b02), one
 
 ## With standing pipelines (0f43158)
 
-This code is [not in the product](pipeline-overload.md). The two commits ran alternately on one 32-core machine, on real processes, for 300 s instead of 360.
+The two commits ran alternately on one 32-core machine, on real processes, for 300 s instead of 360.
 The three runs had the seeds 11, 12 and 13, and started 0, 1,000 and 2,000 s into the orbit. No token was wrong in any.
 
 | | 6d5362c | Pipelines |

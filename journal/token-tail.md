@@ -106,8 +106,6 @@ The main job had not ended after 18 minutes on a busy host. Its profile is flat:
 
 ## Slides that outlast their cause
 
-The code of this section and the following ones is at e850929, and [not in the product](pipeline-overload.md).
-
 With the main job on real processes, p99.9 was over 1 s, and most of those gaps had no event at the station. I traced each pass in the simulator: all of `lumara`,
 with lanes in three bands only, prompts of 3 tokens and no pauses, so that one core simulates 100 s in 3 minutes. At 19 streams per band, 22 of 10,443 gaps exceeded 700 ms:
 14 after a slide, 4 on a detour, 3 after a share's timeout and 1 after a move. Dropped packets were a suspect, but none reached its hop limit. The traces of this and the following loads showed these mechanisms:

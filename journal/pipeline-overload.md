@@ -1,0 +1,54 @@
+# Prefill pipelines under overload
+
+Figures are measured on real processes, on `lumara`, one run each, unless they say otherwise.
+
+## The problem
+
+The [standing pipelines](standing-pipelines.md) halved the median first token of the main job. Their first `surge` at full size came only after everything was built on them, and it collapsed:
+337 tokens/s and 5,078 errors, where the timetable served 576 tokens/s on the same machine. The fluid model and the small shells had all passed it. f287b02 removed the pipelines (complete at e850929),
+and 10dc27c brought them back.
+
+**The lesson:** a model without frames or a host cannot show a cost per message. Run the overload at full size before building on a design.
+
+## What happens
+
+The short surge below shows it in two minutes: 400 sessions that start within 45 s, and four times as many from 55 s. At 10dc27c, with `time_scale` 2 on 20 cores, and rates per emulated second:
+
+| Time (s) | Prompts with workers | Pipelines' boards | Stops moved per s, times their prompts | Relayed packets per s | Stop operations per s | p99 lateness (ms) | Restarts so far |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 30 | 47 | 481 | 150 | 161,000 | 24,800 | 2 | 0 |
+| 48 | 79 | 289 | 370 | 287,000 | 15,800 | 15 | 0 |
+| 66 | 132 | 192 | 1,570 | 430,000 | 10,100 | 38 | 2 |
+| 96 | 127 | 128 | 2,240 | 562,000 | 3,300 | 151 | 86 |
+| 133 | 188 | 260 | 1,850 | 623,000 | 6,000 | 165 | 137 |
+
+1. **Admission overshot.** Each `Placements` message gave a station its whole offer again, and the scheduler seated whatever arrived. 106 prompts came in 6 s.
+2. **A prompt costs messages while it waits.** Each has its own plan. A moved stop sends that plan to up to four satellites, and its new owner copies the rows. That cost is the rate of moves times the prompts per pipeline.
+3. **Admitted streams take the spares,** so pipelines close, and their prompts move all their stops. The remaining pipelines then have more prompts each.
+4. **Those messages saturate the stations and the relays near them.** Passes time out and lanes move, which moves more stops. The median lateness stayed low, so no congestion window closed.
+
+About half of the prompts had no unstarted position. They were queued inside the pipelines, where the predicted wait hardly counted them.
+
+## Options
+
+| Option | Result | Verdict |
+| --- | --- | --- |
+| Count each prompt as more work | Still collapsed | No |
+| Offer no slot above 66 prompts | Still collapsed | No: all three left the overshoot |
+| Do not lend a waiting prompt's seat to the pipelines | Still collapsed | No |
+| **The scheduler admits each prompt, up to 8 unfinished ones per pipeline** (10ed9c9) | See below | Chosen |
+| Admitted prompts wait without a plan | Not built | A prompt without progress must end within 10 s, so this would add at most 6 s of queue. Counting a queue's advance as progress would weaken that promise |
+| One plan per pipeline instead of one per prompt | Not built | It removes the plans, but not the copies of the rows |
+
+The offer now only limits the requests that wait at the scheduler. They hold nothing, and get a 429 after 3 s. The limit follows the keys' weights as the predicted wait does, and falls on a late host.
+
+The same short surge with that change, which ended 15 s earlier. Other work took most of the host's CPU from 45 to 75 s, by accident, which also tested a starved host:
+
+| | 10dc27c | 10ed9c9 |
+| --- | --- | --- |
+| Prompts with workers during the surge | 78 to 188 | 24 to 48 |
+| Relayed packets per s | 229,000 to 623,000 | 86,000 to 198,000 |
+| Tokens/s | 469 | 580 |
+| CPU per token (ms) | 58 | 29 |
+| First token p50 / p99 (s) | 31 / 134 | 10 / 36 |
+| Errors of admitted connections | 181 | 21, all between 56 and 77 s |
