@@ -3,6 +3,7 @@
 import pytest
 
 from orbitmesh.protocol.kv_messages import RESERVED_REPLY_ROW_COUNT
+from orbitmesh.scenario.settings import ServiceSettings
 from tests.support.mesh_client import create_token_ids, open_stream
 from tests.support.mesh_cluster import create_lane, start_mesh
 
@@ -51,5 +52,16 @@ def test_stream_that_outgrows_the_memory_gets_a_retryable_error_and_resumes(tiny
 
 @pytest.mark.parametrize("layout", ["lanes", "bands"])
 def test_prompt_fills_the_default_limit(tiny_model, layout):
-    cluster = start_mesh(tiny_model, None, f"service.layout={layout}", *FAST_BOARD)
-    open_stream(cluster, create_token_ids(4093), 3).check_reply()
+    limit = ServiceSettings().context_limit
+    cluster = start_mesh(
+        tiny_model, None, f"service.layout={layout}", *FAST_BOARD, f"service.context_limit={limit}"
+    )
+    open_stream(cluster, create_token_ids(limit - 3), 3).check_reply()
+
+
+def test_predicted_token_time_grows_up_to_the_default_limit(tiny_model):
+    limit = ServiceSettings().context_limit
+    model = start_mesh(
+        tiny_model, None, "service.layout=bands", f"service.context_limit={limit}"
+    ).context.group_model
+    assert model.get_typical_token_time(2, limit) > model.get_typical_token_time(2, limit - 256)

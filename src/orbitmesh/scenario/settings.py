@@ -189,7 +189,7 @@ class GroundSettings(Section):
 
 
 class ServiceSettings(Section):
-    context_limit: int = Field(default=4096, ge=2)
+    context_limit: int = Field(default=7168, ge=2)
     retention_s: PositiveFloat = 3600.0
     prefix_cache_s: NonNegativeFloat = 600.0
     on_time_base_s: NonNegativeFloat = 3.0
