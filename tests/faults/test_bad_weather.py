@@ -139,3 +139,18 @@ def test_key_limit_counts_each_stream_once(tiny_model):
     refused.wait_for_end(4)
     assert (refused.error.code, refused.stream_id) == ("rate_limit_exceeded", None)
     assert admitted.tokens and not (admitted.end_time or running.end_time)
+
+
+def test_resumes_inherit_the_slots_of_a_lost_station(tiny_model):
+    def get_lanes(stations):
+        streams = (item for status in cluster.get_statuses(stations).values() for item in status["streams"])
+        return {item["id"]: item["lane"] for item in streams if item["state"] == "decoding"}
+
+    cluster = start_mesh(tiny_model, None, *BANDS)
+    streams = [open_stream(cluster, create_token_ids(20, seed), 200) for seed in range(8)]
+    for stream in streams:
+        stream.wait_for_tokens(3)
+    expected_lanes = get_lanes(cluster.nodes.stations[:1])
+    cut_station(cluster, 0)
+    cluster.wait_until(lambda: len(get_lanes(cluster.nodes.stations[1:])) == len(streams), 2)
+    assert get_lanes(cluster.nodes.stations[1:]) == expected_lanes

@@ -94,6 +94,13 @@ class LaneAllocator:
             self._stale_bands.add(lane.band)
         stream.update_placement(self._view)
 
+    def transfer_slot(self, predecessor: ScheduledStream, stream: ScheduledStream) -> None:
+        """Give stream the slot and the replica of its earlier generation, and remove that."""
+        assert predecessor.lane is not None
+        stream.lane, stream.replica = predecessor.lane, predecessor.replica
+        stream.lane.streams.append(stream)
+        self.remove_stream(predecessor)
+
     def remove_stream(self, stream: ScheduledStream) -> None:
         for lane in (stream.lane, stream.next_lane):
             self._leave_lane(stream, lane)

@@ -1,6 +1,7 @@
 """Places every station's streams on lanes and their prompts on workers. It has no I/O and only soft state."""
 
 from collections.abc import Callable, Container, Iterator, Mapping
+from itertools import chain
 from random import Random
 
 import numpy as np
@@ -116,9 +117,26 @@ class BandScheduler:
             if stream.placement and stream.placement != stream.requirements.placement
         }
 
+    def _find_predecessor(self, station: int, requirements: StreamRequirements) -> ScheduledStream | None:
+        """Return another station's decoding generation of the stream, whose slot has all the rows."""
+        if not requirements.is_resume or requirements.prefill_count or requirements.stream_digest is None:
+            return None
+        for stream in chain(*(streams.values() for key, streams in self._streams.items() if key != station)):
+            other = stream.requirements
+            if (other.stream_digest, other.scope) == (requirements.stream_digest, requirements.scope):
+                lane = stream.lane.message if stream.lane and not stream.lane.is_failover else None
+                if lane and other.ready_holders and self.view.get_usable()[list(chain(*lane.groups))].all():
+                    return stream
+        return None
+
     def _adopt_stream(self, station: int, requirements: StreamRequirements, now: float) -> ScheduledStream:
         """Continue with an earlier scheduler's placement, if all its satellites are in the cell."""
         stream, placement = ScheduledStream(station, requirements), requirements.placement
+        if placement is None and (predecessor := self._find_predecessor(station, requirements)):
+            self._allocator.transfer_slot(predecessor, stream)
+            del self._streams[predecessor.station][predecessor.requirements.key]
+            self._cell.budget.remove_stream(predecessor.requirements.key)
+            self._cell.budget.release_earlier_generations(requirements)
         stream.failover_count = placement.failover_count if placement else 0
         if (
             placement
