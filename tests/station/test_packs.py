@@ -1,10 +1,19 @@
 """A block of tokens becomes one value, and no reader, late request or other station can tell."""
 
+import base64
+import gzip
+import json
+
+import msgspec
 import pytest
 
+from orbitmesh.protocol.streams import Token
+from orbitmesh.protocol.transactions import Transaction
 from orbitmesh.station.streams import entries
 from orbitmesh.station.streams.entries import BLOCK_TOKEN_COUNT
-from tests.support.stream_cluster import FakeStation, StreamCluster, create_request
+from tests.station.test_settler import read_settled_counts
+from tests.support.released_directories import DATA_DIRECTORY
+from tests.support.stream_cluster import REPLY, FakeStation, StreamCluster, create_request
 
 TOKEN_COUNT = 2 * BLOCK_TOKEN_COUNT + 50
 
@@ -176,3 +185,22 @@ def test_lost_stations_and_unknown_outcomes_leave_one_token_sequence(seed):
             "generation_stalled",
         )
         assert client.tokens == [final.tokens[token.sequence_number] for token in client.tokens]
+
+
+def test_streams_and_usage_of_74abcb6_open_and_continue_into_a_pack():
+    fixture = json.loads(gzip.decompress((DATA_DIRECTORY / "release-74abcb6/streams.json.gz").read_bytes()))
+    cluster, streams = StreamCluster(retention_s=1e10), fixture["streams"]
+    writes = {key: base64.b64decode(value) for key, value in fixture["entries"].items()}
+    cluster.store.execute([Transaction(writes=writes)])
+    station = create_station(cluster)
+    clients = {name: station.resume_stream(stream["id"]) for name, stream in streams.items()}
+    cluster.run_for(15)
+    repeat = station.create_stream(create_request(200, idempotency_key="suspended", body_digest="suspended"))
+    cluster.run_for(1)
+    for name, client in clients.items():
+        expected_tokens = msgspec.convert(streams[name]["tokens"], list[Token])
+        assert client.tokens[: len(expected_tokens)] == expected_tokens
+        assert "".join(client.texts) == REPLY[: len(client.tokens)]
+    assert [each.ending for each in clients.values()] == [("length", 10), ("cancelled", 105), ("length", 200)]
+    assert (repeat.tokens, count_keys(cluster, repeat.stream_id)) == (clients["suspended"].tokens, (1, 0))
+    assert read_settled_counts(cluster) == (3, 10 + 105 + 200)
