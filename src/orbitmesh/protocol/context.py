@@ -35,7 +35,7 @@ class NodeContext:
     """Set if the placement has bands, as is previews."""
     previews: FloatArray | None = None
     host_indexes: tuple[int, ...] = ()
-    """By satellite, the host that runs it. Empty for one host."""
+    """By satellite, the host that runs it. Empty in the simulator."""
 
 
 def get_context_limit(context: NodeContext) -> int:

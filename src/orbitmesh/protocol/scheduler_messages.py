@@ -65,6 +65,8 @@ class StreamRequirements(msgspec.Struct, array_like=True, gc=False):
     replica_id: int = -1
     """The lane id of the latest replica that the station has started."""
     replica_state: ReplicaState = ReplicaState.FAILED
+    replica_anchor: int = -1
+    """The first satellite of the replica of its prefix or of its earlier generation, or -1."""
 
     @property
     def reserved_count(self) -> int:

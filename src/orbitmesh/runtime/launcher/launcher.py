@@ -74,6 +74,8 @@ def run_launcher(scenario: Scenario, options: LaunchOptions) -> None:
         state.manifest.preloaded_digest = INCOMPLETE_PRELOAD
     nodes = deployment.context.nodes
     layout = create_layout(scenario, deployment.initial_plan, options, store)
+    host_indexes = tuple(layout.hosts.index(layout.node_hosts[key]) for key in nodes.satellites)
+    deployment = replace(deployment, context=replace(deployment.context, host_indexes=host_indexes))
     with convert_full_disk_error(options.state_directory):
         prepare_store_files(layout, options, state)
         ports = HostPorts(nodes, layout, options, state)

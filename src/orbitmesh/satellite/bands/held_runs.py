@@ -292,7 +292,7 @@ class HeldRuns:
         for handler in self.close_handlers:
             handler(run)
         self._transfers.review_waiting_requests(run.request.stream_id)
-        self._leases.release_stream(run.stream, is_handover)
+        self._leases.release_stream(run.stream, is_handover, is_spare=run.request.is_replica)
 
     def _drop_runs(self) -> None:
         """The runs and rows belong to the previous model."""

@@ -16,7 +16,7 @@ LEASE_RENEWAL_S: Final = RUN_LEASE_S / 3
 """A station repeats the requests of a run without traffic this often."""
 HANDOVER_CACHE_S: Final = 15.0
 SPARE_CACHE_S: Final = 90.0
-"""How long the second member of a fixed lane's stage keeps its copy."""
+"""How long a replica, or the second member of a fixed lane's stage, keeps its copy."""
 SWEEP_INTERVAL_S: Final = 5.0
 COPY_REPORT_INTERVAL_S: Final = 0.5
 

@@ -129,6 +129,7 @@ class BandGeneration(GenerationBase):
             full_satellites=tuple(sorted(self._replicas.full_satellites)),
             replica_id=remote.lane.lane_id if remote.lane else -1,
             replica_state=remote.state,
+            replica_anchor=remote.anchor,
         )
 
     @fail_on_exception

@@ -1,5 +1,6 @@
 """A station's side of a stream's replica in another band: its run, its first copy and its state."""
 
+import math
 from collections.abc import Callable
 from itertools import chain
 
@@ -7,7 +8,9 @@ from orbitmesh.protocol.decode_messages import Lane, ReplicaRoute
 from orbitmesh.protocol.environment import MAX_LATENESS_S
 from orbitmesh.protocol.holder_messages import MAX_REPLICA_LATENESS_S, HolderAbsent
 from orbitmesh.protocol.kv_messages import RowSource
+from orbitmesh.protocol.prefix_messages import StreamLocation
 from orbitmesh.protocol.scheduler_messages import ReplicaState
+from orbitmesh.satellite.kv.run_lease import HANDOVER_CACHE_S
 from orbitmesh.station.bands.kv.holder_set import HolderSet
 from orbitmesh.station.bands.run_directory import RunOwner, RunReply
 from orbitmesh.station.bands.services import BandServices
@@ -23,19 +26,26 @@ class RemoteReplica:
         self,
         services: BandServices,
         owner: RunOwner,
-        earlier_lane: Lane | None,
+        location: StreamLocation | None,
         handle_completion: Callable[[], None],
     ) -> None:
-        """earlier_lane is the complete replica of an earlier generation of the stream."""
-        self.lane = earlier_lane
-        self.state = ReplicaState.COMPLETE if earlier_lane else ReplicaState.FAILED
+        """location has the rows of the stream's earlier generation, or of its prefix."""
+        earlier_lane = location.replica if location else None
+        self.anchor = earlier_lane.groups[0][0] if earlier_lane else -1
+        """See StreamRequirements.replica_anchor."""
+        self.lane: Lane | None = None
+        """The latest that the scheduler has named, with its state."""
+        self.state = ReplicaState.FAILED
         self._services = services
         self._owner = owner
         self._handle_completion = handle_completion
         self._run: HolderSet | None = None
+        self._complete_lane = earlier_lane if location and location.stream_id == owner.stream_id else None
+        self._expiry_time = math.inf
 
     def get_complete_lane(self) -> Lane | None:
-        return self.lane if self.state is ReplicaState.COMPLETE else None
+        """Return the last replica that became complete, for as long as its satellites cache the rows."""
+        return self._complete_lane if self._services.environment.now < self._expiry_time else None
 
     def get_route(self) -> ReplicaRoute | None:
         return ReplicaRoute(self._run.run_id, self.lane.groups) if self._run and self.lane else None
@@ -45,8 +55,9 @@ class RemoteReplica:
 
     def follow_placement(self, lane: Lane | None, get_source: Callable[[], RowSource]) -> None:
         """Replace the replica by one on lane. get_source returns the holders of the decoding stream."""
-        is_host_late = self._services.window.get_load() > MAX_REPLICA_LATENESS_S / MAX_LATENESS_S
-        if lane == self.lane or (lane and is_host_late):
+        if lane == self.lane:
+            return
+        if lane and self._services.window.get_load() > MAX_REPLICA_LATENESS_S / MAX_LATENESS_S:
             return
         self.close_run()
         self.lane = lane
@@ -64,20 +75,24 @@ class RemoteReplica:
 
     def take_source(self) -> RowSource:
         """Return the complete replica as a source of all rows. It serves one attempt to recover."""
-        assert self.lane is not None
-        self.state = ReplicaState.FAILED
-        plan = self._services.directory.lanes[self.lane.band]
+        lane, self._complete_lane = self._complete_lane, None
+        assert lane is not None
+        if lane == self.lane:
+            self.state = ReplicaState.FAILED
+        plan = self._services.directory.lanes[lane.band]
         holders = {
             layer: group
-            for stage, group in zip(plan.stages, self.lane.groups, strict=True)
+            for stage, group in zip(plan.stages, lane.groups, strict=True)
             for layer in plan.get_attention_layers(stage)
         }
         return RowSource(self._owner.stream_id, len(self._owner.token_ids) - 1, holders)
 
     def close_run(self, keeps_rows: bool = False) -> None:
+        """With keeps_rows, the replica of a next turn or a resume copies only the later rows."""
         if self._run:
             self._run.close(self.list_satellites() if keeps_rows else ())
         self._run = None
+        self._expiry_time = min(self._expiry_time, self._services.environment.now + HANDOVER_CACHE_S)
 
     def _start_copy(self, lane: Lane, source: RowSource) -> None:
         """The rows take the long route to one satellite of each pair, which passes each frame on."""
@@ -96,10 +111,11 @@ class RemoteReplica:
 
     def _handle_reply(self, _satellite: int, reply: RunReply) -> None:
         assert self._run is not None
-        holder = self._run.holders.get(reply.satellite) if isinstance(reply, HolderAbsent) else None
-        # A write can overtake the request.
-        if isinstance(reply, HolderAbsent) and holder and not holder.is_pending:
-            self._run.record_failure(reply.satellite)
+        if isinstance(reply, HolderAbsent):
+            holder = self._run.holders.get(reply.satellite)
+            # A write can overtake the request.
+            if holder and not holder.is_pending:
+                self._run.record_failure(reply.satellite)
         self._update_state()
 
     def _update_state(self) -> None:
@@ -110,6 +126,7 @@ class RemoteReplica:
             self.close_run()
         elif self.state is ReplicaState.COPYING and not any(holder.is_pending for holder in holders):
             self.state = ReplicaState.COMPLETE
+            self._complete_lane, self._expiry_time = self.lane, math.inf
             self._handle_completion()
         if self.state is not previous:
             self._owner.report_change()

@@ -36,9 +36,9 @@ class KvReplicaSet:
         self._has_run = False
         self._lane: LaneHolders
         match = services.prefixes.find_rows(owner.stream_id, owner.request, owner.token_ids)
-        is_own = match is not None and match.location.stream_id == owner.stream_id
-        earlier_replica = match.location.replica if match and is_own else None
-        self.remote = RemoteReplica(services, owner, earlier_replica, self._announce_replica)
+        self.remote = RemoteReplica(
+            services, owner, match.location if match else None, self._announce_replica
+        )
         self._announced_band = 0
         if location := RowLocation.from_match(match, services.directory.lanes):
             self._set_source(location.get_source(range(services.context.model.shape.layer_count), 0))
@@ -122,7 +122,7 @@ class KvReplicaSet:
         """Keep the rows cached on the members of route, or on all holders if the stream does not decode."""
         members = [key for group in route.lane.groups for key in group[:CACHED_COPY_COUNT]] if route else []
         self._lane.run.close(members or list(self._lane.run.holders))
-        self.remote.close_run()
+        self.remote.close_run(keeps_rows=True)
         if route:
             self.announce_prefixes(route, is_running=False)
 

@@ -43,8 +43,8 @@ class ScheduledStream:
     placement: Placement | None = None
     failover_count: int = 0
     replica: Lane | None = None
-    replica_origin: tuple[int, int] = (-1, -1)
-    """The band and the id of the lane for which replica was chosen."""
+    replica_origin: "ScheduledLane | None" = None
+    """The lane whose failure domains replica is known to avoid, as far as the shell allows."""
     replica_retry_time: float = -math.inf
 
     def get_replica_state(self) -> ReplicaState | None:
