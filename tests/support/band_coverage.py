@@ -1,6 +1,7 @@
 """Counts the rare situations that the fault seeds on bands must reach. It changes no result."""
 
 from collections import Counter
+from itertools import chain
 
 from orbitmesh.protocol.decode_messages import GroupHandoff, RoutedShare
 from orbitmesh.protocol.holder_messages import HoldRows, WorkerChain
@@ -11,9 +12,11 @@ from orbitmesh.satellite.bands.decode.group_repair import GroupRepair
 from orbitmesh.satellite.bands.decode.pass_output import PassOutput
 from orbitmesh.satellite.bands.held_runs import HeldRuns
 from orbitmesh.satellite.kv.kv_cache import MEMORY_FULL, KvCache
-from orbitmesh.station.bands.generation.generation import BandGeneration
+from orbitmesh.station.bands.generation.generation import BandGeneration, Phase
+from orbitmesh.station.bands.kv.remote_replica import RemoteReplica
 from orbitmesh.station.bands.prefill.job import PrefillJob
 from orbitmesh.station.bands.prefill.layout import PipelineLayout
+from orbitmesh.station.bands.scheduler.lane_allocator import LaneAllocator
 from orbitmesh.station.bands.scheduler.scheduler_host import HEARTBEAT_INTERVAL_S
 
 SITUATIONS = frozenset(
@@ -27,6 +30,13 @@ SITUATIONS = frozenset(
         *("lost stop", "lost first stop", "scheduler lost during a prompt"),
     }
 )
+REPLICA_SITUATIONS = frozenset(
+    {
+        *("token on a replica", "token on a replica in a rollout", "move from a replica"),
+        *("replica as a source only", "replica of another station", "lost replica", "lane and replica lost"),
+        *("replica catches up", "replayed tail", "prefilled tail", "evicted replica"),
+    }
+)
 
 
 class BandCoverage:
@@ -38,6 +48,12 @@ class BandCoverage:
             (GroupRepair, "regroup_pass", self._observe_regroup),
             (PassOutput, "take_next_pass", self._observe_next_pass),
             (BandGeneration, "_start_decoding", self._observe_first_pass),
+            (BandGeneration, "_fail_over", self._observe_failover),
+            (BandGeneration, "_handle_token", self._observe_token),
+            (BandGeneration, "_restart_prefill", self._observe_rebuild),
+            (RemoteReplica, "close_run", self._observe_replica_end),
+            (HeldRuns, "_evict_replica", self._observe_eviction),
+            (LaneAllocator, "complete_move", self._observe_move),
             (PrefillJob, "_record_losses", self._observe_losses),
             (PipelineLayout, "adopt_pipeline", self._observe_adoption),
             (HeldRuns, "fetch_rows", self._observe_fetch),
@@ -80,6 +96,48 @@ class BandCoverage:
         self.counts[f"{kind} stream resumes"] += generation.has_output
         call()
 
+    def _is_any_down(self, groups):
+        return any(self._get_state(node) != "running" for node in chain(*groups))
+
+    def _observe_failover(self, call, generation, replica):
+        call()
+        self.counts["replica as a source only"] += generation._placement.lane != replica
+        self.counts["replica of another station"] += not generation.has_token
+
+    def _observe_token(self, call, generation, report):
+        self.counts["replayed tail"] += report.token.sequence_number in generation._replayed_positions
+        if generation._placement.is_failover and report.token.sequence_number == len(generation.token_ids):
+            self.counts["token on a replica"] += 1
+            self.counts["token on a replica in a rollout"] += (
+                generation._services.directory.is_rollout_pending
+            )
+        call()
+
+    def _observe_rebuild(self, call, generation):
+        """The call itself may fail over, and then nothing is rebuilt."""
+        replica = generation._replicas.remote.get_complete_lane() or generation._placement.lane
+        is_replica = generation._placement.is_failover or replica != generation._placement.lane
+        call()
+        if is_replica and generation.phase is Phase.PREFILLING:
+            has_rows = generation._replicas.source is not None
+            self.counts["prefilled tail"] += has_rows
+            self.counts["lane and replica lost"] += not has_rows and self._is_any_down(replica.groups)
+
+    def _observe_replica_end(self, call, remote, *_):
+        route = remote.get_route()
+        self.counts["lost replica"] += bool(route) and self._is_any_down(route.groups)
+        call()
+
+    def _observe_eviction(self, call, *_):
+        self.counts["evicted replica"] += (is_evicted := call())
+        return is_evicted
+
+    def _observe_move(self, call, _allocator, stream):
+        self.counts["move from a replica"] += stream.lane.is_failover and bool(
+            stream.requirements.ready_holders
+        )
+        call()
+
     def _observe_losses(self, call, job, lost, previous_plan):
         """A stop counts if it is down, and its prompt has unfinished positions."""
         down = {worker for worker in lost if self._get_state(worker) != "running"}
@@ -97,7 +155,8 @@ class BandCoverage:
         return call()
 
     def _observe_fetch(self, call, _held, run, *_):
-        self.counts["stale mirror"] += run.request.prefill is None and run.row_copy is None
+        situation = "replica catches up" if run.request.is_replica else "stale mirror"
+        self.counts[situation] += run.request.prefill is None and run.row_copy is None
         call()
 
     def _observe_acquisition(self, call, *_):

@@ -11,7 +11,8 @@ import os
 import resource
 import sys
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
+from functools import partial
 from multiprocessing.connection import Connection, wait
 from pathlib import Path
 from tempfile import TemporaryDirectory
@@ -21,10 +22,11 @@ import pytest
 import orbitmesh
 from orbitmesh.model.checkpoint.loading import Checkpoint, load_checkpoint
 from orbitmesh.model.checkpoint.stand_in import create_stand_in
-from tests.support.band_coverage import SITUATIONS, BandCoverage
+from tests.support.band_coverage import REPLICA_SITUATIONS, SITUATIONS, BandCoverage
 from tests.support.fault_simulation import BandFaultRun, FaultRun
+from tests.support.replica_faults import ReplicaFaultRun
 
-RUN_TYPES = {"bands": BandFaultRun, "lanes": FaultRun}
+RUN_TYPES = {"bands": BandFaultRun, "lanes": FaultRun, "replicas": ReplicaFaultRun}
 CPU_LIMIT_S = 900
 """A seed that needs more has stopped advancing virtual time."""
 
@@ -40,12 +42,14 @@ def run_seed(run: FaultRun, counts_situations: bool) -> SeedResult:
         return run.find_failure(), +coverage.counts
 
 
-def run_seeds(options: argparse.Namespace, checkpoint: Checkpoint) -> Iterator[tuple[int, SeedResult]]:
+def run_seeds(
+    options: argparse.Namespace, create_run: Callable[[int], FaultRun]
+) -> Iterator[tuple[int, SeedResult]]:
     """Fork a process for each seed, so that a crash of compiled code fails only that seed."""
 
     def send_result(seed: int, connection: Connection) -> None:
         resource.setrlimit(resource.RLIMIT_CPU, (CPU_LIMIT_S, CPU_LIMIT_S))
-        connection.send(run_seed(RUN_TYPES[options.layout](checkpoint, seed), options.coverage))
+        connection.send(run_seed(create_run(seed), options.coverage))
 
     context, pending_seeds = multiprocessing.get_context("fork"), list(reversed(options.seeds))
     running = {}
@@ -78,28 +82,36 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--jobs", type=int, default=len(os.sched_getaffinity(0)))
     parser.add_argument("--coverage", action="store_true", help="count the seeds that reach each situation")
     options = parser.parse_args()
-    if options.coverage and (orbitmesh.IS_COMPILED or options.layout != "bands"):
-        parser.error("--coverage needs the layout bands and ORBITMESH_INTERPRETED=1")
+    if options.coverage and (orbitmesh.IS_COMPILED or options.layout == "lanes"):
+        parser.error("--coverage needs bands or replicas, and ORBITMESH_INTERPRETED=1")
     return options
+
+
+def create_checkpoint(parent_directory: Path, seed: int) -> Checkpoint:
+    directory = parent_directory / f"model-{seed}"
+    directory.mkdir()
+    create_stand_in(directory, seed=seed, layer_count=4)
+    return load_checkpoint(directory)
 
 
 def main() -> int:
     options, failed_seeds, seed_counts = parse_options(), [], Counter()
     logging.disable(logging.WARNING)
     with TemporaryDirectory() as directory:
-        create_stand_in(Path(directory), layer_count=4)
-        checkpoint = load_checkpoint(Path(directory))
+        create_run = partial(RUN_TYPES[options.layout], create_checkpoint(Path(directory), 0))
+        if options.layout == "replicas":
+            create_run = partial(create_run, next_checkpoint=create_checkpoint(Path(directory), 1))
         # One run loads or compiles the Numba functions, which the forked processes then share.
-        RUN_TYPES[options.layout](checkpoint, 2).find_failure()
+        create_run(2).find_failure()
         gc.disable()
-        for index, (seed, (failure, counts)) in enumerate(run_seeds(options, checkpoint), 1):
+        for index, (seed, (failure, counts)) in enumerate(run_seeds(options, create_run), 1):
             seed_counts.update(counts.keys())
             if failure:
                 failed_seeds.append(seed)
                 print(f"{failure}\n", flush=True)
             if index % 100 == 0:
                 print(f"{index} seeds done, {len(failed_seeds)} failed", file=sys.stderr, flush=True)
-    for situation in sorted(SITUATIONS) if options.coverage else ():
+    for situation in sorted(SITUATIONS | REPLICA_SITUATIONS) if options.coverage else ():
         print(f"{seed_counts[situation]:6} seeds reach: {situation}")
     usage, seed_count = resource.getrusage(resource.RUSAGE_CHILDREN), len(options.seeds)
     cpu_s = (usage.ru_utime + usage.ru_stime) / seed_count

@@ -1,0 +1,215 @@
+"""Remote KV replicas: where they are, and what the loss of a lane, a replica or both costs a stream."""
+
+from dataclasses import replace
+from itertools import chain
+
+import pytest
+
+from orbitmesh.model.sampling_options import SamplingOptions
+from orbitmesh.protocol.holder_messages import HoldRows, ReplicaWrite
+from orbitmesh.protocol.prefill_messages import PrefillChunk
+from orbitmesh.protocol.scheduler_messages import StationRequirements
+from orbitmesh.runtime.common.deployment import create_deployment
+from orbitmesh.scenario.loading import load_scenario
+from orbitmesh.station.bands.kv.replica_set import MAX_REPLAY_COUNT
+from tests.support.mesh_client import create_token_ids, filter_messages, open_stream, record_messages
+from tests.support.mesh_cluster import RELIABLE_LINKS, SLICED_BANDS, STRIP_SHELL, LoanCluster, start_mesh
+from tests.support.replica_faults import (
+    WRITE_DROPPING_LATENESS_S,
+    list_replicated_generations,
+    set_lateness,
+)
+
+REPLICAS = (*SLICED_BANDS, "service.kv_replica=true")
+SAMPLING = SamplingOptions(temperature=1.0, seed=3, repetition_penalty=1.3)
+
+
+def wait_for_replica(cluster, timeout_s=10):
+    cluster.wait_until(lambda: list_replicated_generations(cluster), timeout_s)
+    return list_replicated_generations(cluster)[0]
+
+
+def start_stream(checkpoint, *overrides, max_tokens=200, **options):
+    cluster = start_mesh(checkpoint, None, *REPLICAS, *overrides)
+    stream = open_stream(cluster, create_token_ids(40), max_tokens, **options)
+    generation = wait_for_replica(cluster)
+    stream.wait_for_tokens(len(stream.tokens) + 12)
+    return cluster, stream, generation
+
+
+def list_holders(generation):
+    return list(chain(*generation.routes.route.holders))
+
+
+def list_replica(generation):
+    return list(chain(*generation._replicas.remote.lane.groups))
+
+
+def lag_replica(cluster, stream, generation, token_count):
+    replica = list_replica(generation)
+    set_lateness(cluster, replica, WRITE_DROPPING_LATENESS_S)
+    stream.wait_for_tokens(len(stream.tokens) + token_count)
+    set_lateness(cluster, replica, 0.0)
+
+
+def test_stream_of_a_lost_lane_decodes_on_its_replica_then_moves_and_gets_another(tiny_model, monkeypatch):
+    cluster, stream, generation = start_stream(tiny_model)
+    chunks, replica = record_messages(monkeypatch, PrefillChunk), list_replica(generation)
+    cluster.inject("kill", list_holders(generation))
+    cluster.run_for(0.3)
+    token_count = len(stream.tokens)
+    stream.wait_for_tokens(token_count + 1)
+    assert stream.get_satellites(token_count) == set(replica)
+    wait_for_replica(cluster)
+    assert not generation._placement.is_failover
+    stream.check_reply()
+    assert not chunks and stream.get_max_gap() < 3
+    cluster.wait_until(lambda: not cluster.find_leaks(), 20)
+
+
+def test_failover_needs_no_scheduler(tiny_model, monkeypatch):
+    cluster, stream, generation = start_stream(tiny_model, max_tokens=60)
+    filter_messages(monkeypatch, lambda _network, _to, message: not isinstance(message, StationRequirements))
+    monkeypatch.setattr(generation, "handle_losses", lambda _satellites: None)
+    monkeypatch.setattr(generation, "handle_placement", lambda _placement: None)
+    monkeypatch.setattr(
+        cluster.get_node(stream.station)._generator._backend, "_send_requirements", lambda: None
+    )
+    replica = list_replica(generation)
+    cluster.inject("kill", [*cluster.nodes.stations[1:], *list_holders(generation)])
+    stream.check_reply()
+    assert stream.get_satellites() == set(replica) and stream.get_max_gap() < 6
+
+
+@pytest.mark.parametrize("lag_count", [MAX_REPLAY_COUNT - 3, MAX_REPLAY_COUNT + 3])
+def test_short_tail_is_decoded_again_and_long_tail_is_prefilled(tiny_model, monkeypatch, lag_count):
+    cluster, stream, generation = start_stream(tiny_model, max_tokens=80, sampling=SAMPLING)
+    chunks, row_count = record_messages(monkeypatch, PrefillChunk), len(generation.token_ids) - 2
+    lag_replica(cluster, stream, generation, lag_count)
+    cluster.inject("kill", list_holders(generation))
+    stream.check_reply()
+    assert bool(chunks) == (lag_count > MAX_REPLAY_COUNT)
+    assert all(chunk.position >= row_count for chunk in chunks)
+
+
+def test_replayed_token_that_differs_is_an_error(tiny_model):
+    cluster, stream, generation = start_stream(tiny_model)
+    lag_replica(cluster, stream, generation, 4)
+    generation.token_ids[-2] += 1
+    cluster.inject("kill", list_holders(generation))
+    stream.wait_for_end()
+    assert stream.error.code == "token_conflict"
+
+
+def test_replica_catches_up_after_dropped_writes(tiny_model, monkeypatch):
+    cluster, stream, generation = start_stream(tiny_model, max_tokens=100)
+    chunks, writes = record_messages(monkeypatch, PrefillChunk), record_messages(monkeypatch, ReplicaWrite)
+    holders = list_holders(generation)
+    set_lateness(cluster, holders, WRITE_DROPPING_LATENESS_S)
+    cluster.run_for(0.3)
+    writes.clear()
+    stream.wait_for_tokens(len(stream.tokens) + 2 * MAX_REPLAY_COUNT)
+    assert not writes
+    set_lateness(cluster, holders, 0.0)
+    stream.wait_for_tokens(len(stream.tokens) + 12)
+    cluster.inject("kill", holders)
+    stream.check_reply()
+    assert not chunks
+
+
+@pytest.mark.parametrize("duration_s", [0.01, None])
+def test_lost_replica_costs_no_token_and_is_replaced(tiny_model, duration_s):
+    cluster, stream, generation = start_stream(tiny_model, max_tokens=300)
+    lane = generation._replicas.remote.lane
+    cluster.inject("kill", list_replica(generation)[:1], duration_s)
+    cluster.wait_until(lambda: generation._replicas.remote.get_complete_lane() not in (lane, None), 10)
+    stream.check_reply()
+    assert not cluster.sum_statuses("restart_total", cluster.nodes.stations)
+
+
+@pytest.mark.parametrize("lost_count", [1, 4])
+def test_lane_and_replica_lost_together(tiny_model, monkeypatch, lost_count):
+    cluster, stream, generation = start_stream(tiny_model, max_tokens=60)
+    chunks = record_messages(monkeypatch, PrefillChunk)
+    cluster.inject("kill", [*list_holders(generation), *list_replica(generation)[:lost_count]])
+    stream.check_reply()
+    assert bool(chunks) == (lost_count == 4)
+
+
+def test_resume_finds_the_replica_after_the_loss_of_lane_and_station(tiny_model, monkeypatch):
+    cluster, stream, generation = start_stream(tiny_model, max_tokens=60)
+    chunks = record_messages(monkeypatch, PrefillChunk)
+    cluster.inject("kill", [stream.station, *list_holders(generation)])
+    stream.resume(1).check_reply()
+    assert not chunks
+
+
+def test_replicas_take_no_memory_from_members(tiny_model, monkeypatch):
+    """Each satellite has room for one stream."""
+
+    def count_admitted_streams(has_replicas):
+        overrides = (
+            f"service.kv_replica={has_replicas}",
+            "board.kv_memory_mb=14",
+            "service.mirror_count=0",
+            "service.context_limit=256",
+        )
+        cluster, streams = start_mesh(tiny_model, None, *SLICED_BANDS, *overrides), []
+        for index in range(10):
+            streams.append(open_stream(cluster, create_token_ids(4, index), 240, index % 3))
+            cluster.run_for(1)
+        cluster.run_for(1)
+        assert not cluster.sum_statuses("restart_total", cluster.nodes.stations)
+        return sum(bool(stream.tokens) and not stream.error for stream in streams)
+
+    requests = record_messages(monkeypatch, HoldRows)
+    assert count_admitted_streams("true") == count_admitted_streams("false")
+    assert any(request.is_replica for request in requests)
+
+
+@pytest.mark.parametrize("host_count", [1, 2])
+def test_replicas_avoid_the_lanes_region_columns_and_host(tiny_model, host_count):
+    overrides = (
+        *STRIP_SHELL,
+        *RELIABLE_LINKS,
+        "service.ring_direction=across_planes",
+        "service.ring_count=2",
+    )
+    shell = ("constellation.plane_count=8", "constellation.raan_spread_deg=43", "service.kv_replica=true")
+    deployment = create_deployment(load_scenario("small", [*overrides, *shell]), tiny_model, "mesh")
+    hosts = tuple(slot * host_count // 32 for _, slot in deployment.context.nodes.coordinates)
+    cluster = LoanCluster(replace(deployment, context=replace(deployment.context, host_indexes=hosts)), None)
+    cluster.run_for(2)
+    for index in range(6):
+        open_stream(cluster, create_token_ids(4, index), 200, index % 3)
+    cluster.wait_until(lambda: len(list_replicated_generations(cluster)) == 6, 10)
+    for generation in list_replicated_generations(cluster):
+        lanes = (generation.routes.route.lane, generation._replicas.remote.lane)
+        members, replica = (set(chain(*lane.groups)) for lane in lanes)
+        assert (lanes[0].band - lanes[1].band) % 16 not in (15, 0, 1)
+        assert {key // 32 for key in members}.isdisjoint(key // 32 for key in replica)
+        assert {hosts[key] for key in members}.isdisjoint(hosts[key] for key in replica) == (host_count > 1)
+
+
+@pytest.mark.parametrize(
+    "override", ["service.ring_count=4 constellation.satellites_per_plane=7", "links.rate_mbit_s=8"]
+)
+def test_one_band_or_slow_links_serve_without_replicas(tiny_model, monkeypatch, override):
+    cluster = start_mesh(tiny_model, None, *REPLICAS, *override.split())
+    requests = record_messages(monkeypatch, HoldRows)
+    open_stream(cluster, create_token_ids(4), 20).check_reply()
+    assert requests and not any(request.is_replica for request in requests)
+
+
+def test_next_turn_copies_only_new_rows_to_the_previous_replica(tiny_model):
+    cluster, stream, generation = start_stream(tiny_model, max_tokens=120)
+    replica = list_replica(generation)
+    stream.check_reply()
+    cluster.run_for(20)
+    copied_count = cluster.sum_statuses("copied_row_count", replica)
+    history = (*stream.request.prompt_token_ids, *(token.token_id for token in stream.tokens))
+    next_stream = open_stream(cluster, history, 40, station_index=1)
+    assert list_replica(wait_for_replica(cluster)) == replica
+    layer_count = 2 * tiny_model.config.shape.layer_count
+    assert cluster.sum_statuses("copied_row_count", replica) - copied_count < layer_count * len(history) / 4
+    next_stream.check_reply()

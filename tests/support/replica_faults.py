@@ -1,0 +1,91 @@
+"""The fault seeds of remote replicas: those of bands, with faults that aim at lanes and their replicas."""
+
+from itertools import chain
+from random import Random
+
+from orbitmesh.emulation.faults import Fault
+from orbitmesh.model.checkpoint.loading import Checkpoint
+from orbitmesh.protocol.environment import MAX_LATENESS_S
+from orbitmesh.protocol.scheduler_messages import ReplicaState
+from tests.support.fault_simulation import LAST_FAULT_TIME_S, BandFaultInjector, BandFaultRun
+from tests.support.mesh_cluster import MeshCluster
+
+WRITE_DROPPING_LATENESS_S = 0.75 * MAX_LATENESS_S
+"""A satellite that is this late drops a replica's writes, and does not count as congested."""
+SEARCH_INTERVAL_S = 0.25
+ROLLOUT_TIME_S = 2.0
+SMALL_BLOCKS = (
+    "cost_model.expert_size=344",
+    "cost_model.vocabulary_size=8000",
+    "board.weight_memory_mb=3000",
+)
+"""With these, bands switch their model while the faults last."""
+
+
+def list_replicated_generations(cluster: MeshCluster) -> list:
+    """Return the generations of all live stations that decode and have a complete replica."""
+    stations = filter(None, map(cluster.get_node, cluster.nodes.stations))
+    backends = filter(None, (station._generator._backend for station in stations))
+    generations = chain(*(backend._list_running() for backend in backends))
+    decoding = (item for item in generations if item.routes.route)
+    return [
+        item
+        for item in decoding
+        if item._replicas.remote.get_route() and item._replicas.remote.state is ReplicaState.COMPLETE
+    ]
+
+
+def set_lateness(cluster: MeshCluster, satellites, lateness_s: float) -> None:
+    for node in filter(None, map(cluster.get_node, satellites)):
+        node.network._environment.lateness_s = lateness_s
+
+
+class ReplicaFaultInjector(BandFaultInjector):
+    def __init__(self, cluster: MeshCluster, random: Random) -> None:
+        super().__init__(cluster, random)
+        self._end_time = cluster.now + LAST_FAULT_TIME_S
+        for _ in range(random.randint(2, 4)):
+            cluster.call_at(cluster.now + random.uniform(3, LAST_FAULT_TIME_S), self._choose_stream)
+
+    def _choose_stream(self) -> None:
+        """Make the replica of one stream lag, and then lose its lane, its replica or both."""
+        cluster, random = self._cluster, self._random
+        if not (generations := list_replicated_generations(cluster)):
+            if cluster.now < self._end_time:
+                cluster.call_at(cluster.now + SEARCH_INTERVAL_S, self._choose_stream)
+            return
+        generation = random.choice(generations)
+        groups, holders = generation._replicas.remote.lane.groups, generation.routes.route.holders
+        replica, band = [*chain(*groups)], cluster.initial_plan[generation.routes.route.lane.band]
+        lane = random.choice([[*chain(*holders)], [*random.choice(holders)], [*band.stage_indexes]])
+        part = random.choice([replica, [*random.choice(groups)], [random.choice(replica)]])
+        station = generation._environment.node_id
+        targets = random.choice([lane, lane, lane, [*lane, station], part, lane + part])
+        lagging, lag_s = random.choice([replica, part]), random.choice([0, 0.2, 0.2, 1.5])
+        set_lateness(cluster, lagging, WRITE_DROPPING_LATENESS_S)
+        cluster.call_at(cluster.now + lag_s, self._lose_nodes, targets, lagging)
+
+    def _lose_nodes(self, targets: list[int], lagging: list[int]) -> None:
+        set_lateness(self._cluster, lagging, 0.0)
+        action = self._random.choice(["kill", "kill", "pause", "isolate"])
+        duration_s = self._random.choice([0.05, 2, 6, 20])
+        self.heal_time = max(self.heal_time, self._cluster.now + duration_s)
+        fault = Fault(action=action, nodes=self._get_names(targets), duration_s=duration_s)
+        self._faults.append((self._cluster.now, fault))
+        self._cluster.inject_fault(fault)
+
+
+class ReplicaFaultRun(BandFaultRun):
+    """Every third seed rolls next_checkpoint out."""
+
+    injector_type = ReplicaFaultInjector
+
+    def __init__(self, checkpoint: Checkpoint, seed: int, next_checkpoint: Checkpoint) -> None:
+        has_rollout = seed % 3 == 0
+        super().__init__(
+            checkpoint, seed, ["service.kv_replica=true", *(SMALL_BLOCKS if has_rollout else ())]
+        )
+        if has_rollout:
+            self.cluster.call_at(
+                self.cluster.now + ROLLOUT_TIME_S, self.cluster.deploy_model, next_checkpoint
+            )
