@@ -23,10 +23,10 @@ def use_fixed_turns(monkeypatch):
 
 
 class Chain(DriverTurns):
-    def __init__(self, checkpoint, loss_probability=0):
+    def __init__(self, checkpoint, loss_probability=0, nodes=NODES):
         overrides = ["links.failure_probability=0", f"links.frame_loss_probability={loss_probability}"]
         self.scenario = load_scenario("small", overrides)
-        super().__init__(create_deployment(self.scenario, checkpoint, "mesh"), NODES)
+        super().__init__(create_deployment(self.scenario, checkpoint, "mesh"), nodes)
         self.networks = [driver.environment.node.network for driver in self.drivers.values()]
         self.arrival_times = {}
         self.interpreted_count = 0
@@ -169,3 +169,22 @@ def test_stall_of_the_test_process_changes_no_path(tiny_model):
     time.sleep(0.6)
     chain.run_for(0.1)
     assert (list(chain.arrival_times), chain.interpreted_count) == ([0], 0)
+
+
+@pytest.mark.parametrize("is_bulk", [False, True])
+def test_loop_repairs_a_route_without_the_interpreter(tiny_model, is_bulk):
+    chain = Chain(
+        tiny_model, nodes=(*NODES, 9, 10, 11, 3)
+    )  # DESTINATION is at the pole, without cross links.
+    faults = LinkFaults(cut_neighbors=frozenset([DESTINATION]))
+    chain.shared.link_faults.write_value(RELAY, faults)
+    chain.drivers[RELAY].environment.set_link_faults(faults)
+    chain.send(0.03, WARMUP_ID)
+    chain.run_for(0.2)
+    chain.interpreted_count, rerouted_count = 0, chain.get_count(RELAY, "rerouted_packets")
+    for index in range(10):
+        chain.send(0.001 + index * 0.007, index, is_bulk=is_bulk)
+    chain.run_for(0.2)
+    assert list(chain.arrival_times) == [WARMUP_ID, *range(10)]
+    assert chain.interpreted_count <= 1, "only a new bucket's link delays need the interpreter"
+    assert chain.get_count(RELAY, "rerouted_packets") >= rerouted_count + 10

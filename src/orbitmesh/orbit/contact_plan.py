@@ -10,6 +10,7 @@ from scipy.sparse import csr_array
 from orbitmesh.orbit.geometry import FloatArray, WalkerGeometry
 from orbitmesh.orbit.ground_links import AssignGroup, GroundLinks
 from orbitmesh.orbit.imported_links import ImportedGroundLinks, ImportedLinks
+from orbitmesh.orbit.lasting_delays import LastingDelays
 from orbitmesh.orbit.link_graph import create_link_graph
 from orbitmesh.orbit.satellite_links import SatelliteLinks, WalkerLinks
 from orbitmesh.orbit.sgp4_geometry import Sgp4Geometry
@@ -33,6 +34,7 @@ class ContactPlan:
         self.links = self._satellite_links.ends
         """(lower id, higher id) of every inter-satellite link that can exist, [link_count, 2]."""
         self.graph = create_link_graph(self.links, self._satellite_count)
+        self.lasting_delays = LastingDelays(len(self.links), self._satellite_links.get_delays)
         self.link_indexes = self._satellite_links.indexes + [
             {} for _ in range(nodes.stations.start, nodes.stores.stop)
         ]

@@ -85,6 +85,7 @@ class ChannelState(ctypes.Structure):
         ("acknowledgement_frames", c_int64),
         ("duplicate_frames", c_int64),
         ("relayed_packets", c_int64),
+        ("rerouted_packets", c_int64),
         # Receiving.
         ("highest_sequence", c_int64),
         ("pending_count", c_int64),

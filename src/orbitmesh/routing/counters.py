@@ -22,6 +22,7 @@ class RoutingCounters:
             "duplicate_frames": sum(state.duplicate_frames for state in channel_states),
             "malformed_frames": self.malformed_frames,
             "relayed_packets": self.relayed_packets + sum(state.relayed_packets for state in channel_states),
-            "rerouted_packets": self.rerouted_packets,
+            "rerouted_packets": self.rerouted_packets
+            + sum(state.rerouted_packets for state in channel_states),
             "dropped_packets": self.dropped_packets,
         }

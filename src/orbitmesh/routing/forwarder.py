@@ -36,7 +36,7 @@ class Forwarder:
         self._is_neighbor_silent = is_neighbor_silent
         self._counters = counters
         self._stations = context.nodes.stations
-        self._routes = RouteTable(environment.node_id, context.contact_plan, context.nodes.dead_satellites)
+        self.routes = RouteTable(environment.node_id, context.contact_plan, context.nodes.dead_satellites)
         shell = context.scenario.constellation
         self.max_hop_count: int = 2 * (shell.plane_count + shell.satellites_per_plane) + 16
         self._held_packets: deque[tuple[float, Packet]] = deque()
@@ -48,11 +48,11 @@ class Forwarder:
         return len(self._held_packets)
 
     def get_route_delay(self, destination: int) -> float:
-        tree = self._routes.get_tree(self._environment.now, tuple(sorted(self._usable_links)), ())
+        tree = self.routes.get_tree(self._environment.now, tuple(sorted(self._usable_links)), ())
         return tree.get_delay(destination)
 
     def avoid_satellites(self, satellites: frozenset[int]) -> None:
-        if self._routes.avoid_satellites(satellites):
+        if self.routes.avoid_satellites(satellites):
             self.retry_held_packets()
 
     def choose_lasting_route(self, packet: Packet) -> tuple[Link, float] | None:
@@ -61,7 +61,7 @@ class Forwarder:
         if link is None:
             return None
         packet.route, packet.hop_count = packet.route[1:], 1
-        return link, self._routes.expiry_time
+        return link, self.routes.expiry_time
 
     def forward_packet(self, packet: Packet) -> None:
         if packet.hop_count >= self.max_hop_count or len(packet.failed_links) > MAX_FAILED_LINKS:
@@ -123,7 +123,7 @@ class Forwarder:
             return None
         # The only way out of a polar dead end may be a link that has just begun or will soon end.
         for bucket_s in buckets_s:
-            tree = self._routes.get_tree(
+            tree = self.routes.get_tree(
                 self._environment.now, first_hops, packet.failed_links, bucket_s, packet.is_bulk
             )
             route = tree.get_route(packet.destination)

@@ -6,7 +6,7 @@ from typing import Any
 import numba
 
 from orbitmesh.model.kernels.model_kernels import specialize_operation
-from orbitmesh.routing import bulk_state, channel_state, frame_format, relay
+from orbitmesh.routing import bulk_state, channel_state, frame_format, relay, route_repair, route_search
 
 
 class LinkFunctions:
@@ -25,6 +25,10 @@ class LinkFunctions:
         self.remove_bulk_packet = specialize(bulk_state.remove_bulk_packet, integer)
         self.choose_next_channel = specialize(relay.choose_next_channel, integer, data, integer, time)
         self.write_relayed_packet = specialize(relay.write_relayed_packet, integer, data, integer, integer)
+        self.repair_route = specialize(route_repair.repair_route, integer, data, integer, time, integer)
+        self.search_routes = specialize(
+            route_search.search_routes, integer, numba.float64[::1], data, data, data, numba.boolean, integer
+        )
 
 
 @cache

@@ -13,6 +13,7 @@ from orbitmesh.protocol.codec import decode_message, encode_message
 from orbitmesh.protocol.context import NodeContext
 from orbitmesh.protocol.environment import Environment
 from orbitmesh.protocol.message import Bundle, LazyMessage, Message, MessageBatch
+from orbitmesh.routing import route_repair
 from orbitmesh.routing.channel import RoutinePacketSender
 from orbitmesh.routing.counters import RoutingCounters
 from orbitmesh.routing.forwarder import Forwarder
@@ -25,6 +26,7 @@ from orbitmesh.routing.route_cache import RouteCache
 
 MessageType = TypeVar("MessageType", bound=Message)
 DECODE_ERRORS: Final = (msgspec.DecodeError, UnicodeDecodeError)
+_MAX_GROWTH_BYTES: Final[int] = route_repair.MAX_GROWTH_BYTES
 
 
 class Network:
@@ -52,6 +54,7 @@ class Network:
         """By the address of their channel."""
         self._channel_addresses = array("q")
         self._table: Any = ChannelTable(self._node_id, self._node_count, self._forwarder.max_hop_count)
+        self._table.search = self._forwarder.routes.search_address
         self._table_address: int = ctypes.addressof(self._table)
         self._relay_buffer = bytearray(1)
         self._relay_address = 0
@@ -240,14 +243,18 @@ class Network:
 
     def _relay_packet(self, packet: Packet, frame: bytes, offset: int) -> None:
         now = self._environment.now
+        if len(frame) + _MAX_GROWTH_BYTES > len(self._relay_buffer):
+            self._relay_buffer = bytearray(len(frame) + _MAX_GROWTH_BYTES)
+            self._relay_address = get_address(self._relay_buffer)
         channel: int = self._functions.choose_next_channel(self._table_address, frame, offset, now)
+        if not channel and (frame := self._repair_route(frame, offset, now)):
+            self._counters.rerouted_packets += 1
+            packet = decode_packet(frame, offset)
+            channel = self._functions.choose_next_channel(self._table_address, frame, offset, now)
         if not channel:
             self._counters.relayed_packets += 1
             self._forwarder.forward_packet(packet)
             return
-        if len(frame) > len(self._relay_buffer):
-            self._relay_buffer = bytearray(len(frame))
-            self._relay_address = get_address(self._relay_buffer)
         size: int = self._functions.write_relayed_packet(channel, frame, offset, self._relay_address)
         data = bytes(self._relay_buffer[:size])
         link = self._channel_links[channel]
@@ -255,6 +262,12 @@ class Network:
             link.bulk_queue.queue_packet(data)
         else:
             link.channel.send_encoded_packet(packet, data)
+
+    def _repair_route(self, frame: bytes, offset: int, now: float) -> bytes:
+        """Return the frame with a repaired route, or b""."""
+        self._forwarder.routes.cache_link_delays(now)
+        size: int = self._functions.repair_route(self._table_address, frame, offset, now, self._relay_address)
+        return bytes(self._relay_buffer[:size])
 
     def _unpack_bundle(self, source: int, bundle: Bundle) -> None:
         for destination, payload in bundle.payloads.items():

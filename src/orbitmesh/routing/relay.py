@@ -31,6 +31,7 @@ class ChannelTable(ctypes.Structure):
         ("max_hop_count", c_int64),
         ("channel_count", c_int64),
         ("channels", c_int64),  # The address of the channels' addresses.
+        ("search", c_int64),  # The address of the node's SearchState.
     )
 
 
@@ -38,8 +39,13 @@ _TABLE_DTYPE: Final = np.dtype(ChannelTable)
 
 
 @compile_inline
+def view_table(table: int) -> Any:
+    return view_memory(table, 1, _TABLE_DTYPE)[0]
+
+
+@compile_inline
 def list_channels(table: int) -> Any:
-    node = view_memory(table, 1, _TABLE_DTYPE)[0]
+    node = view_table(table)
     return view_memory(node.channels, node.channel_count, np.int64)
 
 
@@ -67,8 +73,26 @@ def find_next_deadline(table: int) -> tuple[float, int]:
 
 @compile_inline
 def is_own_packet(table: int, packet: Any) -> bool:
-    node = view_memory(table, 1, _TABLE_DTYPE)[0]
+    node = view_table(table)
     return bool(packet.destination == node.node_id and packet.source < node.node_count)
+
+
+@compile_inline
+def may_relay_packet(table: int, packet: Any) -> bool:
+    node = view_table(table)
+    return bool(
+        packet.destination != node.node_id
+        and max(packet.source, packet.destination) < node.node_count
+        and packet.hop_count < node.max_hop_count
+        and packet.failed_link_count <= MAX_FAILED_LINKS
+        and packet.route_length
+    )
+
+
+@compile_inline
+def find_usable_channel(table: int, neighbor: int) -> int:
+    channel = find_channel(table, neighbor)
+    return channel if channel and view_channel(channel).is_usable else 0
 
 
 @compile_inline
@@ -81,18 +105,12 @@ def can_take_packet(state: Any, now: float) -> bool:
 @compile_cached
 def choose_next_channel(table: int, frame: Any, packet_offset: int, now: float) -> int:
     """Return the address of the channel that can send or queue the frame's packet, or 0. Changes nothing."""
-    node, address = view_memory(table, 1, _TABLE_DTYPE)[0], get_data_address(frame)
+    address = get_data_address(frame)
     packet = view_packet(address + packet_offset)
-    if (
-        packet.destination == node.node_id
-        or max(packet.source, packet.destination) >= node.node_count
-        or packet.hop_count >= node.max_hop_count
-        or packet.failed_link_count > MAX_FAILED_LINKS
-        or not packet.route_length
-    ):
+    if not may_relay_packet(table, packet):
         return 0
-    channel = find_channel(table, packet.destination)
-    if not (channel and view_channel(channel).is_usable):
+    channel = find_usable_channel(table, packet.destination)
+    if not channel:
         channel = find_channel(table, view_memory(address + len(frame) - 2, 1, np.uint16)[0])
     if not channel:
         return 0

@@ -17,7 +17,7 @@ from orbitmesh.emulation.transmitter import (
 )
 from orbitmesh.jit import compile_cached
 from orbitmesh.model.kernels.arithmetic import compile_inline
-from orbitmesh.pointers import copy_memory, get_data_address, view_memory
+from orbitmesh.pointers import allocate_stack, copy_memory, get_data_address, view_memory
 from orbitmesh.routing.bulk_state import can_skip_bulk_queue, queue_bulk_packet, remove_bulk_packet
 from orbitmesh.routing.channel_state import (
     MAX_HEADER_BYTES,
@@ -47,6 +47,7 @@ from orbitmesh.routing.relay import (
     list_channels,
     write_relayed_packet,
 )
+from orbitmesh.routing.route_repair import MAX_GROWTH_BYTES, repair_route
 from orbitmesh.runtime.drivers.loop_state import (
     DATAGRAM_HEADER_BYTES,
     find_port,
@@ -158,6 +159,36 @@ def send_packet(address: int, channel: int, packet: Any, now: float) -> bool:
 
 
 @compile_cached
+def _relay_packet(
+    address: int, inbound: int, outbound: int, frame: Any, offset: int, now: float, is_rerouted: bool
+) -> int:
+    """Return FRAME_HANDLED or FRAME_REJECTED."""
+    loop, data = view_loop(address), get_data_address(frame) + offset
+    index = _find_packet_port(loop, outbound, data, len(frame), now)
+    if index < 0:
+        return FRAME_REJECTED
+    if accept_frame(inbound, frame, offset, now):
+        view_channel(outbound).rerouted_packets += is_rerouted
+        if view_packet(data).flags & BULK_FLAG and not can_skip_bulk_queue(outbound, now):
+            packet_bytes = write_relayed_packet(outbound, frame, offset, loop.buffer)
+            queue_bulk_packet(outbound, view_memory(loop.buffer, packet_bytes, np.uint8))
+            return FRAME_HANDLED
+        target = loop.buffer + DATAGRAM_HEADER_BYTES
+        header_bytes = write_header(outbound, target, DATA_KIND, -1)
+        packet_bytes = write_relayed_packet(outbound, frame, offset, target + header_bytes)
+        _transmit_packet(address, outbound, index, header_bytes, packet_bytes, now)
+    return FRAME_HANDLED
+
+
+@compile_cached
+def _relay_repaired_packet(address: int, inbound: int, frame: Any, offset: int, now: float) -> int:
+    table, target = view_loop(address).channel_table, allocate_stack(len(frame) + MAX_GROWTH_BYTES)
+    copy = view_memory(target, repair_route(table, frame, offset, now, target), np.uint8)
+    outbound = choose_next_channel(table, copy, offset, now) if len(copy) else 0
+    return _relay_packet(address, inbound, outbound, copy, offset, now, True) if outbound else FRAME_REJECTED
+
+
+@compile_cached
 def handle_frame(address: int, neighbor: int, frame_address: int, size: int, now: float) -> int:
     """Return FRAME_HANDLED, FRAME_REJECTED or the size of a payload for this node.
 
@@ -182,19 +213,9 @@ def handle_frame(address: int, neighbor: int, frame_address: int, size: int, now
         copy_memory(loop.buffer, locate_payload(frame_address + offset), packet.payload_bytes)
         return int(packet.payload_bytes)
     outbound = choose_next_channel(loop.channel_table, frame, offset, now)
-    index = _find_packet_port(loop, outbound, frame_address + offset, size, now) if outbound else -1
-    if index < 0:
-        return FRAME_REJECTED
-    if accept_frame(inbound, frame, offset, now):
-        if packet.flags & BULK_FLAG and not can_skip_bulk_queue(outbound, now):
-            packet_bytes = write_relayed_packet(outbound, frame, offset, loop.buffer)
-            queue_bulk_packet(outbound, view_memory(loop.buffer, packet_bytes, np.uint8))
-            return FRAME_HANDLED
-        target = loop.buffer + DATAGRAM_HEADER_BYTES
-        header_bytes = write_header(outbound, target, DATA_KIND, -1)
-        packet_bytes = write_relayed_packet(outbound, frame, offset, target + header_bytes)
-        _transmit_packet(address, outbound, index, header_bytes, packet_bytes, now)
-    return FRAME_HANDLED
+    if outbound:
+        return _relay_packet(address, inbound, outbound, frame, offset, now, False)
+    return _relay_repaired_packet(address, inbound, frame, offset, now)
 
 
 @compile_cached

@@ -86,6 +86,7 @@ def run_launcher(scenario: Scenario, options: LaunchOptions) -> None:
         check_disk(deployment, options.state_directory)
     shared = SharedMemory(scenario, nodes.stores.stop)
     deployment.context.contact_plan.add_antenna_cache(partial(create_shared_cache, Assignment))
+    deployment.context.contact_plan.lasting_delays.share_with_children()
     keys = HostKeys(options, layout.cluster_key, shared.accounts)
     disk_errors = DiskErrors(options.state_directory)
     timelines = SharedTimelines(nodes.stations)
