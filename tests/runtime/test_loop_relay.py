@@ -1,6 +1,8 @@
 """Three satellites of one plane with real drivers, which take turns in this process."""
 
+import socket
 import time
+from contextlib import ExitStack
 
 import pytest
 
@@ -8,6 +10,7 @@ from orbitmesh.emulation.faults import LinkFaults
 from orbitmesh.protocol.kv_messages import RowsReply
 from orbitmesh.runtime.common.deployment import create_deployment
 from orbitmesh.runtime.simulator.simulation import Simulation
+from orbitmesh.runtime.transport import host_transport
 from orbitmesh.runtime.transport.inbox_memory import SLOT_COUNT
 from orbitmesh.scenario.loading import load_scenario
 from tests.support.driver_turns import TURN_S, DriverTurns, remove_nondeterminism
@@ -23,10 +26,10 @@ def use_fixed_turns(monkeypatch):
 
 
 class Chain(DriverTurns):
-    def __init__(self, checkpoint, loss_probability=0, nodes=NODES):
+    def __init__(self, checkpoint, loss_probability=0, nodes=NODES, udp_sockets=None):
         overrides = ["links.failure_probability=0", f"links.frame_loss_probability={loss_probability}"]
         self.scenario = load_scenario("small", overrides)
-        super().__init__(create_deployment(self.scenario, checkpoint, "mesh"), nodes)
+        super().__init__(create_deployment(self.scenario, checkpoint, "mesh"), nodes, udp_sockets=udp_sockets)
         self.networks = [driver.environment.node.network for driver in self.drivers.values()]
         self.arrival_times = {}
         self.interpreted_count = 0
@@ -40,8 +43,8 @@ class Chain(DriverTurns):
         self.arrival_times.clear()
         self.interpreted_count = 0
 
-    def send(self, delay_s, request_id, row_count=0, **options):
-        message = RowsReply(request_id, row_count, MARKER)
+    def send(self, delay_s, request_id, row_count=0, padding=b"", **options):
+        message = RowsReply(request_id, row_count, MARKER + padding)
         self.drivers[SOURCE].environment.call_at(
             self.time + delay_s, lambda: self.networks[SOURCE].send(DESTINATION, message, **options)
         )
@@ -188,3 +191,51 @@ def test_loop_repairs_a_route_without_the_interpreter(tiny_model, is_bulk):
     assert list(chain.arrival_times) == [WARMUP_ID, *range(10)]
     assert chain.interpreted_count <= 1, "only a new bucket's link delays need the interpreter"
     assert chain.get_count(RELAY, "rerouted_packets") >= rerouted_count + 10
+
+
+@pytest.fixture
+def udp_sockets():
+    """One for each satellite and station of `small`. Most of them only discard their packets."""
+    with ExitStack() as stack:
+        sockets = {node: stack.enter_context(socket.socket(type=socket.SOCK_DGRAM)) for node in range(51)}
+        for each in sockets.values():
+            each.bind(("127.0.0.1", 0))
+            each.setblocking(False)
+        yield sockets
+
+
+@pytest.mark.parametrize(
+    ("mtu", "padding_bytes", "interpreted_count"), [(1500, 0, 0), (9000, 8000, 0), (1500, 8000, 10)]
+)
+def test_loop_relays_the_frames_of_other_hosts_that_fit_one_packet(
+    tiny_model, udp_sockets, monkeypatch, mtu, padding_bytes, interpreted_count
+):
+    monkeypatch.setattr(host_transport, "get_path_mtu", lambda _address: mtu)
+    chain, padding = Chain(tiny_model, udp_sockets=udp_sockets), bytes(padding_bytes)
+    chain.send(0.001, WARMUP_ID, padding=padding)  # The interpreter looks up the MTU.
+    chain.run_for(0.1)
+    chain.interpreted_count, start_time = 0, chain.time
+    for index in range(10):
+        chain.send(0.001 + index * 0.007, index, padding=padding)
+    chain.run_for(0.3)
+    assert list(chain.arrival_times) == [WARMUP_ID, *range(10)]
+    delay_s = 2 * chain.networks[SOURCE].get_route_delay(RELAY)
+    assert all(
+        chain.arrival_times[index] > start_time + 0.001 + index * 0.007 + delay_s for index in range(10)
+    )
+    assert chain.interpreted_count == interpreted_count
+    assert chain.get_count(SOURCE, "silent_neighbor_count") == 0
+
+
+def test_loop_drops_packets_with_another_key_and_continues(tiny_model, udp_sockets):
+    chain = Chain(tiny_model, udp_sockets=udp_sockets)
+    relay_address = udp_sockets[RELAY].getsockname()
+    stranger = host_transport.HostTransport(
+        SOURCE, udp_sockets[50], {RELAY: relay_address}, b"other key", chain.shared.clock
+    )
+    stranger.send_payload(0, RELAY, chain.time, MARKER)
+    for packet in (b"", b"short", bytes(2000)):
+        udp_sockets[50].sendto(packet, relay_address)
+    chain.send(0.001, 0)
+    chain.run_for(0.1)
+    assert (list(chain.arrival_times), chain.interpreted_count) == ([0], 0)

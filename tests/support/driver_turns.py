@@ -33,20 +33,24 @@ def exit_loop():
 
 
 class DriverTurns:
-    def __init__(self, deployment, nodes, turn_s=TURN_S):
+    def __init__(self, deployment, nodes, turn_s=TURN_S, udp_sockets=None):
+        """With udp_sockets, by node, each node is a host of its own."""
         compile_wait_loop(deployment)
         self.shared = shared = SharedMemory(deployment.scenario, max(nodes) + 1)
-        book, disks = (
-            AddressBook(create_inboxes(list(nodes)), {}, None),
-            {node: MemoryDisk() for node in nodes},
-        )
+        inboxes, disks = create_inboxes(list(nodes)), {node: MemoryDisk() for node in nodes}
+
+        def create_endpoint(node):
+            if udp_sockets is None:
+                return DatagramEndpoint(node, None, AddressBook(inboxes, {}, None), shared.clock)
+            addresses = {other: each.getsockname() for other, each in udp_sockets.items()}
+            book = AddressBook({node: inboxes[node]}, addresses, b"key")
+            return DatagramEndpoint(node, udp_sockets[node], book, shared.clock)
+
         for node, disk in disks.items():
             deployment.preload_satellite(node, disk)
         shared.clock.advance_time(0)
         self.drivers = {
-            node: SatelliteDriver(
-                node, deployment, shared, DatagramEndpoint(node, None, book, shared.clock), disk
-            )
+            node: SatelliteDriver(node, deployment, shared, create_endpoint(node), disk)
             for node, disk in disks.items()
         }
         self.time = shared.clock.get_time()

@@ -52,7 +52,7 @@ def record_addresses(loop: Any) -> None:
             or port.neighbor == loop.loan_neighbors[1]
         ):
             _add_address(loop, port.transmitter)
-            _add_address(loop, port.inbox)
+            _add_address(loop, port.inbox or port.peer)
     for channel in channels:
         _add_address(loop, channel)
 

@@ -51,11 +51,12 @@ from orbitmesh.routing.route_repair import MAX_GROWTH_BYTES, repair_route
 from orbitmesh.runtime.drivers.loop_state import (
     DATAGRAM_HEADER_BYTES,
     find_port,
+    get_max_frame_bytes,
     list_ports,
     send_buffer,
     view_loop,
 )
-from orbitmesh.runtime.transport.datagram_format import FRAME_KIND, MAX_FRAGMENT_BYTES, PASSIVE_FRAME_KIND
+from orbitmesh.runtime.transport.datagram_format import FRAME_KIND, PASSIVE_FRAME_KIND
 from orbitmesh.scenario.costs import FRAME_HEADER_BYTES
 
 FRAME_HANDLED: Final = -1
@@ -113,10 +114,13 @@ def _get_ready_time(state: Any, packet: Any, now: float) -> float:
 def _find_packet_port(loop: Any, channel: int, packet: int, size: int, now: float) -> int:
     """As _find_routine_port, for the packet at an address."""
     header = view_packet(packet)
-    if size + MAX_HEADER_BYTES > MAX_FRAGMENT_BYTES:
-        return -1
     ready_time = _get_ready_time(view_channel(channel), header, now)
-    return _find_routine_port(loop, channel, ready_time, size + header.extra_bytes, count_copies(header))
+    index = _find_routine_port(loop, channel, ready_time, size + header.extra_bytes, count_copies(header))
+    return (
+        index
+        if index >= 0 and size + MAX_HEADER_BYTES <= get_max_frame_bytes(list_ports(loop)[index])
+        else -1
+    )
 
 
 @compile_cached

@@ -10,9 +10,12 @@ from orbitmesh.model.kernels.arithmetic import compile_inline
 from orbitmesh.pointers import view_memory
 from orbitmesh.runtime.transport.datagram_format import (
     HEADER_DTYPE,
+    MAX_FRAGMENT_BYTES,
     PASSIVE_FRAME_KIND,
 )
+from orbitmesh.runtime.transport.host_packets import send_whole_payload, view_peer
 from orbitmesh.runtime.transport.inbox_memory import add_datagram, round_wake_time
+from orbitmesh.runtime.transport.system_calls import MONOTONIC_CLOCK, read_clock
 
 DATAGRAM_HEADER_BYTES: Final = HEADER_DTYPE.itemsize
 MAX_PREFETCH_COUNT: Final = 32
@@ -40,7 +43,7 @@ class LoopState(ctypes.Structure):
         ("port_count", c_int64),
         # The process.
         ("inbox", c_int64),
-        ("remote_descriptor", c_int64),  # -1 on a single host.
+        ("transport", c_int64),  # The address of a TransportState, or 0 on a single host.
         ("clock_origin", c_int64),
         ("time_scale", c_double),
         ("pause_threshold_s", c_double),
@@ -53,8 +56,8 @@ class LoopState(ctypes.Structure):
 
 
 _LOOP_DTYPE: Final = np.dtype(LoopState)
-_PORT_DTYPE: Final = np.dtype([(name, np.int64) for name in ("neighbor", "transmitter", "inbox")])
-"""A neighbor on this host, with the addresses of the link's Transmitter and of the neighbor's inbox."""
+_PORT_DTYPE: Final = np.dtype([(name, np.int64) for name in ("neighbor", "transmitter", "inbox", "peer")])
+"""A neighbor, with the addresses of the link's Transmitter and of its inbox or, on another host, its Peer."""
 
 
 @compile_inline
@@ -78,6 +81,23 @@ def find_port(loop: Any, neighbor: int) -> int:
 
 
 @compile_inline
+def get_max_frame_bytes(port: Any) -> int:
+    return (
+        int(min(view_peer(port.peer).max_payload_bytes, MAX_FRAGMENT_BYTES))
+        if port.peer
+        else MAX_FRAGMENT_BYTES
+    )
+
+
+@compile_inline
+def read_present(loop: Any) -> float:
+    """Return the host's emulated time."""
+    return float(
+        (read_clock(MONOTONIC_CLOCK) - view_memory(loop.clock_origin, 1, np.float64)[0]) / loop.time_scale
+    )
+
+
+@compile_inline
 def get_wake_time(loop: Any, time: float) -> float:
     origin = view_memory(loop.clock_origin, 1, np.float64)[0]
     return round_wake_time(origin + time * loop.time_scale)
@@ -86,6 +106,10 @@ def get_wake_time(loop: Any, time: float) -> float:
 @compile_inline
 def send_buffer(loop: Any, port: Any, kind: int, frame_bytes: int, arrival_time: float) -> None:
     """Send the frame that follows the room for a header in the loop's buffer."""
+    if port.peer:
+        frame = view_memory(loop.buffer + DATAGRAM_HEADER_BYTES, frame_bytes, np.uint8)
+        send_whole_payload(loop.transport, port.peer, kind, arrival_time, read_present(loop), frame)
+        return
     header = view_memory(loop.buffer, 1, HEADER_DTYPE)[0]
     header.kind, header.source, header.fragment_count = kind, loop.node_id, 1
     header.time = arrival_time

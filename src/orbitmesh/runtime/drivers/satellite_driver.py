@@ -29,6 +29,7 @@ from orbitmesh.runtime.drivers.process_driver import (
 )
 from orbitmesh.runtime.host.shared_memory import SharedMemory
 from orbitmesh.runtime.transport.datagrams import DatagramEndpoint
+from orbitmesh.runtime.transport.host_transport import compile_packet_functions
 from orbitmesh.satellite.bands.decode.pass_memory import compile_pass_function
 from orbitmesh.satellite.bands.node import BandSatellite
 from orbitmesh.satellite.bands.prefill.stop_compute import compile_stop_function
@@ -36,6 +37,7 @@ from orbitmesh.satellite.bands.prefill.stop_lender import compile_queue_function
 from orbitmesh.satellite.lanes.node import Satellite
 
 _DEADLINE_DUE: Final = wait_loop.DEADLINE_DUE
+_PACKET_RECEIVED: Final = wait_loop.PACKET_RECEIVED
 _EMPTY_TABLE: Final = ChannelTable()
 _NO_LOAN: Final = (0, -1, -1)
 
@@ -52,6 +54,7 @@ def compile_wait_loop(deployment: Deployment) -> Any:
     """A launcher calls this before it forks."""
     compile_lateness_recorder()
     compile_link_functions()
+    compile_packet_functions()
     _compile_packet_sender()
     _compile_share_sender()
     compile_transmitter_functions()
@@ -137,9 +140,8 @@ class SatelliteDriver(ProcessDriver):
                 self._schedule_arrival(self._endpoint.decode_datagram(reason))
             elif reason == _DEADLINE_DUE and network is not None:
                 environment.add_timer(self._state.deadline, network.handle_deadlines)
-            if self._endpoint.has_transport:
-                for arrival in self._endpoint.receive_remote_payloads(MAX_RECEIVE_BATCH):
-                    self._schedule_arrival(arrival)
+            elif reason == _PACKET_RECEIVED:
+                self._schedule_arrival(self._endpoint.decode_remote_packet())
             if limit_time > -math.inf:
                 break
         if lender is not None and loan is not None:
@@ -157,9 +159,12 @@ class SatelliteDriver(ProcessDriver):
             self.run_due_timers(next_time)
 
     def _add_port(self, neighbor: int) -> None:
-        """Let the loop send to neighbor, if that is on this host."""
+        """Let the loop send to neighbor."""
         self._port_neighbors.add(neighbor)
-        if inbox := self._endpoint.get_inbox_address(neighbor):
-            self._ports.extend((neighbor, self.environment.links.get_transmitter(neighbor).address, inbox))
+        inbox, peer = self._endpoint.get_port_addresses(neighbor)
+        if inbox or peer:
+            self._ports.extend(
+                (neighbor, self.environment.links.get_transmitter(neighbor).address, inbox, peer)
+            )
             self._state.ports = self._ports.buffer_info()[0]
             self._state.port_count += 1

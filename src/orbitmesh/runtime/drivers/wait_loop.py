@@ -27,16 +27,20 @@ from orbitmesh.runtime.drivers.loop_relay import (
     send_early_acknowledgements,
     send_packet,
 )
+from orbitmesh.runtime.drivers.loop_remote import receive_remote_frames
 from orbitmesh.runtime.drivers.loop_state import (
     DATAGRAM_HEADER_BYTES,
     find_port,
+    get_max_frame_bytes,
     get_wake_time,
     list_ports,
+    read_present,
     send_buffer,
     view_loop,
 )
 from orbitmesh.runtime.host.lateness import record_lateness
 from orbitmesh.runtime.transport.datagram_format import FRAME_KIND, MAX_FRAGMENT_BYTES, PASSIVE_FRAME_KIND
+from orbitmesh.runtime.transport.host_packets import view_transport
 from orbitmesh.runtime.transport.inbox_memory import (
     get_datagram_bytes,
     get_filled_slots,
@@ -47,11 +51,12 @@ from orbitmesh.runtime.transport.inbox_memory import (
     view_header,
     view_inbox,
 )
-from orbitmesh.runtime.transport.system_calls import poll_descriptors, read_descriptor, read_monotonic_clock
+from orbitmesh.runtime.transport.system_calls import poll_descriptors, read_descriptor
 
 TIMER_DUE: Final = 0
 """Or a loan must be returned. A positive result is the size of the buffer's datagram or payload."""
-REMOTE_READABLE: Final = -1
+PACKET_RECEIVED: Final = -1
+"""The transport's buffer has a packet from another host that the interpreter must decode."""
 DEADLINE_DUE: Final = -2
 """The link layer must handle its deadline in the interpreter."""
 _POLLIN: Final = select.POLLIN
@@ -79,14 +84,14 @@ def _find_first_frame(inbox: int) -> tuple[int, float, float]:
 def _send_outbox(address: int) -> bool:
     """Send the loan's new shares, and return False at the first that the interpreter must send.
 
-    That one would lose a frame, outlast its link's state, or not fit the loop's buffer without fragments.
+    That one would lose a frame, outlast its link's state, or need several datagrams.
     """
     loop = view_loop(address)
     loan, target = view_memory(loop.loan, 1, LOAN_HEADER_DTYPE)[0], loop.buffer + DATAGRAM_HEADER_BYTES
     while loan.sent_count < loan.written_count:
         index = loan.sent_count % OUTBOX_SIZE
         port_index = find_port(loop, loop.loan_neighbors[loan.outbox_sides[index]])
-        if port_index < 0 or loan.burst_bytes > MAX_FRAGMENT_BYTES:
+        if port_index < 0 or loan.burst_bytes > get_max_frame_bytes(list_ports(loop)[port_index]):
             return False
         port = list_ports(loop)[port_index]
         arrival_time = reserve_next_burst(loan, loop.link_counts, port.transmitter, loop.time, 0.0, target)
@@ -135,11 +140,11 @@ def _wait_for_timer(loop: Any) -> bool:
     """Sleep, and return whether a packet from another host has ended the sleep."""
     loop.armed_time, timer = np.nan, view_inbox(loop.inbox).timer
     memory = allocate_stack(16)
-    if loop.remote_descriptor < 0:
+    if not loop.transport:
         read_descriptor(timer, memory, 8)
         return False
     requests = view_memory(memory, (2, 2), np.int32)  # struct pollfd
-    requests[0, 0], requests[1, 0], requests[:, 1] = timer, loop.remote_descriptor, _POLLIN
+    requests[0, 0], requests[1, 0], requests[:, 1] = timer, view_transport(loop.transport).descriptor, _POLLIN
     poll_descriptors(memory, 2, -1)
     return bool(requests[1, 1] != _POLLIN)
 
@@ -183,7 +188,12 @@ def _run_events(address: int, timer_time: float, resume_time: float) -> int:
     loop = view_loop(address)
     loan = view_memory(loop.loan, 1, LOAN_HEADER_DTYPE)[0]
     loop.deadline, loop.deadline_channel = find_next_deadline(loop.channel_table)
+    is_remote_readable = loop.transport != 0
     while True:
+        if is_remote_readable and not receive_remote_frames(address):
+            loop.limit_time = -np.inf
+            return PACKET_RECEIVED
+        is_remote_readable = False
         size = read_socket(loop.inbox, loop.buffer)
         if size:
             loop.limit_time = -np.inf
@@ -192,8 +202,7 @@ def _run_events(address: int, timer_time: float, resume_time: float) -> int:
         if loop.stop_loan:
             step_time = view_stop_loan(loop.stop_loan).wake_time
         return_time = min(timer_time, loan.deadline) if loop.loan else timer_time
-        origin = view_memory(loop.clock_origin, 1, np.float64)[0]
-        present = (read_monotonic_clock() - origin) / loop.time_scale
+        present = read_present(loop)
         slot, frame_time, active_time = _find_first_frame(loop.inbox)
         next_time = min(active_time, step_time, loop.deadline, return_time)
         if min(next_time, frame_time) > present:
@@ -202,9 +211,6 @@ def _run_events(address: int, timer_time: float, resume_time: float) -> int:
                 record_addresses(loop)
                 is_remote_readable = _wait_for_timer(loop)
                 prefetch_addresses(loop)
-                if is_remote_readable:
-                    loop.limit_time = -np.inf
-                    return REMOTE_READABLE
             elif loop.deadline < np.inf and send_early_acknowledgements(address, loop.time):
                 loop.deadline, loop.deadline_channel = find_next_deadline(loop.channel_table)
             else:

@@ -52,7 +52,6 @@ class DatagramEndpoint:
         if udp_socket and book.cluster_key:
             self._transport = HostTransport(node_id, udp_socket, book.addresses, book.cluster_key, clock)
         self.sockets = {each.fileno(): each for each in (self._inbox.socket, udp_socket) if each}
-        self.has_transport = self._transport is not None
         self._remote_descriptor = udp_socket.fileno() if udp_socket and self._transport else -1
         poller = select.poll()
         for descriptor in self.sockets:
@@ -80,7 +79,7 @@ class DatagramEndpoint:
         self._inbox.open_slots()
         return {
             "inbox": self._inbox.address,
-            "remote_descriptor": self._remote_descriptor,
+            "transport": 0 if self._transport is None else self._transport.address,
             "buffer": get_address(self._buffer),
         }
 
@@ -92,16 +91,16 @@ class DatagramEndpoint:
         """As Inbox.set_wake_time, in emulated time."""
         self._inbox.set_wake_time(self._clock.get_monotonic_time(time))
 
-    def get_inbox_address(self, node: int) -> int | None:
-        inbox = self._inboxes.get(node)
-        return None if inbox is None else inbox.address
+    def get_port_addresses(self, node: int) -> tuple[int, int]:
+        """Return the address of node's inbox and that of its Peer. One is 0, or both if it has no process."""
+        if node in self._inboxes:
+            return self._inboxes[node].address, 0
+        return 0, 0 if self._transport is None else self._transport.get_peer_address(node)
 
-    def receive_remote_payloads(self, max_count: int) -> list[Arrival | None]:
-        """Read the waiting packets from other hosts, and return the payload that each completes."""
-        arrivals: list[Arrival | None] = []
-        while len(arrivals) < max_count and self._remote_descriptor in dict(self._poll_sockets(0)):
-            arrivals.append(self.receive_datagram(self._remote_descriptor))
-        return arrivals
+    def decode_remote_packet(self) -> Arrival | None:
+        """Return the payload that is completed by the packet that the wait loop has received."""
+        assert self._transport is not None
+        return self._transport.decode_packet()
 
     def list_readable_sockets(self) -> list[tuple[int, int]]:
         """Return (descriptor, events) pairs, which costs less than a BlockingIOError."""

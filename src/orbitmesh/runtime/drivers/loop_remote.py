@@ -1,0 +1,47 @@
+"""Moves the frames from other hosts to the inbox, where the wait loop handles them like local ones."""
+
+from typing import Final
+
+import numpy as np
+
+from orbitmesh.jit import compile_cached
+from orbitmesh.pointers import view_memory
+from orbitmesh.runtime.drivers.loop_state import DATAGRAM_HEADER_BYTES, read_present, view_loop
+from orbitmesh.runtime.transport.datagram_format import MAX_FRAGMENT_BYTES
+from orbitmesh.runtime.transport.host_packets import (
+    INVALID_PACKET,
+    NO_PACKET,
+    PACKET_HEADER_BYTES,
+    get_arrival_time,
+    receive_packet,
+    view_packet_header,
+    view_transport,
+)
+from orbitmesh.runtime.transport.inbox_memory import add_datagram, view_header
+from orbitmesh.runtime.transport.system_calls import WALL_CLOCK, read_clock
+
+MAX_PACKET_COUNT: Final = 256
+"""The loop runs its due events after this many, so that a flood of packets cannot stop it."""
+
+
+@compile_cached
+def receive_remote_frames(address: int) -> bool:
+    """Return False at the first packet that is coded or too large, which stays in the transport's buffer."""
+    loop = view_loop(address)
+    for _ in range(MAX_PACKET_COUNT):
+        size = receive_packet(loop.transport)
+        if size == NO_PACKET:
+            break
+        if size == INVALID_PACKET:
+            continue
+        packet = view_packet_header(loop.transport)
+        if packet.symbol_bytes or size > MAX_FRAGMENT_BYTES:
+            return False
+        kind, source = packet.kind, packet.source
+        time = get_arrival_time(loop.transport, read_clock(WALL_CLOCK), read_present(loop), loop.time_scale)
+        # The datagram's header replaces the end of the packet's.
+        datagram = view_transport(loop.transport).buffer + PACKET_HEADER_BYTES - DATAGRAM_HEADER_BYTES
+        header = view_header(datagram)
+        header.kind, header.source, header.time, header.fragment_count = kind, source, time, 1
+        add_datagram(loop.inbox, view_memory(datagram, DATAGRAM_HEADER_BYTES + size, np.uint8), np.inf)
+    return True
