@@ -1,6 +1,5 @@
 """A full-size dashboard over a scripted status and a fake station."""
 
-import math
 from itertools import pairwise
 from types import SimpleNamespace
 
@@ -22,14 +21,12 @@ API_KEY = "secret"
 
 
 def create_status(nodes, contact_plan, station_url):
-    links = contact_plan.links[contact_plan.get_link_delays(0.0) < math.inf].tolist()
-    links += [link[:2] for link in contact_plan.get_ground_links(0.0)]
+    links = contact_plan.list_scheduled_links(0.0).tolist()
     entries = [
         {
             "name": nodes.get_name(node),
             "role": nodes.get_role(node),
             "state": "running",
-            "utilization": node % 80 / 100,
             "details": {},
         }
         for node in range(nodes.stores[0] + 1)
@@ -59,10 +56,9 @@ def create_status(nodes, contact_plan, station_url):
         "lateness_p99_ms": 0.4,
         "station_urls": [station_url] * len(nodes.stations),
         "nodes": entries,
-        "links": [
-            {"a": nodes.get_name(a), "b": nodes.get_name(b), "up": index >= 100}
-            for index, (a, b) in enumerate(links)
-        ],
+        "utilizations": [node % 80 / 100 for node in nodes.satellites],
+        "down_links": [(nodes.get_name(a), nodes.get_name(b)) for a, b in links[:100]],
+        "fleet": {"link_count": len(links)},
     }
 
 

@@ -83,7 +83,7 @@ def advance_time(dashboard, page, time):
 def test_page_shows_the_cluster_and_follows_it(dashboard, page):
     expect(page.locator("#subtitle")).to_contain_text("lumara · mesh · 1 lane · controller-1")
     expect(page.locator("#figures")).to_contain_text(
-        f"1055 / 1056Links down100 / {len(dashboard.status['links'])}"
+        f"1055 / 1056Links down100 / {dashboard.status['fleet']['link_count']}"
     )
     expect(page.locator("#faults")).to_contain_text("kill sat-00-05")
     expect(page.locator("#expert-summary")).to_contain_text("60%")
@@ -180,9 +180,7 @@ def test_faults_hit_only_the_selected_target_once(dashboard, page):
     expect(page.get_by_role("button", name="Cut link")).to_be_disabled()
     page.get_by_label("Node").press("Enter")
     page.get_by_role("button", name="Kill").dblclick(delay=150)
-    next(link for link in dashboard.status["links"] if (link["a"], link["b"]) == ("sat-09-04", "sat-09-05"))[
-        "up"
-    ] = False
+    dashboard.status["down_links"].append(("sat-09-04", "sat-09-05"))
     position = click_grid(page, 9, 4.45)
     expect(summary).to_have_text("link sat-09-04 \N{EN DASH} sat-09-05 · down")
     wait_until(lambda: page.locator("#map").evaluate(GET_PIXEL, position) == FAILED_COLOR)

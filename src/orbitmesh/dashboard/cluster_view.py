@@ -1,4 +1,4 @@
-"""Reduces the admin API's status and plans to what the page draws. Nodes are referred to by id."""
+"""Reduces the admin API's status summary and plans to what the page draws. Nodes are referred to by id."""
 
 import secrets
 from collections.abc import Sequence
@@ -49,6 +49,11 @@ class ClusterView:
         latitudes, longitudes = self._contact_plan.get_coordinates(status["time"])
         entries = {get_id(entry["name"]): entry for entry in status["nodes"]}
         leader = next((entry for entry in status["nodes"] if entry.get("leader")), None)
+        down_links = {(get_id(a), get_id(b)) for a, b in status["down_links"]}
+        links = self._contact_plan.list_scheduled_links(status["time"]).tolist()
+        problems: list[str | None] = [None] * (max(entries) + 1)
+        for node, entry in entries.items():
+            problems[node] = get_node_problem(entry)
         streams = collect_streams(status, plans, self._nodes)
         return {
             **{key: status[key] for key in _SUMMARY_KEYS},
@@ -57,10 +62,10 @@ class ClusterView:
             "service": get_service_state(status, self._labels, scraped_count),
             "latitudes": latitudes.round(2).tolist(),
             "longitudes": longitudes.round(2).tolist(),
-            "problems": [get_node_problem(entry) for _, entry in sorted(entries.items())],
+            "problems": problems,
             "phases": {node: entry["phase"] for node, entry in entries.items() if "phase" in entry},
-            "utilizations": [round(entries[node]["utilization"], 3) for node in self._nodes.satellites],
-            "links": [(get_id(link["a"]), get_id(link["b"]), link["up"]) for link in status["links"]],
+            "utilizations": status["utilizations"],
+            "links": [(a, b, (a, b) not in down_links) for a, b in links],
             "band_lanes": [[list(map(get_id, group)) for group in lane] for lane in status["band_lanes"]],
             "streams": [stream for stream in streams.values() if not stream.has_ended],
             **_describe_drains([entries[node] for node in self._nodes.stations]),

@@ -52,7 +52,7 @@ def create_dashboard_router(
     get_current_plans: Callable[[], list[LanePlan]],
     api_key: str | None,
 ) -> APIRouter:
-    """get_status returns the body of GET /status, with the lateness of the last WINDOW_S.
+    """get_status returns the body of GET /status?summary=true, with the lateness of the last WINDOW_S.
 
     Both callbacks run on the event loop.
     """

@@ -22,12 +22,12 @@ class FailureDraw:
 
     def is_failed(self, a: int, b: int, start_time: float, end_time: float) -> bool:
         """Return whether the link is down at any time from start_time to end_time."""
-        snapshots = range(self._get_snapshot(start_time), self._get_snapshot(end_time) + 1)
+        snapshots = range(self.get_snapshot(start_time), self.get_snapshot(end_time) + 1)
         return any(self._draw_failure(a, b, snapshot) for snapshot in snapshots)
 
     def get_next_change(self, node: int, neighbors: Sequence[int], time: float) -> float:
         """Return the next snapshot boundary at which a link of node changes, or the end of the lookahead."""
-        current = self._get_snapshot(time)
+        current = self.get_snapshot(time)
         failures = [self._draw_failure(node, neighbor, current) for neighbor in neighbors]
         snapshot = current + 1
         while snapshot < current + LOOKAHEAD_SNAPSHOT_COUNT and failures == [
@@ -36,7 +36,7 @@ class FailureDraw:
             snapshot += 1
         return snapshot * self._snapshot_s + ROUNDING_MARGIN_S
 
-    def _get_snapshot(self, time: float) -> int:
+    def get_snapshot(self, time: float) -> int:
         return int(time // self._snapshot_s)
 
     def _draw_failure(self, a: int, b: int, snapshot: int) -> bool:

@@ -11,7 +11,7 @@ from orbitmesh.orbit.geometry import FloatArray, WalkerGeometry
 from orbitmesh.orbit.ground_links import AssignGroup, GroundLinks
 from orbitmesh.orbit.imported_links import ImportedGroundLinks, ImportedLinks
 from orbitmesh.orbit.lasting_delays import LastingDelays
-from orbitmesh.orbit.link_graph import create_link_graph
+from orbitmesh.orbit.link_graph import IntArray, create_link_graph
 from orbitmesh.orbit.satellite_links import SatelliteLinks, WalkerLinks
 from orbitmesh.orbit.sgp4_geometry import Sgp4Geometry
 from orbitmesh.orbit.sgp4_links import Sgp4Links
@@ -114,6 +114,11 @@ class ContactPlan:
             for station in self._stations
             for satellite, delay_s in self.get_station_links(station, t, duration_s)
         ]
+
+    def list_scheduled_links(self, t: float) -> IntArray:
+        """Return the ends [link, 2] of the scheduled rows of `links`, and then (station, satellite) pairs."""
+        ground_links = np.array([link[:2] for link in self.get_ground_links(t)], np.int64).reshape(-1, 2)
+        return np.concatenate([self.links[self.get_link_delays(t) < math.inf], ground_links])
 
     def get_coordinates(self, t: float) -> tuple[FloatArray, FloatArray]:
         """Return the satellites' Earth-fixed latitudes and longitudes in degrees."""

@@ -42,7 +42,7 @@ def run_chat(
     check_station_urls(station_urls or [])
     urls, time_scale = station_urls, 1.0
     if not urls:
-        status = request_admin_api(admin_url, "/status")
+        status = request_admin_api(admin_url, "/status?summary=true")
         urls, time_scale = status["station_urls"], status["time_scale"]
     chat = Chat(urls, time_scale, api_key, max_tokens, retry_timeout_s)
     exit_status = 0

@@ -1,17 +1,23 @@
 """The body of GET /status, for both drivers."""
 
 import math
+from collections import Counter
 from time import monotonic
 from typing import Any, Literal
 
 import msgspec
+import numpy as np
 
 from orbitmesh.emulation.faults import ActiveFaults, FaultRecord, NodeState
 from orbitmesh.emulation.node_report import NodeReport
 from orbitmesh.protocol.lane_records import CLOSED_PHASES, ROLLOUT_PHASES
 from orbitmesh.runtime.common.deployment import Deployment
+from orbitmesh.runtime.common.link_states import LinkStates
 from orbitmesh.runtime.common.plan_history import PlanHistory
 from orbitmesh.runtime.common.rollouts import describe_rollout
+
+FLEET_COUNTERS = ("migrated_bytes", "sent_frames", "retransmitted_frames", "dropped_packets")
+"""The satellites' details whose sums continue through restarts."""
 
 
 class NodeStatus(msgspec.Struct, frozen=True):
@@ -32,25 +38,50 @@ class StatusBuilder:
         self._nodes = deployment.context.nodes
         self._faults = faults
         self._plans = plans
-        self._migrated_bytes = 0
-        self._last_migrated_bytes: dict[int, tuple[int, int]] = {}
+        self._links = LinkStates(deployment, faults)
+        self._counted_statuses: dict[int, NodeStatus] = {}
+        self._ended_totals: Counter[str] = Counter()
+        """The sums of FLEET_COUNTERS over the incarnations before those of _counted_statuses."""
 
     def record_counters(self, node: int, status: NodeStatus) -> None:
-        """Accumulate the counters that a restart of node resets."""
-        if (byte_count := status.report.details.get("migrated_bytes")) is not None:
-            incarnation, previous_count = self._last_migrated_bytes.get(node, (status.incarnation, 0))
-            self._migrated_bytes += byte_count - (previous_count if incarnation == status.incarnation else 0)
-            self._last_migrated_bytes[node] = (status.incarnation, byte_count)
+        """Keep the counters that a restart of node resets."""
+        if "sent_frames" in status.report.details and node in self._nodes.satellites:
+            previous = self._counted_statuses.get(node, status)
+            if previous.incarnation != status.incarnation:
+                self._ended_totals.update(
+                    {key: previous.report.details.get(key, 0) for key in FLEET_COUNTERS}
+                )
+            self._counted_statuses[node] = status
 
-    def create_status(self, time: float, statuses: dict[int, NodeStatus]) -> dict[str, Any]:
-        """Return the status of a cluster without a host; the launcher overrides the host's fields."""
+    def create_status(
+        self, time: float, statuses: dict[int, NodeStatus], is_summary: bool = False
+    ) -> dict[str, Any]:
+        """Return the status of a cluster without a host; the launcher overrides the host's fields.
+
+        A summary omits the satellites that run normally and the links that are up.
+        """
         for node, status in statuses.items():
             self.record_counters(node, status)
         phases = self._find_satellite_phases(statuses)
+        listed_nodes = self._find_summary_nodes(statuses) | phases.keys() if is_summary else statuses
         entries: list[dict[str, Any]] = [
-            self._describe_node(node, status) | ({"phase": phases[node]} if node in phases else {})
-            for node, status in sorted(statuses.items())
+            self._describe_node(node, statuses[node]) | ({"phase": phases[node]} if node in phases else {})
+            for node in sorted(listed_nodes)
         ]
+        utilizations = [_get_utilization(statuses[node]) for node in self._nodes.satellites]
+        links, is_up = self._links.list_links(time)
+        fleet = self._describe_fleet(statuses, utilizations) | {
+            "link_count": len(links),
+            "up_link_count": int(is_up.sum()),
+        }
+        get_name = self._nodes.get_name
+        lists: dict[str, Any]
+        if is_summary:
+            down_links = [(get_name(a), get_name(b)) for a, b in links[~is_up].tolist()]
+            lists = {"utilizations": np.round(utilizations, 3).tolist(), "down_links": down_links}
+        else:
+            states = zip(links.tolist(), is_up.tolist(), strict=True)
+            lists = {"links": [{"a": get_name(a), "b": get_name(b), "up": up} for (a, b), up in states]}
         leader: dict[str, Any] = next((entry["details"] for entry in entries if entry.get("leader")), {})
         scenario = self._deployment.scenario
         ephemeris = scenario.constellation.ephemeris
@@ -66,7 +97,7 @@ class StatusBuilder:
             **describe_rollout(self._deployment, self._plans, leader),
             "time_scale": scenario.emulation.time_scale,
             "epoch": self._plans.get_latest_epoch(),
-            "migrated_bytes": self._migrated_bytes,
+            "migrated_bytes": fleet["migrated_bytes"],
             "migrations": leader.get("migrations", []),
             "lateness_p99_ms": 0.0,
             "station_urls": [],
@@ -74,8 +105,9 @@ class StatusBuilder:
             "host_cpu_s": 0.0,
             "faults": [self.describe_fault(record) for record in self._faults.records.values()],
             "ended_faults": list(map(self.describe_fault, self._faults.ended_records)),
+            "fleet": fleet,
             "nodes": entries,
-            "links": self._describe_links(time),
+            **lists,
         }
 
     def describe_fault(self, record: FaultRecord) -> dict[str, Any]:
@@ -89,6 +121,32 @@ class StatusBuilder:
             "end_time": None if math.isinf(record.end_time) else record.end_time,
         }
 
+    def _find_summary_nodes(self, statuses: dict[int, NodeStatus]) -> set[int]:
+        faulty_nodes = {node for record in self._faults.records.values() for node in record.nodes}
+        return {
+            node
+            for node, status in statuses.items()
+            if node not in self._nodes.satellites
+            or node in faulty_nodes
+            or status.state != "running"
+            or status.report.details.get("missing_block_count")
+        }
+
+    def _describe_fleet(self, statuses: dict[int, NodeStatus], utilizations: list[float]) -> dict[str, Any]:
+        counted = [status.report.details for status in self._counted_statuses.values()]
+        return {
+            "satellite_count": len(utilizations),
+            "mean_utilization": sum(utilizations) / len(utilizations),
+            "max_utilization": max(utilizations),
+            "kv_bytes": sum(
+                statuses[node].report.details.get("kv_bytes", 0) for node in self._nodes.satellites
+            ),
+            **{
+                key: self._ended_totals[key] + sum(details.get(key, 0) for details in counted)
+                for key in FLEET_COUNTERS
+            },
+        }
+
     def _find_satellite_phases(self, statuses: dict[int, NodeStatus]) -> dict[int, str]:
         """Return the phase of each closed lane's satellites, and "fetching" for others that lack weights."""
         records = self._plans.records.values()
@@ -96,7 +154,8 @@ class StatusBuilder:
         phases = {
             node: "fetching"
             for node, status in statuses.items()
-            if committed_epochs.intersection(map(tuple, status.report.details.get("incomplete_epochs", ())))
+            if (epochs := status.report.details.get("incomplete_epochs"))
+            and committed_epochs.intersection(map(tuple, epochs))
         }
         for record in records:
             if record.phase in CLOSED_PHASES + ROLLOUT_PHASES:
@@ -129,7 +188,7 @@ class StatusBuilder:
             "role": self._nodes.get_role(node),
             "pid": status.pid,
             "state": "isolated" if is_isolated else status.state,
-            "utilization": report.utilization if is_running else 0.0,
+            "utilization": _get_utilization(status),
             "busy_s": report.busy_s,
             "frame_count": report.frame_count,
             "details": report.details,
@@ -138,19 +197,6 @@ class StatusBuilder:
             entry["leader"] = entry["state"] == "running" and bool(report.details.get("leader"))
         return entry
 
-    def _describe_links(self, time: float) -> list[dict[str, Any]]:
-        contact_plan = self._deployment.context.contact_plan
-        links = contact_plan.links[contact_plan.get_link_delays(time) < math.inf].tolist()
-        links += [(station, satellite) for station, satellite, _ in contact_plan.get_ground_links(time)]
-        cut_links, cut_nodes = self._faults.get_cut_links(), self._faults.get_cut_nodes()
-        is_failed = self._deployment.failure_draw.is_failed
-        return [
-            {
-                "a": self._nodes.get_name(a),
-                "b": self._nodes.get_name(b),
-                "up": cut_nodes.isdisjoint((a, b))
-                and frozenset((a, b)) not in cut_links
-                and not is_failed(a, b, time, time),
-            }
-            for a, b in links
-        ]
+
+def _get_utilization(status: NodeStatus) -> float:
+    return status.report.utilization if status.state == "running" else 0.0

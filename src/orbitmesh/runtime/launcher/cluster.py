@@ -79,7 +79,7 @@ class Cluster:
         }
         return [url for _, url in sorted({**urls, **self.local_host.get_station_urls()}.items())]
 
-    def get_status(self, lateness_since: float | None = None) -> dict[str, Any]:
+    def get_status(self, lateness_since: float | None = None, is_summary: bool = False) -> dict[str, Any]:
         """Return the body of GET /status. Lateness covers the time since the cluster was ready by default."""
         reports = self._get_host_reports()
         self._cpu_usages[self._launch_id] = reports[self._layout.local_host.name].cpu_usage
@@ -87,7 +87,7 @@ class Cluster:
             self.ready_time if lateness_since is None else lateness_since
         )
         return {
-            **self._status_builder.create_status(self.get_time(), self._merge_statuses(reports)),
+            **self._status_builder.create_status(self.get_time(), self._merge_statuses(reports), is_summary),
             "lateness_p99_ms": get_percentile_ms(histogram, 0.99),
             "lateness_p50_ms": get_percentile_ms(histogram, 0.5),
             "event_count": int(histogram.sum()),

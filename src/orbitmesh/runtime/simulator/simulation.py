@@ -160,9 +160,9 @@ class Simulation:
     def cancel_rollout(self) -> None:
         self._write_rollout(stop_rollout(self._plans))
 
-    def get_status(self) -> dict[str, Any]:
+    def get_status(self, is_summary: bool = False) -> dict[str, Any]:
         statuses = {node: self._get_node_status(node) for node in range(self._store_id + 1)}
-        return self._status_builder.create_status(self.now, statuses)
+        return self._status_builder.create_status(self.now, statuses, is_summary)
 
     def get_plans(self) -> list[dict[str, Any]]:
         return self._plans.describe_plans()

@@ -35,8 +35,10 @@ _INITIAL_STATION_COUNTS = {"stream_migration_total": 0, "restart_total": 0}
 
 
 class ClusterCollector(Collector):
-    def __init__(self, status: dict[str, Any]) -> None:
+    def __init__(self, status: dict[str, Any], is_summary: bool) -> None:
+        """With is_summary, status is a summary, and a satellite has a series only while it lacks blocks."""
         self._status = status
+        self._is_summary = is_summary
         self._nodes: list[dict[str, Any]] = status["nodes"]
 
     def collect(self) -> Iterator[Metric]:
@@ -44,9 +46,8 @@ class ClusterCollector(Collector):
         yield self._count_nodes()
         hosts = {host["name"]: host["reachable"] for host in self._status["hosts"]}
         yield _create_family(GaugeMetricFamily, "host_reachable", "1 if the host answers.", hosts, "host")
-        utilizations = {
-            node["name"]: node["utilization"] for node in self._nodes if node["role"] == "satellite"
-        }
+        satellites = [node for node in self._nodes if node["role"] == "satellite"]
+        utilizations = {} if self._is_summary else {node["name"]: node["utilization"] for node in satellites}
         yield _create_family(GaugeMetricFamily, "satellite_utilization", "Recent busy share.", utilizations)
         readiness = {
             node["name"]: node["state"] == "running" and not node["details"]["unavailable_reason"]
@@ -56,15 +57,21 @@ class ClusterCollector(Collector):
         yield _create_family(GaugeMetricFamily, "station_ready", "1 if the station can serve.", readiness)
         details = {node["name"]: node["details"] for node in self._nodes}
         details |= {station: _INITIAL_STATION_COUNTS | details[station] for station in readiness}
+        for node in satellites if self._is_summary else ():
+            count = node["details"].get("missing_block_count")
+            details[node["name"]] = {"missing_block_count": count} if count else {}
         for family_type, name, key, description in _NODE_METRICS:
             values = {node: entries[key] for node, entries in details.items() if key in entries}
             yield _create_family(family_type, name, description, values)
 
     def _collect_totals(self) -> Iterator[Metric]:
-        status = self._status
+        status, fleet = self._status, self._status["fleet"]
         for name, description, value in (
-            ("links_scheduled", "Links in the contact plan now.", len(status["links"])),
-            ("links_up", "Scheduled links that work.", sum(link["up"] for link in status["links"])),
+            ("links_scheduled", "Links in the contact plan now.", fleet["link_count"]),
+            ("links_up", "Scheduled links that work.", fleet["up_link_count"]),
+            ("fleet_mean_utilization", "The satellites' mean recent busy share.", fleet["mean_utilization"]),
+            ("fleet_max_utilization", "The highest recent busy share.", fleet["max_utilization"]),
+            ("fleet_kv_bytes", "KV memory reserved by running streams.", fleet["kv_bytes"]),
             ("store_up", "1 if the launcher's last read succeeded.", status["store_error"] is None),
             ("leaders", "Controllers that hold the lease.", sum(n.get("leader", 0) for n in self._nodes)),
             ("epoch", "The newest committed epoch.", status["epoch"]),
@@ -77,12 +84,18 @@ class ClusterCollector(Collector):
         yield CounterMetricFamily(
             PREFIX + "migrated_bytes", "Full-size fetched blocks.", status["migrated_bytes"]
         )
+        for key in ("sent_frames", "retransmitted_frames", "dropped_packets"):
+            yield CounterMetricFamily(
+                f"{PREFIX}fleet_{key}", f"The satellites' sum of link_{key}.", fleet[key]
+            )
 
     def _count_nodes(self) -> Metric:
         dead_names = set(self._status["dead_satellites"])
-        roles = dict.fromkeys(node["role"] for node in self._nodes)
+        roles = dict.fromkeys(["satellite", *(node["role"] for node in self._nodes)])
         counts = Counter({(role, state): 0 for role in roles for state in NODE_STATES})
         counts.update((n["role"], "dead" if n["name"] in dead_names else n["state"]) for n in self._nodes)
+        listed_count = sum(node["role"] == "satellite" for node in self._nodes)
+        counts["satellite", "running"] += self._status["fleet"]["satellite_count"] - listed_count
         family = GaugeMetricFamily(PREFIX + "nodes", "Nodes by role and state.", labels=["role", "state"])
         for labels, count in counts.items():
             family.add_metric(labels, count)

@@ -72,9 +72,12 @@ def create_admin_app(
 
     @app.get("/status")
     async def get_status(
-        memory: bool = False, service: bool = False, lateness_since: float | None = None
+        memory: bool = False,
+        service: bool = False,
+        summary: bool = False,
+        lateness_since: float | None = None,
     ) -> Response:
-        status = cluster.get_status(lateness_since)
+        status = cluster.get_status(lateness_since, summary)
         if service:
             status |= await measure_service(cluster, status)
         if memory:
@@ -94,9 +97,11 @@ def create_admin_app(
         return create_json_response(explanation | {"unreachable_hosts": unreachable_hosts})
 
     @app.get("/metrics")
-    async def get_metrics() -> Response:
-        status = cluster.get_status(cluster.get_time() - METRICS_LATENESS_WINDOW_S)
-        return Response(generate_latest(ClusterCollector(status)), media_type=CONTENT_TYPE_PLAIN_0_0_4)
+    async def get_metrics(summary: bool = False) -> Response:
+        status = cluster.get_status(cluster.get_time() - METRICS_LATENESS_WINDOW_S, summary)
+        # The series of 10,000 satellites would keep the event loop from the other hosts' polls.
+        body = await asyncio.to_thread(generate_latest, ClusterCollector(status, summary))
+        return Response(body, media_type=CONTENT_TYPE_PLAIN_0_0_4)
 
     @app.get("/scenario")
     async def get_scenario() -> Response:
@@ -153,14 +158,16 @@ def create_admin_app(
                 await rollouts.cancel_rollout()
         except StoreUnavailableError as error:
             raise HTTPException(503, f"the store is unavailable: {error}") from error
-        return create_json_response(cluster.get_status()["deployment"])
+        return create_json_response(cluster.get_status(is_summary=True)["deployment"])
 
     @app.exception_handler(UsageError)
     async def handle_usage_error(_request: Request, error: UsageError) -> Response:
         return JSONResponse({"detail": str(error)}, 400)
 
     def get_recent_status() -> dict[str, Any]:
-        return cluster.get_status(lateness_since=max(cluster.get_time() - WINDOW_S, cluster.ready_time or 0))
+        return cluster.get_status(
+            max(cluster.get_time() - WINDOW_S, cluster.ready_time or 0), is_summary=True
+        )
 
     app.include_router(create_prefix_router(cluster))
     contact_plan = cluster.deployment.context.contact_plan
