@@ -159,6 +159,11 @@ def test_cluster_survives_the_drain_and_the_replacement_of_a_host(tmp_path, tiny
             lambda: httpx.get(f"{first.admin_url}/streams/{stream_id}").json().get("generations")
         )
         assert explanation[0]["station"] == "station-02"
+        first.inject_fault("cut", nodes=["station-01"])
+        wait_until(lambda: second.get_node("station-01")["details"]["is_delegating"])
+        assert request_completion(1) == expected_digests
+        third.clear_faults()
+        wait_until(lambda: not second.get_node("station-01")["details"]["is_delegating"])
 
         assert second.stop() == 0
         assert "without a complete drain" not in second.log_path.read_text()

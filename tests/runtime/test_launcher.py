@@ -130,7 +130,7 @@ def test_clear_ends_only_the_selected_faults(cluster):
     assert cluster.get_status()["faults"] == []
 
 
-def test_station_without_coverage_is_named_and_the_others_serve(tmp_path, tiny_model_directory):
+def test_station_without_coverage_is_named_and_serves_through_another(tmp_path, tiny_model_directory):
     stations = (
         '[{name = "Remote", latitude_deg = 0, longitude_deg = 105}, '
         '{name = "Svalbard", latitude_deg = 78.2, longitude_deg = 15.4}]'
@@ -138,9 +138,25 @@ def test_station_without_coverage_is_named_and_the_others_serve(tmp_path, tiny_m
     with start_cluster(tmp_path, tiny_model_directory, f"--set=ground.stations={stations}") as cluster:
         messages = [json.loads(line)["message"] for line in cluster.log_path.read_text().splitlines()]
         assert any("station-00 (Remote) has no satellite in view" in message for message in messages)
-        assert httpx.get(f"{cluster.station_urls[0]}/health").status_code == 503
-        response = httpx.post(f"{cluster.station_urls[1]}/v1/completions", json=COMPLETION, timeout=60)
-        assert response.json()["usage"]["completion_tokens"] == 3
+        url, messages = cluster.station_urls[0], [{"role": "user", "content": "hello"}]
+        wait_until(lambda: httpx.get(f"{url}/health").status_code == 200)
+        bodies = {
+            "completions": COMPLETION | {"n": 2},
+            "chat/completions": {"messages": messages, "max_tokens": 3, "ignore_eos": True},
+            "responses": {"input": messages, "max_output_tokens": 16},
+        }
+        usages = [
+            httpx.post(f"{url}/v1/{path}", json=body, timeout=60).json()["usage"]
+            for path, body in bodies.items()
+        ]
+        assert [usage["completion_tokens"] for usage in usages[:2]] == [6, 3]
+        (total,) = httpx.get(f"{cluster.admin_url}/usage").json()["keys"]
+        assert total["completion_tokens"] == 9 + usages[2]["output_tokens"] > 9
+        assert run_command("fault", "cut", "station-01", "--admin-url", cluster.admin_url).returncode == 0
+        wait_until(lambda: "no other station can generate" in httpx.get(f"{url}/health").text)
+        result = run_command("fault", "clear", "station-01", "--admin-url", cluster.admin_url)
+        assert result.stdout == "cleared cut station-01\n"
+        wait_until(lambda: httpx.get(f"{url}/health").status_code == 200)
 
 
 def test_wipe_erases_the_disk(cluster):

@@ -3,6 +3,7 @@
 import sys
 import traceback
 from collections.abc import Iterator, Sequence
+from copy import copy
 from dataclasses import replace
 from itertools import pairwise
 from random import Random
@@ -23,6 +24,7 @@ from orbitmesh.runtime.simulator.impairments import Impairments
 from tests.support.mesh_cluster import MeshCluster
 
 WORKLOAD_DURATION_S = 30.0
+FAULT_DURATIONS_S = (0.05, 0.5, 2, 6, 20)
 LAST_FAULT_TIME_S = 24.0
 RESUME_TIMEOUT_S = 120.0
 """The longest time after healing in which no resumed stream gets a token."""
@@ -83,6 +85,10 @@ class FaultInjector:
                 cluster.call_at(time + random.uniform(0.05, 2), self._inject_fault)
         for _ in range(random.randint(0, 4)):
             cluster.call_at(cluster.now + random.uniform(1, LAST_FAULT_TIME_S), self._change_epoch)
+        # A copy leaves the draws of each seed's other faults as they are.
+        if (weather_random := copy(random)).random() < 0.4:
+            time = cluster.now + weather_random.uniform(1, LAST_FAULT_TIME_S)
+            cluster.call_at(time, self._cut_nodes, weather_random)
 
     def create_fault_records(self, start_time: float) -> list[FaultRecord]:
         """Return the injected faults, with times relative to start_time."""
@@ -105,9 +111,16 @@ class FaultInjector:
         create_fault = random.choices(
             [self._create_satellite_fault, self._create_link_fault, self._create_ground_fault], [5, 3, 2]
         )[0]
-        duration_s = random.choice([0.05, 0.5, 2, 6, 20])
-        self.heal_time = max(self.heal_time, self._cluster.now + duration_s)
-        fault = Fault(**create_fault(), duration_s=duration_s)
+        duration_s = random.choice(FAULT_DURATIONS_S)
+        self._start_fault(Fault(**create_fault(), duration_s=duration_s))
+
+    def _cut_nodes(self, random: Random) -> None:
+        stations = random.sample(self._nodes.stations, random.choice([1, 1, 2]))
+        names = self._get_names([*stations, *random.sample(self._nodes.satellites, random.choice([0, 0, 1]))])
+        self._start_fault(Fault(action="cut", nodes=names, duration_s=random.choice(FAULT_DURATIONS_S[1:])))
+
+    def _start_fault(self, fault: Fault) -> None:
+        self.heal_time = max(self.heal_time, self._cluster.now + fault.duration_s)
         self._faults.append((self._cluster.now, fault))
         self._cluster.inject_fault(fault)
 
