@@ -35,7 +35,7 @@ from orbitmesh.runtime.common.deployment import create_deployment
 from orbitmesh.runtime.common.disks import MemoryDisk
 from orbitmesh.runtime.drivers.ground_driver import GroundDriver
 from orbitmesh.runtime.drivers.process_driver import compile_lateness_recorder
-from orbitmesh.runtime.host.collection_pacer import pace_full_collections
+from orbitmesh.runtime.host.collection_pacer import pace_collections
 from orbitmesh.runtime.host.forking import fork_process
 from orbitmesh.runtime.host.heap import freeze_heap
 from orbitmesh.runtime.host.ports import raise_descriptor_limit
@@ -83,7 +83,7 @@ class MockCluster:
         client = create_store_client(self._store.url, None, self._store.tls, witness)
         driver = self._create_driver(self._stations[index], client)
         server = serve_api(driver.environment.node, server_socket, driver.enter_node, 1.0)
-        await asyncio.gather(driver.failure, server, pace_full_collections())
+        await asyncio.gather(driver.failure, server, pace_collections())
 
     async def run_fleet(self, station_count):
         """The last station also gets the link reports of those of station_count stations that do not run."""

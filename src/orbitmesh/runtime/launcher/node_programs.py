@@ -18,7 +18,7 @@ from orbitmesh.runtime.common.status import NodeStatus
 from orbitmesh.runtime.drivers.ground_driver import GroundDriver
 from orbitmesh.runtime.drivers.satellite_driver import SatelliteDriver
 from orbitmesh.runtime.host.api_keys import follow_accounts
-from orbitmesh.runtime.host.collection_pacer import pace_full_collections
+from orbitmesh.runtime.host.collection_pacer import pace_collections
 from orbitmesh.runtime.host.disk_errors import DiskErrors, Result
 from orbitmesh.runtime.host.forking import fork_process
 from orbitmesh.runtime.host.logs import configure_logging, execute_with_json_logs
@@ -119,7 +119,7 @@ class NodePrograms:
             await asyncio.gather(
                 driver.failure,
                 server,
-                pace_full_collections(),
+                pace_collections(),
                 self.timelines.publish_changes(station.changed_recorders),
                 follow_accounts(self.shared.accounts, station.accounts),
             )
