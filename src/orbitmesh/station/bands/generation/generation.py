@@ -8,7 +8,7 @@ from itertools import chain
 
 from orbitmesh.protocol.decode_messages import Lane, Route
 from orbitmesh.protocol.holder_messages import HolderAbsent, RowsHeld
-from orbitmesh.protocol.run_messages import RunFailed, RunRejected, TokenReport
+from orbitmesh.protocol.run_messages import PrefillProgress, RunFailed, RunRejected, TokenReport
 from orbitmesh.protocol.scheduler_messages import Placement, StreamRequirements
 from orbitmesh.protocol.streams import GenerationListener, StreamError, StreamRequest
 from orbitmesh.protocol.timeouts import DETOUR_TIMEOUT_S
@@ -246,7 +246,15 @@ class BandGeneration(GenerationBase):
             self.fail(reply.error)
         elif self._prefill.record_reply(satellite, reply):
             self._enter_first_phase()
+        elif isinstance(reply, PrefillProgress) and self._is_intermediate(reply):
+            self._record_change()
+            return
         self._advance_phase()
+
+    def _is_intermediate(self, report: PrefillProgress) -> bool:
+        """Only the first layer, the last one and a lost one end something for which the stream waits."""
+        last_layer = self._services.context.model.shape.layer_count - 1
+        return 0 < report.step // 2 < last_layer and not self._services.lost_satellites
 
     def _handle_token(self, report: TokenReport) -> None:
         now = self._environment.now

@@ -174,6 +174,11 @@ class LaneHolders:
         """Return the copies to start during a prefill. They form a tree that forwards each frame."""
         members, layers = placement.lane.groups[ring], self._layers[ring]
         counts = self._count_ring_rows(ring, source.row_count)
+        due = {
+            key for key in placement.holders[ring] if self._is_early_copy_due(key, counts.get(key, 0), source)
+        }
+        if not due:
+            return {}
         outside = source.select_layers(layers)
         outside.holders = {layer: self._omit_lost(keys) for layer, keys in outside.holders.items()}
         outside.pending_s, outside.may_wait = source.pending_s, source.may_wait
@@ -187,13 +192,9 @@ class LaneHolders:
         sources: dict[int, RowSource] = {}
         for satellite in order:
             holder = self.run.holders.get(satellite)
-            min_count = max(counts.get(satellite, 0), 0) + MIN_EARLY_COPY_COUNT
-            is_due = self._may_request(satellite) and min_count <= source.row_count
-            if source.awaits_prefill:
-                min_count = source.row_count
-                is_due = holder is None or holder.is_superseded or not holder.awaits_prefill
-                is_due = is_due and counts.get(satellite, 0) < min_count
-            if is_due:
+            if satellite in due:
+                min_count = max(counts.get(satellite, 0), 0) + MIN_EARLY_COPY_COUNT
+                min_count = source.row_count if source.awaits_prefill else min_count
                 peers = [
                     key for key, count in supplies.items() if count >= min_count and key not in self._lost
                 ]
@@ -211,6 +212,17 @@ class LaneHolders:
                 supplies[satellite] = holder.requested_count
         return sources
 
+    def _is_early_copy_due(self, satellite: int, row_count: int, source: RowSource) -> bool:
+        """row_count is the satellite's."""
+        if not source.awaits_prefill:
+            return max(row_count, 0) + MIN_EARLY_COPY_COUNT <= source.row_count and self._may_request(
+                satellite
+            )
+        holder = self.run.holders.get(satellite)
+        return row_count < source.row_count and (
+            holder is None or holder.is_superseded or not holder.awaits_prefill
+        )
+
     def _choose_sources(
         self,
         ring: int,
@@ -221,12 +233,12 @@ class LaneHolders:
     ) -> dict[int, RowSource]:
         """Return the source of each of the ring's holders that should start a copy of all rows now."""
         members, neighbors = placement.lane.groups[ring], placement.holders[ring]
+        if not (candidates := list(filter(self._may_request, neighbors))):
+            return {}
         layers, counts = self._layers[ring], self._count_ring_rows(ring, row_count)
         is_copying = any(self.run.holders[key].is_pending for key in counts)
         sources: dict[int, RowSource] = {}
-        for satellite in sorted(
-            filter(self._may_request, neighbors), key=lambda key: (key not in members, key)
-        ):
+        for satellite in sorted(candidates, key=lambda key: (key not in members, key)):
             min_count = counts.get(satellite, -1) + 1
             peers = [key for key, count in counts.items() if count >= max(min_count, 1)]
             peers = sorted(self._omit_lost(peers), key=lambda key: abs(key - satellite))

@@ -54,9 +54,9 @@ class StreamPrefill:
         if not self._is_job_needed(job, placement):
             return True
         if workers:
-            failed_workers = job.find_workers(self._services.lost_satellites).difference(workers)
-            self._record_failover(failed_workers)
-            self._replicas.restart_copies(failed_workers)
+            if failed_workers := job.find_workers(self._services.lost_satellites).difference(workers):
+                self._record_failover(failed_workers)
+                self._replicas.restart_copies(failed_workers)
             job.replace_workers(workers, self._services.lost_satellites)
             if job.row_count > job.start_position:
                 self._replicas.record_computed_rows(job.get_source())
