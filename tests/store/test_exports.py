@@ -22,7 +22,7 @@ from orbitmesh.store.client import create_store_client
 from orbitmesh.store.etcd import log as etcd_log
 from orbitmesh.store.etcd.members import QUOTA_VARIABLE, MemberDisk
 from orbitmesh.store.interface import StoreFullError, StoreUnavailableError
-from orbitmesh.store.witness import Witness
+from orbitmesh.store.witness import Evidence, Witness
 from tests.support.backups import run_command, write_entries
 from tests.support.store_processes import (
     EmbeddedStoreProcess,
@@ -193,7 +193,7 @@ def small_quota(monkeypatch):
 
 
 @ETCD
-def test_full_etcd_is_exported(small_quota, host):
+def test_full_etcd_is_exported_and_its_loss_can_be_accepted(small_quota, host):
     with pytest.raises(StoreFullError):
         for index in range(1000):
             writes = {f"streams/{index}": bytes(100_000)}
@@ -201,6 +201,9 @@ def test_full_etcd_is_exported(small_quota, host):
             host.confirmed |= writes
     host.store.close()
     assert host.confirmed.items() <= host.export_entries().items()
+    Witness(path=host.state.get_witness_path(STORE_ID)).record_evidence(Evidence(10**6))
+    exports.stage_stale_store(host.state, "", None)
+    assert host.confirmed.items() <= read_entries(host.state.get_pending_restore_path()).items()
 
 
 @ETCD
