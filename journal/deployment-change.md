@@ -35,6 +35,8 @@ Measured once each on real processes, with the directories and backups that 022d
 | A scratch build with an added setting, and a `context_limit` of 7,168 | The three cases of `test_deployed_model_continues` pass unchanged |
 | Another `retention_s`, and then nine satellites per plane | The deployed model answers, and no block is fetched |
 
+Measured once on real processes, on bands with etcd: a rollout had switched one of four bands when its source was deleted. It continued after a restart with another `context_limit`, and its model answered after a second such restart. Neither start fetched a block.
+
 ## Limits
 
 - The copy in `models/` has the blocks of one layout and `ARITHMETIC_VERSION`. After a change of either, the model loads from its source, or appears in `model_errors`. The copy stays until then.

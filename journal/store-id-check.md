@@ -90,3 +90,5 @@ The rollout script first crashed: it awaited `cancelled`, but the batch now comp
 Not covered: bands, and 91010f5's shortened tokens with a real model.
 
 A rerun of `restore_at_upgrade_reverts_model` on the same code passed. Its set-up alone takes 122 s.
+
+[Mutations of the fixes](fix-mutations.md) later showed that each has a test that needs it.
