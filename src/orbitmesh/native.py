@@ -33,7 +33,7 @@ COMPILED_MODULES = {
     "pass_runner routes share_exchange",
     "satellite/bands/prefill": "entrance prefill_run progress prompt_order retransmission stop_compute "
     "stop_lender stops worker",
-    "satellite/kv": "kv_cache row_transfer",
+    "satellite/kv": "kv_cache layer_rows pages prefix_readers row_transfer",
     "satellite/lanes": "compute decode_queue executor expert_server expert_step forwarding partners "
     "remote_experts runner sharded_runner sharding solo_runner state turns",
     "satellite/weights": "activations inventory",

@@ -11,6 +11,8 @@ from orbitmesh.protocol.kv_messages import RowsReply
 from orbitmesh.protocol.link_messages import LinkReport
 from orbitmesh.protocol.scheduler_messages import StationRequirements, StreamRequirements
 from orbitmesh.satellite.kv.row_transfer import RowTransfers
+from orbitmesh.station.bands.kv import replica_set
+from orbitmesh.station.bands.scheduler import lane_allocator
 from orbitmesh.station.bands.scheduler.band_lanes import BandLanes
 from orbitmesh.station.bands.scheduler.fleet_view import FleetView
 from orbitmesh.station.bands.scheduler.scheduler import BandScheduler
@@ -52,6 +54,14 @@ def cut_links(cluster, links, duration_s):
     cluster.inject_fault(Fault(action="cut", links=names, duration_s=duration_s))
 
 
+@pytest.fixture
+def ignore_holders(monkeypatch):
+    """Have a cached prompt copy its rows to a new slot, as when its holders have no free one."""
+    monkeypatch.setattr(lane_allocator, "estimate_copy_times", lambda *_: None)
+    monkeypatch.setattr(replica_set, "is_copy_hidden", lambda *_: True)
+
+
+@pytest.mark.usefixtures("ignore_holders")
 def test_stream_keeps_a_blocked_seat_near_the_end_of_a_long_copy(tiny_model, monkeypatch):
     """The copy of its cached prompt to another seat would repeat over 8.5 s of work."""
     cluster = start_mesh(tiny_model, None, *BANDS, "links.rate_mbit_s=10")
@@ -131,6 +141,7 @@ def test_link_is_reported_if_it_is_down_when_its_contact_starts(tiny_model, monk
     assert reports == ({(10, (18,)), (18, (10,))} if is_failed else set())
 
 
+@pytest.mark.usefixtures("ignore_holders")
 def test_long_copy_to_a_new_seat_is_progress(tiny_model, monkeypatch):
     """The stream loses its seat near the end of the copy of its cached prompt, which takes over 8.5 s."""
     cluster = start_mesh(tiny_model, None, *BANDS, "links.rate_mbit_s=10")

@@ -138,17 +138,9 @@ def test_rows_stay_cached_if_the_prefill_job_closes_after_the_lane(tiny_model, m
     assert run_turn(cluster, prompt).cached_count == 699
 
 
-@pytest.mark.parametrize(
-    "running_s",
-    [
-        1,
-        pytest.param(
-            7, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="The entry expires")
-        ),
-    ],
-)
-def test_prefix_of_a_running_stream_is_reused(tiny_model, running_s):
-    cluster = start_mesh(tiny_model, None, "service.layout=bands", "service.prefix_cache_s=5")
+@pytest.mark.parametrize(("layout", "running_s"), [("bands", 1), ("bands", 7), ("lanes", 7)])
+def test_prefix_of_a_running_stream_is_reused(tiny_model, layout, running_s):
+    cluster = start_mesh(tiny_model, None, f"service.layout={layout}", "service.prefix_cache_s=5")
     open_stream(cluster, PROMPT, 1500, return_trace=False).wait_for_tokens(1)
     cluster.run_for(running_s)
     assert run_turn(cluster, [*PROMPT[:64], *create_token_ids(9, 1)], 1).cached_count == 64

@@ -36,11 +36,11 @@ class RowSource(msgspec.Struct, array_like=True):
         return self.may_wait and self.pending_s > 0
 
     def select_layers(self, layers: Iterable[int]) -> "RowSource":
-        """Return the source of some layers. Each layer asks another holder first, which spreads the copy."""
+        """Return the source of some layers. The first two holders take turns by layer, to spread the copy."""
         holders = {}
         for layer in layers:
-            first = layer % max(len(self.holders[layer]), 1)
-            holders[layer] = self.holders[layer][first:] + self.holders[layer][:first]
+            keys = self.holders[layer]
+            holders[layer] = (*keys[1::-1], *keys[2:]) if layer % 2 else keys
         return RowSource(self.stream_id, self.row_count, holders)
 
     def exclude_holders(self, satellites: Container[int]) -> "RowSource":

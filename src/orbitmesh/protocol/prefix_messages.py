@@ -24,6 +24,26 @@ class PrefillLocation(Message):
     source: RowSource
 
 
+class PrefillStarted(Message):
+    """Tells other stations of a long prefill, for which prompts with the same prefix can wait."""
+
+    stream_id: str
+    time: float
+    digests: tuple[int, ...]
+    """One for each block of the prompt."""
+
+
+class PrefillQuery(Message):
+    stream_id: str
+
+
+class PrefillState(Message):
+    """Answers a PrefillQuery with the finished rows, or with None if the job has closed."""
+
+    stream_id: str
+    source: RowSource | None
+
+
 class CachedPrefixes(Message):
     """Tells other stations which prompts can use a stream's KV rows."""
 
@@ -62,5 +82,13 @@ class PrefixPage(Message):
 
 
 PrefixMessage = (
-    StreamLocation | PrefillLocation | CachedPrefixes | ExpireRows | PrefixPageRequest | PrefixPage
+    StreamLocation
+    | PrefillLocation
+    | PrefillStarted
+    | PrefillQuery
+    | PrefillState
+    | CachedPrefixes
+    | ExpireRows
+    | PrefixPageRequest
+    | PrefixPage
 )

@@ -10,6 +10,9 @@ from orbitmesh.protocol.kv_messages import count_reserved_rows
 from orbitmesh.protocol.message import Message
 from orbitmesh.protocol.prefill_messages import Workers
 
+SEGMENT_ROW_COUNT = 128
+"""The unit in which the scheduler knows of shared pages."""
+
 
 class ReplicaState(IntEnum):
     COPYING = 0
@@ -67,6 +70,10 @@ class StreamRequirements(msgspec.Struct, array_like=True, gc=False):
     replica_state: ReplicaState = ReplicaState.FAILED
     replica_anchor: int = -1
     """The first satellite of the replica of its prefix or of its earlier generation, or -1."""
+    segment_digests: tuple[int, ...] = ()
+    """Of the prompt's prefixes, one for each SEGMENT_ROW_COUNT rows."""
+    source_holders: tuple[int, ...] = ()
+    """Until the stream has rows of its own, the satellites that hold its cached prefix in a whole ring."""
 
     @property
     def reserved_count(self) -> int:

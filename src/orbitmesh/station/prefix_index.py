@@ -6,7 +6,7 @@ after it has checked their model, scope and token ids.
 
 import hashlib
 from collections import OrderedDict
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from typing import NamedTuple
 
 import msgspec
@@ -39,6 +39,9 @@ MAX_DIGEST_COUNT = 1_000_000
 PAGE_DIGEST_COUNT = 3_000
 
 
+LocationFilter = Callable[[StreamLocation], bool]
+
+
 class PrefixMatch(NamedTuple):
     location: StreamLocation
     row_count: int
@@ -69,6 +72,12 @@ class _PrefixHasher:
         return int.from_bytes(
             hashlib.blake2b(self._hash.digest(), key=scope_digest, digest_size=DIGEST_BYTES).digest()
         )
+
+
+def list_prefix_digests(request: StreamRequest, token_ids: Sequence[int], step: int) -> tuple[int, ...]:
+    """Return the digest of each prefix of token_ids whose length is a multiple of step."""
+    hasher = _PrefixHasher(request, token_ids)
+    return tuple(map(hasher.compute_digest, range(step, len(token_ids) + 1, step)))
 
 
 class PrefixIndex:
@@ -140,24 +149,47 @@ class PrefixIndex:
         self._network.send_to_stations(prefixes)
 
     def find_rows(
-        self, stream_id: str, request: StreamRequest, token_ids: Sequence[int]
+        self,
+        stream_id: str,
+        request: StreamRequest,
+        token_ids: Sequence[int],
+        is_usable: LocationFilter = bool,
     ) -> PrefixMatch | None:
         """Return the stream's own rows, or else the longest cached prefix. Neither has the last position."""
         if location := self._locations.get(stream_id):
             return PrefixMatch(location, len(token_ids) - 1)
-        matches = self._list_matches(request, token_ids)
-        if not matches:
-            return None
-        row_count, digest = matches[-1]
-        latest = next(self._iterate_entries(digest))[1].prefixes.location
-        return PrefixMatch(self._locations.get(latest.stream_id, latest), row_count)
+        return self.find_prefix(request, token_ids, is_usable)
+
+    def find_prefix(
+        self, request: StreamRequest, token_ids: Sequence[int], is_usable: LocationFilter
+    ) -> PrefixMatch | None:
+        """Return the longest cached prefix without the last position, at the latest usable location."""
+
+        def find_location(digest: int) -> StreamLocation | None:
+            entries = self._iterate_entries(digest)
+            locations = (self._locations.get(key, entry.prefixes.location) for key, entry in entries)
+            return next(filter(is_usable, locations), None)
+
+        matches = self._list_matches(request, token_ids, lambda digest: find_location(digest) is not None)
+        location = find_location(matches[-1][1]) if matches else None
+        return PrefixMatch(location, matches[-1][0]) if location else None
+
+    def is_renewal_due(self, stream_id: str) -> bool:
+        """Return whether a running stream must call announce_prefixes again, before its entry expires."""
+        entry = self._entries.get(stream_id)
+        return entry is not None and entry.expiry_time < self._environment.now + self._lifetime_s / 2
 
     def count_shared_rows(self, stream_id: str, request: StreamRequest) -> int:
         """Return the length of the prompt's longest prefix that a stream other than stream_id has cached.
 
         That includes the streams that it has superseded, which it can do before its first token is saved.
         """
-        return max(self._list_matches(request, request.prompt_token_ids, stream_id), default=(0,))[0]
+
+        def is_shared(digest: int) -> bool:
+            entries = self._iterate_entries(digest)
+            return any(key != stream_id or digest in entry.inherited_digests for key, entry in entries)
+
+        return max(self._list_matches(request, request.prompt_token_ids, is_shared), default=(0,))[0]
 
     def find_model(self, request: StreamRequest, models: Iterable[str]) -> str | None:
         """Return the one of models that has a longer cached prefix of the prompt than all the others."""
@@ -175,16 +207,13 @@ class PrefixIndex:
         return ((key, self._entries[key]) for key in self._digests.iterate_streams(digest))
 
     def _list_matches(
-        self, request: StreamRequest, token_ids: Sequence[int], excluded_stream_id: str = ""
+        self,
+        request: StreamRequest,
+        token_ids: Sequence[int],
+        is_indexed: Callable[[int], bool] | None = None,
     ) -> list[tuple[int, int]]:
         """Return the row count and the digest of each indexed prefix in the last block that has one."""
-
-        def is_indexed(digest: int) -> bool:
-            return any(
-                stream_id != excluded_stream_id or digest in entry.inherited_digests
-                for stream_id, entry in self._iterate_entries(digest)
-            )
-
+        is_indexed = is_indexed or (lambda digest: any(self._iterate_entries(digest)))
         self._expire_entries()
         hasher, block_end = _PrefixHasher(request, token_ids), 0
         for end in range(BLOCK_TOKEN_COUNT, len(token_ids), BLOCK_TOKEN_COUNT):

@@ -197,7 +197,12 @@ class HeldRuns:
         if request.prefill:
             run.sources += _list_worker_sources(request, request.prefill, new_layers)
         elif request.source:
-            self._cancel_copy(run)
+            # The workers of a prefill are a slower source of a long prefix than the present one.
+            copy = run.row_copy
+            if not (
+                request.source.awaits_prefill and run.is_reply_owed and copy is not None and copy.is_long
+            ):
+                self._cancel_copy(run)
             run.sources = [request.source]
         self._start_copy(run)
         for handler in self.open_handlers:

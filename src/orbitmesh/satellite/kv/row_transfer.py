@@ -316,6 +316,11 @@ class RowCopy:
         transfers.open_copies.append(self)
         self._start_requests()
 
+    @property
+    def is_long(self) -> bool:
+        """Whether more than a window of rows remains, all of which are computed."""
+        return len(self._chunks) > MAX_WINDOW_SIZE and not self._source.awaits_prefill
+
     def use_peer(self, peer: int) -> None:
         if self._peer < 0 and peer != self._transfers.environment.node_id:
             self._peer = peer

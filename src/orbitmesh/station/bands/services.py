@@ -4,12 +4,14 @@ from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 
 from orbitmesh.station.backend import StationServices
+from orbitmesh.station.bands.prefill.running_prefills import RunningPrefills
 from orbitmesh.station.bands.run_directory import RunDirectory
 
 
 @dataclass(frozen=True)
 class BandServices(StationServices):
     runs: RunDirectory
+    prefills: RunningPrefills
     report_change: Callable[[Sequence[int]], None]
     """Has the requirements sent to the scheduler soon. Takes satellites that have failed."""
     token_time_s: float

@@ -248,7 +248,7 @@ class LaneGeneration(GenerationBase):
             self._backups.request_backups(run, location, report.absent_members, self._environment.now)
         self._location = self._get_own_location(run.plan)
         self._track_degradation(run, report.absent_members)
-        if is_first:
+        if is_first or self._services.prefixes.is_renewal_due(self.stream_id):
             self._announce_prefixes(run.plan)
 
     def handle_run_failure(self, run: LaneRun) -> None:

@@ -11,6 +11,7 @@ from orbitmesh.protocol.scheduler_messages import CompleteListRequest, Placement
 from orbitmesh.protocol.streams import StreamError
 from orbitmesh.station.backend import StationServices
 from orbitmesh.station.bands.generation.generation import BandGeneration
+from orbitmesh.station.bands.prefill.running_prefills import RunningPrefills
 from orbitmesh.station.bands.requirement_changes import RequirementEncoder
 from orbitmesh.station.bands.run_directory import RunDirectory
 from orbitmesh.station.bands.scheduler.band_lanes import get_stream_limit
@@ -48,7 +49,11 @@ class BandBackend:
         assert context.group_model is not None
         token_time_s = context.group_model.get_typical_token_time()
         self._services = BandServices(
-            **vars(services), runs=runs, report_change=self._report_change, token_time_s=token_time_s
+            **vars(services),
+            runs=runs,
+            prefills=RunningPrefills(environment, network),
+            report_change=self._report_change,
+            token_time_s=token_time_s,
         )
         self._encoder = RequirementEncoder(environment.random)
         self._generations: dict[int, BandGeneration] = {}

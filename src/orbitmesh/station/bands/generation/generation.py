@@ -117,7 +117,7 @@ class BandGeneration(GenerationBase):
             self.key,
             len(self.token_ids),
             get_row_capacity(self.request),
-            0 if self.phase is Phase.DECODING else self._replicas.count_missing_rows(),
+            0 if self.phase is Phase.DECODING else self._prefill.count_own_positions(),
             self._prefill.job_number,
             source.holders[0][0] if source else -1,
             self.has_output,
@@ -130,6 +130,8 @@ class BandGeneration(GenerationBase):
             replica_id=remote.lane.lane_id if remote.lane else -1,
             replica_state=remote.state,
             replica_anchor=remote.anchor,
+            segment_digests=self._replicas.segment_digests,
+            source_holders=self._replicas.list_source_holders(),
         )
 
     @fail_on_exception
@@ -277,6 +279,8 @@ class BandGeneration(GenerationBase):
                 self._services.changed_keys[self.key] = None
             if report.absent_members:
                 self.routes.renew_route(self._services.token_time_s)
+            if self.routes.route and self._services.prefixes.is_renewal_due(self.stream_id):
+                self._replicas.announce_prefixes(self.routes.route)
 
     def _record_change(self) -> None:
         """Have the next tick check the generation, and the next report to the scheduler include it."""
@@ -444,9 +448,10 @@ class BandGeneration(GenerationBase):
         self._replicas.announce_holders(route.lane.band)
         self.record_event("lane", self._describe_lane(route.lane))
         if not self._has_decoded:
+            self.shared_row_count = max(self.shared_row_count, self._prefill.awaited_count)
             self._record_prefix_hit(self._prefill.cached_count, self._services.count_event)
         self._has_decoded = True
-        self._replicas.announce_prefixes(route, is_running=True)
+        self._replicas.announce_prefixes(route)
         self._enter_phase(Phase.DECODING)
         self._replayed_positions = range(self._replicas.row_count + 1, len(self.token_ids))
         self._replicas.start_mirroring(set(chain(*route.lane.groups)).difference(absent_members))

@@ -183,7 +183,8 @@ class LaneHolders:
         outside.holders = {layer: self._omit_lost(keys) for layer, keys in outside.holders.items()}
         outside.pending_s, outside.may_wait = source.pending_s, source.may_wait
         local = set(placement.holders[ring]).intersection(*outside.holders.values())
-        root = max(members, key=lambda key: counts.get(key, -1))
+        # The rings' roots are in different planes, so that their rows take different links.
+        root = max(members[:: -1 if ring % 2 else 1], key=lambda key: counts.get(key, -1))
         order = sorted(
             placement.holders[ring], key=lambda key: (key not in local, key not in members, abs(key - root))
         )

@@ -8,15 +8,20 @@ from orbitmesh.protocol.holder_messages import HolderAbsent, RowsHeld
 from orbitmesh.protocol.kv_messages import RowSource
 from orbitmesh.protocol.prefix_messages import StreamLocation
 from orbitmesh.protocol.run_messages import RunRejected
-from orbitmesh.protocol.scheduler_messages import Placement
+from orbitmesh.protocol.scheduler_messages import SEGMENT_ROW_COUNT, Placement
 from orbitmesh.station.bands.kv.holder_set import HolderSet
 from orbitmesh.station.bands.kv.lane_holders import LaneHolders
 from orbitmesh.station.bands.kv.remote_replica import RemoteReplica
 from orbitmesh.station.bands.run_directory import RunOwner
+from orbitmesh.station.bands.scheduler.cached_rows import is_copy_hidden
 from orbitmesh.station.bands.services import BandServices
+from orbitmesh.station.prefix_index import PrefixMatch, list_prefix_digests
 from orbitmesh.station.row_location import RowLocation
 
 CACHED_COPY_COUNT = 2
+"""The members of each ring that keep a short context. All holders keep a long one, for its next turn."""
+MAX_SOURCE_COUNT = 3
+"""A stream tries this many cached prefixes. Each that fails delays it."""
 MAX_REPLAY_COUNT = 8
 """Up to this many lost rows of the reply are decoded again. A prefill would first copy all the others."""
 
@@ -35,13 +40,18 @@ class KvReplicaSet:
         """Those that have refused the rows for lack of KV memory since the stream last decoded."""
         self._has_run = False
         self._lane: LaneHolders
-        match = services.prefixes.find_rows(owner.stream_id, owner.request, owner.token_ids)
+        self._members: Collection[int] = ()
+        self._failed_stream_ids = {owner.stream_id}
+        """The streams that are no source of a prefix."""
+        digests = list_prefix_digests(owner.request, owner.request.prompt_token_ids, SEGMENT_ROW_COUNT)
+        self.segment_digests = tuple(digest % 2**32 for digest in digests)
+        """A collision only misleads the scheduler."""
+        match = services.prefixes.find_rows(owner.stream_id, owner.request, owner.token_ids, self._is_usable)
         self.remote = RemoteReplica(
             services, owner, match.location if match else None, self._announce_replica
         )
         self._announced_band = 0
-        if location := RowLocation.from_match(match, services.directory.lanes):
-            self._set_source(location.get_source(range(services.context.model.shape.layer_count), 0))
+        self._offer_match(match)
         if source := services.prefixes.find_prefill(owner.stream_id):
             if not self.count_missing_rows():
                 self._failed_source = self._source
@@ -69,6 +79,14 @@ class KvReplicaSet:
         sources = self._source.holders.values() if self._source else ()
         holders = self._lane.run.holders if self._has_run else ()
         return [*holders, *chain(*sources), *self.remote.list_satellites()]
+
+    def list_source_holders(self) -> tuple[int, ...]:
+        """See StreamRequirements.source_holders."""
+        if self._source is None or self._source.stream_id == self._owner.stream_id:
+            return ()
+        plan, holders = self._services.directory.lanes[0], self._source.holders
+        rings = ([set(holders[layer]) for layer in plan.get_attention_layers(stage)] for stage in plan.stages)
+        return tuple(sorted(key for sets in rings for key in set.intersection(*sets)))
 
     def list_holders(self) -> tuple[Group, ...]:
         """Return the lane's holders by ring."""
@@ -119,12 +137,12 @@ class KvReplicaSet:
         return lane
 
     def close_run(self, route: Route | None) -> None:
-        """Keep the rows cached on the members of route, or on all holders if the stream does not decode."""
-        members = [key for group in route.lane.groups for key in group[:CACHED_COPY_COUNT]] if route else []
-        self._lane.run.close(members or list(self._lane.run.holders))
+        """Keep the rows cached around the lane of route, or on all holders if the stream does not decode."""
+        caches = self._list_caches(route) if route else self.list_holders()
+        self._lane.run.close(list(chain(*caches)))
         self.remote.close_run(keeps_rows=True)
         if route:
-            self.announce_prefixes(route, is_running=False)
+            self._announce_prefixes(route.lane.band, caches, is_running=False)
 
     def update_holders(
         self, placement: Placement, decoding_groups: Sequence[Group], final_source: RowSource | None
@@ -135,6 +153,7 @@ class KvReplicaSet:
         """
         source = self._failed_source or final_source or self._source
         self._lane.update_holders(placement, decoding_groups, self._owner.token_ids, source)
+        self._members = set(chain(*(decoding_groups or placement.lane.groups)))
         if decoding_groups:
             self.remote.follow_placement(placement.replica, lambda: self._lane.get_source(self.row_count))
 
@@ -189,8 +208,27 @@ class KvReplicaSet:
         self._source, self._lane.replay_count = source, 0
 
     def truncate_source(self, row_count: int) -> None:
+        """Call when source has turned out to have only row_count rows. Another stream may have more."""
         assert self._source is not None
         self._source.row_count = row_count
+        self._failed_stream_ids.add(self._source.stream_id)
+        if len(self._failed_stream_ids) <= MAX_SOURCE_COUNT:
+            self.find_cached_rows()
+
+    def find_cached_rows(self) -> None:
+        """Take the longest cached prefix, if it is longer than source."""
+        owner = self._owner
+        self._offer_match(
+            self._services.prefixes.find_prefix(owner.request, owner.token_ids, self._is_usable)
+        )
+
+    def offer_source(self, source: RowSource) -> bool:
+        """Replace source, and return True, if the new one is usable and longer."""
+        previous = self._source
+        self._set_source(source)
+        if previous and (self._source is None or self._source.row_count <= previous.row_count):
+            self._source = previous
+        return self._source is not previous
 
     def merge_sources(self, failed_satellites: Collection[int]) -> None:
         """Add the lane's holders to source, and remove failed_satellites. A new prefill starts from that."""
@@ -234,10 +272,8 @@ class KvReplicaSet:
         self._announced_band = band
         self._services.prefixes.announce_location(self._create_location(band, self.list_holders()))
 
-    def announce_prefixes(self, route: Route, is_running: bool) -> None:
-        owner = self._owner
-        location = self._create_location(route.lane.band, route.lane.groups)
-        self._services.prefixes.announce_prefixes(location, owner.request, owner.token_ids, is_running)
+    def announce_prefixes(self, route: Route) -> None:
+        self._announce_prefixes(route.lane.band, self._list_caches(route), is_running=True)
 
     def announce_source(self) -> bool:
         """Announce source if it has the stream's own rows, and return whether it has."""
@@ -246,7 +282,29 @@ class KvReplicaSet:
         self._services.prefixes.announce_prefill(self._source)
         return True
 
+    def _announce_prefixes(self, band: int, holders: tuple[Group, ...], is_running: bool) -> None:
+        owner, location = self._owner, self._create_location(band, holders)
+        self._services.prefixes.announce_prefixes(location, owner.request, owner.token_ids, is_running)
+
+    def _list_caches(self, route: Route) -> tuple[Group, ...]:
+        """Return, by ring, the holders that keep the rows after the stream."""
+        services, groups = self._services, route.lane.groups
+        if is_copy_hidden(services.context, services.directory.lanes[0], self.row_count):
+            return tuple(group[:CACHED_COPY_COUNT] for group in groups)
+        rings = zip(groups, self._lane.list_by_ring(self.list_ready_holders()), strict=True)
+        return tuple(tuple(dict.fromkeys(group + ready)) for group, ready in rings)
+
+    def _is_usable(self, location: StreamLocation) -> bool:
+        is_lost = any(map(self._services.lost_satellites.issuperset, location.holders))
+        return not is_lost and location.stream_id not in self._failed_stream_ids
+
+    def _offer_match(self, match: PrefixMatch | None) -> None:
+        if location := RowLocation.from_match(match, self._services.directory.lanes):
+            self.offer_source(location.get_source(range(self._services.context.model.shape.layer_count), 0))
+
     def _create_location(self, band: int, holders: tuple[Group, ...]) -> StreamLocation:
+        """Members come first, because a mirror may still be copying."""
+        holders = tuple(tuple(sorted(ring, key=lambda key: key not in self._members)) for ring in holders)
         return StreamLocation(self._owner.stream_id, band, holders, replica=self.remote.get_complete_lane())
 
     def _announce_replica(self) -> None:

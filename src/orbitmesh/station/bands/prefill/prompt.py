@@ -9,7 +9,7 @@ from orbitmesh.orbit.link_graph import IntArray
 from orbitmesh.placement.bands.pipeline_shape import ATTENTION_TASK, TASKS_PER_LAYER
 from orbitmesh.protocol.prefill_messages import Workers
 from orbitmesh.satellite.bands.prefill.prompt_order import DEADLINE_PER_POSITION_S
-from orbitmesh.station.bands.prefill.boards import NO_MEMORY_COST, Boards
+from orbitmesh.station.bands.prefill.boards import MIN_IDLE_SHARE, NO_MEMORY_COST, Boards, Region
 from orbitmesh.station.bands.prefill.pipeline import Pipeline
 from orbitmesh.station.bands.scheduler.backlog import WaitingWork
 from orbitmesh.station.bands.scheduler.cell import Cell
@@ -26,6 +26,8 @@ class Prompt:
         """position_s is the stop time of one of its positions at the full depth."""
         self.stream = stream
         self.pipeline: Pipeline | None = None
+        self.holder_workers: Workers = ()
+        """If set, they replace the pipeline's (holder_pipeline.py), and the prompt is not in its queue."""
         self.lends_seat = False
         """Whether it waits so long that its lane's members count as spares."""
         self._cell, self._boards = cell, boards
@@ -63,10 +65,19 @@ class Prompt:
         costs, row_count = self._cell.context.costs, self.stream.requirements.context_length
         return costs.get_transmission_time(costs.kv_row_bytes) * (row_count - self.unstarted_count)
 
+    def can_keep_holders(self, region: Region) -> bool:
+        """Return False if one of holder_workers has failed, lacks memory, or has no time for the rest."""
+        workers, requirements = list(self.holder_workers), self.stream.requirements
+        is_starved = requirements.prefill_count and self._boards.idle_shares[workers].min() <= MIN_IDLE_SHARE
+        is_full = not set(workers).isdisjoint(requirements.full_satellites)
+        return not (is_starved or is_full or self._boards.get_penalties(region)[workers].any())
+
     def choose_workers(self) -> Workers:
         """Return the pipeline's workers, except in the finished layers, and where the rows do not fit."""
         assert self.pipeline is not None
         requirements, present = self.stream.requirements, self.stream.prefill.workers
+        if self.holder_workers:
+            return self.holder_workers
         if present == self.pipeline.workers and not requirements.full_satellites:
             return present
         workers, holders = np.array(self.pipeline.workers), np.array(present or [-1])

@@ -6,10 +6,12 @@ from itertools import chain
 
 import numpy as np
 
+from orbitmesh.orbit.geometry import FloatArray
 from orbitmesh.protocol.prefill_messages import Workers, list_owners
 from orbitmesh.protocol.scheduler_messages import Placement, StreamRequirements
 from orbitmesh.station.bands.prefill.boards import Boards, Region
 from orbitmesh.station.bands.prefill.chunk_size import choose_chunk_size
+from orbitmesh.station.bands.prefill.holder_pipeline import plan_holder_pipeline
 from orbitmesh.station.bands.prefill.layout import PipelineLayout
 from orbitmesh.station.bands.prefill.pipeline import Pipeline, PipelineDepths
 from orbitmesh.station.bands.prefill.prompt import Prompt
@@ -89,8 +91,13 @@ class PrefillScheduler:
             self._update_queues()
             yield
         for prompt in sorted(prompts, key=lambda item: item.sort_key):
-            if prompt.pipeline not in self._queues or prompt.pipeline.region != regions[prompt]:
+            if (
+                prompt.pipeline not in self._queues
+                or prompt.pipeline.region != regions[prompt]
+                or (prompt.holder_workers and not prompt.can_keep_holders(regions[prompt]))
+            ):
                 self._join_pipeline(prompt, self._choose_pipeline(prompt, regions[prompt])[0])
+                self._consider_holders(prompt)
                 yield
         if is_review:
             self._transfer_prompt()
@@ -146,7 +153,8 @@ class PrefillScheduler:
     def _update_queues(self) -> None:
         self._queues = {pipeline: [] for pipeline in self._layout.pipelines}
         for prompt in self._prompts.values():
-            if prompt.pipeline in self._queues and prompt.stream.requirements.prefill_count:
+            is_queued = prompt.stream.requirements.prefill_count and not prompt.holder_workers
+            if prompt.pipeline in self._queues and is_queued:
                 self._queues[prompt.pipeline].append(prompt)
         for pipeline, prompts in self._queues.items():
             pipeline.backlog_s = sum(max(prompt.work_s, self._depths.hop_s) for prompt in prompts)
@@ -163,9 +171,10 @@ class PrefillScheduler:
         stream, boards = prompt.stream, self._boards
         assert stream.placement is not None
         requirements, origin = stream.requirements, stream.placement.lane.groups[0][0]
-        row_counts = {origin: TRAILING_ROW_COUNT}
+        row_counts: dict[int, FloatArray | float] = {origin: TRAILING_ROW_COUNT}
         if requirements.anchor in self._cell.view.coordinates:
-            row_counts[requirements.anchor] = requirements.context_length - prompt.unstarted_count
+            row_count = requirements.context_length - prompt.unstarted_count
+            row_counts[requirements.anchor] = row_count * stream.get_missing_shares()
         copy_costs = np.zeros(len(boards.rings))
         for source, count in row_counts.items():
             delays = boards.get_delays(source) + COLUMN_DELAY_S * abs(boards.columns - boards.columns[source])
@@ -181,6 +190,23 @@ class PrefillScheduler:
                 + float(copy_costs[owners].mean())
             )
         return min(costs.items(), key=lambda item: item[1])
+
+    def _consider_holders(self, prompt: Prompt) -> None:
+        """Take the prompt out of its pipeline's queue, if its prefix's holders would finish it sooner."""
+        stream, pipeline = prompt.stream, prompt.pipeline
+        assert pipeline is not None
+        if stream.copy_times is None or not stream.requirements.prefill_count:
+            prompt.holder_workers = ()
+            return
+        others = (set(item.holder_workers) for item in self._prompts.values() if item is not prompt)
+        prompt_counts = np.bincount(np.fromiter(chain(*others), np.int64), minlength=len(self._boards.rings))
+        option = plan_holder_pipeline(self._cell, self._boards, stream, pipeline.region, prompt_counts)
+        copy_s = float(stream.copy_times[list(list_owners(pipeline.workers))].mean())
+        if option and option.duration_s < self._get_time(prompt, pipeline) + copy_s:
+            self._queues[pipeline].remove(prompt)
+            prompt.holder_workers = option.workers
+        else:
+            prompt.holder_workers = ()
 
     def _get_time(self, prompt: Prompt, pipeline: Pipeline) -> float:
         return pipeline.slowdown * (prompt.work_s + prompt.get_queue_time(self._queues[pipeline]))
@@ -211,7 +237,7 @@ class PrefillScheduler:
         assert prompt.pipeline is not None
         stream, own_s = prompt.stream, prompt.pipeline.slowdown * prompt.work_s
         remaining_s = self._get_time(prompt, prompt.pipeline) if prompt.work_s else 0.0
-        prompt.lends_seat |= remaining_s - own_s > MIN_LENDING_WAIT_S
+        prompt.lends_seat |= remaining_s - own_s > MIN_LENDING_WAIT_S and not prompt.holder_workers
         prompt.lends_seat &= remaining_s > SEAT_LEAD_S
         stream.prefill.end_time = now + remaining_s
         self._cell.budget.add_workers(stream.requirements, workers)

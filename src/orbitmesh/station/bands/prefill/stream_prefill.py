@@ -9,6 +9,7 @@ from orbitmesh.protocol.run_messages import PrefillProgress, PromptLogprobs, Run
 from orbitmesh.protocol.scheduler_messages import Placement
 from orbitmesh.station.bands.kv.replica_set import KvReplicaSet
 from orbitmesh.station.bands.prefill.job import PrefillJob
+from orbitmesh.station.bands.prefill.prefix_wait import PrefixWait
 from orbitmesh.station.bands.run_directory import ReplyHandler, RunOwner, RunReply
 from orbitmesh.station.bands.services import BandServices
 
@@ -31,6 +32,17 @@ class StreamPrefill:
         self._job: PrefillJob | None = None
         self._first_job_token_count = self._first_job_position = 0
         """Of the first job since the last token. The positions before its start are new work too."""
+        self._wait = PrefixWait(services, owner, replicas)
+        self._wait.update_wait()
+
+    @property
+    def awaited_count(self) -> int:
+        """The leading rows that were not cached at the start, and that other prompts have computed."""
+        return self._wait.taken_count
+
+    def count_own_positions(self) -> int:
+        """Return the missing rows, without those that another prompt is computing."""
+        return self._replicas.count_missing_rows() - self._wait.count_awaited_rows()
 
     def list_satellites(self) -> list[int]:
         return self._job.list_workers() if self._job else []
@@ -46,9 +58,19 @@ class StreamPrefill:
 
     def advance_job(self, placement: Placement) -> bool:
         """Start a job on the placement's workers, or follow their changes. Return whether it has finished."""
+        if self._wait.update_wait():
+            if self._job:
+                self.cached_count = len(self._owner.token_ids) - 1
+                self.close_job()
+                self.release_workers()
+                self._services.report_change(())
+            return False
+        if self._job is None and not self._replicas.count_missing_rows():
+            return True
         workers = placement.workers if placement.job_number == self.job_number else ()
         if workers and self._job is None:
             self._job = self._create_job(workers)
+            self._wait.announce_job(self._job.get_source)
         if (job := self._job) is None:
             return False
         if not self._is_job_needed(job, placement):
@@ -101,6 +123,7 @@ class StreamPrefill:
     def restart_job(self, failed_workers: Collection[int] = ()) -> None:
         """Ask for new workers, which copy the finished rows from the old ones or from the lane."""
         self._record_failover(failed_workers)
+        self._wait.disable_waiting()
         self._replicas.merge_sources(failed_workers)
         self.close_job()
         self.release_workers()
@@ -113,6 +136,7 @@ class StreamPrefill:
         if self._job:
             self._job.close(self._services.lost_satellites, is_handover)
         self._job = None
+        self._wait.withdraw_job()
 
     def suspend_job(self) -> None:
         """Close the job, and keep its finished rows cached for a resume."""

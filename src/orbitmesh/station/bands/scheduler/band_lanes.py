@@ -10,6 +10,7 @@ from orbitmesh.protocol.decode_messages import Group, Lane
 from orbitmesh.protocol.timeouts import GAP_TIMEOUT_S
 from orbitmesh.satellite.kv.row_transfer import IDLE_TIMEOUT_S
 from orbitmesh.station.bands.scheduler import lane_search
+from orbitmesh.station.bands.scheduler.cached_rows import HIDDEN_COPY_S
 from orbitmesh.station.bands.scheduler.fleet_view import FleetView
 from orbitmesh.station.bands.scheduler.lane_search import ANY_BASE_INDEX, LANE_DTYPE, Records
 from orbitmesh.station.bands.scheduler.row_budget import RowBudget
@@ -192,7 +193,18 @@ class BandLanes:
             is_ready[list(stream.requirements.ready_holders or ())] = True
             has_rows &= is_ready
         members: np.ndarray = has_rows[self._members]
+        for stream in lane.streams:
+            if stream.copy_times is not None:
+                self._prefer_holders(lane, members, stream.copy_times[self._members] <= HIDDEN_COPY_S)
         return members
+
+    def _prefer_holders(self, lane: ScheduledLane, has_rows: np.ndarray, is_holder: np.ndarray) -> None:
+        """Limit has_rows to is_holder in each ring where that leaves the lane's window a linked pair."""
+        first, end = max(lane.base_index - self._mirror_count, 0), lane.base_index + self._mirror_count + 1
+        is_ready = has_rows & is_holder
+        is_pair = is_ready[:, :-1] & is_ready[:, 1:] & (self._view.get_live_delays(self.index) < np.inf)
+        rings = is_pair[:, first:end].any(axis=1)
+        has_rows[rings] = is_ready[rings]
 
     def _choose_groups(self, lanes: list[ScheduledLane]) -> None:
         if not lanes:

@@ -10,6 +10,7 @@ import numpy as np
 from orbitmesh.orbit.geometry import FloatArray
 from orbitmesh.protocol.scheduler_messages import Placement
 from orbitmesh.station.bands.scheduler.band_lanes import BandLanes
+from orbitmesh.station.bands.scheduler.cached_rows import HIDDEN_COPY_S, estimate_copy_times
 from orbitmesh.station.bands.scheduler.cell import Cell
 from orbitmesh.station.bands.scheduler.fleet_view import PLANNING_HORIZON_S
 from orbitmesh.station.bands.scheduler.lane_search import ANY_BASE_INDEX, PRICING_DTYPE
@@ -21,6 +22,9 @@ NO_ROUTE_DELAY_S = 1e4
 """A slot that the station will soon lose costs as much as half this delay, which is more than any other."""
 COPY_COST_PER_ROW_S = 0.012
 """The cost of copying one position's rows over one second of route delay."""
+COPY_WAIT_COST_PER_S = 60.0
+"""The cost of a first token that waits for a copy. A long context's slots differ by this much for 5 ms per
+token, which adds up to a second over a typical reply."""
 PRICED_BACKLOG_S = 0.1
 """The prefill backlog at which an idle board costs service.spare_price."""
 PRICE_SMOOTHING_S = 10.0
@@ -112,6 +116,13 @@ class LaneAllocator:
         delay_cost is added for each second of route delay from the stream's rows.
         """
         requirements = stream.requirements
+        if stream.lane is None and not requirements.is_resume:
+            others = (
+                item.requirements for band in self.bands for lane in band.lanes for item in lane.streams
+            )
+            stream.copy_times = estimate_copy_times(
+                self._cell.context, self._cell.plans[0], requirements, others
+            )
         column_costs = self._get_column_costs(stream, delay_cost)
         bands = [band for band in range(len(self.bands)) if self._cell.can_serve(band, requirements.model)]
         # In a small shell, every band can have a ring over a pole. Its pairs then exchange over detours.
@@ -186,8 +197,10 @@ class LaneAllocator:
         )
         if anchor in self._view.coordinates:
             row_count = requirements.context_length - requirements.prefill_count
-            delay_cost += COPY_COST_PER_ROW_S * row_count
-            costs += delay_cost * np.minimum(self._view.get_route_delays(anchor), 1.0)
+            delay_costs = delay_cost + COPY_COST_PER_ROW_S * row_count * stream.get_missing_shares()
+            costs += delay_costs * np.minimum(self._view.get_route_delays(anchor), 1.0)
+        if stream.copy_times is not None:
+            costs += COPY_WAIT_COST_PER_S * np.maximum(stream.copy_times - HIDDEN_COPY_S, 0)
         costs[~self._budget.find_room(requirements)] = np.inf
         column_costs = costs[self._view.members].max(axis=1)
         return np.asarray(np.maximum(column_costs[:, :-1], column_costs[:, 1:]))

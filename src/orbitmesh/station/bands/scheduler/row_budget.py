@@ -12,7 +12,8 @@ from orbitmesh.placement.plan import LanePlan
 from orbitmesh.protocol.context import NodeContext
 from orbitmesh.protocol.holder_messages import RELEASE_DELAY_S
 from orbitmesh.protocol.prefill_messages import Workers, list_owners
-from orbitmesh.protocol.scheduler_messages import StreamRequirements
+from orbitmesh.protocol.scheduler_messages import SEGMENT_ROW_COUNT, StreamRequirements
+from orbitmesh.station.bands.scheduler.shared_segments import SharedSegments
 
 CLOSE_DELAY_S = 0.7
 """A CloseRun visits a job's workers in turn, and reaches the last within about this time."""
@@ -38,8 +39,11 @@ class _Reservation:
     """They include the replaced ones, which keep their rows until the job is closed."""
     layers: defaultdict[int, set[int]] = field(default_factory=lambda: defaultdict(set))
     """By satellite, every layer that it has held. Any later run of the stream pins them all again."""
-    pinned_rows: dict[int, int] = field(default_factory=dict)
+    pinned_layers: dict[int, int] = field(default_factory=dict)
+    """By satellite, the number of layers that the budget counts."""
+    segment_digests: tuple[int, ...] = ()
     row_count: int = 0
+    """The reserved rows after the segments."""
     stream_digest: int | None = None
 
 
@@ -49,6 +53,7 @@ class RowBudget:
         self._capacity = context.costs.kv_capacity_bytes // context.costs.kv_row_bytes
         self._free_rows = np.full(satellite_count, self._capacity, np.int64)
         """By satellite, in rows of one layer."""
+        self._segments = SharedSegments(self._layer_count, satellite_count)
         self._reservations: defaultdict[int, _Reservation] = defaultdict(_Reservation)
         """By StreamRequirements.key."""
         self._release_times: dict[tuple[int, int], float] = {}
@@ -57,7 +62,8 @@ class RowBudget:
 
     def count_fitting_layers(self, requirements: StreamRequirements) -> IntArray:
         """Return how many more of the stream's layers fit each satellite. A holder has room for any."""
-        counts: IntArray = self._free_rows // requirements.reserved_count
+        shared_counts = self._segments.count_rows(requirements.segment_digests)
+        counts: IntArray = self._free_rows // np.maximum(requirements.reserved_count - shared_counts, 1)
         counts[list(self._reservations[requirements.key].holders)] = np.iinfo(counts.dtype).max
         counts[list(requirements.full_satellites)] = 0
         return counts
@@ -73,7 +79,9 @@ class RowBudget:
     def can_mirror(self, requirements: StreamRequirements, satellite: int) -> bool:
         if satellite in self._reservations[requirements.key].holders:
             return bool(self._free_rows[satellite] >= 0)
-        remaining_count = self._free_rows[satellite] - self._layer_count * requirements.reserved_count
+        shared_count = self._segments.count_satellite_rows(requirements.segment_digests, satellite)
+        required_count = self._layer_count * (requirements.reserved_count - shared_count)
+        remaining_count = self._free_rows[satellite] - required_count
         return bool(remaining_count >= (1 - MIRROR_MEMORY_SHARE) * self._capacity)
 
     def record_requirements(self, requirements: StreamRequirements) -> None:
@@ -82,8 +90,7 @@ class RowBudget:
         if requirements.ready_holders is not None or requirements.job_number != reservation.job_number:
             self._release_later(key, reservation.workers, CLOSE_DELAY_S)
             reservation.pipeline, reservation.workers = (), set()
-        if requirements.reserved_count != reservation.row_count:
-            self._pin_rows(requirements, list(reservation.pinned_rows))
+        self._pin_rows(requirements, ())
 
     def set_holders(self, requirements: StreamRequirements, holders: set[int]) -> None:
         reservation = self._reservations[requirements.key]
@@ -106,8 +113,8 @@ class RowBudget:
     def remove_stream(self, key: int) -> None:
         reservation = self._reservations[key]
         reservation.holders, reservation.pipeline, reservation.workers = set(), (), set()
-        self._release_later(key, reservation.pinned_rows, CLOSE_DELAY_S)
-        if not reservation.pinned_rows:
+        self._release_later(key, reservation.pinned_layers, CLOSE_DELAY_S)
+        if not reservation.pinned_layers:
             del self._reservations[key]
 
     def release_earlier_generations(self, requirements: StreamRequirements) -> None:
@@ -126,8 +133,8 @@ class RowBudget:
             del self._release_times[key, satellite]
             reservation = self._reservations[key]
             if satellite not in reservation.holders and satellite not in reservation.workers:
-                self._free_rows[satellite] += reservation.pinned_rows.pop(satellite)
-                if not reservation.pinned_rows:
+                self._add_layers(reservation, satellite, -reservation.pinned_layers.pop(satellite))
+                if not reservation.pinned_layers:
                     del self._reservations[key]
 
     def _release_later(self, key: int, satellites: Iterable[int], delay_s: float) -> None:
@@ -136,9 +143,21 @@ class RowBudget:
 
     def _pin_rows(self, requirements: StreamRequirements, satellites: Iterable[int]) -> None:
         reservation = self._reservations[requirements.key]
-        reservation.row_count = requirements.reserved_count
+        if not reservation.pinned_layers:
+            reservation.segment_digests = requirements.segment_digests
         reservation.stream_digest = requirements.stream_digest
+        row_count = max(requirements.reserved_count - SEGMENT_ROW_COUNT * len(reservation.segment_digests), 0)
+        if row_count != reservation.row_count:
+            for satellite, layer_count in reservation.pinned_layers.items():
+                self._free_rows[satellite] -= layer_count * (row_count - reservation.row_count)
+            reservation.row_count = row_count
         for satellite in satellites:
-            count = min(len(reservation.layers[satellite]), self._layer_count) * reservation.row_count
-            self._free_rows[satellite] -= count - reservation.pinned_rows.get(satellite, 0)
-            reservation.pinned_rows[satellite] = count
+            layer_count = min(len(reservation.layers[satellite]), self._layer_count)
+            self._add_layers(
+                reservation, satellite, layer_count - reservation.pinned_layers.get(satellite, 0)
+            )
+            reservation.pinned_layers[satellite] = layer_count
+
+    def _add_layers(self, reservation: _Reservation, satellite: int, layer_count: int) -> None:
+        shared_count = self._segments.add_layers(reservation.segment_digests, satellite, layer_count)
+        self._free_rows[satellite] -= shared_count + layer_count * reservation.row_count

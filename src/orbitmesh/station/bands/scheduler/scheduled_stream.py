@@ -3,9 +3,11 @@
 import math
 from dataclasses import dataclass, field
 
+from orbitmesh.orbit.geometry import FloatArray
 from orbitmesh.protocol.decode_messages import Lane
 from orbitmesh.protocol.prefill_messages import Workers
 from orbitmesh.protocol.scheduler_messages import Placement, ReplicaState, StreamRequirements
+from orbitmesh.station.bands.scheduler.cached_rows import HIDDEN_COPY_S
 from orbitmesh.station.bands.scheduler.fleet_view import FleetView
 
 LOOKAHEAD_TOKEN_COUNT = 50
@@ -41,6 +43,8 @@ class ScheduledStream:
     holders: set[int] = field(default_factory=set)
     prefill: PrefillAssignment = field(default_factory=PrefillAssignment)
     placement: Placement | None = None
+    copy_times: FloatArray | None = None
+    """Until the stream decodes, estimate_copy_times as of its first slot."""
     failover_count: int = 0
     replica: Lane | None = None
     replica_origin: "ScheduledLane | None" = None
@@ -70,6 +74,12 @@ class ScheduledStream:
                 failover_count=self.failover_count,
                 is_failover=self.lane.is_failover,
             )
+
+    def get_missing_shares(self) -> FloatArray | float:
+        """Return the part of the stream's cached rows that each satellite would have to copy."""
+        if self.copy_times is None:
+            return 1.0
+        return self.copy_times / max(self.copy_times.max(), HIDDEN_COPY_S)
 
     def describe_load(self, token_time_s: float) -> tuple[float, float]:
         """Return the context length to plan for, and the time until the stream ends."""

@@ -75,6 +75,8 @@ class BandScheduler:
                 self._allocator.invalidate_groups(lane.band for lane in (known.lane, known.next_lane) if lane)
             self._cell.budget.record_requirements(requirements)
             known.requirements = requirements
+            if requirements.ready_holders is not None:
+                known.copy_times = None
             known.is_reassigned = known.is_reassigned and requirements.ready_holders is None
             if (placement := requirements.placement) and placement.failover_count > known.failover_count:
                 self._allocator.remove_stream(known)

@@ -1,0 +1,130 @@
+"""Prompts with one long prefix compute it once, copy it as few times as possible, and go to its holders."""
+
+from collections import Counter
+
+import pytest
+
+from orbitmesh.protocol.kv_messages import RowsReply
+from orbitmesh.protocol.scheduler_messages import SEGMENT_ROW_COUNT, StreamRequirements
+from orbitmesh.station.bands.scheduler.row_budget import RowBudget, count_member_layers
+from tests.support.kv_pages import get_cache
+from tests.support.mesh_client import create_token_ids, filter_messages, open_stream
+from tests.support.mesh_cluster import start_mesh
+
+PREFIX = create_token_ids(400)
+SLOW_COPY = "links.rate_mbit_s=40"
+"""A member's rows of PREFIX take 2.6 s on a link."""
+
+
+def start_bands(tiny_model, *overrides):
+    return start_mesh(tiny_model, None, "service.layout=bands", *overrides)
+
+
+def open_user(cluster, user_index: int, prefix=PREFIX, **fields):
+    prompt = (*prefix, *create_token_ids(9, user_index + 1))
+    return open_stream(cluster, prompt, 3, user_index % len(cluster.nodes.stations), **fields)
+
+
+def cache_prefix(cluster, prefix=PREFIX):
+    stream = open_user(cluster, 99, prefix)
+    stream.wait_for_end()
+    cluster.run_for(25)
+    return stream
+
+
+def count_copied_rows(cluster) -> int:
+    return cluster.sum_statuses("copied_row_count", cluster.nodes.satellites)
+
+
+def list_caches(cluster) -> list[int]:
+    statuses = cluster.get_statuses(cluster.nodes.satellites)
+    return [satellite for satellite, status in statuses.items() if status["kv_cache_bytes"]]
+
+
+def test_next_turn_after_a_long_context_copies_only_its_new_rows(tiny_model):
+    cluster = start_bands(tiny_model, SLOW_COPY)
+    cache_prefix(cluster)
+    copied_count = count_copied_rows(cluster)
+    stream = open_user(cluster, 0)
+    stream.check_reply()
+    assert stream.cached_count == len(PREFIX)
+    assert count_copied_rows(cluster) - copied_count < len(PREFIX)
+
+
+def test_no_satellite_receives_a_prefix_twice(tiny_model, monkeypatch):
+    cluster, sent_counts, received_counts = start_bands(tiny_model), Counter(), Counter()
+    cache_prefix(cluster)
+    sources = list_caches(cluster)
+
+    def count_rows(network, destination, message) -> bool:
+        if isinstance(message, RowsReply):
+            sent_counts[network._node_id] += message.row_count
+            received_counts[destination] += message.row_count
+        return True
+
+    filter_messages(monkeypatch, count_rows)
+    streams = [open_user(cluster, index) for index in range(9)]
+    for stream in streams:
+        stream.check_reply()
+    ring_row_count = count_member_layers(cluster.initial_plan[0]) * len(PREFIX)
+    assert max(received_counts.values()) < 2 * ring_row_count
+    assert max(sent_counts[source] for source in sources) < 3 * ring_row_count
+
+
+def test_simultaneous_prompts_compute_their_prefix_once(tiny_model):
+    cluster = start_bands(tiny_model)
+    streams = [open_user(cluster, index) for index in range(3)]
+    other_key = open_user(cluster, 3, scope="other")
+    for stream in (*streams, other_key):
+        stream.check_reply()
+    assert sorted(stream.cached_count for stream in streams) == [0, len(PREFIX), len(PREFIX)]
+    assert other_key.cached_count == 0
+
+
+@pytest.mark.parametrize("is_killed", [False, True])
+def test_waiting_prompt_continues_without_the_one_that_it_waits_for(tiny_model, is_killed):
+    cluster = start_bands(tiny_model, "board.gflops=7.28")
+    first = open_user(cluster, 0)
+    cluster.run_for(1)
+    second = open_user(cluster, 1)
+    cluster.run_for(1)
+    if is_killed:
+        cluster.inject("kill", [first.station])
+    else:
+        first.disconnect()
+    second.check_reply()
+    assert not first.tokens and 0 < second.cached_count < len(PREFIX)
+
+
+def test_shorter_prefix_replaces_one_that_was_evicted(tiny_model):
+    cluster = start_bands(tiny_model)
+    cache_prefix(cluster, PREFIX[:96])
+    evicted_id = cache_prefix(cluster).stream_id
+    for cache in (get_cache(cluster.get_node(satellite)) for satellite in cluster.nodes.satellites):
+        if cache.get_stream(evicted_id):
+            cache._remove_stream(evicted_id)
+    stream = open_user(cluster, 0)
+    stream.check_reply()
+    assert stream.cached_count == 96
+
+
+def create_requirements(key: int, segment_digests: tuple[int, ...]) -> StreamRequirements:
+    row_count = 3 * SEGMENT_ROW_COUNT
+    return StreamRequirements(
+        key, row_count, row_count, 0, 0, -1, False, None, None, "", segment_digests=segment_digests
+    )
+
+
+def test_budget_counts_a_shared_segment_once(tiny_model):
+    cluster = start_bands(tiny_model, "board.kv_memory_mb=20", "service.context_limit=400")
+    budget = RowBudget(cluster.context, cluster.initial_plan[0], 2)
+    free_count = budget.count_free_positions()[0]
+    first, sharing, other = map(create_requirements, range(3), [(1, 2), (1, 2), (1, 3)])
+    budget.set_holders(first, {0})
+    assert [budget.find_room(item)[0] for item in (sharing, other)] == [True, False]
+    budget.set_holders(sharing, {0})
+    assert budget.count_free_positions()[0] == free_count - 4 * SEGMENT_ROW_COUNT
+    for key, segment_count in ((first.key, 3), (sharing.key, 0)):
+        budget.remove_stream(key)
+        budget.advance_time(10 * (key + 1))
+        assert budget.count_free_positions()[0] == free_count - segment_count * SEGMENT_ROW_COUNT
