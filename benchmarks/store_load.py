@@ -29,7 +29,7 @@ from msgspec.structs import replace
 
 from benchmarks.load_meter import print_row
 from orbitmesh.protocol.streams import StreamRequest, Token, TraceEntry
-from orbitmesh.protocol.transactions import Transaction
+from orbitmesh.protocol.transactions import STORE_TIMEOUT_S, Transaction
 from orbitmesh.runtime.launcher.admin.usage_report import create_usage_report
 from orbitmesh.station.streams.entries import StreamEntries
 from orbitmesh.station.streams.records import SavedToken, StreamRecord, encode_struct, get_idempotency_key
@@ -141,8 +141,9 @@ class LoadStation(FakeStation):
     async def _execute_request(self, transactions, callback):
         await asyncio.sleep(ONE_WAY_DELAY_S)
         try:
-            results = await self._store.execute(transactions)
-        except StoreUnavailableError:
+            async with asyncio.timeout(STORE_TIMEOUT_S):
+                results = await self._store.execute(transactions)
+        except (StoreUnavailableError, TimeoutError):
             results = None
         await asyncio.sleep(ONE_WAY_DELAY_S)
         callback(results)

@@ -133,3 +133,18 @@ def test_late_chain_does_not_continue_the_chain_of_its_repetition():
     assert not any(result.succeeded for result in cluster.store.execute(first_attempt[:3]))
     run_procedure(cluster, procedure, second_attempt)
     assert read_settled_counts(cluster) == (stream_count, stream_count * 7)
+
+
+def test_settlement_completes_in_a_store_that_is_too_slow_for_a_chain():
+    """etcd runs the updates of a chain one by one, so their request can time out every time."""
+    cluster, stream_count = StreamCluster(), 2 * SETTLEMENT_PAGE_SIZE
+    write_pending_usage(cluster, stream_count, 5)
+
+    def draw_store_behavior():
+        update_count = sum(REVISION_KEY in each.writes for each in cluster.requests[-1])
+        return (0.4, None if update_count > 1 else 0.5)
+
+    cluster.draw_store_behavior = draw_store_behavior
+    FakeStation(cluster)
+    cluster.run_for(20)
+    assert read_settled_counts(cluster) == (stream_count, stream_count * 5)

@@ -5,6 +5,7 @@ The procedures are generators that yield store requests, so that a station and t
 
 import logging
 from collections.abc import Generator, Mapping
+from dataclasses import dataclass
 from datetime import date
 from random import Random
 from typing import NamedTuple
@@ -45,24 +46,31 @@ class _Changes(NamedTuple):
     removals: list[Transaction]
 
 
-def settle_usage(random: Random) -> Procedure[int]:
+@dataclass
+class SettlementProgress:
+    start_key: str = PENDING_PREFIX
+    page_size: int = SETTLEMENT_PAGE_SIZE
+    stream_count: int = 0
+    """The pending streams before start_key."""
+
+
+def settle_usage(random: Random, progress: SettlementProgress | None = None) -> Procedure[None]:
     """Make the totals include every token that was saved before this began. Settlements may race.
 
-    Return the number of pending streams. Any of the requests may be repeated, and may apply late.
+    After an unknown outcome, another call with the same progress continues at the unfinished page.
     """
-    stream_count = 0
-    (page,) = yield [_build_page_read(PENDING_PREFIX, PENDING_PREFIX, SETTLEMENT_PAGE_SIZE)]
+    progress = progress or SettlementProgress()
+    (page,) = yield [_build_page_read(PENDING_PREFIX, progress.start_key, progress.page_size)]
     while page.values:
         streams = [StreamEntries(key.removeprefix(PENDING_PREFIX)) for key in page.values]
         updates, removals = yield from _prepare_settlement(streams, random.random())
-        next_page_read = _build_page_read(PENDING_PREFIX, max(page.values) + "\0", SETTLEMENT_PAGE_SIZE)
-        results = yield [*updates, *removals, next_page_read]
+        next_key = max(page.values) + "\0"
+        results = yield [*updates, *removals, _build_page_read(PENDING_PREFIX, next_key, progress.page_size)]
         if results[len(updates) - 1].succeeded:  # Otherwise another settlement has changed a total.
-            stream_count += len(streams)
-            if len(streams) < SETTLEMENT_PAGE_SIZE:
-                break
-            page = results[-1]
-    return stream_count
+            progress.start_key, page = next_key, results[-1]
+            progress.stream_count += len(streams)
+            if len(streams) < progress.page_size:
+                return
 
 
 def read_totals(first_day: date, last_day: date) -> Procedure[DailyTotals]:

@@ -11,7 +11,13 @@ from orbitmesh.protocol.environment import Environment
 from orbitmesh.protocol.transactions import Transaction, TransactionResult
 from orbitmesh.station.streams.group_commit import RETRY_DELAY_S
 from orbitmesh.station.streams.records import decode_struct, encode_struct
-from orbitmesh.station.streams.usage_ledger import Procedure, read_totals, settle_usage
+from orbitmesh.station.streams.usage_ledger import (
+    SETTLEMENT_BATCH_SIZE,
+    Procedure,
+    SettlementProgress,
+    read_totals,
+    settle_usage,
+)
 from orbitmesh.station.streams.usage_records import LOAD_KEY, SettledLoad, get_utc_day
 from orbitmesh.store.lease import RENEWAL_INTERVAL_S, Lease
 
@@ -27,40 +33,39 @@ class UsageSettler:
         self._environment = environment
         self._lease = lease
         self._start_time = environment.now
+        self._progress = SettlementProgress()
         environment.call_at(environment.now + RENEWAL_INTERVAL_S, self._start_settlement)
 
     def _start_settlement(self) -> None:
-        procedure, self._start_time = self._settle_and_publish_load(), self._environment.now
+        self._start_time, self._progress = self._environment.now, SettlementProgress()
+        self._start_procedure()
+
+    def _start_procedure(self) -> None:
+        procedure = self._settle_and_publish_load()
         self._send_request(procedure, next(procedure))
 
     def _settle_and_publish_load(self) -> Procedure[None]:
-        stream_count = yield from settle_usage(self._environment.random)
-        yield [Transaction(writes={LOAD_KEY: encode_struct(LOAD_KEY, SettledLoad(stream_count))})]
+        yield from settle_usage(self._environment.random, self._progress)
+        load = SettledLoad(self._progress.stream_count)
+        yield [Transaction(writes={LOAD_KEY: encode_struct(LOAD_KEY, load)})]
 
     def _send_request(self, procedure: Procedure[None], transactions: list[Transaction]) -> None:
         if self._lease.get_token() is None:
             self._environment.call_at(self._environment.now + RENEWAL_INTERVAL_S, self._start_settlement)
         else:
-            self._environment.request_store(
-                transactions, partial(self._handle_results, procedure, transactions)
-            )
+            self._environment.request_store(transactions, partial(self._handle_results, procedure))
 
-    def _handle_results(
-        self,
-        procedure: Procedure[None],
-        transactions: list[Transaction],
-        results: list[TransactionResult] | None,
-    ) -> None:
+    def _handle_results(self, procedure: Procedure[None], results: list[TransactionResult] | None) -> None:
         now = self._environment.now
-        if results is None:  # A new settlement would begin at the first page, and might never reach the last.
-            self._environment.call_at(now + RETRY_DELAY_S, self._send_request, procedure, transactions)
+        if results is None:
+            self._progress.page_size = SETTLEMENT_BATCH_SIZE  # A slow store would time out on every chain.
+            self._environment.call_at(now + RETRY_DELAY_S, self._start_procedure)
             return
         try:
             self._send_request(procedure, procedure.send(results))
         except StopIteration:
-            self._environment.call_at(
-                max(now, self._start_time + SETTLEMENT_INTERVAL_S), self._start_settlement
-            )
+            next_time = max(now, self._start_time + SETTLEMENT_INTERVAL_S)
+            self._environment.call_at(next_time, self._start_settlement)
 
 
 class UsageReader:
