@@ -12,7 +12,7 @@ The store has conditional writes and no increment. Only the last option below wa
 | **A cumulative record per stream, and a watermark** | Chosen |
 
 A token's transaction also overwrites its stream's cumulative usage. That is one more put, with no condition and no round trip. Every 10 to 20 s
-one station adds the difference from each stream's watermark to the daily totals, and moves the watermarks in the same transaction.
+one station ([since then the holder of a lease](store-throughput.md#one-settler)) adds the difference from each stream's watermark to the daily totals, and moves the watermarks in the same transaction.
 
 - **One revision guards all totals.** A condition on the total alone is not enough: a delayed write could apply after another
   station has settled the stream under the next day.

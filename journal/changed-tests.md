@@ -229,3 +229,15 @@ So it passed only if the maintainer's call had begun before the member served. I
 
 Since 371e765 it waits for the call with the inode of that member's previous data. A second reader found it as strict: the fault, the delay and the assertion are unchanged, and it fails without `wait_for_maintenance_thread` in `copy_disk`.
 As before, a deletion that ends before the member serves would leave nothing to test.
+
+### Tokens in packs
+
+Since [packs](store-throughput.md), a finished stream has no token keys. Nobody but their author has read these changes.
+
+| Test | Change |
+| --- | --- |
+| Those that count saved tokens, and the check that a sent token is saved | They count the tokens in packs too |
+| `test_delete_ends_the_stream_everywhere` | The saved tokens must not change after the `DELETE`, instead of the keys, which the packing changes |
+| Three tests of damaged token keys | They run without packs. A flipped bit in a pack and a missing pack are new cases |
+| Two tests that count the tokens that resumes read | Their tokens are too large for packs. A resume reads a pack whole |
+| `test_streams_are_retained_across_a_restart_then_swept_in_batches` | Three batches and two streams as before, which is now 194 streams |
