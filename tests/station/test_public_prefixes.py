@@ -19,6 +19,7 @@ from orbitmesh.runtime.common.public_prefixes import (
 )
 from orbitmesh.station.public_prefixes import REFRESH_INTERVAL_S
 from tests.control.test_rollouts import BANDS, wait_for_end
+from tests.station.test_prefix_cache import list_caching_satellites
 from tests.support.mesh_client import create_token_ids, open_stream, record_messages
 from tests.support.mesh_cluster import start_mesh
 
@@ -93,8 +94,7 @@ def test_unused_prefix_outlasts_the_cache_lifetime_with_one_refresh_per_interval
 
 @pytest.mark.parametrize("station_index", [0, 1, 2])
 def test_prefix_is_computed_again_after_its_holders_and_any_station_are_lost(cluster, prompt, station_index):
-    statuses = cluster.get_statuses(cluster.nodes.satellites)
-    cluster.inject("kill", [node for node, status in statuses.items() if status["kv_cache_bytes"]], 1)
+    cluster.inject("kill", list_caching_satellites(cluster), 1)
     cluster.inject("kill", [cluster.nodes.stations[station_index]])
     cluster.run_for(1.5 * REFRESH_INTERVAL_S)
     assert count_cached_tokens(cluster, prompt, "a", (station_index + 1) % 3) == PUBLIC_ROW_COUNT
@@ -148,3 +148,11 @@ def test_damaged_prefix_is_reported_and_repaired_by_adding_it_again(tiny_model, 
     assert count_cached_tokens(cluster, prompt, "a") == 0
     add_simulated_prefix(cluster, prefix)
     assert count_cached_tokens(cluster, prompt, "b") == PUBLIC_ROW_COUNT
+
+
+@pytest.mark.parametrize("added_count", [0, 20], ids=["same prompt", "next turn"])
+def test_stream_whose_own_rows_are_lost_still_reuses_the_prefix(cluster, prompt, added_count):
+    count_cached_tokens(cluster, prompt, "a")
+    cluster.inject("kill", list_caching_satellites(cluster), 1)
+    cluster.run_for(1.5 * REFRESH_INTERVAL_S)
+    assert count_cached_tokens(cluster, (*prompt, *create_token_ids(added_count, 1)), "a") == PUBLIC_ROW_COUNT

@@ -23,7 +23,7 @@ from orbitmesh.station.lanes.lane_run import MAX_URGENT_ROW_COUNT, LaneRun, RunR
 from orbitmesh.station.lanes.migration import Migration
 from orbitmesh.station.lanes.row_backups import RowBackups
 from orbitmesh.station.plan_directory import PlanDirectory
-from orbitmesh.station.prefix_index import PrefixIndex
+from orbitmesh.station.prefix_index import BLOCK_TOKEN_COUNT, PrefixIndex
 from orbitmesh.station.row_location import RowLocation, get_row_capacity
 from orbitmesh.station.timeline import TimelineRecorder
 
@@ -71,6 +71,7 @@ class LaneGeneration(GenerationBase):
         self._is_decoding = False
         self._degraded_count = 0
         self._has_started = False
+        self._has_changed_source = False
         self._start_time = 0.0
         self._prefill_s = 0.0
         """The time that the finished positions took, or 0 if their copy has been repeated."""
@@ -214,7 +215,8 @@ class LaneGeneration(GenerationBase):
             self._services.chooser.mark_degraded(run.plan.lane)
         if run is self._run:
             row_count = self.prompt_logprobs.limit_row_count(opening.row_count)
-            self._start_run(run, min(row_count, len(self.token_ids) - 1))
+            if not self._change_source(row_count):
+                self._start_run(run, min(row_count, len(self.token_ids) - 1))
         elif self._migration and opening.has_all_rows:
             self._migration.is_copied = True
         else:
@@ -331,6 +333,28 @@ class LaneGeneration(GenerationBase):
         self.record_event("lane", f"lane {lane}{', for the prefill' if self._is_prefill_only else ''}")
         self.record_event("copy")
         self._run.open(self._location)
+
+    def _change_source(self, row_count: int) -> bool:
+        """If a prompt's source had only row_count rows, open a run on another cached prefix that has more.
+
+        That happens once, because a lost source takes a part of the progress timeout.
+        """
+        failed, services = self._location, self._services
+        if failed is None or row_count >= failed.row_count:
+            return False
+        if self._has_started or self.has_output or self._has_changed_source:
+            return False
+        excluded_ids = (failed.stream_id, self.stream_id)
+        match = services.prefixes.find_prefix(
+            self.request, self.token_ids, lambda location: location.stream_id not in excluded_ids
+        )
+        if match is None or match.row_count < row_count + BLOCK_TOKEN_COUNT:
+            return False
+        self._has_changed_source = True
+        self._close_runs()
+        self._location = RowLocation.from_match(match, services.directory.lanes)
+        self._open_run()
+        return True
 
     def _create_run(self, plan: LanePlan, prefill_count: int) -> LaneRun:
         run = LaneRun(self._services.registry, self, plan, self._get_end_position(), self.get_sampling())

@@ -67,6 +67,7 @@ async def _wait_until(is_done: Callable[[], bool], timeout_s: float) -> bool:
 
 def create_prefix_router(cluster: Cluster) -> APIRouter:
     router, context = APIRouter(prefix="/prefixes"), cluster.deployment.context
+    addition_lock = asyncio.Lock()  # Each lost race would encode all prefixes again.
 
     @asynccontextmanager
     async def open_store() -> AsyncIterator[StoreClient]:
@@ -101,7 +102,7 @@ def create_prefix_router(cluster: Cluster) -> APIRouter:
     async def add_prefix(request: Request) -> Any:
         prefix, timeout_s = await _read_request(request)
         prefix_id, is_known = prefix.compute_id(), False
-        async with open_store() as store:
+        async with addition_lock, open_store() as store:
             while True:
                 addition = await asyncio.to_thread(
                     create_addition, await _read_values(store), prefix, context

@@ -255,6 +255,8 @@ class KvReplicaSet:
             self._lane.replay_count = missing_count
             return False
         self._lane.replay_count, self._failed_source = 0, source
+        if source.stream_id != self._owner.stream_id:
+            self.truncate_source(row_count)
         return True
 
     def recover_failed_source(self, placement: Placement) -> bool:
