@@ -49,6 +49,16 @@ One run each, before streams shared pages, on a busy host. The command's own sta
 
 After every holder was killed on an idle cluster, the 1,506 tokens were back within 29 s on bands and 71 s on fixed lanes.
 
+That trial found a fault that the tests had missed. The last column's requests came after the prefix was back, and still had `cached_tokens` 0: their key's own earlier turn was
+the longest match, its holders had restarted, and a failed source meant a prefill from row 0. A prompt now takes the next cached prefix instead, once on fixed lanes.
+
+18 simultaneous additions of 1,004 tokens on `small` with bands gave 16 prefixes and 2 refusals. A minute later, one request went to each prefix in turn:
+
+| | All cached after | Requests with 992 cached tokens | Their time, median and worst |
+| --- | --- | --- | --- |
+| Before prompts went to the holders of their prefix | 104 s | 14 of 15. One had 560 | 4.0, 14.0 s |
+| After | 87 s | 16 of 16 | 2.0, 5.5 s |
+
 ## A context of 7,168 tokens
 
 `GroupModel` had 9 context lengths, up to 4,096, and predicted every longer context as that one. It now has up to 16, which takes 0.63 instead of 0.44 s to build. With link delays of 1.5 to 4.5 ms,
