@@ -300,8 +300,10 @@ class PassOutput:
             return None
         old_route, previous = handoff.route, handoff.route.lane
         route = run.get_route(handoff.route, self._environment.now, is_between_tokens=True)
-        is_entering = route.lane.lane_id != previous.lane_id
-        handoff = replace(handoff, route=route, end_position=run.end_position, is_entering=is_entering)
+        # In a new lane, the order of arrival delays one stream by at most a stage. Waiting for the lane's
+        # free phase would cost up to a whole token.
+        priority = handoff.priority if route.lane.lane_id == previous.lane_id else self._environment.now
+        handoff = replace(handoff, route=route, end_position=run.end_position, priority=priority)
         if route is not old_route and (route.lane, route.epoch) != (previous, old_route.epoch):
             self.send_report(run)  # The announcement may reach the first member before it has the token.
             for member in sorted({*previous.groups[0], *route.lane.groups[0]} - {self._node_id}):
