@@ -5,7 +5,7 @@
 A review of the scale-out found three limits. All stations joined a slow usage settlement and conflicted on one key. etcd took a request per token.
 And a key costs a member 0.95 kB of memory, so an hour of tokens needed 20 GB, while each of 100 clients started a compaction of all of them.
 
-The aim was a p99 under 50 ms and level memory. **The memory is level. The latency was not shown:** the only run at full size saturated its 16 cores, before and after.
+The aim was a p99 under 50 ms and level memory. **The memory is level with a shortened retention. The latency was not shown:** the only run at full size saturated its 16 cores, before and after.
 
 ## Each change's own gain
 
@@ -40,6 +40,9 @@ No stream failed, and in the last two runs the usage equalled the tokens sent. T
 The latencies are queueing for the CPU, and the rows are not comparable: only the last had a full store, sweeps and compactions. Its worst window, 5.7 s at p99,
 began 120 s after the stations, when the first compaction of their own history was due. Its data still grew by 2.6 MB/s, with two minutes of history not yet compacted.
 The benchmark did not yet apply the stations' timeout of 3 s, which would have repeated some requests.
+
+One run of 22 minutes had 8 stations, 950 tokens/s and 240 s of retention, on overloaded cores (p99 2.8 s). No stream failed, and all 1,256,096 tokens were billed once.
+From minute 8 to the end, the heap stayed between 286 and 367 MB, and the data between 112 and 123 MB. No run lasted an hour.
 
 ### What limits it
 
