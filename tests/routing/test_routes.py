@@ -178,6 +178,12 @@ def test_routes_avoid_the_satellites_that_are_dead_from_the_start(mesh):
     assert get_route({1, 3})[-1] == 4 and {1, 3}.isdisjoint(get_route({1, 3}))
 
 
+def test_search_for_an_avoided_satellite_leaves_the_other_routes_intact(mesh):
+    tree = RouteTable(0, mesh.plan, {9}).get_tree(0, (1, 32), ())
+    assert tree.get_route(9) == ()
+    assert tree.get_route(4) == (1, 2, 3, 4)
+
+
 def test_packet_returns_to_its_station_from_a_gateway_that_is_cut_off(mesh):
     mesh.send(STATION, 20)
     mesh.run_for(1)

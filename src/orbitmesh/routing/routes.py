@@ -108,6 +108,8 @@ class RouteTree:
         )
         self._delays, self._predecessors = delays.data, predecessors.data
         self._radius = inf if target == _ALL_SATELLITES else self._delays[target]
+        if target != _ALL_SATELLITES and self._radius == inf:
+            self._search_routes(_ALL_SATELLITES)  # The search for an avoided target ends at its first hops.
 
     def _choose_downlink(self, station: int) -> tuple[float, int]:
         get_links, time = self._plan.get_station_links, self._start_time
