@@ -4,6 +4,7 @@ import pytest
 
 from orbitmesh.emulation.faults import Fault
 from orbitmesh.protocol.accounts import Account
+from orbitmesh.protocol.run_messages import PrefillProgress, TokenReport
 from orbitmesh.protocol.stream_messages import GenerationRequest
 from tests.support.mesh_client import create_token_ids, filter_messages, open_stream, record_messages
 from tests.support.mesh_cluster import BANDS, start_mesh
@@ -154,3 +155,15 @@ def test_resumes_inherit_the_slots_of_a_lost_station(tiny_model):
     cut_station(cluster, 0)
     cluster.wait_until(lambda: len(get_lanes(cluster.nodes.stations[1:])) == len(streams), 2)
     assert get_lanes(cluster.nodes.stations[1:]) == expected_lanes
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/delegation-restarts-progress-timeout.md")
+def test_stalled_first_prefill_fails_within_10_s_across_a_delegation(tiny_model, monkeypatch):
+    cluster = start_mesh(tiny_model, None)
+    filter_messages(
+        monkeypatch, lambda _network, _node, message: not isinstance(message, PrefillProgress | TokenReport)
+    )
+    stream = open_stream(cluster, create_token_ids(20), 10)
+    cluster.run_until(cluster.now + 6)
+    cut_station(cluster, 0)
+    stream.wait_for_end(4)

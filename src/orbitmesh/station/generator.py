@@ -94,13 +94,14 @@ class Generator:
     def is_drained(self) -> bool:
         return self._environment.node_id in self._directory.drained_nodes
 
+    @property
+    def lacks_link(self) -> bool:
+        return self._outage.is_active
+
     def find_unavailable_reason(self) -> str | None:
         """Return what is missing to generate a token now, here or at another station, or None."""
-        if not self._outage.is_active or self._backend is None:
-            return self._health.find_unavailable_reason()
-        if self._outage.can_delegate:
-            return None
-        return "the station has no link to a satellite, and no other station can generate"
+        reason = None if self._outage.can_delegate else self._health.find_unavailable_reason()
+        return f"{reason}, and no other station can generate" if reason and self.lacks_link else reason
 
     def choose_station(
         self,

@@ -277,7 +277,7 @@ class Launcher:
         stations, uncovered = cluster.deployment.context.nodes.stations, self._find_uncovered_stations()
         for station in sorted(uncovered):
             logger.warning(
-                "%s (%s) has no satellite in view, and refuses requests until it has one",
+                "%s (%s) has no satellite in view, so other stations generate its streams",
                 self._programs.get_name(station),
                 cluster.deployment.scenario.ground.stations[stations.index(station)].name,
             )

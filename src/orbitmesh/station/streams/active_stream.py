@@ -80,7 +80,8 @@ class ActiveStream:
         self._is_following = False
         self._is_requested = False
         """Another station waits for this one's claim."""
-        self._announces_admission = False
+        self._is_delegate = False
+        """Another station has asked this one to generate the stream."""
         self._asked_stations: set[int] = set()
         """Those that were asked to generate the stream, and have not saved a token since."""
         self._is_delegated = False
@@ -118,7 +119,7 @@ class ActiveStream:
         self._services.claims.announce_claim(self._entries.stream_id, self.get_claim())
 
     def generate_for_follower(self) -> None:
-        self._has_reconnected = self._announces_admission = True
+        self._has_reconnected = self._is_delegate = True
         if self._generation is None:
             self._is_requested = True
             self.read_from_store()
@@ -149,6 +150,8 @@ class ActiveStream:
     @fail_on_exception
     def check_timeouts(self) -> None:
         self._fail_if_key_is_removed()
+        if self._is_delegate and not self.connections and self._services.generator.lacks_link:
+            self.fail(NO_LINK)  # Its follower has already waited, and decides what is next.
         now = self._environment.now
         error = STORE_UNAVAILABLE if self._unsaved_tokens or not self.has_claim else _STALLED
         for connection in list(self.connections):
@@ -170,7 +173,7 @@ class ActiveStream:
 
     def handle_admitted(self) -> None:
         self._is_admitted = True
-        if self._announces_admission and self._generation is not None:
+        if self._is_delegate and self._generation is not None:
             self._services.claims.announce_admission(self._entries.stream_id)
         self._update_connections()
 

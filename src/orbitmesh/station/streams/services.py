@@ -53,6 +53,9 @@ class TokenGenerator(Protocol):
     @property
     def is_drained(self) -> bool: ...
 
+    @property
+    def lacks_link(self) -> bool: ...
+
     def has_limited_request(self, scope: str) -> bool:
         """Return whether a request of scope waits at any station because of max_streams."""
 
