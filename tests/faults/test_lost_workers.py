@@ -7,6 +7,7 @@ from orbitmesh.protocol.kv_messages import RowsReply
 from orbitmesh.protocol.link_messages import LinkReport, NeighborProbe
 from orbitmesh.protocol.prefill_messages import PrefillChunk, list_owners
 from orbitmesh.protocol.run_messages import PrefillProgress
+from orbitmesh.satellite.kv.kv_cache import KvCache
 from orbitmesh.station.bands.prefill import job as prefill_job
 from tests.support.mesh_client import (
     create_token_ids,
@@ -177,6 +178,7 @@ def test_recomputation_of_a_cached_prefix_is_progress(stand_in, monkeypatch):
     cluster, token_ids = start_mesh(stand_in, None, *BANDS), create_token_ids(20)
     open_stream(cluster, token_ids[:17], 1).check_reply()
     monkeypatch.setattr(prefill_job, "choose_chunk_size", lambda *_: 12)
+    monkeypatch.setattr(KvCache, "share_rows", lambda *_: None)  # That layer's owner has the prefix's page.
     chains = record_messages(monkeypatch, WorkerChain)
     filter_messages(
         monkeypatch,

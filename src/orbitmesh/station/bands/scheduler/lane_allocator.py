@@ -8,6 +8,7 @@ from random import Random
 import numpy as np
 
 from orbitmesh.orbit.geometry import FloatArray
+from orbitmesh.placement.bands.group_model import TYPICAL_CONTEXT_LENGTH
 from orbitmesh.protocol.scheduler_messages import Placement
 from orbitmesh.station.bands.scheduler.band_lanes import BandLanes
 from orbitmesh.station.bands.scheduler.cached_rows import HIDDEN_COPY_S, estimate_copy_times
@@ -174,6 +175,17 @@ class LaneAllocator:
         self._stale_groups.add(stream.lane.band)
         if stream.lane.is_failover:
             self._update_holders(stream)
+
+    def update_reference_time(self, context_lengths: list[int]) -> None:
+        """Price tokens against the lowest decile of the contexts, if that is above the typical length.
+
+        A prefix that most streams share slows them all. Against a fixed time, each would be worth a third
+        member and many moves, and prefill would get no boards.
+        """
+        model, lengths = self._cell.context.group_model, sorted(context_lengths) or [0]
+        assert model is not None
+        length = max(lengths[len(lengths) // 10], TYPICAL_CONTEXT_LENGTH)
+        self._pricings["reference_s"] = model.get_typical_token_time(context_length=length)
 
     def update_idle_board_cost(self, backlog_s: float, now: float) -> None:
         """An idle board is worth more the longer the idle boards need for the admitted prompts."""

@@ -90,6 +90,7 @@ class BandScheduler:
         """Bring every stream's placement up to date."""
         self._allocator.invalidate_bands(self.view.update_regions(now))
         streams = [stream for streams in self._streams.values() for stream in streams.values()]
+        self._allocator.update_reference_time([stream.requirements.context_length for stream in streams])
         yield from self._admission.assign_waiting_streams(streams)
         # A later link report marks its bands for the next call.
         stale_bands = self._allocator.take_stale_bands()
