@@ -199,9 +199,11 @@ class BandLanes:
         return members
 
     def _prefer_holders(self, lane: ScheduledLane, has_rows: np.ndarray, is_holder: np.ndarray) -> None:
-        """Limit has_rows to is_holder in each ring where that leaves the lane's window a linked pair."""
+        """Limit has_rows to is_holder in each ring where that leaves a free, linked pair in the window."""
         first, end = max(lane.base_index - self._mirror_count, 0), lane.base_index + self._mirror_count + 1
         is_ready = has_rows & is_holder
+        for other in self.lanes:
+            is_ready[:, other.base_index : other.base_index + 2] &= other is lane
         is_pair = is_ready[:, :-1] & is_ready[:, 1:] & (self._view.get_live_delays(self.index) < np.inf)
         rings = is_pair[:, first:end].any(axis=1)
         has_rows[rings] = is_ready[rings]
