@@ -4,7 +4,7 @@ from collections import Counter
 
 import pytest
 
-from orbitmesh.protocol.kv_messages import RowsReply
+from orbitmesh.protocol.kv_messages import MIN_TREE_ROW_COUNT, RowsReply
 from orbitmesh.protocol.scheduler_messages import SEGMENT_ROW_COUNT, StreamRequirements
 from orbitmesh.station.bands.scheduler.row_budget import RowBudget, count_member_layers
 from tests.support.kv_pages import get_cache
@@ -53,7 +53,8 @@ def test_next_turn_after_a_long_context_copies_only_its_new_rows(tiny_model):
 
 def test_no_satellite_receives_a_prefix_twice(tiny_model, monkeypatch):
     cluster, sent_counts, received_counts = start_bands(tiny_model), Counter(), Counter()
-    cache_prefix(cluster)
+    prefix = create_token_ids(MIN_TREE_ROW_COUNT)
+    cache_prefix(cluster, prefix)
     sources = list_caches(cluster)
 
     def count_rows(network, destination, message) -> bool:
@@ -63,10 +64,10 @@ def test_no_satellite_receives_a_prefix_twice(tiny_model, monkeypatch):
         return True
 
     filter_messages(monkeypatch, count_rows)
-    streams = [open_user(cluster, index) for index in range(9)]
+    streams = [open_user(cluster, index, prefix) for index in range(9)]
     for stream in streams:
         stream.check_reply()
-    ring_row_count = count_member_layers(cluster.initial_plan[0]) * len(PREFIX)
+    ring_row_count = count_member_layers(cluster.initial_plan[0]) * len(prefix)
     assert max(received_counts.values()) < 2 * ring_row_count
     assert max(sent_counts[source] for source in sources) < 3 * ring_row_count
 

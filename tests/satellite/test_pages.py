@@ -5,7 +5,6 @@ import pytest
 from orbitmesh.protocol.holder_messages import HoldRows
 from orbitmesh.protocol.kv_messages import RowSource
 from orbitmesh.satellite.kv.kv_cache import KvCache
-from orbitmesh.satellite.kv.prefix_readers import PrefixReaders
 from tests.support.kv_pages import count_leaked_pages
 from tests.support.mesh_client import create_token_ids
 from tests.support.mesh_cluster import start_mesh
@@ -102,10 +101,3 @@ def test_eviction_keeps_the_pages_of_a_remaining_stream(cache):
     acquire_stream(cache, "large", prefix=create_token_ids(100, 2))
     assert list(cache.streams) == ["new", "large"]
     assert acquire_stream(cache, "next", "old").layers[0].row_count == 96
-
-
-def test_reader_gets_only_earlier_and_recent_readers():
-    readers, key = PrefixReaders(), (b"digest", (0, 1))
-    assert [readers.add_reader(key, reader, 0) for reader in (7, 3, 7, 5)] == [[], [7], [], [7, 3]]
-    assert readers.add_reader((b"digest", (0,)), 9, 0) == []
-    assert readers.add_reader(key, 9, 100) == []

@@ -10,6 +10,8 @@ from orbitmesh.scenario.costs import CostModel
 MAX_PRIORITY_ROW_COUNT = 4
 """A RowsReply with more rows is a bulk message, and may wait behind other copies."""
 RESERVED_REPLY_ROW_COUNT = 512
+MIN_TREE_ROW_COUNT = 768
+"""The satellites that copy another stream's prefix of this length form a tree by themselves (RowPeers)."""
 
 
 def count_reserved_rows(context_length: int, row_capacity: int) -> int:
@@ -121,9 +123,10 @@ class RowsRefusal(Message):
 
 
 class RowPeers(Message):
-    """Precedes a first reply, and names the satellites that have started the same copy earlier."""
+    """Names the satellites that make the same copy as the receiver, and are nearer to the sender."""
 
-    request_id: int
+    prefix: PrefixName
+    copied_layers: tuple[int, ...]
     peers: list[int]
 
 

@@ -1,7 +1,7 @@
 """Copying of KV rows between satellites.
 
 Simultaneous copies of one prefix share the work. On a satellite, one copy follows another and takes its
-pages. Between satellites, each pulls from the nearest that started earlier, so the copies form a tree.
+pages. Between satellites, each pulls from its nearest peer on the way to the source, so they form a tree.
 """
 
 from collections import defaultdict, deque
@@ -17,6 +17,7 @@ from orbitmesh.protocol.context import NodeContext
 from orbitmesh.protocol.environment import MAX_LATENESS_S, Cancellable, Environment
 from orbitmesh.protocol.kv_messages import (
     MAX_PRIORITY_ROW_COUNT,
+    MIN_TREE_ROW_COUNT,
     PrefixName,
     RowPeers,
     RowRange,
@@ -88,7 +89,7 @@ class RowTransfers:
         self._early_requests: list[tuple[int, RowsRequest]] = []
         """They have overtaken their prefill's plan."""
         self._cache = cache
-        self._readers = PrefixReaders()
+        self._readers = PrefixReaders(environment, network)
         self.checks = MessageChecks(context)
         network.subscribe(RowsRequest, self._handle_request)
         network.subscribe(RowsReply, self._handle_reply)
@@ -160,9 +161,7 @@ class RowTransfers:
         if (prefix := request.prefix) is not None and request.ranges:
             request = structs.replace(request, stream_id=self._choose_stream(request, prefix))
             if request.copied_layers and not request.earlier_senders:
-                key = (prefix.digest, request.copied_layers)
-                if peers := self._readers.add_reader(key, sender, self.environment.now):
-                    self.network.send(sender, RowPeers(request.ranges[0].request_id, peers))
+                self._readers.add_reader((prefix, request.copied_layers), sender)
         stream = self._cache.get_stream(request.stream_id)
         if request.awaits_prefill and (
             stream is None
@@ -268,11 +267,14 @@ class RowTransfers:
         if copies:
             copies[0].handle_refusal(holder, refusal)
 
-    def _handle_peers(self, _holder: int, message: RowPeers) -> None:
+    def _handle_peers(self, holder: int, message: RowPeers) -> None:
         if not (message.peers and self.checks.are_satellites(message.peers)):
             self.network.count_malformed_message()
-        elif copy := self.copies.get(message.request_id):
-            copy.use_peer(min(message.peers, key=self.network.get_route_delay))
+            return
+        peer = min(message.peers, key=self.network.get_route_delay)
+        if 0 < self.network.get_route_delay(peer) < self.network.get_route_delay(holder):
+            for copy in self.open_copies:
+                copy.use_peer(peer, message)
 
 
 class RowCopy:
@@ -294,7 +296,9 @@ class RowCopy:
         """Set if the rows are another stream's."""
         self._peer = -1
         """A satellite that is making the same copy, and is asked before the source's holders."""
-        self._is_announced = prefix is None or len(chunks) <= WINDOW_SIZE
+        self._is_announced = (
+            prefix is None or source.row_count < MIN_TREE_ROW_COUNT or len(chunks) <= WINDOW_SIZE
+        )
         """Until the first reply, a long copy of a prefix requests one chunk, as it may get a peer."""
         self._leader: RowCopy | None = None
         """A copy on this satellite that brings the same pages. This one requests nothing until that ends."""
@@ -321,11 +325,13 @@ class RowCopy:
         """Whether more than a window of rows remains, all of which are computed."""
         return len(self._chunks) > MAX_WINDOW_SIZE and not self._source.awaits_prefill
 
-    def use_peer(self, peer: int) -> None:
-        if self._peer < 0 and peer != self._transfers.environment.node_id:
-            self._peer = peer
+    def use_peer(self, peer: int, message: RowPeers) -> None:
+        """A peer replies only when its own source has, so the timeout doubles."""
+        is_addressed = (message.prefix, message.copied_layers) == (self._prefix, tuple(self._source.holders))
+        if is_addressed and self._leader is None and peer != self._peer:
             for chunk in self._chunks:
-                chunk.holders = tuple(dict.fromkeys((peer, *chunk.holders)))
+                chunk.holders = (peer, *(key for key in chunk.holders if key not in (peer, self._peer)))
+            self._peer, self._timeout_s = peer, max(self._timeout_s, 2 * IDLE_TIMEOUT_S)
 
     def cancel(self) -> None:
         if self._timer:

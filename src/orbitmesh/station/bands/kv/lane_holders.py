@@ -7,7 +7,7 @@ from orbitmesh.placement.plan import LanePlan
 from orbitmesh.protocol.decode_messages import Group
 from orbitmesh.protocol.environment import Environment
 from orbitmesh.protocol.holder_messages import RELEASE_DELAY_S
-from orbitmesh.protocol.kv_messages import RowSource
+from orbitmesh.protocol.kv_messages import MIN_TREE_ROW_COUNT, RowSource
 from orbitmesh.protocol.scheduler_messages import Placement
 from orbitmesh.station.bands.kv.holder_set import Holder, HolderSet
 from orbitmesh.station.prefill_progress import PrefillProgressFilter
@@ -182,6 +182,8 @@ class LaneHolders:
         outside = source.select_layers(layers)
         outside.holders = {layer: self._omit_lost(keys) for layer, keys in outside.holders.items()}
         outside.pending_s, outside.may_wait = source.pending_s, source.may_wait
+        # The rows of a cached prefix have the id of another stream.
+        is_own = outside.stream_id == self._stream_id
         local = set(placement.holders[ring]).intersection(*outside.holders.values())
         # The rings' roots are in different planes, so that their rows take different links.
         root = max(members[:: -1 if ring % 2 else 1], key=lambda key: counts.get(key, -1))
@@ -200,10 +202,8 @@ class LaneHolders:
                     key for key, count in supplies.items() if count >= min_count and key not in self._lost
                 ]
                 sources[satellite] = outside
-                if peers and satellite not in local:
+                if peers and satellite not in local and (is_own or outside.row_count < MIN_TREE_ROW_COUNT):
                     peer = min(peers, key=lambda key: abs(key - satellite))
-                    # The rows of a cached prefix have the id of another stream.
-                    is_own = outside.stream_id == self._stream_id
                     holders = {layer: (peer, *(outside.holders[layer] if is_own else ())) for layer in layers}
                     sources[satellite] = RowSource(
                         self._stream_id, supplies[peer], holders, pending_s=source.pending_s, may_wait=True
