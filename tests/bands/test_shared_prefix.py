@@ -69,7 +69,7 @@ def test_no_satellite_receives_a_prefix_twice(tiny_model, monkeypatch):
         stream.check_reply()
     ring_row_count = count_member_layers(cluster.initial_plan[0]) * len(prefix)
     assert max(received_counts.values()) < 2 * ring_row_count
-    assert max(sent_counts[source] for source in sources) < 3 * ring_row_count
+    assert max(sent_counts[source] for source in sources) < 5 * ring_row_count, "one copy for each link"
 
 
 def test_simultaneous_prompts_compute_their_prefix_once(tiny_model):

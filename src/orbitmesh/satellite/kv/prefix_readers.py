@@ -48,5 +48,5 @@ class PrefixReaders:
 
     def _send_peers(self, key: ReaderKey, reader: int) -> None:
         readers = self._readers[key]
-        if peers := [other for other in readers if (readers[other][0], other) < (readers[reader][0], reader)]:
-            self._network.send(reader, RowPeers(key[0], key[1], peers))
+        peers = [other for other in readers if (readers[other][0], other) < (readers[reader][0], reader)]
+        self._network.send(reader, RowPeers(key[0], key[1], peers))

@@ -267,14 +267,12 @@ class RowTransfers:
         if copies:
             copies[0].handle_refusal(holder, refusal)
 
-    def _handle_peers(self, holder: int, message: RowPeers) -> None:
-        if not (message.peers and self.checks.are_satellites(message.peers)):
+    def _handle_peers(self, _holder: int, message: RowPeers) -> None:
+        if not self.checks.are_satellites(message.peers):
             self.network.count_malformed_message()
             return
-        peer = min(message.peers, key=self.network.get_route_delay)
-        if 0 < self.network.get_route_delay(peer) < self.network.get_route_delay(holder):
-            for copy in self.open_copies:
-                copy.use_peer(peer, message)
+        for copy in self.open_copies:
+            copy.choose_peer(message)
 
 
 class RowCopy:
@@ -325,10 +323,15 @@ class RowCopy:
         """Whether more than a window of rows remains, all of which are computed."""
         return len(self._chunks) > MAX_WINDOW_SIZE and not self._source.awaits_prefill
 
-    def use_peer(self, peer: int, message: RowPeers) -> None:
-        """A peer replies only when its own source has, so the timeout doubles."""
-        is_addressed = (message.prefix, message.copied_layers) == (self._prefix, tuple(self._source.holders))
-        if is_addressed and self._leader is None and peer != self._peer:
+    def choose_peer(self, message: RowPeers) -> None:
+        """Prefer a peer or a mirror that is nearer than the members. It may wait, so the timeout doubles."""
+        layers = self._source.holders
+        if self._leader or (message.prefix, message.copied_layers) != (self._prefix, tuple(layers)):
+            return
+        holders, node_id = next(iter(layers.values())), self._transfers.environment.node_id
+        candidates = [key for key in (*holders, *message.peers) if key != node_id]
+        peer = min(candidates, key=self._transfers.network.get_route_delay, default=self._peer)
+        if peer != self._peer and peer not in holders[:2]:
             for chunk in self._chunks:
                 chunk.holders = (peer, *(key for key in chunk.holders if key not in (peer, self._peer)))
             self._peer, self._timeout_s = peer, max(self._timeout_s, 2 * IDLE_TIMEOUT_S)
@@ -364,7 +367,7 @@ class RowCopy:
             self.stream.layers[chunk.layer].write_rows(chunk.first_row, reply.rows)
             self._timeout_count = 0
             self._window_limit += 1
-            for copy in [item for item in self._transfers.open_copies if item._leader is self]:
+            for copy in [item for item in self._transfers.open_copies if item.stream is not self.stream]:
                 copy._take_pages(self.stream, chunk.layer)
             self._handle_progress(False)
         self._send_requests()
@@ -402,6 +405,7 @@ class RowCopy:
         return is_useful and len(layers) * 2 > len(other_holders)
 
     def _take_pages(self, origin: StreamRows, layer: int) -> None:
+        """Any copy takes the pages that another brings, and skips their chunks."""
         if layer in self._source.holders:
             rows = self.stream.layers[layer]
             row_count = rows.row_count

@@ -8,7 +8,7 @@ from random import Random
 import numpy as np
 
 from orbitmesh.orbit.geometry import FloatArray
-from orbitmesh.placement.bands.group_model import TYPICAL_CONTEXT_LENGTH
+from orbitmesh.placement.step_times import TYPICAL_CONTEXT_LENGTH
 from orbitmesh.protocol.scheduler_messages import Placement
 from orbitmesh.station.bands.scheduler.band_lanes import BandLanes
 from orbitmesh.station.bands.scheduler.cached_rows import HIDDEN_COPY_S, estimate_copy_times
