@@ -90,6 +90,8 @@ def test_scheduler_learns_of_an_end_whose_report_was_lost(cluster, monkeypatch):
 def test_new_scheduler_learns_of_a_stream_that_does_not_change(cluster, monkeypatch):
     monkeypatch.setattr("orbitmesh.station.bands.generation.generation.CONTEXT_REPORT_STEP", 10_000)
     open_stream(cluster, create_token_ids(20), 500).wait_for_tokens(40)
+    messages = record_messages(monkeypatch, StationRequirements)
     cluster.inject("kill", cluster.nodes.stations[-1:], None)
     cluster.run_for(4)
+    assert any(message.streams and message.ended_keys is None for message in messages)
     assert len(list_scheduled_lengths(cluster)) == 1

@@ -61,13 +61,6 @@ class PrefillPlan(msgspec.Struct, frozen=True, array_like=True, gc=False):
         earlier = self.earlier_workers[layer] if self.earlier_workers else ()
         return tuple(dict.fromkeys((self.workers[TASKS_PER_LAYER * layer + ATTENTION_TASK], *earlier)))
 
-    def get_holders(self) -> dict[int, Group]:
-        """Return list_holders by layer."""
-        owners = list_owners(self.workers)
-        if not self.earlier_workers:
-            return dict(enumerate(zip(owners)))
-        return {layer: self.list_holders(layer) for layer in range(len(owners))}
-
 
 def list_owners(workers: Workers) -> Workers:
     """Return, by layer, the worker that owns its rows."""

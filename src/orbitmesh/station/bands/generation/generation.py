@@ -248,15 +248,10 @@ class BandGeneration(GenerationBase):
             self.fail(reply.error)
         elif self._prefill.record_reply(satellite, reply):
             self._enter_first_phase()
-        elif isinstance(reply, PrefillProgress) and self._is_intermediate(reply):
+        elif isinstance(reply, PrefillProgress) and self._prefill.is_intermediate(reply):
             self._record_change()
             return
         self._advance_phase()
-
-    def _is_intermediate(self, report: PrefillProgress) -> bool:
-        """Only the first layer, the last one and a lost one end something for which the stream waits."""
-        last_layer = self._services.context.model.shape.layer_count - 1
-        return 0 < report.step // 2 < last_layer and not self._services.lost_satellites
 
     def _handle_token(self, report: TokenReport) -> None:
         now = self._environment.now

@@ -1,9 +1,12 @@
 """One attempt to compute a stream's missing KV rows on a pipeline."""
 
 from collections.abc import Collection, Iterable, Sequence
+from functools import lru_cache
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
+from orbitmesh.protocol.decode_messages import Group
 from orbitmesh.protocol.holder_messages import HoldRows, WorkerChain
 from orbitmesh.protocol.kv_messages import RowSource
 from orbitmesh.protocol.prefill_messages import PrefillPlan, PromptRank, Workers, list_owners
@@ -20,6 +23,21 @@ CHAIN_LENGTH = 8
 """A request for all workers travels in chains of this many, each of which takes one long route."""
 LAST_CHUNK_S = 2.0
 """The usual time of a chunk in a busy pipeline. A copy that waits for it has no timeout until then."""
+INDEXED_PLAN_COUNT = 256
+
+
+class _PlanIndex(NamedTuple):
+    workers: frozenset[int]
+    holders: dict[int, Group]
+    """By layer."""
+    all_holders: frozenset[int]
+
+
+@lru_cache(INDEXED_PLAN_COUNT)
+def _index_plan(plan: PrefillPlan) -> _PlanIndex:
+    """Each reply of a starting stream needs these several times."""
+    holders = {layer: plan.list_holders(layer) for layer in range(len(list_owners(plan.workers)))}
+    return _PlanIndex(frozenset(plan.workers), holders, frozenset().union(*holders.values()))
 
 
 class PrefillJob:
@@ -106,7 +124,7 @@ class PrefillJob:
         return list(dict.fromkeys((*self._plan.workers, *self._receivers)))
 
     def find_workers(self, satellites: Iterable[int]) -> set[int]:
-        return set(self._plan.workers).intersection(satellites)
+        return set(_index_plan(self._plan).workers.intersection(satellites))
 
     def find_stop(self, satellite: int) -> int | None:
         """Return the satellite's first task, or None if it was replaced."""
@@ -115,7 +133,7 @@ class PrefillJob:
 
     def get_source(self) -> RowSource:
         """Return where the finished rows are."""
-        return RowSource(self._owner.stream_id, self.row_count, self._plan.get_holders())
+        return RowSource(self._owner.stream_id, self.row_count, dict(_index_plan(self._plan).holders))
 
     def get_final_source(self) -> RowSource | None:
         """Return where all rows will be, while the last chunk is between the first layer and the last."""
@@ -130,7 +148,7 @@ class PrefillJob:
         The chunks of a lost worker are sent again by the workers before it.
         """
         plan = self._plan
-        lost = set(lost_satellites).intersection(self._receivers).difference(workers)
+        lost = (self._receivers.keys() & lost_satellites).difference(workers)
         if workers == plan.workers and not lost:
             return
         earlier = list(plan.earlier_workers or [()] * len(self.finished_counts))
@@ -228,5 +246,6 @@ class PrefillJob:
 
 def _find_lost_layers(plan: PrefillPlan, lost_satellites: set[int]) -> set[int]:
     """A replaced owner may have had the only copy of some rows, as its successor confirms no copy."""
-    holders = plan.get_holders() if lost_satellites else {}
+    index = _index_plan(plan)
+    holders = {} if index.all_holders.isdisjoint(lost_satellites) else index.holders
     return {layer for layer, keys in holders.items() if not lost_satellites.isdisjoint(keys)}

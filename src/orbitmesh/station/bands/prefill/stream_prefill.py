@@ -50,6 +50,12 @@ class StreamPrefill:
     def list_finished_counts(self) -> tuple[int, ...]:
         return self._job.list_finished_counts() if self._job else ()
 
+    def is_intermediate(self, report: PrefillProgress) -> bool:
+        """Only the first layer, the last one and a lost one end something for which the stream waits."""
+        last_layer = self._services.context.model.shape.layer_count - 1
+        has_loss = self._job is None or self._job.loss_count > 0
+        return 0 < report.step // 2 < last_layer and not has_loss
+
     def get_final_source(self) -> RowSource | None:
         """After the loss of a layer there is none, because only an ordinary copy reports further losses."""
         if self._job is None or self._job.has_lost_layer(self._services.lost_satellites):
@@ -63,7 +69,7 @@ class StreamPrefill:
                 self.cached_count = len(self._owner.token_ids) - 1
                 self.close_job()
                 self.release_workers()
-                self._services.report_change(())
+                self._owner.report_change()
             return False
         if self._job is None and not self._replicas.count_missing_rows():
             return True
