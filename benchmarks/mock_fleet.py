@@ -34,6 +34,7 @@ ROW_COPY_S = 0.001
 PREFILL_POSITION_S = 0.015
 PREFILL_LAYER_S = 0.04
 LATENESS_S = 0.001
+REPORT_GROUP_COUNT = 100
 
 
 def list_gateways(context, duration_s):
@@ -115,9 +116,16 @@ class MockFleet:
         """By (run id, satellite), the latest request's number and row count."""
         self._failed_neighbors = {}
 
-    def start(self, driver, report_stations):
-        """driver has the now, call_at and call_node of Simulation. report_stations share the link reports."""
-        self.driver, self._report_stations = driver, report_stations
+    def start(self, driver, report_stations, report_duration_s=ROUND_TRIP_S):
+        """driver has the now, call_at and call_node of Simulation.
+
+        report_stations share the link reports, each round of which takes report_duration_s.
+        """
+        self.driver, self._report_stations, self._report_duration_s = (
+            driver,
+            report_stations,
+            report_duration_s,
+        )
         driver.call_at(driver.now + 1, self._report_links)
 
     def lose_nodes(self, nodes):
@@ -237,11 +245,15 @@ class MockFleet:
         for first, second in plan.links[is_failed & np.isfinite(plan.get_link_delays(now))].tolist():
             self._failed_neighbors[first] += (second,)
             self._failed_neighbors[second] += (first,)
+        satellites = random.permutation(sorted(previous.keys() | self._failed_neighbors.keys())).tolist()
+        for index in range(REPORT_GROUP_COUNT):
+            time = now + self._report_duration_s * index / REPORT_GROUP_COUNT
+            self.driver.call_at(time, self._send_link_reports, satellites[index::REPORT_GROUP_COUNT])
+
+    def _send_link_reports(self, satellites):
         stations = [key for key in self._report_stations if key not in self.lost_nodes]
-        for satellite in sorted(previous.keys() | self._failed_neighbors.keys()):
+        for satellite in satellites:
             failed = self._failed_neighbors.get(satellite, ())
             silent = tuple(key for key in failed if key in self.lost_nodes)
-            report = LinkReport(satellite, now, failed, silent)
-            self._reply(
-                stations[satellite % len(stations)], satellite, report, ROUND_TRIP_S * random.random()
-            )
+            report = LinkReport(satellite, self.driver.now, failed, silent)
+            self._reply(stations[satellite % len(stations)], satellite, report, 0.0)

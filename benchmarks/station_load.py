@@ -51,6 +51,8 @@ from tests.support.store_processes import EmbeddedStoreProcess, EtcdCluster, exe
 MAX_CORES = 0.5
 MAX_GAP_MS = 550
 START_DELAY_S = 8.0
+REPORT_DURATION_S = 4.0
+"""A round of 4,000 link reports at once would make the mock's own tokens late."""
 STORE_TYPES = {"etcd": EtcdCluster, "embedded": EmbeddedStoreProcess}
 
 
@@ -90,7 +92,7 @@ class MockCluster:
         client = create_store_client(self._store.url, None, self._store.tls)
         self._drivers = {gateway: self._create_driver(gateway, client) for gateway in self._gateways}
         omitted_count = station_count - len(self._stations)
-        self._fleet.start(self, [*self._stations, *[self._stations[-1]] * omitted_count])
+        self._fleet.start(self, [*self._stations, *[self._stations[-1]] * omitted_count], REPORT_DURATION_S)
         with suspend_full_collections():
             await asyncio.gather(*(driver.failure for driver in self._drivers.values()))
 
