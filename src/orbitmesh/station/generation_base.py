@@ -40,6 +40,8 @@ class GenerationBase(ABC):
         self._sequence = TokenSequence(request, generated_token_ids)
         self.token_ids = self._sequence.token_ids
         self.is_stopped = False
+        self.check_time = -math.inf
+        """Until then check_deadlines would do nothing, unless the hosts are congested. A stop resets it."""
         self.shared_row_count = 0
         """The prompt's rows that other streams have cached. Any further reused rows are the stream's own."""
         self.blocking_scopes: frozenset[str] = frozenset()
@@ -105,10 +107,6 @@ class GenerationBase(ABC):
     def get_lane_id(self) -> int | None:
         """Return the id of the lane that computes the next token, if there is one."""
 
-    def is_check_due(self, now: float) -> bool:
-        """Return False if check_deadlines would do nothing at now, unless the hosts are congested."""
-        return True
-
     def break_cycles(self) -> None:  # noqa: B027
         """Call once it has stopped and no event is using it, so that reference counting frees it."""
 
@@ -135,7 +133,7 @@ class GenerationBase(ABC):
 
     def stop(self) -> None:
         if not self.is_stopped:
-            self.is_stopped = True
+            self.is_stopped, self.check_time = True, -math.inf
             self.record_event("end", "a stop string, a cancellation or a disconnect")
             self._release_rows()
 

@@ -266,12 +266,13 @@ class Generator:
             self._check_links(self._backend)
         if not self.is_drained:
             self._last_service_time = self._environment.now
-        self._check_generations()
-        for generation in self._running:
-            if generation.is_stopped:
+        due = self._list_due_generations()
+        self._check_generations(due)
+        for generation in due:
+            if generation.is_stopped and generation in self._running:
+                self._running.remove(generation)
                 self._stopped_statuses.append(generation.get_status(self._environment.now))
                 generation.break_cycles()
-        self._running = [generation for generation in self._running if not generation.is_stopped]
         self._window.update_size(len(self._running))
         self._admission.serve_queue(may_preempt=self.is_ready)
         if self._backend:
@@ -282,11 +283,11 @@ class Generator:
         self._checked_change_count, now = self._directory.change_count, self._environment.now
         if has_changed or self.is_drained or self._window.is_congested:
             return list(self._running)
-        return [generation for generation in self._running if generation.is_check_due(now)]
+        return [generation for generation in self._running if now > generation.check_time]
 
-    def _check_generations(self) -> None:
-        running_count = sum(not generation.is_stopped for generation in self._running)
-        for generation in self._list_due_generations():
+    def _check_generations(self, due: list[GenerationBase]) -> None:
+        running_count = len(self._running) - sum(generation.is_stopped for generation in due)
+        for generation in due:
             if generation.is_stopped:
                 continue
             generation.follow_epoch()

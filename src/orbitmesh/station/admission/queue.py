@@ -181,11 +181,12 @@ class AdmissionQueue(Generic[Generation]):
     def serve_queue(self, may_preempt: bool) -> None:
         """Call several times per ROUND_INTERVAL_S. may_preempt is false if free capacity would not help."""
         self._remove_expired_state()
-        if self._entries or self._unplaced_entries:
+        if self._entries:
             self._admit_entries(self._count_usage())
             self._refuse_overdue_entries()
-            if may_preempt:
-                self._request_preemptions()
+        entries = self._entries + self._unplaced_entries
+        if may_preempt and any(self._environment.now >= entry.preemption_time for entry in entries):
+            self._request_preemptions()
         self._report_usage()
 
     def _refuse_if_over_quota(self, generation: Generation) -> bool:

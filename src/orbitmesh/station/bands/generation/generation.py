@@ -73,8 +73,6 @@ class BandGeneration(GenerationBase):
         self._may_restart = True
         """False while the hosts are congested. A timeout is then no evidence of a loss."""
         self._has_decoded = False
-        self._is_settled = False
-        """Whether it decodes, and only a message, a new plan or the deadline of its token can change that."""
         self._replayed_positions = range(0)
         """Those of the known tokens that the present run decodes again."""
 
@@ -187,9 +185,6 @@ class BandGeneration(GenerationBase):
             return False
         return self._stalls.is_run_stalled(self._environment.now - extension_s)
 
-    def is_check_due(self, now: float) -> bool:
-        return not self._is_settled or now > self._stalls.get_next_deadline()
-
     @fail_on_exception
     def check_deadlines(self, may_restart: bool) -> None:
         now, is_decoding = self._environment.now, self.phase is Phase.DECODING
@@ -208,7 +203,8 @@ class BandGeneration(GenerationBase):
         if may_restart and self.needs_recovery(self._services.window.host_delay_s):
             self._restart_run()
         elif is_decoding and self._replicas.is_settled(self._placement):
-            self._is_settled = may_restart and not self._replicas.awaits_replies()
+            if may_restart and not self._replicas.awaits_replies():
+                self.check_time = self._stalls.get_next_deadline()
             return
         self._advance_phase()
 
@@ -274,12 +270,14 @@ class BandGeneration(GenerationBase):
                 self._services.changed_keys[self.key] = None
             if report.absent_members:
                 self.routes.renew_route(self._services.token_time_s)
+        if self.check_time > -math.inf:
+            self.check_time = self._stalls.get_next_deadline()
             if self.routes.route and self._services.prefixes.is_renewal_due(self.stream_id):
                 self._replicas.announce_prefixes(self.routes.route)
 
     def _record_change(self) -> None:
         """Have the next tick check the generation, and the next report to the scheduler include it."""
-        self._is_settled = False
+        self.check_time = -math.inf
         self._services.changed_keys[self.key] = None
 
     def _is_out_of_credit(self) -> bool:
