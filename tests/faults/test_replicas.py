@@ -7,6 +7,7 @@ import pytest
 
 from orbitmesh.model.sampling_options import SamplingOptions
 from orbitmesh.protocol.holder_messages import HoldRows, ReplicaWrite
+from orbitmesh.protocol.link_messages import NeighborProbe
 from orbitmesh.protocol.prefill_messages import PrefillChunk
 from orbitmesh.protocol.scheduler_messages import StationRequirements
 from orbitmesh.runtime.common.deployment import create_deployment
@@ -213,3 +214,19 @@ def test_next_turn_copies_only_new_rows_to_the_previous_replica(tiny_model):
     layer_count = 2 * tiny_model.config.shape.layer_count
     assert cluster.sum_statuses("copied_row_count", replica) - copied_count < layer_count * len(history) / 4
     next_stream.check_reply()
+
+
+def test_next_turn_finds_its_prefix_on_the_replica_of_a_lost_lane(tiny_model):
+    cluster, stream, generation = start_stream(tiny_model, max_tokens=60)
+    holders = list_holders(generation)
+    stream.check_reply()
+    cluster.inject("kill", holders)
+    neighbor = next(
+        key for key in cluster.context.contact_plan.get_neighbors(holders[0]) if key not in holders
+    )
+    cluster.call_node(neighbor, cluster.get_node(neighbor).network.send, holders[0], NeighborProbe(0))
+    cluster.run_for(3)
+    history = (*stream.request.prompt_token_ids, *(token.token_id for token in stream.tokens))
+    next_stream = open_stream(cluster, history, 5, station_index=1)
+    next_stream.check_reply()
+    assert next_stream.cached_count >= len(history) - 2

@@ -23,6 +23,7 @@ _NODE_METRICS = (
     (CounterMetricFamily, "station_saved_tokens", "saved_token_count", "Tokens that the station saved."),
     (CounterMetricFamily, "station_stream_moves", "stream_migration_total", "Moves to another lane."),
     (CounterMetricFamily, "station_stream_restarts", "restart_total", "Runs restarted after a timeout."),
+    (CounterMetricFamily, "station_failovers", "replica_failover_total", "Recoveries from a KV replica."),
     (CounterMetricFamily, "station_stalls", "stall_count", "Connections ended for a gap between tokens."),
     (CounterMetricFamily, "station_token_conflicts", "token_conflict_count", "Tokens unlike the saved one."),
     (GaugeMetricFamily, "station_store_reachable", "is_store_reachable", "1 if the store confirms writes."),
@@ -30,7 +31,7 @@ _NODE_METRICS = (
     (CounterMetricFamily, "station_store_failures", "store_failure_count", "Unconfirmed store requests."),
 )
 """A counter restarts with its node, so it has one series per node, which rate() can correct."""
-_INITIAL_STATION_COUNTS = {"stream_migration_total": 0, "restart_total": 0}
+_INITIAL_STATION_COUNTS = {"stream_migration_total": 0, "restart_total": 0, "replica_failover_total": 0}
 """A station reports these from their first event on, which increase() would miss."""
 
 

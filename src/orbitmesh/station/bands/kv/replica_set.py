@@ -130,7 +130,7 @@ class KvReplicaSet:
     def switch_to_replica(self) -> Lane | None:
         """Make a complete replica the source of a new run, and return it, unless it is lost too."""
         lane, lost = self.remote.get_complete_lane(), self._services.lost_satellites
-        if lane is None or any(map(lost.issuperset, lane.groups)):
+        if lane is None or self._has_lost_ring(lane.groups):
             return None
         self.reopen_run(was_decoding=False)
         self._source, self._failed_source = self.remote.take_source().exclude_holders(lost), None
@@ -296,11 +296,22 @@ class KvReplicaSet:
         rings = zip(groups, self._lane.list_by_ring(self.list_ready_holders()), strict=True)
         return tuple(tuple(dict.fromkeys(group + ready)) for group, ready in rings)
 
+    def _has_lost_ring(self, groups: Iterable[Group]) -> bool:
+        return any(map(self._services.lost_satellites.issuperset, groups))
+
+    def _locate_prefix(self, location: StreamLocation) -> StreamLocation:
+        """Another stream's replica replaces its lost holders. The stream's own is left to a failover."""
+        replica = location.replica
+        if replica and location.stream_id != self._owner.stream_id and self._has_lost_ring(location.holders):
+            return StreamLocation(location.stream_id, replica.band, replica.groups)
+        return location
+
     def _is_usable(self, location: StreamLocation) -> bool:
-        is_lost = any(map(self._services.lost_satellites.issuperset, location.holders))
+        is_lost = self._has_lost_ring(self._locate_prefix(location).holders)
         return not is_lost and location.stream_id not in self._failed_stream_ids
 
     def _offer_match(self, match: PrefixMatch | None) -> None:
+        match = PrefixMatch(self._locate_prefix(match.location), match.row_count) if match else None
         if location := RowLocation.from_match(match, self._services.directory.lanes):
             self.offer_source(location.get_source(range(self._services.context.model.shape.layer_count), 0))
 
