@@ -15,8 +15,9 @@ from orbitmesh.satellite.kv.kv_cache import KvCache
 from orbitmesh.satellite.kv.layer_rows import LayerRows
 from orbitmesh.station.lanes import generation
 from orbitmesh.station.lanes.lane_chooser import LaneChooser
-from tests.support.band_coverage import SITUATIONS, BandCoverage
+from tests.support.band_coverage import REPLICA_SITUATIONS, SITUATIONS, BandCoverage
 from tests.support.fault_simulation import BandFaultRun, FaultRun
+from tests.support.replica_faults import ReplicaFaultRun
 
 SEEDS = range(*map(int, os.environ.get("ORBITMESH_FAULT_SEEDS", "0:24").split(":")))
 BAND_SEEDS = range(*map(int, os.environ.get("ORBITMESH_BAND_SEEDS", "0:12").split(":")))
@@ -59,11 +60,10 @@ def test_promises_hold_on_bands(tiny_model, seed):
         pytest.fail(failure, pytrace=False)
 
 
-def test_band_seeds_reach_every_rare_situation(tiny_model):
-    """About eight seeds suffice. The later ones run only if a change has moved a rare situation."""
-    missing = set(SITUATIONS)
-    for seed in range(3, 100):
-        run = BandFaultRun(tiny_model, seed)
+def check_coverage(runs, situations):
+    """The later runs are needed only if a change has moved a rare situation."""
+    missing = set(situations)
+    for run in runs:
         with pytest.MonkeyPatch.context() as monkeypatch:
             coverage = BandCoverage(monkeypatch, run)
             if failure := run.find_failure():
@@ -72,6 +72,14 @@ def test_band_seeds_reach_every_rare_situation(tiny_model):
         if not missing:
             return
     pytest.fail(f"no seed reaches {sorted(missing)}")
+
+
+def test_band_seeds_reach_every_rare_situation(tiny_model):
+    check_coverage((BandFaultRun(tiny_model, seed) for seed in range(3, 100)), SITUATIONS)
+
+
+def test_replica_seeds_keep_the_promises_in_every_kind_of_loss(tiny_model, next_model):
+    check_coverage((ReplicaFaultRun(tiny_model, seed, next_model) for seed in range(100)), REPLICA_SITUATIONS)
 
 
 def test_lane_seeds_decode_in_every_mode(tiny_model):

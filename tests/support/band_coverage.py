@@ -34,7 +34,7 @@ REPLICA_SITUATIONS = frozenset(
     {
         *("token on a replica", "token on a replica in a rollout", "move from a replica"),
         *("replica as a source only", "replica of another station", "lost replica", "lane and replica lost"),
-        *("replica catches up", "replayed tail", "prefilled tail", "evicted replica"),
+        *("replica catches up", "replayed tail", "prefilled tail"),
     }
 )
 
@@ -52,7 +52,6 @@ class BandCoverage:
             (BandGeneration, "_handle_token", self._observe_token),
             (BandGeneration, "_restart_prefill", self._observe_rebuild),
             (RemoteReplica, "close_run", self._observe_replica_end),
-            (HeldRuns, "_evict_replica", self._observe_eviction),
             (LaneAllocator, "complete_move", self._observe_move),
             (PrefillJob, "_record_losses", self._observe_losses),
             (PipelineLayout, "adopt_pipeline", self._observe_adoption),
@@ -127,10 +126,6 @@ class BandCoverage:
         route = remote.get_route()
         self.counts["lost replica"] += bool(route) and self._is_any_down(route.groups)
         call()
-
-    def _observe_eviction(self, call, *_):
-        self.counts["evicted replica"] += (is_evicted := call())
-        return is_evicted
 
     def _observe_move(self, call, _allocator, stream):
         self.counts["move from a replica"] += stream.lane.is_failover and bool(

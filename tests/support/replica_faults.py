@@ -7,12 +7,18 @@ from orbitmesh.emulation.faults import Fault
 from orbitmesh.model.checkpoint.loading import Checkpoint
 from orbitmesh.protocol.environment import MAX_LATENESS_S
 from orbitmesh.protocol.scheduler_messages import ReplicaState
-from tests.support.fault_simulation import LAST_FAULT_TIME_S, BandFaultInjector, BandFaultRun
+from orbitmesh.station.bands.kv.replica_set import MAX_REPLAY_COUNT
+from orbitmesh.station.row_location import get_row_capacity
+from tests.support.fault_simulation import (
+    LAST_FAULT_TIME_S,
+    BandFaultInjector,
+    BandFaultRun,
+)
 from tests.support.mesh_cluster import MeshCluster
+from tests.support.stepped_simulation import POLL_INTERVAL_S
 
 WRITE_DROPPING_LATENESS_S = 0.75 * MAX_LATENESS_S
 """A satellite that is this late drops a replica's writes, and does not count as congested."""
-SEARCH_INTERVAL_S = 0.25
 ROLLOUT_TIME_S = 2.0
 SMALL_BLOCKS = (
     "cost_model.expert_size=344",
@@ -44,7 +50,7 @@ class ReplicaFaultInjector(BandFaultInjector):
     def __init__(self, cluster: MeshCluster, random: Random) -> None:
         super().__init__(cluster, random)
         self._end_time = cluster.now + LAST_FAULT_TIME_S
-        for _ in range(random.randint(2, 4)):
+        for _ in range(random.randint(4, 6)):
             cluster.call_at(cluster.now + random.uniform(3, LAST_FAULT_TIME_S), self._choose_stream)
 
     def _choose_stream(self) -> None:
@@ -52,27 +58,30 @@ class ReplicaFaultInjector(BandFaultInjector):
         cluster, random = self._cluster, self._random
         if not (generations := list_replicated_generations(cluster)):
             if cluster.now < self._end_time:
-                cluster.call_at(cluster.now + SEARCH_INTERVAL_S, self._choose_stream)
+                cluster.call_at(cluster.now + POLL_INTERVAL_S, self._choose_stream)
             return
-        generation = random.choice(generations)
+        generation = max(generations, key=lambda item: get_row_capacity(item.request) - len(item.token_ids))
         groups, holders = generation._replicas.remote.lane.groups, generation.routes.route.holders
         replica, band = [*chain(*groups)], cluster.initial_plan[generation.routes.route.lane.band]
         lane = random.choice([[*chain(*holders)], [*random.choice(holders)], [*band.stage_indexes]])
         part = random.choice([replica, [*random.choice(groups)], [random.choice(replica)]])
         station = generation._environment.node_id
         targets = random.choice([lane, lane, lane, [*lane, station], part, lane + part])
-        lagging, lag_s = random.choice([replica, part]), random.choice([0, 0.2, 0.2, 1.5])
+        lagging, lag_count = random.choice([replica, part]), random.choice([0, 3, MAX_REPLAY_COUNT + 2])
         set_lateness(cluster, lagging, WRITE_DROPPING_LATENESS_S)
-        cluster.call_at(cluster.now + lag_s, self._lose_nodes, targets, lagging)
+        self._lose_nodes(targets, lagging, generation, len(generation.token_ids) + lag_count)
 
-    def _lose_nodes(self, targets: list[int], lagging: list[int]) -> None:
+    def _lose_nodes(self, targets: list[int], lagging: list[int], generation, token_count: int) -> None:
+        now = self._cluster.now
+        if len(generation.token_ids) < token_count and not generation.is_stopped and now < self._end_time:
+            self._cluster.call_at(
+                now + POLL_INTERVAL_S, self._lose_nodes, targets, lagging, generation, token_count
+            )
+            return
         set_lateness(self._cluster, lagging, 0.0)
         action = self._random.choice(["kill", "kill", "pause", "isolate"])
-        duration_s = self._random.choice([0.05, 2, 6, 20])
-        self.heal_time = max(self.heal_time, self._cluster.now + duration_s)
-        fault = Fault(action=action, nodes=self._get_names(targets), duration_s=duration_s)
-        self._faults.append((self._cluster.now, fault))
-        self._cluster.inject_fault(fault)
+        duration_s = self._random.choice([0.05, 3, 3, 6, 20])
+        self._start_fault(Fault(action=action, nodes=self._get_names(targets), duration_s=duration_s))
 
 
 class ReplicaFaultRun(BandFaultRun):
