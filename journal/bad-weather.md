@@ -41,12 +41,22 @@ Single runs on a shared host. Every token was verified, and none was wrong.
 | `lumara`, 400 sessions, `time_scale` 2, 205 s, the busiest station cut at 125 s for 60 s | 96 | 2.07 / 2.93 s | 0 | 94% | 4.9 ms |
 | `small`, fixed lanes, 12 sessions, cut for 30 s | 6 | 0.83 / 0.94 s | 21 | 10% | 360 ms |
 | `small`, bands, the same | 6 | 1.31 / 2.01 s | 23 | 0% | 344 ms |
+| `small`, fixed lanes, at `time_scale` 1.5 | 6 | 0.73 / 0.91 s | 0 | 88% | 2.2 ms |
+| `small`, bands, the same | 4 | 1.61 / 1.63 s | 0 | 90% | 2.2 ms |
 
 On `lumara`, ITL was 521 / 589 ms at p50 / p99, first tokens took 3.8 / 11.6 s, and no client reconnected. The two first runs of `small` ran side by side, and both stalled for 25 s
 from 11 s after the cut, on a saturated host. The simulator ran the same workload on bands with no error.
 
-`benchmarks.lost_host` ran once, on `strip` with eight launchers, 24 sessions and a pause of 30 s, at a lateness of 205 ms. The promises held and the replacement joined, but it missed its
-limits: 69% of 13 exposed streams had a token within 10 s and 85% within 30 s, and output fell to 34%. That host had one of three stations. The kill exposed no stream. It needs a quiet host and `lumara`.
+The losses below ran on `strip` with 24 sessions, `time_scale` 1.5 and the first version of the KV replicas. All were host-limited. The promises held, and each replacement joined.
+The lost launcher had one of the three stations, the busiest. **Every run misses the goal** of 95% within 10 s, and the cause is not known.
+
+| Loss | Exposed streams | A token within 10 / 30 s | Lowest 20 s of output | Lateness p99 |
+| --- | --- | --- | --- | --- |
+| Two bands | 2 | 50% / 100% | 92% | 36 ms |
+| `benchmarks.lost_host`, first run: a pause of 30 s | 13 | 69% / 85% | 34% | 205 ms |
+| Its kill | 0 | | 78% | |
+| Second run: a pause of 60 s | 10 | 90% / 100% | 76% | 94 ms |
+| Its kill, 35 s before the end | 3 | 0% / 33% | 57% | |
 
 ## Wrong guesses
 
