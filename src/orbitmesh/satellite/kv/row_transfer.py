@@ -39,12 +39,17 @@ WINDOW_SIZE: Final = 12
 """The outstanding chunks of a copy, beside those that fill its route."""
 MAX_WINDOW_SIZE: Final = 64
 """Four copies over one link then fit its bulk queue."""
+OWNER_WINDOW_SIZE: Final = 6
+"""The window of a long prefix's single layer. The owners of all other layers use the same links at once."""
 LATE_WINDOW_SIZE: Final = 1
 """The window on a saturated host, where relayed chunks would take the CPU from tokens."""
 IDLE_TIMEOUT_S: Final = 1.0
 MAX_IDLE_TIMEOUT_S: Final = 4.0
 """Replies after a timeout show congestion, and double that timeout once, up to this."""
 MAX_TIMEOUT_COUNT: Final = 3
+MAX_OVERTAKEN_COUNT: Final = 16
+"""A request that this many later ones have overtaken counts as lost. It would otherwise narrow the window,
+and stop the peers behind it, for as long as other replies postpone the timeout."""
 UNRESPONSIVE_S: Final = 10.0
 """A holder that let a request time out is asked last for this time."""
 PLAN_TIMEOUT_S: Final = 1.5
@@ -60,6 +65,8 @@ class Chunk:
     end_row: int
     holders: tuple[int, ...]
     """The holders that may still have these rows, in the order in which they are asked."""
+    overtaken_count: int = 0
+    """The later requests to the same holder that were answered before this one."""
 
 
 class RowTransfers:
@@ -310,7 +317,8 @@ class RowCopy:
         """By (holder, layer), the first row that the holder lacked. It is asked for no later one."""
         self._timeout_s = self._expired_timeout_s = IDLE_TIMEOUT_S
         self._timeout_count = 0
-        self._window_limit = MAX_WINDOW_SIZE
+        is_owner = len(source.holders) == 1 and not self._is_announced
+        self._window_limit = self._max_window_size = OWNER_WINDOW_SIZE if is_owner else MAX_WINDOW_SIZE
         """As in TCP, 1 after a timeout and 1 more per reply, so that congestion causes few duplicates."""
         self._timer: Cancellable | None = None
         self.refused_layers: set[int] = set()
@@ -329,7 +337,9 @@ class RowCopy:
         if self._leader or (message.prefix, message.copied_layers) != (self._prefix, tuple(layers)):
             return
         holders, node_id = next(iter(layers.values())), self._transfers.environment.node_id
-        candidates = [key for key in (*holders, *message.peers) if key != node_id]
+        # A pipeline's many owners would crowd a mirror's outer link, by which the lanes get their rows.
+        sources = holders if len(layers) > 1 else holders[:2]
+        candidates = [key for key in (*sources, *message.peers) if key != node_id]
         peer = min(candidates, key=self._transfers.network.get_route_delay, default=self._peer)
         if peer != self._peer and peer not in holders[:2]:
             for chunk in self._chunks:
@@ -361,12 +371,14 @@ class RowCopy:
         )
 
     def handle_reply(self, holder: int, reply: RowsReply) -> None:
+        if reply.request_id in self._requests and not self._source.awaits_prefill:
+            self._repeat_overtaken_requests(holder, reply.request_id)
         chunk = self._finish_request(holder, reply.request_id, reply.row_count)
         # The rows of other token ids are not copied. The next pass or OpenRun reports the conflict.
         if reply.row_count and self.stream.record_tokens(chunk.first_row, reply.token_ids):
             self.stream.layers[chunk.layer].write_rows(chunk.first_row, reply.rows)
             self._timeout_count = 0
-            self._window_limit += 1
+            self._window_limit = min(self._window_limit + 1, self._max_window_size)
             for copy in [item for item in self._transfers.open_copies if item.stream is not self.stream]:
                 copy._take_pages(self.stream, chunk.layer)
             self._handle_progress(False)
@@ -413,6 +425,18 @@ class RowCopy:
             rows.seal_pages(self._source.row_count)
             if rows.row_count > row_count:
                 self._handle_progress(False)
+
+    def _repeat_overtaken_requests(self, holder: int, answered_id: int) -> None:
+        lost_ids: list[int] = []
+        for request_id, chunk in self._requests.items():
+            if request_id == answered_id:
+                break
+            chunk.overtaken_count += chunk.holders[0] == holder
+            if chunk.overtaken_count == MAX_OVERTAKEN_COUNT:
+                lost_ids.append(request_id)
+        for request_id in reversed(lost_ids):
+            chunk = self._overdue_requests[request_id] = self._requests.pop(request_id)
+            self._chunks.appendleft(replace(chunk, overtaken_count=0))
 
     def _finish_request(self, holder: int, request_id: int, row_count: int) -> Chunk:
         """Queue the chunk's rows after row_count for its next holder, and return the chunk."""

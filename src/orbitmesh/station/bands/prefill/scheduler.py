@@ -174,7 +174,9 @@ class PrefillScheduler:
         row_counts: dict[int, FloatArray | float] = {origin: TRAILING_ROW_COUNT}
         if requirements.anchor in self._cell.view.coordinates:
             row_count = requirements.context_length - prompt.unstarted_count
-            row_counts[requirements.anchor] = row_count * stream.get_missing_shares()
+            # The prompts of one prefix share each pipeline's copy, and the pipelines pass it on.
+            sharer_count = sum(item.requirements.anchor == requirements.anchor for item in self._prompts)
+            row_counts[requirements.anchor] = row_count * stream.get_missing_shares() / sharer_count
         copy_costs = np.zeros(len(boards.rings))
         for source, count in row_counts.items():
             delays = boards.get_delays(source) + COLUMN_DELAY_S * abs(boards.columns - boards.columns[source])
