@@ -106,3 +106,27 @@ follow the planes gets planes. The machines above ran lanes of 4 planes × 4 slo
 
 A host whose satellites change must preload them again, so its state directory's digest now covers its nodes. The test of a replaced
 host also found that it waited for ever for a node that a running fault had killed before its first status.
+
+## Remote frames in the wait loop
+
+With one band per host, every hop along a plane has a remote end. Its sender and receiver both entered the interpreter, and ended their loans. The loop now reads
+the socket into its own inbox, and sends the frames, bursts and acknowledgements that fit one packet. Coded payloads still go through the interpreter, so at
+MTU 1500 copies of rows gain nothing. The packets are unchanged.
+
+| The packet's tag in compiled code | Verdict |
+| --- | --- |
+| `hashlib` | It has no C function to call |
+| OpenSSL, through the interpreter's library | Not built. Some Python builds link it statically |
+| A hash written in Numba | Not built. A library should do that |
+| **libsodium's BLAKE2b, at the address that PyNaCl gives** | Chosen |
+
+Measured on real processes with `benchmarks.cell_load --band-count 3 --duration 70`: 198 satellites in the 100 × 100 contact plan, three launchers on loopback, and
+79 sessions. Both versions ran at once on 16 cores, once, and no token was wrong. The second also has [the new route search](route-search.md), and the two were not separated.
+
+| Version | Satellites' CPU per token | Tokens/s | ITL p50 / p99 | Refusals | p99 lateness |
+| --- | --- | --- | --- | --- | --- |
+| Before | 48.9 ms | 84.5 | 479 / 998 ms | 31 | 196 ms |
+| After | 37.1 ms | 85.2 | 475 / 889 ms | 19 | 214 ms |
+
+Both were host-limited, and 37 ms is above the 33 that 50 hosts allow. **The whole cell of 17 bands has no result.** Its one run was not ready after 290 s, and
+its logs were lost. A second start with the same settings was ready after 51 s. The cause is not known.

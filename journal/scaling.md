@@ -76,7 +76,7 @@ plan is 23 kB in the store. Its 50 bands leave 10 of 60 hosts without satellites
 
 - **Launchers** each polled every other five times a second, and fetched all its nodes' status every second. On 50 hosts that is 245 requests
   and 10,000 decoded statuses per second and launcher. A launcher now makes at most 40 requests per second, with 1,600 statuses (all calculated).
-- **A route tree** takes 0.18 ms instead of 2.4 ([compiled-relay.md](compiled-relay.md)), and its link delays 0.3 ms. It still covers the whole shell.
+- **A route tree** takes 0.18 ms instead of 2.4 ([compiled-relay.md](compiled-relay.md)), and its link delays 0.3 ms. [route-search.md](route-search.md) bounds it.
 - **The scheduler is the limit.** Driven with 3,200 streams, 29 new prompts and 10 rounds per second under `cProfile`, a development version with the
   prefill timetable needed 9.4 cores with the old route search and 4.3 with the new one. With 320 streams on `lumara` it needed 0.1. Of the 4.3, the choice
   and review of workers took 1.8, the stations' complete lists of streams 1.1, and the search for seats 0.7.
