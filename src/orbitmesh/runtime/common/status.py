@@ -45,7 +45,7 @@ class StatusBuilder:
 
     def record_counters(self, node: int, status: NodeStatus) -> None:
         """Keep the counters that a restart of node resets."""
-        if "sent_frames" in status.report.details and node in self._nodes.satellites:
+        if node in self._nodes.satellites and not status.report.details.keys().isdisjoint(FLEET_COUNTERS):
             previous = self._counted_statuses.get(node, status)
             if previous.incarnation != status.incarnation:
                 self._ended_totals.update(
