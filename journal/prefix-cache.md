@@ -1,7 +1,7 @@
 # The prefix cache, longer contexts and shared prefill
 
 Figures are simulated on `small` with the 4-layer test model, unless they are marked as calculated.
-Nothing here was measured at full size or on real processes.
+Nothing here was measured at full size or on real processes. [Pages](kv-pages.md) later replaced the copies on one satellite.
 
 ## The problem
 

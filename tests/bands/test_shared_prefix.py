@@ -4,8 +4,10 @@ from collections import Counter
 
 import pytest
 
-from orbitmesh.protocol.kv_messages import MIN_TREE_ROW_COUNT, RowsReply
+from orbitmesh.protocol.kv_messages import MIN_TREE_ROW_COUNT, RowsReply, RowsRequest
 from orbitmesh.protocol.scheduler_messages import SEGMENT_ROW_COUNT, StreamRequirements
+from orbitmesh.satellite.kv.row_transfer import IDLE_TIMEOUT_S
+from orbitmesh.station.bands.scheduler import lane_allocator
 from orbitmesh.station.bands.scheduler.row_budget import RowBudget, count_member_layers
 from tests.support.kv_pages import get_cache
 from tests.support.mesh_client import create_token_ids, filter_messages, open_stream
@@ -129,3 +131,23 @@ def test_budget_counts_a_shared_segment_once(tiny_model):
         budget.remove_stream(key)
         budget.advance_time(10 * (key + 1))
         assert budget.count_free_positions()[0] == free_count - segment_count * SEGMENT_ROW_COUNT
+
+
+def test_dropped_reply_is_requested_again_while_the_others_arrive(tiny_model, monkeypatch):
+    cluster, requests, dropped = start_bands(tiny_model), {}, []
+    cache_prefix(cluster, create_token_ids(MIN_TREE_ROW_COUNT))
+    monkeypatch.setattr(lane_allocator, "COPY_COST_PER_ROW_S", -1.0)  # The slot is far from the rows.
+
+    def drop_one_reply(network, _destination, message) -> bool:
+        for part in message.ranges if isinstance(message, RowsRequest) else ():
+            requests[part.request_id] = ((network._node_id, part.layer, part.first_row), cluster.now)
+        if isinstance(message, RowsReply) and not dropped and requests[message.request_id][0][2]:
+            dropped.append(requests[message.request_id])
+            return False
+        return True
+
+    filter_messages(monkeypatch, drop_one_reply)
+    open_user(cluster, 0, create_token_ids(MIN_TREE_ROW_COUNT)).check_reply()
+    ((chunk, first_time),) = dropped
+    repeat_time = next(time for other, time in requests.values() if other == chunk and time > first_time)
+    assert repeat_time - first_time < IDLE_TIMEOUT_S

@@ -101,3 +101,11 @@ def test_eviction_keeps_the_pages_of_a_remaining_stream(cache):
     acquire_stream(cache, "large", prefix=create_token_ids(100, 2))
     assert list(cache.streams) == ["new", "large"]
     assert acquire_stream(cache, "next", "old").layers[0].row_count == 96
+
+
+def test_leak_check_finds_a_page_that_no_stream_references(context):
+    cache = KvCache(context)
+    acquire_stream(cache, "first")
+    assert not count_leaked_pages(cache)
+    del cache.streams["first"]
+    assert count_leaked_pages(cache)

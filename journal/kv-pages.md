@@ -1,0 +1,74 @@
+# KV pages, and work that goes to the rows
+
+Figures are simulated on an idle `lumara` with 5% of links down, one run each, unless they are marked otherwise. A *burst* is 16 users at once, with suffixes of 10 to 50 tokens after
+a cached prefix of 1,500. Its seeds also start at different points of the orbit. A *next turn* adds 10 to 40 tokens to a conversation of 6,000.
+
+## The problem
+
+Each stream had its own arrays, and copied its whole prefix to 32 owners and 8 holders, all from four satellites. A burst's first tokens took 22 to 44 s.
+Two copies of 6,000 rows do not fit a satellite, so a next turn evicted its own source. Of five, three were computed again in 126 to 149 s, one stalled, and one took 34 s.
+Granite's lost prefix on fixed lanes fits the same cause: a stage's rows take 86 of 150 MB (calculated). It was reproduced with the test model, and not with Granite.
+
+## What a page is
+
+| Option | Verdict |
+| --- | --- |
+| Count pages once, and keep a private copy per stream | Rejected. The emulated limit would no longer bound the host's memory: 86 GB for ten minutes of `chat` with that prefix (calculated) |
+| Map one memory into several arrays | Rejected. The simulator would exceed 65,530 mappings, and node code makes no system calls |
+| An allocation per page | Rejected. Every writer would change, and a token would pay for allocations |
+| **A page table for reads only** | Chosen |
+
+A stream still writes into its own array, of which the host maps only the written parts. A page is 16 rows of the array that first had them, and attention reads each position through a table.
+One attention call took 3.7 µs against 4.3 before at 300 rows, and 17.6 against 17.3 at 2,000, with equal sums (measured, the best of 300 on a busy host). No pass touches the pool: pages are
+referenced when a run opens, grows or closes. A page is counted from its first reference, before it is filled, or four streams that arrive together would not fit.
+The price is that one page keeps its whole array alive on the host.
+
+The scheduler knows a digest per 128 rows, so it overcounts a shared prefix by up to 127 rows per stream.
+
+## The burst, step by step
+
+| Step | Seed | First tokens: median / last, s | Copied rows |
+| --- | --- | --- | --- |
+| Before | 1 | 32 / 43.6 | 3.8 million |
+| Pages. A copy follows another on its satellite, and a lane pulls from the nearest earlier lane | 1 | 11.2 / 17.9 | 2.0 |
+| Slots and short suffixes prefer the holders | 1 | 10.5 / 16.0 | 1.9 |
+| The final request queues behind a long copy, and the rings' roots are in different planes | 1, 2 | 9.1 / 12.3, 10.9 / 12.7 | 1.7, 1.6 |
+| The reference time follows the contexts, and lanes keep off each other's holders | 2 | 11.8 / 16.6 | 1.6 |
+| Every holder pulls from its nearest peer on the way to the source | 2 | 8.1 / 10.7 | 1.2 |
+| Everyone may pull from a nearer mirror | 1, 2 | 14.0 / 20.1, 16.7 / 17.3 | 1.5, 1.2 |
+| Overtaken requests are repeated | 2 | 8.7 / 12.2 | 1.2 |
+| Only lanes pull from mirrors | 2 | 8.9 / 10.7 | 1.2 |
+| A prefix's prompts share the cost of a pipeline's copy | 1, 2, 3 | 10.1 / 18.1, 8.5 / 12.4, 16.0 / 19.0 | 1.8, 1.6, 1.6 |
+| An owner's window is 6 chunks | 2, 3 | 7.3 / 10.5, 8.8 / 14.5 | 1.5, 1.6 |
+
+Without the shared cost, the last row's seed 3 gave 8.8 / 13.7 s, so that change is not proven. The floor is 3.1 s for one ring's rows on a link, plus the pipelines' copies over the same links.
+
+- **The first tree was thrown away after 2 s.** The request for the last chunk replaced each lane's copy, and the lanes then pulled the whole history from the owners.
+- **Relays and pulls used the same links.** A lane relayed rows to its mirror while the next lane's pull crossed that link. With every holder in the tree, a band becomes one chain.
+- **I blamed failed links for the slow chains. It was dropped replies.** The owners of about ten pipelines each opened a window for a whole link, and overflowed the source's queue: 1,184 packets in
+  seed 3, and 47 with the narrow window. A dropped request kept its place in the window, and hid all later rows from the peers behind it, while other replies postponed the timeout.
+- **Rotating the layers over all four holders** gained nothing once the tree existed (8.6 / 10.7 s against 8.1 / 10.7).
+- **What remains.** A waiting lane's base index still moves, and each new member starts its copy late. That is the 14.5 s. Nothing spreads a prefix before its users come, which the goal of 5 s needs.
+
+## A short suffix on the holders
+
+Decoding the suffix on the lane would take 0.35 s per token at 6,000 rows, and copying those rows takes 12.6 s (calculated). A job's workers are only a tuple, so the scheduler
+instead builds a pipeline for one prompt: the holders attend, at 25 ms per layer, and their neighbors compute the rest. The satellites needed no change.
+Mirrors now keep a context whose copy takes over 2 s, which doubles the attention stops and lets the lane slide.
+
+| Suffix, tokens | 10 | 20 | 20 | 30 | 40 |
+| --- | --- | --- | --- | --- | --- |
+| First token, seeds 1 and 2, s | 4.4, 4.5 | 4.9, 4.7 | 4.9, 4.8 | 6.1, 6.0 | 9.0, 8.9 |
+
+The last case had three holders per ring in seed 2, because its lane had just slid. If the holders have no free slot or no link, the lane still waits for the whole copy.
+
+## Computing a prefix once
+
+A follower could trail the first prompt's job through waiting requests. That keeps 32 owners per follower reporting for the whole prefill, so it was not built. Instead a station announces
+each long job, and a later prompt polls that station and starts when the common rows exist. Simultaneous jobs hear of each other only after they have started, so the later ones close theirs.
+Sixteen cold users got their first tokens in 27 to 33 s, where one alone takes 27 s.
+
+## The price of a long context
+
+A stream's cost grows by e for each 2.6% above a reference time. A prefix of 1,500 tokens adds 11%, so every stream would cost about 75 times more than the price of a board or of a move assumes (calculated).
+The reference now follows the lowest decile of the contexts, which leaves it unchanged while that is under 300 tokens. Its effect under load was not measured by itself.
