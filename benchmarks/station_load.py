@@ -30,7 +30,9 @@ from orbitmesh.api.http.server import serve_api
 from orbitmesh.bench.clients.http_transport import HttpTransport
 from orbitmesh.bench.http_run import suspend_full_collections
 from orbitmesh.client.http_stations import create_http_session
+from orbitmesh.emulation.transmitter import compile_transmitter_functions
 from orbitmesh.model.checkpoint.loading import load_checkpoint
+from orbitmesh.routing.link_functions import compile_link_functions
 from orbitmesh.runtime.common.deployment import create_deployment
 from orbitmesh.runtime.common.disks import MemoryDisk
 from orbitmesh.runtime.drivers.ground_driver import GroundDriver
@@ -176,6 +178,8 @@ def main():
         store_pids = asyncio.run(start_store(store, deployment))
         sockets = [socket.create_server(("127.0.0.1", 0), backlog=LISTEN_BACKLOG) for _ in stations]
         compile_lateness_recorder()
+        compile_link_functions()
+        compile_transmitter_functions()
         freeze_heap()
         cluster.shared.clock.advance_time(scenario.emulation.start_time_s)
         station_pids = [start_process(stack, cluster.run_station, *item) for item in enumerate(sockets)]
