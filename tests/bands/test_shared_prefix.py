@@ -99,9 +99,10 @@ def test_waiting_prompt_continues_without_the_one_that_it_waits_for(tiny_model, 
     assert not first.tokens and 0 < second.cached_count < len(PREFIX)
 
 
-def test_shorter_prefix_replaces_one_that_was_evicted(tiny_model):
+def test_shorter_prefix_replaces_one_that_was_evicted(tiny_model, monkeypatch):
     cluster = start_bands(tiny_model)
     cache_prefix(cluster, PREFIX[:96])
+    monkeypatch.setattr(lane_allocator, "COPY_COST_PER_ROW_S", -10.0)  # The two have different holders.
     evicted_id = cache_prefix(cluster).stream_id
     for cache in (get_cache(cluster.get_node(satellite)) for satellite in cluster.nodes.satellites):
         if cache.get_stream(evicted_id):
