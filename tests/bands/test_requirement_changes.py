@@ -50,7 +50,7 @@ def cluster(tiny_model):
 
 def list_scheduled_lengths(cluster):
     hosts = (cluster.get_node(key) for key in cluster.nodes.stations)
-    (scheduler,) = filter(None, (node and node._generator._backend._host._scheduler for node in hosts))
+    (scheduler,) = filter(None, (node and node._generator._backend._hosts[0]._scheduler for node in hosts))
     return [
         item.requirements.context_length for items in scheduler._streams.values() for item in items.values()
     ]

@@ -1,11 +1,7 @@
 """Streams leave drained satellites and stations, which can then stop without any effect on them."""
 
-import msgspec
 import pytest
 
-from orbitmesh.protocol.drains import DRAINS_KEY, DrainRecord
-from orbitmesh.protocol.lane_records import add_checksums
-from orbitmesh.protocol.transactions import Transaction
 from orbitmesh.station.generator import DRAIN_GRACE_PERIOD_S
 from tests.support.mesh_client import create_token_ids, open_stream
 from tests.support.mesh_cluster import SLICED_BANDS, start_mesh
@@ -14,10 +10,8 @@ LANES = ("service.layout=lanes", "board.gflops=7.28")
 
 
 def set_drained_nodes(cluster, nodes, revision=1):
-    names = frozenset(map(cluster.nodes.get_name, nodes))
-    record = msgspec.msgpack.encode(DrainRecord(revision, {"operator": names}))
+    cluster.write_drains(nodes, revision)
     stations = cluster.nodes.stations
-    cluster.execute_transactions(stations[0], [Transaction(writes=add_checksums({DRAINS_KEY: record}))], bool)
     cluster.wait_until(
         lambda: all(
             node and node.get_status()["drain_revision"] == revision

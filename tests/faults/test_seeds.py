@@ -15,7 +15,8 @@ from orbitmesh.satellite.kv.kv_cache import KvCache
 from orbitmesh.satellite.kv.layer_rows import LayerRows
 from orbitmesh.station.lanes import generation
 from orbitmesh.station.lanes.lane_chooser import LaneChooser
-from tests.support.band_coverage import REPLICA_SITUATIONS, SITUATIONS, BandCoverage
+from tests.support.band_coverage import CELL_SITUATIONS, REPLICA_SITUATIONS, SITUATIONS, BandCoverage
+from tests.support.cell_faults import CellFaultRun
 from tests.support.fault_simulation import BandFaultRun, FaultRun
 from tests.support.replica_faults import ReplicaFaultRun
 
@@ -80,6 +81,10 @@ def test_band_seeds_reach_every_rare_situation(tiny_model):
 
 def test_replica_seeds_keep_the_promises_in_every_kind_of_loss(tiny_model, next_model):
     check_coverage((ReplicaFaultRun(tiny_model, seed, next_model) for seed in range(100)), REPLICA_SITUATIONS)
+
+
+def test_cell_seeds_keep_the_promises_in_every_situation(tiny_model):
+    check_coverage((CellFaultRun(tiny_model, seed) for seed in range(100)), CELL_SITUATIONS)
 
 
 def test_lane_seeds_decode_in_every_mode(tiny_model):

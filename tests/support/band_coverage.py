@@ -1,6 +1,6 @@
 """Counts the rare situations that the fault seeds on bands must reach. It changes no result."""
 
-from collections import Counter
+from collections import Counter, defaultdict
 from itertools import chain
 
 from orbitmesh.protocol.decode_messages import GroupHandoff, RoutedShare
@@ -18,6 +18,7 @@ from orbitmesh.station.bands.prefill.job import PrefillJob
 from orbitmesh.station.bands.prefill.layout import PipelineLayout
 from orbitmesh.station.bands.scheduler.lane_allocator import LaneAllocator
 from orbitmesh.station.bands.scheduler.scheduler_host import HEARTBEAT_INTERVAL_S
+from tests.support.cell_faults import create_cell_map
 
 SITUATIONS = frozenset(
     {
@@ -37,13 +38,22 @@ REPLICA_SITUATIONS = frozenset(
         *("replica catches up", "replayed tail", "prefilled tail"),
     }
 )
+CELL_SITUATIONS = frozenset(
+    {
+        *("streams in several cells", "schedulers on several stations", "lost scheduler", "two schedulers"),
+        *("decoding stream changes its cell", "stream without a pass changes its cell", "slots in two cells"),
+    }
+)
 
 
 class BandCoverage:
     def __init__(self, monkeypatch, run):
         self.counts = Counter()
         self._cluster = run.cluster
-        self._groups, self._chunk_keys, self._scheduler_times = {}, set(), {}
+        self._cell_map = create_cell_map(run.cluster)
+        self._groups, self._chunk_keys = {}, set()
+        self._scheduler_times = defaultdict(dict)
+        """By cell and station, when it last sent a placement."""
         for owner, name, observer in (
             (GroupRepair, "regroup_pass", self._observe_regroup),
             (PassOutput, "take_next_pass", self._observe_next_pass),
@@ -51,6 +61,8 @@ class BandCoverage:
             (BandGeneration, "_fail_over", self._observe_failover),
             (BandGeneration, "_handle_token", self._observe_token),
             (BandGeneration, "_restart_prefill", self._observe_rebuild),
+            (BandGeneration, "_record_route_change", self._observe_route_change),
+            (BandGeneration, "handle_placement", self._observe_placement),
             (RemoteReplica, "close_run", self._observe_replica_end),
             (LaneAllocator, "complete_move", self._observe_move),
             (PrefillJob, "_record_losses", self._observe_losses),
@@ -122,6 +134,33 @@ class BandCoverage:
             self.counts["prefilled tail"] += has_rows
             self.counts["lane and replica lost"] += not has_rows and self._is_any_down(replica.groups)
 
+    def _observe_route_change(self, call, _generation, previous, route):
+        self.counts["decoding stream changes its cell"] += self._get_cell(previous.lane) != self._get_cell(
+            route.lane
+        )
+        call()
+
+    def _observe_placement(self, call, generation, placement):
+        previous, lane = generation._placement, generation.get_decoding_lane()
+        if previous and self._get_cell(previous.lane) != self._get_cell(placement.lane):
+            self.counts["stream without a pass changes its cell"] += lane is None
+            self.counts["slots in two cells"] += len(self._find_slot_cells(generation.key)) > 1
+        call()
+
+    def _get_cell(self, lane):
+        return self._cell_map.get_cell(lane.groups[0][0])
+
+    def _find_slot_cells(self, key):
+        stations = filter(None, map(self._cluster.get_node, self._cluster.nodes.stations))
+        backends = filter(None, (station._generator._backend for station in stations))
+        return {
+            cell
+            for backend in backends
+            for cell, host in enumerate(backend._hosts)
+            if host._scheduler
+            and any(key in items and items[key].lane for items in host._scheduler._streams.values())
+        }
+
     def _observe_replica_end(self, call, remote, *_):
         route = remote.get_route()
         self.counts["lost replica"] += bool(route) and self._is_any_down(route.groups)
@@ -143,8 +182,8 @@ class BandCoverage:
             )
         call()
 
-    def _observe_adoption(self, call, *_):
-        times = self._scheduler_times
+    def _observe_adoption(self, call, _layout, _model, workers):
+        times = self._scheduler_times[self._cell_map.get_cell(workers[0])]
         is_lost = bool(times) and self._get_state(max(times, key=times.get)) != "running"
         self.counts["scheduler lost during a prompt"] += is_lost
         return call()
@@ -174,17 +213,20 @@ class BandCoverage:
         elif isinstance(message, WorkerChain) and isinstance(message.request, HoldRows):
             self.counts["replaced worker"] += any(message.request.prefill.earlier_workers)
         elif isinstance(message, Placements) and message.placements:
-            self._record_scheduler(network._environment.node_id)
+            self._record_scheduler(message.cell, network._environment.node_id)
         return call()
 
-    def _record_scheduler(self, station):
-        times, now = self._scheduler_times, self._cluster.now
+    def _record_scheduler(self, cell, station):
+        times, now = self._scheduler_times[cell], self._cluster.now
         previous = max(times, key=times.get, default=station)
         if previous != station and self._get_state(previous) == "killed":
             self.counts["lost scheduler"] += 1
         elif previous != station:
             self.counts["two schedulers"] += now < times[previous] + HEARTBEAT_INTERVAL_S
         times[station] = now
+        leaders = [max(items, key=items.get) for items in self._scheduler_times.values() if items]
+        self.counts["streams in several cells"] += len(leaders) > 1
+        self.counts["schedulers on several stations"] += len(set(leaders)) > 1
 
     def _observe_delivery(self, call, network, _sender, message):
         if isinstance(message, PrefillChunk):

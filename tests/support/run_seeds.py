@@ -22,11 +22,12 @@ import pytest
 import orbitmesh
 from orbitmesh.model.checkpoint.loading import Checkpoint, load_checkpoint
 from orbitmesh.model.checkpoint.stand_in import create_stand_in
-from tests.support.band_coverage import REPLICA_SITUATIONS, SITUATIONS, BandCoverage
+from tests.support.band_coverage import CELL_SITUATIONS, REPLICA_SITUATIONS, SITUATIONS, BandCoverage
+from tests.support.cell_faults import CellFaultRun
 from tests.support.fault_simulation import BandFaultRun, FaultRun
 from tests.support.replica_faults import ReplicaFaultRun
 
-RUN_TYPES = {"bands": BandFaultRun, "lanes": FaultRun, "replicas": ReplicaFaultRun}
+RUN_TYPES = {"bands": BandFaultRun, "cells": CellFaultRun, "lanes": FaultRun, "replicas": ReplicaFaultRun}
 CPU_LIMIT_S = 900
 """A seed that needs more has stopped advancing virtual time."""
 
@@ -83,7 +84,7 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--coverage", action="store_true", help="count the seeds that reach each situation")
     options = parser.parse_args()
     if options.coverage and (orbitmesh.IS_COMPILED or options.layout == "lanes"):
-        parser.error("--coverage needs bands or replicas, and ORBITMESH_INTERPRETED=1")
+        parser.error("--coverage needs bands, cells or replicas, and ORBITMESH_INTERPRETED=1")
     return options
 
 
@@ -111,7 +112,7 @@ def main() -> int:
                 print(f"{failure}\n", flush=True)
             if index % 100 == 0:
                 print(f"{index} seeds done, {len(failed_seeds)} failed", file=sys.stderr, flush=True)
-    for situation in sorted(SITUATIONS | REPLICA_SITUATIONS) if options.coverage else ():
+    for situation in sorted(SITUATIONS | CELL_SITUATIONS | REPLICA_SITUATIONS) if options.coverage else ():
         print(f"{seed_counts[situation]:6} seeds reach: {situation}")
     usage, seed_count = resource.getrusage(resource.RUSAGE_CHILDREN), len(options.seeds)
     cpu_s = (usage.ru_utime + usage.ru_stime) / seed_count

@@ -1,6 +1,7 @@
 """What every node knows before it starts."""
 
-from dataclasses import dataclass
+from collections.abc import Mapping
+from dataclasses import dataclass, field
 
 from orbitmesh.model.checkpoint.blocks import BlockCatalog
 from orbitmesh.model.checkpoint.identity import ModelIdentity
@@ -36,6 +37,8 @@ class NodeContext:
     previews: FloatArray | None = None
     host_indexes: tuple[int, ...] = ()
     """By satellite, the host that runs it. Empty in the simulator."""
+    station_host_indexes: Mapping[int, int] = field(default_factory=dict)
+    """The same by station."""
 
 
 def get_context_limit(context: NodeContext) -> int:

@@ -1,4 +1,4 @@
-"""Messages between the stations and the scheduler of the bands."""
+"""Messages between the stations and the schedulers of the cells."""
 
 from enum import IntEnum
 
@@ -90,6 +90,7 @@ class StationRequirements(Message):
     sequence_number: int = 0
     ended_keys: tuple[int, ...] | None = None
     """None if streams is complete. Otherwise both have only the changes since the previous message."""
+    cell: int = 0
 
 
 class CompleteListRequest(Message):
@@ -97,6 +98,7 @@ class CompleteListRequest(Message):
 
     sequence_number: int | None = None
     """The latest that it has received."""
+    cell: int = 0
 
 
 class Placements(Message):
@@ -112,6 +114,13 @@ class Placements(Message):
     """Whether only a lack of slots keeps new streams out, so that ending a stream would admit one."""
     load: float = 0.0
     """The used share of the slots, or of the limit on a prompt's predicted wait if that is higher."""
+    cell: int = 0
+    stream_count: int = 0
+    """Of all stations in the cell."""
+    silent_satellites: frozenset[int] = frozenset()
+    """Those of lost_satellites that a neighbor reports as silent."""
+    stranded_keys: tuple[int, ...] = ()
+    """The streams that need a slot or another one, and for which the cell has none."""
 
 
 SchedulerMessage = StationRequirements | CompleteListRequest | Placements

@@ -214,6 +214,8 @@ class ServiceSettings(Section):
     kv_replica: bool = False
     """In bands, keep each stream's KV rows in a second band too, where it continues if the first is lost.
     Off until a full-size run has measured its CPU cost (journal/kv-replicas.md)."""
+    cell_size: PositiveInt = 1100
+    """In bands, about this many satellites share a scheduler."""
     spare_price: NonNegativeFloat = 1.0
     """In bands, what an idle board is worth to prefill. A lower value lends more of them to slow lanes."""
     stage_count: PositiveInt | None = None

@@ -2,6 +2,7 @@
 
 import math
 from collections import Counter
+from itertools import chain
 from time import monotonic
 from typing import Any, Literal
 
@@ -173,11 +174,13 @@ class StatusBuilder:
         return [[list(map(self._nodes.get_name, group)) for group in groups] for groups in lanes.values()]
 
     def _describe_pipelines(self, entries: list[dict[str, Any]]) -> list[list[str]]:
-        """Return the satellites of each pipeline, in the order of its stops. The last scheduler prevails."""
-        layouts = (
-            entry["details"].get("pipelines") for entry in entries[::-1] if entry["state"] == "running"
-        )
-        return [list(map(self._nodes.get_name, keys)) for keys in next(filter(None, layouts), ())]
+        """Return each pipeline's satellites in the order of its stops. A cell's last scheduler prevails."""
+        pipelines: list[list[int]] = []
+        for entry in entries[::-1]:
+            layout = entry["details"].get("pipelines", []) if entry["state"] == "running" else []
+            if set(chain(*layout)).isdisjoint(chain(*pipelines)):
+                pipelines += layout
+        return [list(map(self._nodes.get_name, keys)) for keys in pipelines]
 
     def _describe_node(self, node: int, status: NodeStatus) -> dict[str, Any]:
         report = status.report

@@ -75,7 +75,9 @@ def run_launcher(scenario: Scenario, options: LaunchOptions) -> None:
     nodes = deployment.context.nodes
     layout = create_layout(scenario, deployment.initial_plan, options, store)
     host_indexes = tuple(layout.hosts.index(layout.node_hosts[key]) for key in nodes.satellites)
-    deployment = replace(deployment, context=replace(deployment.context, host_indexes=host_indexes))
+    station_hosts = {key: layout.hosts.index(layout.node_hosts[key]) for key in nodes.stations}
+    context = replace(deployment.context, host_indexes=host_indexes, station_host_indexes=station_hosts)
+    deployment = replace(deployment, context=context)
     with convert_full_disk_error(options.state_directory):
         prepare_store_files(layout, options, state)
         ports = HostPorts(nodes, layout, options, state)

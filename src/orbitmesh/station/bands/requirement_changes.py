@@ -10,7 +10,8 @@ MAX_REORDERED_COUNT = 1 << 32
 
 
 class RequirementEncoder:
-    def __init__(self, random: Random) -> None:
+    def __init__(self, random: Random, cell: int = 0) -> None:
+        self._cell = cell
         self._sequence_number = self._complete_number = random.getrandbits(62)
         self._needs_complete_list = True
         self._streams: dict[int, StreamRequirements] = {}
@@ -33,9 +34,11 @@ class RequirementEncoder:
         removed_keys = tuple(key for key in ended_keys if self._streams.pop(key, None))
         self._sequence_number = number = self._sequence_number + 1
         if not self._needs_complete_list:
-            return StationRequirements(changed, suspects, lateness_s, number, removed_keys)
+            return StationRequirements(changed, suspects, lateness_s, number, removed_keys, self._cell)
         self._needs_complete_list, self._complete_number = False, number
-        return StationRequirements(list(self._streams.values()), suspects, lateness_s, number)
+        return StationRequirements(
+            list(self._streams.values()), suspects, lateness_s, number, None, self._cell
+        )
 
 
 class RequirementDecoder:
@@ -59,7 +62,7 @@ class RequirementDecoder:
         self._streams.update((stream.key, stream) for stream in message.streams)
         for key in message.ended_keys or ():
             self._streams.pop(key, None)
-        return CompleteListRequest(self._sequence_number) if self._has_gap else None
+        return CompleteListRequest(self._sequence_number, message.cell) if self._has_gap else None
 
     def take_requirements(self) -> StationRequirements:
         """Return all streams, and the suspects since the previous call."""

@@ -12,11 +12,11 @@ from orbitmesh.station.bands.run_directory import RunDirectory
 class BandServices(StationServices):
     runs: RunDirectory
     prefills: RunningPrefills
-    report_change: Callable[[Sequence[int]], None]
-    """Has the requirements sent to the scheduler soon. Takes satellites that have failed."""
+    report_change: Callable[[int, Sequence[int]], None]
+    """Has the requirements sent to a cell's scheduler soon. Takes the cell, and failed satellites."""
     token_time_s: float
     """The forecast for a typical lane."""
     changed_keys: dict[int, None] = field(default_factory=dict)
     """Of the generations whose requirements may differ from those that were last sent."""
     lost_satellites: set[int] = field(default_factory=set)
-    """As the scheduler last reported them."""
+    """As the schedulers last reported them."""

@@ -1,8 +1,9 @@
-"""A station's generations on the bands, and its conversation with the scheduler."""
+"""A station's generations on the bands, and their cells."""
 
 import math
 import zlib
 from collections.abc import Sequence, Set
+from statistics import fmean
 from typing import ClassVar
 
 from orbitmesh.protocol.context import NodeContext
@@ -10,22 +11,22 @@ from orbitmesh.protocol.decode_messages import Group
 from orbitmesh.protocol.scheduler_messages import CompleteListRequest, Placements
 from orbitmesh.protocol.streams import StreamError
 from orbitmesh.station.backend import StationServices
+from orbitmesh.station.bands.generation.cell_chooser import CellChooser
+from orbitmesh.station.bands.generation.cell_client import CellClient
 from orbitmesh.station.bands.generation.generation import BandGeneration
 from orbitmesh.station.bands.prefill.running_prefills import RunningPrefills
-from orbitmesh.station.bands.requirement_changes import RequirementEncoder
 from orbitmesh.station.bands.run_directory import RunDirectory
 from orbitmesh.station.bands.scheduler.band_lanes import get_stream_limit
+from orbitmesh.station.bands.scheduler.cell_hosts import CellHosts
 from orbitmesh.station.bands.scheduler.row_budget import get_row_limit
-from orbitmesh.station.bands.scheduler.scheduler_host import (
-    HEARTBEAT_INTERVAL_S,
-    SchedulerHost,
-    get_batch_delay,
-)
+from orbitmesh.station.bands.scheduler.scheduler_host import HEARTBEAT_INTERVAL_S, get_batch_delay
 from orbitmesh.station.bands.services import BandServices
 from orbitmesh.station.generation_base import GenerationBase
 
 SLOT_HOLD_S = 2 * HEARTBEAT_INTERVAL_S
 """Exceeds the time in which another station reads a stream from the store, and reports it."""
+MOVE_INTERVAL_S = 2.0
+"""A stream changes its cell at most this often, because the offers that it follows may be out of date."""
 SLOW_LINKS_ERROR = StreamError(
     "overloaded",
     "The links are too slow for bands: one token's link time exceeds the gap timeout. "
@@ -44,7 +45,8 @@ class BandBackend:
         self._environment = environment
         self._network = network
         self._row_count_limit = self.max_row_count * len(directory.lanes) * len(plan.stages[0].members)
-        self._host = SchedulerHost(environment, context, network, directory)
+        cell_hosts = CellHosts(environment, context, network, directory)
+        self._hosts, self._cell_map = cell_hosts.hosts, cell_hosts.cell_map
         runs = RunDirectory(environment, network)
         assert context.group_model is not None
         token_time_s = context.group_model.get_typical_token_time()
@@ -55,16 +57,14 @@ class BandBackend:
             report_change=self._report_change,
             token_time_s=token_time_s,
         )
-        self._encoder = RequirementEncoder(environment.random)
+        self._clients = [CellClient(environment, cell) for cell in range(len(self._hosts))]
+        self._chooser = CellChooser(services, self._cell_map, self._clients, self._services.lost_satellites)
         self._generations: dict[int, BandGeneration] = {}
-        self._suspects: set[int] = set()
+        self._previous_cells: dict[int, set[int]] = {}
+        """By key, the cells that a stream has left, and in which it still has a slot."""
+        self._move_times: dict[int, float] = {}
         self._is_report_due = False
         self._hold_end_time = -math.inf
-        self._free_slot_count = 1
-        self._load = 0.0
-        self._full_until = -math.inf
-        """A scheduler's report that no slot is free is valid until this time."""
-        self._backlogged_scopes: tuple[str, ...] = ()
         network.subscribe(Placements, self._handle_placements)
         network.subscribe(CompleteListRequest, self._handle_list_request)
 
@@ -79,16 +79,19 @@ class BandBackend:
             return False
         generation.start(self._services)
         self._generations[generation.key] = generation
+        anchor = -1 if generation.is_stopped else generation.anchor
+        generation.cell = self._chooser.choose_cell(generation.request, anchor, generation.has_output)
+        self._clients[generation.cell].stream_count += 1
         generation.report_change()
         return True
 
     def is_full(self, generation: GenerationBase) -> bool:
         """Return whether generation waits for a slot, and not for a scheduler or its key's backlog."""
-        is_backlogged = generation.request.scope in self._backlogged_scopes
-        return self._environment.now < self._full_until and not is_backlogged
+        request = generation.request
+        return all(item.is_full(request.scope) for item in self._chooser.list_serving_cells(request.model))
 
     def run_tick(self, is_congested: bool) -> None:
-        """The scheduler does the periodic work."""
+        """The schedulers do the periodic work."""
 
     def get_lost_satellites(self) -> Set[int]:
         return self._services.lost_satellites
@@ -100,7 +103,7 @@ class BandBackend:
         return {key for item in self._list_running() for key in item.routes.get_epochs_in_use()}
 
     def get_load(self) -> float:
-        return self._load
+        return fmean(client.offer.load for client in self._clients)
 
     def get_kv_usage(self) -> float:
         """Return the share of the fleet's KV memory that this station's streams have reserved."""
@@ -117,16 +120,16 @@ class BandBackend:
         return {str(lane.lane_id): lane.groups for lane in lanes if lane}
 
     def list_pipelines(self) -> list[tuple[int, ...]]:
-        return self._host.list_pipelines()
+        return [pipeline for host in self._hosts for pipeline in host.list_pipelines()]
 
     def _may_request_slot(self, generation: BandGeneration) -> bool:
-        """The offer limits each key's requests that wait at the scheduler.
+        """The offers limit each key's requests that wait at the schedulers.
 
         Without a free slot, one per key waits there, and competes with the resumes.
         """
         scope = generation.request.scope
-        offered_count = 0 if scope in self._backlogged_scopes else self._free_slot_count
-        limit = 1 if self.is_full(generation) else offered_count
+        clients = self._chooser.list_serving_cells(generation.request.model)
+        limit = sum(1 if item.is_full(scope) else item.count_offered_slots(scope) for item in clients)
         return limit > 0 and limit > sum(
             item.is_unplaced and item.request.scope == scope for item in self._list_running()
         )
@@ -135,49 +138,91 @@ class BandBackend:
         return [generation for generation in self._generations.values() if not generation.is_stopped]
 
     def _handle_placements(self, station: int, message: Placements) -> None:
-        if station != self._host.leader:
+        if station != self._hosts[message.cell].leader:
             return
-        self._free_slot_count = message.free_slot_count
-        self._load = message.load
-        self._full_until = self._environment.now + 2 * HEARTBEAT_INTERVAL_S if message.is_full else -math.inf
-        self._backlogged_scopes = message.backlogged_scopes
-        lost = self._services.lost_satellites
-        new_losses = message.lost_satellites - lost
-        lost.clear()
-        lost.update(message.lost_satellites)
+        client, lost = self._clients[message.cell], self._services.lost_satellites
+        previous_losses, new_losses = client.offer.lost_satellites, message.lost_satellites - lost
+        client.record_offer(message)
+        if message.lost_satellites != previous_losses:
+            lost.clear()
+            lost.update(*(item.offer.lost_satellites for item in self._clients))
         for key, placement in message.placements.items():
-            if (generation := self._generations.get(key)) and not generation.is_stopped:
+            if generation := self._find_generation(key, message.cell):
                 generation.handle_placement(placement)
         for generation in self._list_running() if new_losses else ():
             if not new_losses.isdisjoint(generation.list_satellites()):
                 generation.handle_losses(new_losses)
-        self._report_change(())
+        for key in message.stranded_keys:
+            if generation := self._find_generation(key, message.cell):
+                self._move_generation(generation)
+        self._report_change(message.cell, ())
+
+    def _find_generation(self, key: int, cell: int) -> BandGeneration | None:
+        generation = self._generations.get(key)
+        return generation if generation and not generation.is_stopped and generation.cell == cell else None
+
+    def _move_generation(self, generation: BandGeneration) -> None:
+        """The other cell's placement then moves the stream, as that of a new lane in its own cell would."""
+        key, now = generation.key, self._environment.now
+        if now < self._move_times.get(key, -math.inf) + MOVE_INTERVAL_S:
+            return
+        cell = self._chooser.find_other_cell(generation.request, generation.cell, generation.has_output)
+        if cell is not None:
+            self._previous_cells[key] = (self._previous_cells.get(key, set()) | {generation.cell}) - {cell}
+            generation.cell, self._move_times[key] = cell, now
+            self._clients[cell].stream_count += 1
+            self._services.count_event("cell_move_total", 1)
+            generation.report_change()
+
+    def _leave_previous_cells(self, generation: BandGeneration) -> None:
+        """A stream keeps its slot in the cell in which it still decodes."""
+        lane = None if generation.is_stopped else generation.get_decoding_lane()
+        cells = self._previous_cells.pop(generation.key)
+        if lane and (decoding_cell := self._cell_map.get_cell(lane.groups[0][0])) in cells:
+            self._previous_cells[generation.key] = {decoding_cell}
+            cells.remove(decoding_cell)
+        for cell in cells:
+            self._clients[cell].remove_stream(generation.key)
+            self._clients[cell].is_report_due = True
 
     def _handle_list_request(self, _station: int, request: CompleteListRequest) -> None:
-        self._encoder.record_request(request)
-        self._report_change(())
+        self._clients[request.cell].encoder.record_request(request)
+        self._report_change(request.cell, ())
 
-    def _report_change(self, suspects: Sequence[int]) -> None:
-        self._suspects.update(suspects)
+    def _report_change(self, cell: int, suspects: Sequence[int]) -> None:
+        self._clients[cell].is_report_due = True
+        for satellite in suspects:
+            client = self._clients[self._cell_map.get_cell(satellite)]
+            client.suspects.add(satellite)
+            client.is_report_due = True
         if not self._is_report_due:
             self._is_report_due = True
             time = self._environment.now + get_batch_delay(self._environment)
             self._environment.call_at(time, self._send_requirements)
 
     def _send_requirements(self) -> None:
+        self._is_report_due = False
         if self._environment.now < self._hold_end_time:
-            self._is_report_due = False  # The next heartbeat repeats the report.
-            return
+            return  # The next heartbeat repeats the report.
         changed = [self._generations[key] for key in self._services.changed_keys if key in self._generations]
         self._services.changed_keys.clear()
-        ended_keys = [self._generations.pop(item.key).key for item in changed if item.is_stopped]
-        streams = [generation.get_requirements() for generation in changed if not generation.is_stopped]
-        for stream in streams:
-            stream.weight = self._services.accounts.get_limits(stream.scope).weight
-            stream.stream_digest = zlib.crc32(self._generations[stream.key].stream_id.encode())
-        suspects, lateness_s = tuple(sorted(self._suspects)), self._services.window.average_lateness_s
-        self._network.send(
-            self._host.leader, self._encoder.create_message(streams, ended_keys, suspects, lateness_s)
-        )
-        self._suspects.clear()
-        self._is_report_due = False
+        for generation in changed:
+            self._record_requirements(generation)
+        lateness_s = self._services.window.average_lateness_s
+        for client, host in zip(self._clients, self._hosts, strict=True):
+            if client.is_report_due:
+                self._network.send(host.leader, client.create_report(lateness_s))
+
+    def _record_requirements(self, generation: BandGeneration) -> None:
+        key, client = generation.key, self._clients[generation.cell]
+        if key in self._previous_cells:
+            self._leave_previous_cells(generation)
+        if generation.is_stopped:
+            del self._generations[key]
+            self._move_times.pop(key, None)
+            client.remove_stream(key)
+            return
+        stream = generation.get_requirements()
+        stream.weight = self._services.accounts.get_limits(stream.scope).weight
+        stream.stream_digest = zlib.crc32(generation.stream_id.encode())
+        client.update_stream(stream)

@@ -65,6 +65,8 @@ class BandGeneration(GenerationBase):
         super().__init__(stream_id, request, generated_token_ids, listener, recorder)
         self.key = 0
         """0 until start."""
+        self.cell = 0
+        """The cell whose scheduler places it. Only BandBackend writes it."""
         self.phase = Phase.WAITING
         self._placement: Placement | None = None
         self._ready_holders: tuple[int, ...] | None = None
@@ -109,15 +111,21 @@ class BandGeneration(GenerationBase):
     def max_wait_s(self) -> float:
         return CONGESTION_WAIT_S if self.has_output else 0.0
 
+    @property
+    def anchor(self) -> int:
+        """See StreamRequirements.anchor."""
+        source = self._replicas.source
+        return source.holders[0][0] if source else -1
+
     def get_requirements(self) -> StreamRequirements:
-        source, remote = self._replicas.source, self._replicas.remote
+        remote = self._replicas.remote
         return StreamRequirements(
             self.key,
             len(self.token_ids),
             get_row_capacity(self.request),
             0 if self.phase is Phase.DECODING else self._prefill.count_own_positions(),
             self._prefill.job_number,
-            source.holders[0][0] if source else -1,
+            self.anchor,
             self.has_output,
             self._ready_holders,
             self._placement,
@@ -226,7 +234,7 @@ class BandGeneration(GenerationBase):
 
     def report_change(self, suspects: Sequence[int] = ()) -> None:
         self._record_change()
-        self._services.report_change(suspects)
+        self._services.report_change(self.cell, suspects)
 
     def record_progress(self, key: Hashable, count: int) -> None:
         if self.progress.record_count(key, count):

@@ -65,7 +65,7 @@ class SlotAdmission:
             if item.prefill_count and not item.is_resume and self._loads.get_load(item.scope) > 1:
                 continue
             self._cell.budget.release_earlier_generations(item)
-            if self._allocator.assign_lane(stream, np.inf):
+            if self._allocator.require_lane(stream):
                 limit.record_start(item)
                 if item.prefill_count:
                     self._record_backlog(self._backlog.add_prompt(item))

@@ -261,7 +261,8 @@ class BandLanes:
         )
         delay_s = max(delays[ring, first : end - 1].max() for ring, (first, end) in enumerate(lane.spans))
         delay_index = self._model.get_delay_index(delay_s)
-        return Lane(lane.lane_id, self.index, self._list_groups(lane), fallbacks, delay_index, self._revision)
+        band = self._view.bands[self.index]
+        return Lane(lane.lane_id, band, self._list_groups(lane), fallbacks, delay_index, self._revision)
 
 
 def get_stream_limit(model: GroupModel) -> int:

@@ -1,4 +1,4 @@
-"""What the scheduler knows about the rings: their scheduled links, and the reported failures."""
+"""What the scheduler knows about its cell's rings: their scheduled links, and the reported failures."""
 
 from collections.abc import Iterable, Mapping
 
@@ -6,10 +6,11 @@ import numpy as np
 
 from orbitmesh.orbit.contact_plan import ContactPlan
 from orbitmesh.orbit.geometry import FloatArray
-from orbitmesh.orbit.link_graph import search_tree
+from orbitmesh.orbit.link_graph import IntArray, search_tree
 from orbitmesh.placement.bands.planner import get_ring_links
 from orbitmesh.placement.plan import LanePlan
 from orbitmesh.protocol.link_messages import LINK_REPORT_INTERVAL_S, LinkReport
+from orbitmesh.station.bands.scheduler.cell_map import CellArea
 from orbitmesh.station.bands.scheduler.silent_regions import SilentRegions
 
 REFRESH_INTERVAL_S = 2.0
@@ -19,22 +20,39 @@ REPORT_LIFETIME_S = 2.5 * LINK_REPORT_INTERVAL_S
 
 
 class FleetView:
+    """Its graph has the cell's satellites and their neighbors, the border. It gets the reports of both."""
+
     def __init__(
         self,
         contact_plan: ContactPlan,
         plans: Mapping[int, LanePlan],
         dead_satellites: frozenset[int],
         now: float,
+        area: CellArea | None = None,
     ) -> None:
-        bands = tuple(plans[band] for band in range(len(plans)))
+        """By default, area is the shell."""
+        self.bands, columns, self._is_owned = area or CellArea(
+            range(len(plans)),
+            range(len(plans[0].stages[0].members)),
+            np.ones(len(contact_plan.graph.offsets) - 1, bool),
+        )
+        bands, first, end = tuple(plans[band] for band in self.bands), columns.start, columns.stop
         self._contact_plan = contact_plan
-        self._dead_satellites = dead_satellites
-        self._links = get_ring_links(bands, contact_plan)
-        self.members = np.array([[stage.members for stage in band.stages] for band in bands])
+        self._dead_satellites = frozenset(filter(self._is_owned.item, dead_satellites))
+        self._links = get_ring_links(bands, contact_plan)[..., first : end - 1]
+        self.members = np.array([[stage.members[first:end] for stage in band.stages] for band in bands])
         """[band, ring, column]"""
         self.missing_quarters = np.array(
-            [[stage.missing_quarters for stage in band.stages] for band in bands]
+            [[stage.missing_quarters[first:end] for stage in band.stages] for band in bands]
         )
+        is_in_graph = np.zeros_like(self._is_owned)
+        is_in_graph[contact_plan.links[self._is_owned[contact_plan.links].any(axis=1)]] = True
+        self._border = np.flatnonzero(is_in_graph & ~self._is_owned)
+        self._outside_penalties = np.where(is_in_graph[contact_plan.links].all(axis=1), 0.0, np.inf)
+        """By link, inf for those outside the graph."""
+        self.is_whole_shell = bool(self._is_owned.all())
+        self._foreign_silences = dead_satellites - self._dead_satellites
+        self._foreign_dead_satellites = self._foreign_silences
         self.satellite_count = len(contact_plan.graph.offsets) - 1
         self.coordinates: dict[int, tuple[int, int, int]] = {
             self.members.item(index): (index[0], index[1], index[2])
@@ -51,14 +69,16 @@ class FleetView:
     def refresh_links(self, now: float) -> None:
         """Call every REFRESH_INTERVAL_S."""
         self._time = now
-        self._link_delays = self._contact_plan.get_link_delays(now, 2 * REFRESH_INTERVAL_S)
+        self._scheduled_delays = self._contact_plan.get_link_delays(now, 2 * REFRESH_INTERVAL_S)
+        self._remove_foreign_links()
         links = [
             link
             for time in (now, now + REFRESH_INTERVAL_S)
             for link in self._contact_plan.get_ground_links(time)
         ]
-        self._gateways = np.unique(np.array([satellite for _, satellite, _ in links], np.int64))
-        """The satellites that have a link to a station before the next refresh."""
+        gateways = [satellite for _, satellite, _ in links if self._is_owned[satellite]]
+        self._gateways = np.unique(np.array([*gateways, *self._border], np.int64))
+        """The border, and the satellites that have a link to a station before the next refresh."""
         self._ring_delays = np.append(self._link_delays, np.inf)[self._links]
         ends = zip(
             self.members[..., :-1].ravel().tolist(), self.members[..., 1:].ravel().tolist(), strict=True
@@ -99,19 +119,24 @@ class FleetView:
         self._is_stale = self._is_stale or bool(bands)
         return bands
 
+    def record_foreign_silences(self, satellites: frozenset[int]) -> None:
+        """satellites are silent in the other cells. All other links outside the graph count as working."""
+        if (satellites := satellites | self._foreign_dead_satellites) != self._foreign_silences:
+            self._foreign_silences, self._is_stale = satellites, True
+            self._remove_foreign_links()
+
     def update_regions(self, now: float) -> set[int]:
         """Find the satellites that silent ones enclose. Return the bands for which that is a change."""
         reporters = [key for key, (_, report) in self._reports.items() if report.silent_neighbors]
         self.get_usable()
-        interior = self._regions.find_interior(
-            reporters, self.find_silent_satellites(), self._reported_link_delays, now
-        )
+        interior = self._regions.find_interior(reporters, self._silent, self._reported_link_delays, now)
+        interior = frozenset(filter(self._is_owned.item, interior))
         bands, self._interior = self._get_bands(interior ^ self._interior), interior
         self._is_stale = bool(bands)
         return bands
 
     def get_usable(self) -> np.ndarray:
-        """Return whether each satellite is believed to work, by id."""
+        """Return whether each satellite is in the cell and believed to work, by id."""
         if self._is_stale:
             self._apply_failures()
         return self._is_usable
@@ -119,17 +144,22 @@ class FleetView:
     def get_lost(self) -> frozenset[int]:
         """Return the satellites that are silent, enclosed by silent ones, or cut off."""
         self.get_usable()
-        return frozenset(self._lost)
+        return self._lost
 
     def find_silent_satellites(self) -> frozenset[int]:
         """Two satellites that report each other are alive, and have only lost their link."""
         pairs = {
             (key, other) for key, (_, report) in self._reports.items() for other in report.silent_neighbors
         }
-        return frozenset(other for key, other in pairs if (other, key) not in pairs)
+        return frozenset(other for key, other in pairs if (other, key) not in pairs and self._is_owned[other])
+
+    def get_silent(self) -> frozenset[int]:
+        """Return the result of find_silent_satellites, without a new search if no report has arrived."""
+        self.get_usable()
+        return self._silent
 
     def get_link_delays(self) -> FloatArray:
-        """Return the delay of each of ContactPlan.links, with inf for those that are known to be down."""
+        """Return the delay of each of ContactPlan.links, with inf if it is down or outside the graph."""
         self.get_usable()
         return self._live_link_delays
 
@@ -160,18 +190,34 @@ class FleetView:
         """
         self.get_usable()
         graph, link_delays = self._contact_plan.graph, self._live_link_delays
+        if node >= self.satellite_count:
+            if (key := (node, lookahead_s)) not in self._station_delays:
+                delays = search_tree(graph, link_delays, *self._get_entries(node, lookahead_s))[0]
+                self._station_delays[key] = delays.astype(np.float64)
+            return self._station_delays[key]
         if node in self._lost:
             links = graph.links[graph.offsets[node] : graph.offsets[node + 1]]
             link_delays = link_delays.copy()
             link_delays[links] = self._link_delays[links]
-        roots = (
-            [(node, 0.0)]
-            if node < self.satellite_count
-            else self._contact_plan.get_station_links(node, self._time + lookahead_s)
-        )
-        satellites = np.array([satellite for satellite, _ in roots], np.int64)
-        delays = np.array([delay_s for _, delay_s in roots], np.float64)
-        return search_tree(graph, link_delays, satellites, delays)[0].astype(np.float64)
+        return search_tree(graph, link_delays, np.array([node], np.int64), np.zeros(1))[0].astype(np.float64)
+
+    def _get_entries(self, station: int, lookahead_s: float) -> tuple[IntArray, FloatArray]:
+        """Return the satellites at which the station's routes enter the graph, and their delays."""
+        if (key := (station, lookahead_s)) not in self._entries:
+            links = self._contact_plan.get_station_links(station, self._time + lookahead_s)
+            satellites = np.array([satellite for satellite, _ in links], np.int64)
+            delays = np.array([delay_s for _, delay_s in links], np.float64)
+            if len(self._border):
+                link_delays = self._remove_links(self._link_delays, self._silent | self._dead_satellites)
+                shell_delays = search_tree(self._contact_plan.graph, link_delays, satellites, delays)[0]
+                satellites = np.union1d(satellites, self._border)
+                delays = shell_delays[satellites].astype(np.float64)
+            self._entries[key] = satellites, delays
+        return self._entries[key]
+
+    def _remove_foreign_links(self) -> None:
+        self._link_delays = self._remove_links(self._scheduled_delays, self._foreign_silences)
+        self._entries: dict[tuple[int, float], tuple[IntArray, FloatArray]] = {}
 
     def _find_enclosed_pairs(self, now: float) -> np.ndarray:
         """Return [band, link], true where the pair of some ring will have no link that leaves the ring.
@@ -188,19 +234,25 @@ class FleetView:
 
     def _apply_failures(self) -> None:
         self._is_stale = False
+        self._station_delays: dict[tuple[int, float], FloatArray] = {}
         delays = self._link_delays.copy()
-        self._lost = set(self._dead_satellites | self.find_silent_satellites())
+        self._silent = self.find_silent_satellites()
+        lost = self._dead_satellites | self._silent
         for _, report in self._reports.values():
             for neighbor in report.failed_neighbors:
                 delays[self._contact_plan.get_link_index(report.satellite, neighbor)] = np.inf
-        self._reported_link_delays = delays = self._remove_links(delays, self._lost)
-        self._lost |= self._interior
-        delays = self._remove_links(delays, self._interior)
+        self._reported_link_delays = delays = self._remove_links(delays, lost)
+        lost |= self._interior
+        delays = self._remove_links(delays, self._interior) + self._outside_penalties
         self._live_link_delays, self._live_delays = delays, np.append(delays, np.inf)[self._links]
-        self._lost.update(np.flatnonzero(self._find_cut_off_satellites()).tolist())
-        self._is_usable = np.ones(self.satellite_count, bool)
-        avoided = self._lost.union(self._suspect_times, self._drained_nodes)
-        self._is_usable[list(avoided.intersection(self.coordinates))] = False
+        is_cut_off = self._find_cut_off_satellites()
+        self._is_usable = self._is_owned.copy()
+        avoided = lost.union(self._suspect_times, self._drained_nodes, np.flatnonzero(is_cut_off).tolist())
+        self._is_usable[[key for key in avoided if key in self.coordinates]] = False
+        if len(self._border) and is_cut_off.any():
+            # A satellite with a route to the border is useless to the cell, but its rows can still be read.
+            is_cut_off &= self._find_unreachable_satellites(self._border)
+        self._lost = lost.union(np.flatnonzero(is_cut_off).tolist())
 
     def _remove_links(self, delays: FloatArray, satellites: Iterable[int]) -> FloatArray:
         graph, delays = self._contact_plan.graph, delays.copy()
@@ -214,15 +266,16 @@ class FleetView:
         Near a pole two failures cause that, and no report shows it. If no part of the shell has all rings,
         one ring is enough.
         """
-        graph, delays = self._contact_plan.graph, self._live_link_delays
         firsts, is_linked = self.members[..., :-1], self._live_delays < np.inf
         pairs = [firsts[:, ring][is_linked[:, ring]] for ring in range(firsts.shape[1])]
-        lacks_station, *lacks_ring = (
-            search_tree(graph, delays, roots, np.zeros(len(roots)))[0] == np.inf
-            for roots in (self._gateways, *pairs)
-        )
+        lacks_station, *lacks_ring = map(self._find_unreachable_satellites, (self._gateways, *pairs))
         lacks_station &= len(self._gateways) > 0
         for is_cut_off in (np.any(lacks_ring, axis=0), np.all(lacks_ring, axis=0)):
-            if not (lacks_station | is_cut_off).all():
+            if (self._is_owned & ~(lacks_station | is_cut_off)).any():
                 return np.asarray(lacks_station | is_cut_off)
         return np.asarray(lacks_station)
+
+    def _find_unreachable_satellites(self, roots: IntArray) -> np.ndarray:
+        """Return whether each satellite is in the cell, and has no route to one of roots."""
+        delays = search_tree(self._contact_plan.graph, self._live_link_delays, roots, np.zeros(len(roots)))[0]
+        return np.asarray(self._is_owned & (delays == np.inf))

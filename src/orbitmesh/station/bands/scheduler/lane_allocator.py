@@ -80,7 +80,7 @@ class LaneAllocator:
         is_known = placement.replica and self._cell.has_satellites(placement.replica.groups)
         stream.replica = placement.replica if is_known else None
         self._set_holders(stream, set(chain(*placement.holders)))
-        band = self.bands[placement.lane.band]
+        band = self.bands[self._view.bands.index(placement.lane.band)]
         lane = next((lane for lane in band.lanes if lane.lane_id == placement.lane.lane_id), None)
         if lane is None:
             columns = [self._view.coordinates[group[0]][2] for group in placement.lane.groups]
@@ -88,7 +88,7 @@ class LaneAllocator:
                 (first, first + len(group))
                 for first, group in zip(columns, placement.lane.groups, strict=True)
             ]
-            lane = ScheduledLane(placement.lane.lane_id, placement.lane.band, columns[0], spans)
+            lane = ScheduledLane(placement.lane.lane_id, band.index, columns[0], spans)
             if placement.is_failover:
                 lane.message, lane.has_detour, lane.is_failover = placement.lane, True, True
             else:
@@ -161,6 +161,12 @@ class LaneAllocator:
         self.bands[band].update_base_indexes()
         self._stale_groups.add(band)
         return True
+
+    def require_lane(self, stream: ScheduledStream, delay_cost: float = 0.0) -> bool:
+        """Call assign_lane at any cost. If that fails, the stream's station may try another cell."""
+        has_lane = self.assign_lane(stream, np.inf, delay_cost)
+        stream.is_stranded = not (has_lane or self._view.is_whole_shell)
+        return has_lane
 
     def complete_move(self, stream: ScheduledStream) -> None:
         assert stream.next_lane is not None

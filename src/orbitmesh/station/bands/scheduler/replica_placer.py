@@ -68,7 +68,7 @@ class ReplicaPlacer:
         self._hosts = np.array(context.host_indexes or [0] * cell.view.satellite_count)[members]
         """[band, ring, column]"""
         offsets = abs(np.arange(len(members))[:, None] - np.arange(len(members)))
-        self._is_same_region = np.minimum(offsets, len(members) - offsets) < MIN_BAND_DISTANCE
+        self._is_same_region = np.minimum(offsets, cell.shell_band_count - offsets) < MIN_BAND_DISTANCE
         """[band, band]"""
         self._window_width = 2 + context.scenario.service.mirror_count
 
@@ -120,7 +120,7 @@ class ReplicaPlacer:
         indexes, position_counts = [], []
         for stream in streams:
             if stream.replica and stream.lane:
-                indexes.append((stream.lane.band, stream.replica.band, self._get_column(stream.replica)))
+                indexes.append((stream.lane.band, *self._get_index(stream.replica)))
                 position_counts.append(-sign * stream.requirements.reserved_count)
         _add_to_pairs(occupancy.replica_counts, indexes, sign)
         _add_to_pairs(occupancy.free_positions, [index[1:] for index in indexes], position_counts)
@@ -131,8 +131,9 @@ class ReplicaPlacer:
         self._record_replicas([stream], 1, occupancy)
         stream.update_placement(self._view)
 
-    def _get_column(self, replica: Lane) -> int:
-        return self._view.coordinates[replica.groups[0][0]][2]
+    def _get_index(self, replica: Lane) -> tuple[int, int]:
+        """Return its band and its first column in the cell."""
+        return self._view.coordinates[replica.groups[0][0]][::2]
 
     def _drop_unusable_replicas(
         self, streams: list[ScheduledStream], occupancy: _Occupancy, now: float
@@ -141,7 +142,7 @@ class ReplicaPlacer:
         for stream in streams:
             if (replica := stream.replica) is None:
                 continue
-            band, column = replica.band, self._get_column(replica)
+            band, column = self._get_index(replica)
             if has_failed := stream.get_replica_state() is ReplicaState.FAILED:
                 stream.replica_retry_time = now + RETRY_INTERVAL_S
             if (
@@ -154,7 +155,7 @@ class ReplicaPlacer:
 
     def _should_replace(self, stream: ScheduledStream, lane: ScheduledLane, replica: Lane) -> bool:
         """Return whether the replica has reached a pole, or the lane has moved into its failure domain."""
-        index = replica.band, self._get_column(replica)
+        index = self._get_index(replica)
         if stream.replica_origin is not lane and not self._count_shared_domains(lane)[index]:
             stream.replica_origin = lane
         return stream.replica_origin is not lane or self._view.link_ends_s.item(index) <= 0
@@ -198,7 +199,8 @@ class ReplicaPlacer:
             return None
         groups = tuple(map(tuple, self._view.members[band, :, column : column + 2].tolist()))
         delay_index = model.get_delay_index(self._view.get_scheduled_delays(band)[:, column].max())
-        return Lane(self._random.getrandbits(31), band, groups, ((),) * len(groups), delay_index, REVISION)
+        lane_id = self._random.getrandbits(31)
+        return Lane(lane_id, self._view.bands[band], groups, ((),) * len(groups), delay_index, REVISION)
 
 
 def _add_to_pairs(counts: FloatArray, indexes: Sequence[tuple[int, ...]], values: ArrayLike) -> None:

@@ -40,6 +40,8 @@ class ScheduledStream:
     """The lane to which the stream is copying its rows. It has a slot in both."""
     is_reassigned: bool = False
     """Whether it has changed its slot since it last decoded."""
+    is_stranded: bool = False
+    """Whether a search for a slot that it needs has failed since the last heartbeat to its station."""
     holders: set[int] = field(default_factory=set)
     prefill: PrefillAssignment = field(default_factory=PrefillAssignment)
     placement: Placement | None = None

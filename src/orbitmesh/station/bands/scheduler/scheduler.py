@@ -1,4 +1,4 @@
-"""Places every station's streams on lanes and their prompts on workers. It has no I/O and only soft state."""
+"""Places the streams of one cell on lanes and their prompts on workers. It has no I/O and only soft state."""
 
 from collections.abc import Callable, Container, Iterator, Mapping
 from itertools import chain
@@ -18,6 +18,7 @@ from orbitmesh.protocol.scheduler_messages import (
 from orbitmesh.station.bands.prefill.scheduler import PrefillScheduler
 from orbitmesh.station.bands.scheduler.admission import SlotAdmission
 from orbitmesh.station.bands.scheduler.cell import Cell
+from orbitmesh.station.bands.scheduler.cell_map import CellArea
 from orbitmesh.station.bands.scheduler.lane_allocator import LaneAllocator
 from orbitmesh.station.bands.scheduler.replica_placer import ReplicaPlacer
 from orbitmesh.station.bands.scheduler.scheduled_stream import ScheduledStream
@@ -34,8 +35,9 @@ class BandScheduler:
         closed_bands: Container[int],
         random: Random,
         now: float,
+        area: CellArea | None = None,
     ) -> None:
-        self._cell = cell = Cell(context, plans, closed_bands, now)
+        self._cell = cell = Cell(context, plans, closed_bands, now, area)
         self.view = cell.view
         self._streams: dict[int, dict[int, ScheduledStream]] = {}
         """By station and key."""
@@ -79,8 +81,7 @@ class BandScheduler:
                 known.copy_times = None
             known.is_reassigned = known.is_reassigned and requirements.ready_holders is None
             if (placement := requirements.placement) and placement.failover_count > known.failover_count:
-                self._allocator.remove_stream(known)
-                self._allocator.adopt_stream(known, placement)
+                self._record_failover(known, placement)
 
     def review_band(self, is_move_delayed: Callable[[int], bool]) -> Iterator[None]:
         """Review the next band in turn. Placements change in the next call of schedule."""
@@ -105,6 +106,9 @@ class BandScheduler:
         self._allocator.update_idle_board_cost(backlog.get_duration(), now)
         self._admission.update_offer(streams, backlog)
 
+    def count_streams(self) -> int:
+        return sum(map(len, self._streams.values()))
+
     def list_pipelines(self) -> list[tuple[int, ...]]:
         return self._prefill.list_pipelines()
 
@@ -119,6 +123,22 @@ class BandScheduler:
             for key, stream in streams.items()
             if stream.placement and stream.placement != stream.requirements.placement
         }
+
+    def take_stranded_keys(self, station: int) -> tuple[int, ...]:
+        """Return the keys of the station's streams that have found no slot since the last call."""
+        streams = [stream for stream in self._streams.get(station, {}).values() if stream.is_stranded]
+        for stream in streams:
+            stream.is_stranded = False
+        return tuple(stream.requirements.key for stream in streams)
+
+    def _record_failover(self, stream: ScheduledStream, placement: Placement) -> None:
+        """A stream that is moving to this cell may fail over in the previous one, and keeps its slot here."""
+        if self._cell.has_satellites(placement.lane.groups):
+            self._allocator.remove_stream(stream)
+            self._allocator.adopt_stream(stream, placement)
+        else:
+            stream.failover_count = placement.failover_count
+            stream.update_placement(self.view)
 
     def _find_predecessor(self, station: int, requirements: StreamRequirements) -> ScheduledStream | None:
         """Return another station's decoding generation of the stream, whose slot has all the rows."""
@@ -143,7 +163,7 @@ class BandScheduler:
         stream.failover_count = placement.failover_count if placement else 0
         if (
             placement
-            and self._cell.has_satellites(placement.lane.groups)
+            and self._cell.has_satellites((*placement.lane.groups, *placement.holders))
             and self._prefill.adopt_stream(stream, placement, now)
         ):
             self._allocator.adopt_stream(stream, placement)

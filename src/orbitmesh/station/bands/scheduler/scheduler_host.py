@@ -1,18 +1,19 @@
-"""Runs the scheduler on one station: the last one that can. Losing it, or having two, costs only time."""
+"""Runs a cell's scheduler on its first candidate that can. Losing it, or having two, costs only time."""
 
 import logging
-import math
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from functools import partial
+from itertools import chain
 
-from orbitmesh.placement.plan import Stage
+from msgspec.structs import replace
+
 from orbitmesh.protocol.context import NodeContext
 from orbitmesh.protocol.environment import Environment
-from orbitmesh.protocol.link_messages import LINK_REPORT_INTERVAL_S, LinkReport, LinkReportAcknowledgement
+from orbitmesh.protocol.link_messages import LinkReport
 from orbitmesh.protocol.scheduler_messages import CompleteListRequest, Placements, StationRequirements
 from orbitmesh.routing.network import Network
-from orbitmesh.routing.outages import OutageNotices
 from orbitmesh.station.bands.requirement_changes import RequirementDecoder
+from orbitmesh.station.bands.scheduler.cell_map import CellMap, list_candidate_groups
 from orbitmesh.station.bands.scheduler.fleet_view import REFRESH_INTERVAL_S
 from orbitmesh.station.bands.scheduler.scheduler import BandScheduler
 from orbitmesh.station.bands.scheduler.silence_filter import SilenceFilter
@@ -21,6 +22,7 @@ from orbitmesh.station.plan_directory import PlanDirectory
 HEARTBEAT_INTERVAL_S = 0.5
 """The scheduler sends Placements to every station this often, and each station answers."""
 LEADER_TIMEOUT_S = 3 * HEARTBEAT_INTERVAL_S
+"""The first group of candidates takes over after this time, and each further group this much later."""
 STATION_TIMEOUT_S = 10.0
 """A station that is silent for this long loses its slots."""
 BATCH_DELAY_S = 0.02
@@ -41,16 +43,27 @@ def get_batch_delay(environment: Environment) -> float:
 
 class SchedulerHost:
     def __init__(
-        self, environment: Environment, context: NodeContext, network: Network, directory: PlanDirectory
+        self,
+        environment: Environment,
+        context: NodeContext,
+        network: Network,
+        directory: PlanDirectory,
+        cell_map: CellMap,
+        cell: int,
+        handle_new_leader: Callable[[int, int], None],
     ) -> None:
+        """handle_new_leader takes cell and the station of its new scheduler."""
         self._environment = environment
         self._context = context
         self._network = network
         self._directory = directory
         self._scheduler: BandScheduler | None = None
-        self._stages: list[tuple[Stage, ...]] = []
-        """The rings that the scheduler knows. A new one takes over when they shift."""
-        self._leader, self._leader_time = environment.node_id, -math.inf
+        self._cell_map, self._cell = cell_map, cell
+        self._handle_new_leader = handle_new_leader
+        groups = list_candidate_groups(context, cell, len(cell_map.areas))
+        self._ranks = {station: rank for rank, station in enumerate(chain(*groups))}
+        self._takeover_delay_s = LEADER_TIMEOUT_S * (self._ranks[environment.node_id] // len(groups[0]))
+        self._leader, self._leader_deadline = groups[0][0], environment.now
         self._start_time = self._refresh_time = self._review_time = environment.now
         self._station_times: dict[int, float] = {}
         self._sent_placements: dict[int, Placements] = {}
@@ -61,50 +74,45 @@ class SchedulerHost:
         self._decoders: dict[int, RequirementDecoder] = {}
         self._reporting_stations: dict[int, None] = {}
         """Those whose requirements have arrived since the start of that pass."""
-        self._outages = OutageNotices(environment, context, network)
         self._silences = SilenceFilter(environment, self._record_links)
-        self._direct_reports: dict[int, tuple[float, LinkReport]] = {}
-        """By satellite, the arrival time and content of its last report to this station."""
-        network.subscribe(Placements, self._record_leader)
-        network.subscribe(LinkReport, self._handle_link_report)
-        network.subscribe(StationRequirements, self._handle_requirements)
-        self._send_heartbeats()
 
     @property
     def leader(self) -> int:
-        is_heard = self._environment.now < self._leader_time + LEADER_TIMEOUT_S
-        return self._leader if is_heard else self._environment.node_id
+        return self._get_leader(self._takeover_delay_s)
+
+    @property
+    def has_scheduler(self) -> bool:
+        return self._scheduler is not None
 
     def list_pipelines(self) -> list[tuple[int, ...]]:
         return self._scheduler.list_pipelines() if self._scheduler else []
 
-    def _record_leader(self, station: int, _message: Placements) -> None:
-        if station >= self.leader and station != self._environment.node_id:
+    def record_leader(self, station: int) -> None:
+        """Call for each Placements of the cell."""
+        if (
+            self._ranks[station] <= self._ranks[self._get_leader(0.0)]
+            and station != self._environment.node_id
+        ):
             if station != self.leader:
-                self._repeat_silences(station)
-            self._leader, self._leader_time, self._scheduler = station, self._environment.now, None
+                self._handle_new_leader(self._cell, station)
+            self._leader, self._scheduler = station, None
+            self._leader_deadline = self._environment.now + LEADER_TIMEOUT_S
 
-    def _repeat_silences(self, leader: int) -> None:
-        """A scheduler is often lost with a region, whose neighbors repeat their reports only later."""
-        for time, report in self._direct_reports.values():
-            if report.silent_neighbors and self._environment.now < time + LINK_REPORT_INTERVAL_S:
-                self._network.send(leader, report)
-
-    def _handle_link_report(self, sender: int, report: LinkReport) -> None:
-        if sender == report.satellite:
-            self._direct_reports[sender] = (self._environment.now, report)
-            self._network.send(sender, LinkReportAcknowledgement(report.time))
+    def record_report(self, report: LinkReport) -> None:
         if self._scheduler:
             self._silences.filter_report(report)
-        elif sender == report.satellite:
-            self._network.send(self.leader, report)
+
+    def _get_leader(self, delay_s: float) -> int:
+        """Return this station once the leader's heartbeat is overdue by delay_s."""
+        is_heard = self._environment.now < self._leader_deadline + delay_s
+        return self._leader if is_heard else self._environment.node_id
 
     def _record_links(self, report: LinkReport) -> None:
         if self._scheduler:
             self._scheduler.record_links(report, self._environment.now)
             self._request_schedule()
 
-    def _handle_requirements(self, station: int, message: StationRequirements) -> None:
+    def handle_requirements(self, station: int, message: StationRequirements) -> None:
         if self._scheduler:
             self._station_times[station] = self._environment.now
             self._sent_placements.pop(station, None)
@@ -118,23 +126,24 @@ class SchedulerHost:
         self._reporting_stations[station] = None
         self._request_schedule()
 
-    def _send_heartbeats(self) -> None:
-        environment, now = self._environment, self._environment.now
-        environment.call_at(now + HEARTBEAT_INTERVAL_S, self._send_heartbeats)
-        if self.leader != environment.node_id:
-            return
-        stages = [plan.stages for plan in self._directory.lanes.values()]
-        if self._scheduler is None or stages != self._stages:
-            self._stages = stages
+    def update_scheduler(self, has_shifted: bool, foreign_silences: frozenset[int]) -> frozenset[int]:
+        """Call before each heartbeat of the leader. Return the cell's silent satellites.
+
+        A new scheduler takes over if the rings have shifted.
+        """
+        environment, directory, now = self._environment, self._directory, self._environment.now
+        if self._scheduler is None or has_shifted:
+            area = self._cell_map.areas[self._cell]
             self._scheduler = BandScheduler(
-                self._context, self._directory.lanes, self._directory.draining_lanes, environment.random, now
+                self._context, directory.lanes, directory.draining_lanes, environment.random, now, area
             )
             self._start_time = self._refresh_time = self._review_time = now
             self._decoders.clear()
             self._reporting_stations.clear()
             for station in self._context.nodes.stations:
-                self._network.send(station, CompleteListRequest())
-            self._repeat_silences(environment.node_id)
+                self._network.send(station, CompleteListRequest(cell=self._cell))
+            self._handle_new_leader(self._cell, environment.node_id)
+        self._scheduler.view.record_foreign_silences(foreign_silences)
         if now >= self._refresh_time + REFRESH_INTERVAL_S - HEARTBEAT_INTERVAL_S / 2:
             self._refresh_time = now
             self._scheduler.view.refresh_links(now)
@@ -142,9 +151,21 @@ class SchedulerHost:
             del self._station_times[station]
             self._decoders[station] = RequirementDecoder()
             self._queue_requirements(station)
-        self._outages.announce_outage(self._scheduler.view.find_silent_satellites())
+        return self._scheduler.view.find_silent_satellites()
+
+    def send_heartbeats(self) -> None:
+        assert self._scheduler is not None
+        scheduler = self._scheduler
         for station in self._context.nodes.stations:
-            self._network.send(station, self._scheduler.create_message(station, {}))
+            message = scheduler.create_message(station, {})
+            message.stranded_keys = scheduler.take_stranded_keys(station)
+            self._send_placements(scheduler, station, message)
+
+    def _send_placements(self, scheduler: BandScheduler, station: int, message: Placements) -> None:
+        silent, stream_count = scheduler.view.get_silent(), scheduler.count_streams()
+        self._network.send(
+            station, replace(message, cell=self._cell, stream_count=stream_count, silent_satellites=silent)
+        )
 
     def _request_schedule(self) -> None:
         if not self._is_scheduled:
@@ -179,7 +200,7 @@ class SchedulerHost:
             scheduler.record_requirements(station, self._decoders[station].take_requirements(), now)
             yield
         scheduler.record_drains(self._directory.drained_nodes)
-        review_s = REVIEW_INTERVAL_S / len(self._directory.lanes)
+        review_s = REVIEW_INTERVAL_S / len(scheduler.view.bands)
         self._review_time = max(self._review_time, now - REVIEW_INTERVAL_S)
         while self._review_time + review_s <= now:
             self._review_time += review_s
@@ -191,4 +212,4 @@ class SchedulerHost:
             is_new = message.placements and message != self._sent_placements.get(station)
             if is_new or message.lost_satellites != previous_losses:
                 self._sent_placements[station] = message
-                self._network.send(station, message)
+                self._send_placements(scheduler, station, message)

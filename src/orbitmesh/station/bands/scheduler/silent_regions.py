@@ -26,6 +26,8 @@ class SilentRegions:
         self._expiry_times: dict[int, float] = {}
         """An interior satellite stays lost until then, because a link into the region that was down comes up
         before it is found to be silent."""
+        self._labeled_delays: FloatArray | None = None
+        self._labels = np.zeros(0, np.int32)
 
     def find_interior(
         self, reporters: Iterable[int], silent: frozenset[int], live_delays: FloatArray, now: float
@@ -36,9 +38,7 @@ class SilentRegions:
         if edge:
             plan = self._contact_plan
             count = len(plan.graph.offsets) - 1
-            links = plan.links[live_delays < np.inf]
-            graph = coo_array((np.ones(len(links)), (links[:, 0], links[:, 1])), shape=(count, count))
-            labels = connected_components(graph, directed=False)[1]
+            labels = self._label_components(live_delays)
             border = [
                 other for key in edge for other in plan.get_scheduled_neighbors(key, now) if other < count
             ]
@@ -47,3 +47,13 @@ class SilentRegions:
             self._expiry_times |= dict.fromkeys(set(interior.tolist()) - silent, now + REPORT_TIMEOUT_S)
         self._expiry_times = {key: time for key, time in self._expiry_times.items() if now < time}
         return frozenset(self._expiry_times)
+
+    def _label_components(self, live_delays: FloatArray) -> np.ndarray:
+        if live_delays is not self._labeled_delays:
+            count, links = (
+                len(self._contact_plan.graph.offsets) - 1,
+                self._contact_plan.links[live_delays < np.inf],
+            )
+            graph = coo_array((np.ones(len(links)), (links[:, 0], links[:, 1])), shape=(count, count))
+            self._labeled_delays, self._labels = live_delays, connected_components(graph, directed=False)[1]
+        return self._labels

@@ -55,11 +55,13 @@ class StreamMover:
         for lane in sorted(band.lanes, key=lambda lane: -lane.saving / len(lane.streams)):
             models = (stream.requirements.model for stream in lane.streams)
             is_closed = not all(self._cell.can_serve(lane.band, model) for model in models)
-            is_closed = is_closed and not is_move_delayed(lane.band)
+            is_closed = is_closed and not is_move_delayed(self._cell.view.bands[lane.band])
             saving = np.inf if is_closed else lane.saving / len(lane.streams)
             leaving = [stream for stream in lane.streams if stream.next_lane is None and saving > MOVE_GAIN]
-            move_stream = self._allocator.assign_lane if is_closed else self._try_move
-            if sum(move_stream(stream, saving - MOVE_GAIN) for stream in leaving) and not is_closed:
+            if is_closed:
+                for stream in leaving:
+                    self._allocator.require_lane(stream)
+            elif sum(self._try_move(stream, saving - MOVE_GAIN) for stream in leaving):
                 break
             if leaving:
                 yield
@@ -78,7 +80,7 @@ class StreamMover:
                 if self._will_fail_over(stream):
                     self._allocator.invalidate_bands([lane.band])
                     continue
-                self._allocator.assign_lane(stream, np.inf, RECOVERY_COST_PER_S)
+                self._allocator.require_lane(stream, RECOVERY_COST_PER_S)
                 yield
         yield from self._move_delayed_streams(streams)
         stations = {stream.station for stream in streams}
@@ -87,7 +89,7 @@ class StreamMover:
             if stream.next_lane:
                 self._finish_move(stream)
             elif self._has_unusable_slot(stream, route_delays[stream.station]):
-                self._allocator.assign_lane(stream, np.inf)
+                self._allocator.require_lane(stream)
                 yield
 
     def record_delays(self, band: BandLanes) -> None:
@@ -160,7 +162,7 @@ class StreamMover:
         band = stream.lane.band
         if (
             ready_holders is None
-            and band not in self._cell.closed_bands
+            and not self._cell.is_closed(band)
             and self._allocator.bands[band].has_linked_pairs(stream.lane)
         ):
             # The run has restarted, and its rows are nearer to the present lane.

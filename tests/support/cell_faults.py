@@ -1,0 +1,80 @@
+"""The fault seeds of cells: those of bands on several cells, with faults that aim at a whole cell."""
+
+from random import Random
+
+import numpy as np
+
+from orbitmesh.emulation.faults import Fault
+from orbitmesh.model.checkpoint.loading import Checkpoint
+from orbitmesh.station.bands.scheduler.cell_map import CellMap, list_candidate_groups
+from tests.support.fault_simulation import (
+    FAULT_DURATIONS_S,
+    LAST_FAULT_TIME_S,
+    BandFaultInjector,
+    BandFaultRun,
+)
+from tests.support.mesh_cluster import MeshCluster
+
+CELL_SIZES = (12, 20, 32)
+"""With 6 to 10 planes of 8 satellites, these give 2 to 6 cells."""
+
+
+def create_cell_map(cluster: MeshCluster) -> CellMap:
+    return CellMap(cluster.context, dict(enumerate(cluster.initial_plan)))
+
+
+def list_cell_satellites(cluster: MeshCluster, cell: int) -> list[int]:
+    return np.flatnonzero(create_cell_map(cluster).areas[cell].is_owned).tolist()
+
+
+class CellFaultInjector(BandFaultInjector):
+    """Also drains a busy cell, loses one, or loses the station of its scheduler."""
+
+    def __init__(self, cluster: MeshCluster, random: Random) -> None:
+        super().__init__(cluster, random)
+        self._cell_map = create_cell_map(cluster)
+        self._drain_revision = 0
+        for _ in range(random.randint(1, 3)):
+            cluster.call_at(cluster.now + random.uniform(3, LAST_FAULT_TIME_S), self._inject_cell_fault)
+
+    def _inject_cell_fault(self) -> None:
+        cluster, random = self._cluster, self._random
+        cell = self._cell_map.get_cell(self._choose_satellite())
+        satellites, duration_s = list_cell_satellites(cluster, cell), random.choice(FAULT_DURATIONS_S[2:])
+        if random.random() < 0.4:
+            self._write_drains(satellites)
+            self.heal_time = max(self.heal_time, cluster.now + duration_s)
+            cluster.call_at(cluster.now + duration_s, self._write_drains, ())
+            return
+        scheduler = list_candidate_groups(cluster.context, cell, len(self._cell_map.areas))[0][:1]
+        names = self._get_names(random.choice([satellites, scheduler, satellites + scheduler]))
+        action = random.choice(["kill", "pause", "isolate"])
+        self._start_fault(Fault(action=action, nodes=names, duration_s=duration_s))
+
+    def _write_drains(self, satellites) -> None:
+        self._drain_revision += 1
+        self._cluster.timeline.append((self._cluster.now, f"drained {satellites}"))
+        self._repeat_write(satellites, self._drain_revision)
+
+    def _repeat_write(self, satellites, revision) -> None:
+        """A fault may keep a write from the store, so the latest one is repeated for good."""
+        if revision == self._drain_revision:
+            self._cluster.write_drains(satellites, revision)
+            self._cluster.call_at(self._cluster.now + 1, self._repeat_write, satellites, revision)
+
+
+class CellFaultRun(BandFaultRun):
+    """Every second seed has remote replicas."""
+
+    injector_type = CellFaultInjector
+
+    def __init__(self, checkpoint: Checkpoint, seed: int) -> None:
+        plane_count = Random(seed).choice([6, 8, 10])
+        overrides = [
+            f"constellation.plane_count={plane_count}",
+            f"constellation.raan_spread_deg={5 * plane_count}",
+            f"service.cell_size={CELL_SIZES[seed % len(CELL_SIZES)]}",
+            f"service.kv_replica={'true' if seed % 2 else 'false'}",
+        ]
+        super().__init__(checkpoint, seed, overrides)
+        assert len(create_cell_map(self.cluster).areas) > 1
