@@ -124,7 +124,8 @@ def test_restarted_mirror_is_refilled(tiny_model):
     """The restart is too short for the scheduler to notice."""
     cluster, stream = start_stream(tiny_model, max_tokens=200)
     cluster.run_for(4)
-    statuses = cluster.get_statuses(cluster.nodes.satellites)
+    band = next(plan for plan in cluster.initial_plan if stream.get_satellites() <= plan.stage_indexes.keys())
+    statuses = cluster.get_statuses(band.stage_indexes)
     mirrors = {node for node, status in statuses.items() if status["run_count"]} - stream.get_satellites()
     cluster.inject("kill", mirrors, 0.01)
     cluster.run_for(4)

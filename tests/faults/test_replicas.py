@@ -4,12 +4,15 @@ from dataclasses import replace
 from itertools import chain
 
 import pytest
+from msgspec import structs
 
 from orbitmesh.model.sampling_options import SamplingOptions
 from orbitmesh.protocol.holder_messages import HoldRows, ReplicaWrite
 from orbitmesh.protocol.link_messages import NeighborProbe
 from orbitmesh.protocol.prefill_messages import PrefillChunk
+from orbitmesh.protocol.run_messages import RunRejected
 from orbitmesh.protocol.scheduler_messages import StationRequirements
+from orbitmesh.protocol.timeouts import MEMBER_TIMEOUT_S
 from orbitmesh.runtime.common.deployment import create_deployment
 from orbitmesh.scenario.loading import load_scenario
 from orbitmesh.station.bands.kv.replica_set import MAX_REPLAY_COUNT
@@ -137,6 +140,22 @@ def test_lane_and_replica_lost_together(tiny_model, monkeypatch, lost_count):
     assert bool(chunks) == (lost_count == 4)
 
 
+def test_failover_outlasts_lost_requests_to_the_replica(tiny_model, monkeypatch):
+    cluster, stream, generation = start_stream(tiny_model, max_tokens=60)
+    chunks, replica, request_times = record_messages(monkeypatch, PrefillChunk), list_replica(generation), []
+
+    def should_send(_network, destination, message):
+        if not (isinstance(message, HoldRows) and destination in replica):
+            return True
+        request_times.append(cluster.now)
+        return cluster.now > request_times[0] + MEMBER_TIMEOUT_S + 0.3
+
+    filter_messages(monkeypatch, should_send)
+    cluster.inject("kill", list_holders(generation))
+    stream.check_reply()
+    assert request_times and not chunks
+
+
 def test_resume_finds_the_replica_after_the_loss_of_lane_and_station(tiny_model, monkeypatch):
     cluster, stream, generation = start_stream(tiny_model, max_tokens=60)
     chunks = record_messages(monkeypatch, PrefillChunk)
@@ -145,27 +164,22 @@ def test_resume_finds_the_replica_after_the_loss_of_lane_and_station(tiny_model,
     assert not chunks
 
 
-def test_replicas_take_no_memory_from_members(tiny_model, monkeypatch):
+@pytest.mark.parametrize("is_replica", [False, True])
+def test_replica_yields_its_memory_only_to_other_kinds_of_runs(tiny_model, monkeypatch, is_replica):
     """Each satellite has room for one stream."""
-
-    def count_admitted_streams(has_replicas):
-        overrides = (
-            f"service.kv_replica={has_replicas}",
-            "board.kv_memory_mb=14",
-            "service.mirror_count=0",
-            "service.context_limit=256",
-        )
-        cluster, streams = start_mesh(tiny_model, None, *SLICED_BANDS, *overrides), []
-        for index in range(10):
-            streams.append(open_stream(cluster, create_token_ids(4, index), 240, index % 3))
-            cluster.run_for(1)
-        cluster.run_for(1)
-        assert not cluster.sum_statuses("restart_total", cluster.nodes.stations)
-        return sum(bool(stream.tokens) and not stream.error for stream in streams)
-
     requests = record_messages(monkeypatch, HoldRows)
-    assert count_admitted_streams("true") == count_admitted_streams("false")
-    assert any(request.is_replica for request in requests)
+    cluster, stream, generation = start_stream(
+        tiny_model, "board.kv_memory_mb=14", "service.context_limit=256"
+    )
+    rejections, satellite = record_messages(monkeypatch, RunRejected), list_replica(generation)[0]
+    request = next(item for item in requests if item.is_replica and 0 in item.layers)
+    request = structs.replace(
+        request, run_id=1, stream_id="other", scope="other", source=None, is_replica=is_replica
+    )
+    cluster.call_node(stream.station, generation._services.network.send, satellite, request)
+    cluster.run_for(1)
+    assert bool(rejections) == is_replica == bool(list_replicated_generations(cluster))
+    stream.check_reply()
 
 
 @pytest.mark.parametrize("host_count", [1, 2])

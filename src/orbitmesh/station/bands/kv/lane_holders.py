@@ -75,6 +75,9 @@ class LaneHolders:
     def has_run_on(self, satellites: Iterable[int]) -> bool:
         return all(key in self.run.holders and self.run.holders[key].has_run for key in satellites)
 
+    def has_silent_holder(self) -> bool:
+        return any(self._has_failed(item) and not item.has_replied for item in self.run.holders.values())
+
     def start_mirroring(self, row_count: int, complete: Iterable[int]) -> None:
         """Record that passes start, and keep the holders with row_count rows, and those in complete, so."""
         self._mirrored.update(self.list_ready(row_count), self.run.holders.keys() & complete)

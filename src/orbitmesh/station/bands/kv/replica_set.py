@@ -1,5 +1,6 @@
 """The one owner of where a stream's KV rows are: in a source, around its lane, and in its replica."""
 
+import math
 from collections.abc import Collection, Iterable, Sequence
 from itertools import chain
 
@@ -9,8 +10,9 @@ from orbitmesh.protocol.kv_messages import RowSource
 from orbitmesh.protocol.prefix_messages import StreamLocation
 from orbitmesh.protocol.run_messages import RunRejected
 from orbitmesh.protocol.scheduler_messages import SEGMENT_ROW_COUNT, Placement
+from orbitmesh.protocol.timeouts import PREFILL_STALL_S
 from orbitmesh.station.bands.kv.holder_set import HolderSet
-from orbitmesh.station.bands.kv.lane_holders import LaneHolders
+from orbitmesh.station.bands.kv.lane_holders import RETRY_INTERVAL_S, LaneHolders
 from orbitmesh.station.bands.kv.remote_replica import RemoteReplica
 from orbitmesh.station.bands.run_directory import RunOwner
 from orbitmesh.station.bands.scheduler.cached_rows import is_copy_hidden
@@ -24,6 +26,8 @@ MAX_SOURCE_COUNT = 3
 """A stream tries this many cached prefixes. Each that fails delays it."""
 MAX_REPLAY_COUNT = 8
 """Up to this many lost rows of the reply are decoded again. A prefill would first copy all the others."""
+REPLICA_TIMEOUT_S = PREFILL_STALL_S - RETRY_INTERVAL_S / 2
+"""For this long, a replica that is not reported as lost may be silent. Routes still cross a lost region."""
 
 
 class KvReplicaSet:
@@ -36,8 +40,11 @@ class KvReplicaSet:
         self._source: RowSource | None = None
         self._failed_source: RowSource | None = None
         """The rows that are being recomputed. The lane tries one more copy meanwhile, as they may return."""
+        self._lost_source: RowSource | None = None
+        """An earlier failed source, to try again if the replica has no rows or if its holders return."""
         self.full_satellites: set[int] = set()
         """Those that have refused the rows for lack of KV memory since the stream last decoded."""
+        self._replica_deadline = -math.inf
         self._has_run = False
         self._lane: LaneHolders
         self._members: Collection[int] = ()
@@ -133,7 +140,9 @@ class KvReplicaSet:
         if lane is None or self._has_lost_ring(lane.groups):
             return None
         self.reopen_run(was_decoding=False)
-        self._source, self._failed_source = self.remote.take_source().exclude_holders(lost), None
+        self._replica_deadline = self._services.environment.now + REPLICA_TIMEOUT_S
+        self._lost_source, self._failed_source = self._failed_source, None
+        self._source = self.remote.take_source().exclude_holders(lost)
         return lane
 
     def close_run(self, route: Route | None) -> None:
@@ -161,7 +170,7 @@ class KvReplicaSet:
         """Call when members have all rows. From then on, the lane's holders have the only ones."""
         self._lane.start_mirroring(self.row_count, members)
         self.full_satellites.clear()
-        self._source = None
+        self._source = self._lost_source = None
 
     def release_members(self, lane: Lane) -> None:
         """Close the run on the lane's members. Those that are still needed get a new request."""
@@ -186,6 +195,7 @@ class KvReplicaSet:
         if failed := self._lane.run.check_replies(window.host_delay_s, not is_decoding, may_time_out):
             # Other streams would leave a suspect, so it must have had a fair chance to reply.
             has_evidence = services.network.has_usable_link and not window.is_recently_congested
+            has_evidence = has_evidence and not self._awaits_replica()
             self._owner.report_change(failed if has_evidence else ())
 
     def handle_reply(self, satellite: int, reply: RowsHeld | HolderAbsent) -> None:
@@ -243,7 +253,7 @@ class KvReplicaSet:
 
     def drop_unobtainable_rows(self, placement: Placement) -> bool:
         """Shorten source to the rows that the lane can get, and return whether the rest needs a prefill."""
-        if (source := self._source) is None:
+        if (source := self._source) is None or (self._awaits_replica() and self._lane.has_silent_holder()):
             return False
         row_count = self._lane.count_obtainable_rows(placement, source, self._services.lost_satellites)
         if row_count >= source.row_count:
@@ -254,19 +264,26 @@ class KvReplicaSet:
         if is_in_reply and missing_count <= MAX_REPLAY_COUNT:
             self._lane.replay_count = missing_count
             return False
-        self._lane.replay_count, self._failed_source = 0, source
+        self._failed_source = self._lost_source if self._lost_source and not row_count else source
+        self._lane.replay_count, self._lost_source = 0, None
         if source.stream_id != self._owner.stream_id:
             self.truncate_source(row_count)
         return True
 
     def recover_failed_source(self, placement: Placement) -> bool:
         """Return whether the members have copied the dropped rows after all. They then replace source."""
+        lost = self._lost_source
+        if lost and self.count_missing_rows() and not self._has_lost_ring(lost.holders.values()):
+            self._failed_source, self._lost_source = lost, None
+            self._lane.forget_failures()
+            self._lane.restart_copies()
         if (source := self._failed_source) is None:
             return False
         if self.have_members_rows(placement, source.row_count):
             self._source = None
             return True
         if self._lane.count_obtainable_rows(placement, source, ()) < source.row_count:
+            self._lost_source = source if self._has_lost_ring(source.holders.values()) else None
             self._drop_failed_source()
         return False
 
@@ -314,6 +331,11 @@ class KvReplicaSet:
         match = PrefixMatch(self._locate_prefix(match.location), match.row_count) if match else None
         if location := RowLocation.from_match(match, self._services.directory.lanes):
             self.offer_source(location.get_source(range(self._services.context.model.shape.layer_count), 0))
+
+    def _awaits_replica(self) -> bool:
+        if self._source is None or self._services.environment.now > self._replica_deadline:
+            return False
+        return not self._has_lost_ring(self._source.holders.values())
 
     def _create_location(self, band: int, holders: tuple[Group, ...]) -> StreamLocation:
         """Members come first, because a mirror may still be copying."""
