@@ -52,3 +52,12 @@ The same short surge with that change, which ended 15 s earlier. Other work took
 | CPU per token (ms) | 58 | 29 |
 | First token p50 / p99 (s) | 31 / 134 | 10 / 36 |
 | Errors of admitted connections | 181 | 21, all between 56 and 77 s |
+
+The main job stays far below the limit: it had at most 26 prompts, at the end of its ramp, with a limit of 44.
+In the fluid model (`python -m benchmarks.scheduler_model`), 2,400 s of `chat` have no refusal, and first tokens take up to 32 s at p99 in each 300 s (simulated).
+
+## When refusals end
+
+In that model, the refusals of `surge` end 120 to 140 s after the extra sessions' last request. The aim was 60 s. The extra streams outlast the surge: a reply takes 110 s on average,
+and about 125 of them still decode after 60 s. With the 325 streams of the ordinary sessions that makes 450, and the boards carry at most 430 streams with their prefill (calculated).
+Earlier versions of the model ended their refusals sooner only because about 100 admitted prompts waited in the pipelines, which is the state that collapses.

@@ -171,3 +171,31 @@ or a new lane on a link that no plan should use. The loss was not measured on `l
 - **A moved stream enters its lane at once**, instead of waiting up to a token's time for the free phase, **and a member repairs its group only after all link changes of an instant.** Together, on the same load:
   599 / 713 ms, and the gaps over 700 ms rose from 1 to 3. The run had too few moves to decide. By calculation, the first change limits a move's cost to half a token instead of a whole one.
 - A lane of two streams on a detour takes 1.2 s per token and one of one stream 0.87, because a board stays with its pass while the share travels. Interleaving the two would not get them under 700 ms.
+
+## Moves by choice
+
+With the standing pipelines, `chat` gave 559 / 658 / 2,840 ms at p99 / p99.9 / longest (10ed9c9, real processes at `time_scale` 2, 82,000 gaps). Its 55 moves made 35 of the slowest 83 gaps,
+and almost none left a detour. One of its two restarts was a moved pass that waited for its lane's free phase again after each of two changes of group. The other followed five changes of group in 1.7 s.
+I suspected that such changes lose a pass. A simulation that gave a lane random groups several times a second, with and without link failures, lost none in 2,000 changes.
+
+**A moved pass now takes the boards in order of arrival** (6449e5d). If the lane's other stream is in the first ring, the new one waits for that stage. Otherwise it starts, and the other waits.
+Over 8 simulated moves, the longest gap of the two streams fell from 2.06 to 1.70 token times, on a model of four layers whose head lengthens a stage. On `lumara` the limit is 1.5 (calculated).
+Choosing the token at which the two lanes' phases meet would remove the rest. It was not built, because the old lane does not know the new one's phase.
+
+`python -m benchmarks.scheduler_model` runs the real scheduler on a fluid fleet, and gave the same number of moves as the processes. To estimate the gaps, I added to its forecasts the
+excess delays of that real run, by kind of event, and a uniform 0 to 260 ms for each move. The estimate omits detours under 0.25 s and host delays. Three runs per row, from 90 to 360 s, at three start times (simulated):
+
+| Cost scale, move gain, change cost | Estimated p99 / p99.9 (ms) | Moves by choice per 100,000 tokens | Seconds on a detour | Pipelines | First token p90 / p99 (s) |
+| --- | --- | --- | --- | --- | --- |
+| 0.026, 12, 0.2 (before) | 562.3 / 668 | 100 | 4 | 4.8 | 5.0 / 12 |
+| 0.026, 6, 0.2 | 564.3 / 731 | 269 | 13 | 4.8 | 5.0 / 12 |
+| 0.026, 25, 0.2 | 561.7 / 625 | 10 | 11 | 4.5 | 5.0 / 11 |
+| 0.026, 25, 1 | 562.3 / 612 | 10 | 14 | 4.6 | 5.2 / 13 |
+| 0.026, 12, 0.2, and a third of the board price | 559.6 / 691 | 131 | 15 | 3.9 | 5.7 / 18 |
+| 0.015, 25, 0.2 | 557.0 / 705 | 80 | 30 | 4.1 | 5.8 / 14 |
+| 0.015, 60, 0.6, with dead-end and fallback costs of 8 and 5 and a higher board price | 559.2 / 663 | 19 | 26 | 4.3 | 5.6 / 17 |
+| 0.019, 35, 0.5, with 6 and 4 | 558.8 / 645 | 18 | 19 | 4.3 | 5.2 / 14 |
+| **0.019, 35, 0.2, with 6 and 4** | 560.1 / 657 | 24 | 18 | 4.2 | 5.2 / 14 |
+
+Differences of 1 ms are within the noise. A change cost of 0.5 kept a lone stream from its third members. A steeper cost buys p99 with boards and with detours. Moves are not useless: without any by choice, the forecast's p99 after 600 s is 557 ms instead of 549, because lanes ride onto longer links.
+No row comes near 540 ms. In the real run, p99 without the 1.5 s after each snapshot was still 556 ms: the lanes' own times reach 548 ms at p99, and the way down adds the rest.

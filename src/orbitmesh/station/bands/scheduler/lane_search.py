@@ -41,7 +41,7 @@ ANY_BASE_INDEX: Final = -1
 LOST_COLUMN_END_S: Final = -np.inf
 """In link_ends_s, marks a link to a column that is lost in every ring, and so may partition the network."""
 
-COST_SCALE: Final = 0.026
+COST_SCALE: Final = 0.019
 """A token time that is longer by this share of the reference costs e times as much."""
 MAX_EXPONENT: Final = 5.0
 """Above it the cost is linear, so that every working group costs less than FORBIDDEN_COST."""
@@ -53,9 +53,9 @@ YIELD_COST: Final = 500.0
 cost of a detour, and twice the limit on the cost of a lane that does not decode, which so accepts one."""
 CHANGE_COST: Final = 0.2
 """The hysteresis: the cost of moving a base index or a group by one column."""
-NO_FALLBACK_COST: Final = 3.0
+NO_FALLBACK_COST: Final = 4.0
 """For each stream of a pair without an idle neighbor, whose failed link must wait for the scheduler."""
-DEAD_END_COST: Final = 5.0
+DEAD_END_COST: Final = 6.0
 """For each stream of a pair and each side without a further link. A lane there cannot give way, so all the
 lanes that adjoin it can slide in only one direction."""
 POLE_COST: Final = 2.0

@@ -15,7 +15,7 @@ from orbitmesh.station.bands.scheduler.scheduled_stream import ScheduledLane, Sc
 
 RECOVERY_COST_PER_S = 200.0
 """The cost of the route delay from a lost lane, whose streams have no token until their rows are copied."""
-MOVE_GAIN = 12.0
+MOVE_GAIN = 35.0
 """A stream moves to another lane, which costs it one long gap, only to save this cost."""
 MOVING_SHARE = 0.02
 MIN_MOVE_LIMIT = 4
