@@ -22,9 +22,12 @@ Measured on real processes with `python -m benchmarks.station_load --ramp-s 80 -
 | Run 1 | Tokens/s | Refused | Cores | p99 gap per 10 s (ms) |
 | --- | --- | --- | --- | --- |
 | Before, at 72a0e36 | 1,003 | 363 | 0.85 | 991 to 1,708 |
-| With the store's groups, and the changes below but the last two | 1,344 | 0 | 0.76 | 715 to 962 |
+| With the store's groups, and the changes below but the last two | 1,352 | 0 | 0.76 | 715 to 962 |
 | Also polling every 3 ms | 1,347 | 0 | 0.77 | 705 to 975 |
 | Polling, and CPython's garbage collections | 1,365 | 0 | 0.83 | 1,302 to 1,522 |
+
+The only run with the last two changes and the spread link reports shared 16 cores with a load average of 160 to 340. It reached about 450 tokens/s, with many refusals and a p99 gap of about 900 ms.
+The likely cause is the starved scheduler, which needs most of a core for 10,000 satellites, but that was not verified. Repeat it on idle cores.
 
 With the main job's load (`--scenario lumara --sessions 400 --all-stations --store embedded`), the 12 stations and the scheduler took 2.08 ms per token before, and 1.76 ms after.
 Both ran side by side on overloaded cores. Real satellites evict more of the caches, and that case was not measured.
