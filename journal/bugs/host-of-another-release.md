@@ -6,7 +6,7 @@
 
 **Fix.** Such a peer is refused like one with another cluster key: a running host logs it and continues, and a starting host exits with one error.
 
-**Limit.** Releases are not compared. One whose state has the same fields is not detected, and a host of 022d613 still ends with its own traceback.
+**Limit.** Hosts now compare a [protocol version](../protocol-version.md). A host of 022d613 still ends with its own traceback.
 
 **Test.** `test_peer_of_another_release_ends_only_a_starting_host`.
 

@@ -8,6 +8,8 @@ import msgspec
 import pytest
 
 from orbitmesh.errors import UsageError
+from orbitmesh.protocol.fleet import FleetRecord
+from orbitmesh.protocol.version import PROTOCOL_VERSION
 from orbitmesh.runtime.common.host_clock import HostClock
 from orbitmesh.runtime.launcher import cluster as cluster_module
 from orbitmesh.runtime.launcher import peers
@@ -30,7 +32,8 @@ def receive_state(cluster, name, api_key_digest, time):
     host = MagicMock()
     host.name = name
     digests = {"configuration_digest": cluster._configuration_digest, "api_key_digest": api_key_digest}
-    cluster._handle_peer_state(host, MagicMock(**digests, report=None, time=time, faults=[MagicMock()]))
+    state = MagicMock(**digests, report=None, time=time, faults=[MagicMock()], fleet_record=FleetRecord())
+    cluster._handle_peer_state(host, state)
 
 
 def test_restarted_host_names_a_running_peer_with_other_keys_and_ignores_a_starting_one(cluster):
@@ -67,15 +70,23 @@ def test_starting_host_exits_beside_a_running_peer_with_other_keys(cluster):
 
 
 @pytest.mark.parametrize("is_running", [False, True])
-def test_peer_of_another_release_ends_only_a_starting_host(cluster, monkeypatch, caplog, is_running):
+@pytest.mark.parametrize("version", [{}, {"protocol_version": 999, "release": "9.0"}])
+def test_peer_of_another_release_ends_only_a_starting_host(cluster, monkeypatch, caplog, is_running, version):
     if is_running:
         cluster.clock.advance_time(5.0)
-    reply = msgspec.msgpack.encode({"launch_id": "a state with other fields"})
+    reply = msgspec.msgpack.encode({"launch_id": "a state with other fields"} | version)
     # The second poll ends the loop.
     monkeypatch.setattr(peers, "send_signed_request", AsyncMock(side_effect=[reply, EOFError]))
     cluster.exchange.peers = [host := MagicMock()]
     cluster.exchange._needs_logs = lambda: False
     with pytest.raises(EOFError if is_running else UsageError) as error:
         asyncio.run(cluster.exchange._poll_peer(None, host))
-    assert "runs another release" in (caplog.text if is_running else str(error.value))
+    message = caplog.text if is_running else str(error.value)
+    assert "runs another release" in message and "stop every host" in message
+    assert f"it has protocol version {version.get('protocol_version', 0)} " in message
     assert not cluster.exchange.is_reachable(host)
+
+
+def test_request_of_another_protocol_version_gets_this_version(cluster):
+    reply = asyncio.run(cluster.exchange._serve_state(msgspec.msgpack.encode({"other_field": 1})))
+    assert msgspec.msgpack.decode(reply)["protocol_version"] == PROTOCOL_VERSION

@@ -65,7 +65,7 @@ def create_drains(execute):
     cluster.deployment.context.nodes = nodes
     drains = Drains(cluster, layout, MagicMock(execute=execute))
     drains._check_remaining_service = AsyncMock(return_value={})
-    drains._list_obstacles = lambda _record: []
+    drains.list_obstacles = lambda *_: []
     return drains
 
 

@@ -13,6 +13,7 @@ from orbitmesh.protocol.control_messages import (
     SatelliteReport,
     StationReport,
 )
+from orbitmesh.protocol.fleet import FleetState
 from orbitmesh.protocol.lane_records import LaneRecord
 from orbitmesh.routing.network import Network
 
@@ -56,11 +57,24 @@ class Fleet:
 
     @property
     def is_outage(self) -> bool:
-        return len(self.failed_satellites) > MAX_FAILED_SHARE * len(self._poll_times)
+        silent = self.failed_satellites - self._dead_satellites
+        return len(silent) > MAX_FAILED_SHARE * len(self._satellite_times)
+
+    def record_membership(self, fleet: FleetState) -> None:
+        """New plans omit a retiring satellite, and a joining one until its first report."""
+        dead = fleet.dead | fleet.retiring
+        for satellite in dead - self._dead_satellites:
+            del self._satellite_times[satellite]
+            self._held_lanes.pop(satellite, None)
+        for satellite in self._dead_satellites - dead:
+            self._satellite_times[satellite] = -math.inf if satellite in fleet.joining else self.time
+        self.request_polls(self._dead_satellites - dead)
+        self._dead_satellites = dead
 
     def record_satellite_report(self, report: SatelliteReport) -> None:
-        self._satellite_times[report.satellite] = self.time
-        self._held_lanes[report.satellite] = report.lanes
+        if report.satellite in self._satellite_times:
+            self._satellite_times[report.satellite] = self.time
+            self._held_lanes[report.satellite] = report.lanes
 
     def record_station_report(self, station: int, report: StationReport) -> None:
         self._station_times[station] = self.time

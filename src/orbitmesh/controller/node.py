@@ -74,6 +74,7 @@ class Controller:
     def _run_tick(self) -> None:
         now = self._environment.now
         self._environment.call_at(now + TICK_INTERVAL_S, self._run_tick)
+        self._fleet.record_membership(self._store.fleet)
         self._fleet.advance_time(TICK_INTERVAL_S)
         self._activations.decay_counts(TICK_INTERVAL_S)
         token = self._lease.get_token()

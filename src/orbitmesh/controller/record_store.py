@@ -8,6 +8,7 @@ import msgspec
 from orbitmesh.placement.plan import LanePlan, Plan
 from orbitmesh.protocol.drains import DRAINS_KEY, decode_drain_record
 from orbitmesh.protocol.environment import Environment
+from orbitmesh.protocol.fleet import FLEET_KEY, FleetRecord, decode_fleet_record
 from orbitmesh.protocol.lane_records import (
     DEPLOYMENT_KEY,
     LAST_EPOCH_KEY,
@@ -32,6 +33,7 @@ from orbitmesh.scenario.nodes import NodeDirectory
 from orbitmesh.store.lease import get_owner_key
 
 OWNER_KEY = get_owner_key(LEASE_PREFIX)
+REQUEST_KEYS = (ROLLOUT_KEY, DRAINS_KEY, FLEET_KEY)
 RELOAD_INTERVAL_S = 60.0
 """A damaged value stops the stations that read it, until the leader has read and replaced it too."""
 
@@ -59,15 +61,20 @@ class RecordStore:
         self._handle_change = handle_change
         self.records: dict[int, LaneRecord] = {}
         self.rollout = Rollout()
-        self.drained_nodes: frozenset[int] = frozenset()
+        self.fleet = FleetRecord().get_state(nodes)
+        self._drained_nodes: frozenset[int] = frozenset()
         self._conditions: dict[str, bytes | None] = {}
         """The values that the store had at the last read or write. Empty when a reload is needed."""
         self._request_values: dict[str, bytes | None] = {}
-        """The stored rollout and drains. A write that was decided before they changed fails."""
+        """The stored values of REQUEST_KEYS. A write that was decided before they changed fails."""
         self._last_epoch = 0
         self._read_token = b""
         self._reload_time = 0.0
         self._is_busy = False
+
+    @property
+    def drained_nodes(self) -> frozenset[int]:
+        return self._drained_nodes | self.fleet.drained
 
     def prepare_write(self, token: bytes) -> bool:
         """Return whether write_records may be called in the term of token, and load the records if needed."""
@@ -76,7 +83,7 @@ class RecordStore:
         if self._conditions.get(OWNER_KEY) == token and self._environment.now < self._reload_time:
             return True
         self._is_busy = True
-        prefixes = (DEPLOYMENT_KEY, LAST_EPOCH_KEY, ROLLOUT_KEY, DRAINS_KEY, MODEL_PREFIX, self._keys.prefix)
+        prefixes = (DEPLOYMENT_KEY, LAST_EPOCH_KEY, *REQUEST_KEYS, MODEL_PREFIX, self._keys.prefix)
         self._environment.request_store(
             [Transaction(read_prefixes=prefixes)],
             lambda results: self._handle_read(token, results),
@@ -84,10 +91,8 @@ class RecordStore:
         return False
 
     def poll_requests(self) -> None:
-        """Read the operator's rollout and drains, which launchers write."""
-        self._environment.request_store(
-            [Transaction(read_prefixes=(ROLLOUT_KEY, DRAINS_KEY))], self._handle_poll
-        )
+        """Read the operator's rollout, drains and fleet, which launchers write."""
+        self._environment.request_store([Transaction(read_prefixes=REQUEST_KEYS)], self._handle_poll)
 
     def assign_epoch(self, plan: LanePlan) -> LanePlan:
         """Return plan with a new epoch number, which the next write allocates in the store."""
@@ -105,11 +110,13 @@ class RecordStore:
                 self._reload_time = self._environment.now
 
     def _apply_requests(self, values: Mapping[str, bytes], payloads: Mapping[str, bytes]) -> None:
-        self._request_values = {key: values.get(key) for key in (ROLLOUT_KEY, DRAINS_KEY)}
+        self._request_values = {key: values.get(key) for key in REQUEST_KEYS}
         if ROLLOUT_KEY in payloads:
             self.rollout = select_rollout(decode_rollout(payloads[ROLLOUT_KEY]), self._keys.deployment)
         if DRAINS_KEY in payloads:
-            self.drained_nodes = self._nodes.find_ids(decode_drain_record(payloads[DRAINS_KEY]).names)
+            self._drained_nodes = self._nodes.find_ids(decode_drain_record(payloads[DRAINS_KEY]).names)
+        if FLEET_KEY in payloads:
+            self.fleet = decode_fleet_record(payloads[FLEET_KEY]).get_state(self._nodes)
 
     def _encode_records(
         self, records: Sequence[LaneRecord], revisions: Mapping[int, int]
@@ -144,7 +151,8 @@ class RecordStore:
             entries = decode_models(payloads, damaged_keys)
             self.rollout = rebuild_rollout(self._keys.deployment, intact, entries)
             damaged_keys.append(ROLLOUT_KEY)
-        damaged_keys = sorted({key for key in damaged_keys if not key.startswith(MODEL_PREFIX)})
+        # Launchers replace the fleet's record.
+        damaged_keys = sorted({key for key in damaged_keys if not key.startswith((MODEL_PREFIX, FLEET_KEY))})
         epochs = [plan.epoch for item in records.values() for plan in (item.plan, item.other_plan) if plan]
         self._last_epoch = max(self._last_epoch, int(payloads.get(LAST_EPOCH_KEY, 0)), *epochs)
         if damaged_keys or self._keys.first_plan_key not in payloads:

@@ -159,7 +159,7 @@ class ActiveFaults:
     """The faults in effect. They may overlap: a node recovers when the last one on it has ended."""
 
     def __init__(self, dead_satellites: frozenset[int]) -> None:
-        self._dead_satellites = dead_satellites
+        self.dead_satellites = dead_satellites
         self.records: dict[str, FaultRecord] = {}
         self.ended_records: deque[FaultRecord] = deque(maxlen=MAX_ENDED_FAULT_COUNT)
 
@@ -173,7 +173,7 @@ class ActiveFaults:
 
     def get_node_state(self, node: int) -> NodeState:
         actions = {record.action for record in self.records.values() if node in record.nodes}
-        if node in self._dead_satellites or actions.intersection(KILL_ACTIONS):
+        if node in self.dead_satellites or actions.intersection(KILL_ACTIONS):
             return "killed"
         return "paused" if "pause" in actions else "running"
 

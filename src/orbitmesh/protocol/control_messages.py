@@ -32,6 +32,8 @@ class SatelliteReport(LazyMessage):
     activations: dict[int, bytes]
     """By layer, a bit mask of the chosen experts for each position since the last report (numpy.packbits)."""
     is_reply_expected: bool
+    fleet_revision: int = 0
+    """That of the satellite's last FleetNotice."""
 
 
 class LaneAssignment(msgspec.Struct, frozen=True, array_like=True):

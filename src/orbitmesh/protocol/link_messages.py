@@ -1,4 +1,4 @@
-"""Messages that report the failed links and silent satellites of bands."""
+"""Messages that report failed links, and silent or dead satellites."""
 
 from orbitmesh.protocol.message import LazyMessage, Message
 
@@ -34,4 +34,11 @@ class OutageNotice(LazyMessage):
     satellites: frozenset[int]
 
 
-LinkMessage = LinkReport | LinkReportAcknowledgement | NeighborProbe | OutageNotice
+class FleetNotice(LazyMessage):
+    """The stations' flood of FleetState.dead, which replaces the scenario's dead satellites."""
+
+    revision: int
+    dead_satellites: frozenset[int]
+
+
+LinkMessage = LinkReport | LinkReportAcknowledgement | NeighborProbe | OutageNotice | FleetNotice

@@ -48,6 +48,8 @@ class Network:
         self._forwarder = Forwarder(
             environment, context, self._usable_links, self.is_neighbor_silent, self._counters
         )
+        self.dead_satellites = context.nodes.dead_satellites
+        self._silent_satellites: frozenset[int] = frozenset()
         self.route_cache: Final = RouteCache()
         self._functions = compile_link_functions()
         self._channel_links: dict[int, Link] = {}
@@ -157,9 +159,14 @@ class Network:
         return sorted(self._usable_links)
 
     def avoid_satellites(self, satellites: frozenset[int]) -> None:
-        """Use no link of satellites in new routes, until the next call."""
+        """Use no link of satellites, or of the dead ones, in new routes until the next call."""
+        self._silent_satellites = satellites
         self.route_cache.clear()
-        self._forwarder.avoid_satellites(satellites)
+        self._forwarder.avoid_satellites(satellites | self.dead_satellites)
+
+    def set_dead_satellites(self, satellites: frozenset[int]) -> None:
+        self.dead_satellites = satellites
+        self.avoid_satellites(self._silent_satellites)
 
     def is_neighbor_silent(self, neighbor: int) -> bool:
         """Return whether the link is up but the neighbor does not acknowledge frames."""

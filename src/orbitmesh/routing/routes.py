@@ -133,10 +133,10 @@ class RouteTable:
     def __init__(self, source: int, contact_plan: ContactPlan, dead_satellites: Iterable[int] = ()) -> None:
         self._source = source
         self._contact_plan = contact_plan
-        self._dead_satellites = self._avoided_satellites = frozenset(dead_satellites)
+        self._avoided_satellites = frozenset(dead_satellites)
         self._bucket_offset_s = source % route_search.BUCKET_S
         self._search: Any = route_search.SearchState(source, self._bucket_offset_s, contact_plan)
-        self._search.avoid_satellites(self._dead_satellites)
+        self._search.avoid_satellites(self._avoided_satellites)
         self.search_address: Final[int] = ctypes.addressof(self._search)
         self._get_short_delays = lru_cache(1)(contact_plan.get_link_delays)
         self._expiry_time = -inf
@@ -147,9 +147,8 @@ class RouteTable:
         """The end of the latest tree's bucket of BUCKET_S."""
         return self._expiry_time
 
-    def avoid_satellites(self, satellites: frozenset[int]) -> bool:
-        """Leave out satellites as well as the dead ones. Return whether that is a change."""
-        avoided = self._dead_satellites | satellites
+    def avoid_satellites(self, avoided: frozenset[int]) -> bool:
+        """Leave out avoided instead of the previous set. Return whether that is a change."""
         if avoided == self._avoided_satellites:
             return False
         self._avoided_satellites = avoided

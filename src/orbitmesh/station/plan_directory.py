@@ -7,6 +7,7 @@ from orbitmesh.protocol.context import NodeContext
 from orbitmesh.protocol.control_messages import StationReport
 from orbitmesh.protocol.drains import DRAINS_KEY, DrainRecord, decode_drain_record
 from orbitmesh.protocol.environment import Environment
+from orbitmesh.protocol.fleet import FLEET_KEY, FleetRecord, decode_fleet_record
 from orbitmesh.protocol.lane_records import (
     CLOSED_PHASES,
     DEPLOYMENT_KEY,
@@ -36,6 +37,7 @@ MOVE_DELAY_S = 90.0
 """The streams of an emptying band may end there for this long, because a move delays other streams too."""
 MAX_LANE_READ_COUNT = 32
 """With more changed lanes than this, one read of all lanes replaces a read of each."""
+OPERATOR_KEYS = (DRAINS_KEY, FLEET_KEY, ROLLOUT_KEY)
 
 
 class EpochUsage(Protocol):
@@ -65,8 +67,9 @@ class PlanDirectory:
         self.draining_lanes: set[int] = set()
         """The lanes that a migration or a rollout has closed, or that cannot avoid the drained satellites."""
         self.drained_nodes: frozenset[int] = frozenset()
+        self.fleet = FleetRecord().get_state(context.nodes)
         self.change_count = 0
-        """Increases with each change of the plans, the drains or the rollout."""
+        """Increases with each change of the plans, the drains, the fleet or the rollout."""
         self.rollout = Rollout()
         self.model_entries: dict[str, ModelEntry] = {}
         """By weights digest, the models of all rollouts."""
@@ -77,6 +80,7 @@ class PlanDirectory:
         """By lane, for those that are emptying or switching."""
         self._emptying_times: dict[int, float] = {}
         self._drains = DrainRecord()
+        self._fleet_payload = b""
         self._records: dict[int, LaneRecord] = {}
         self._gateway = SatelliteGateway(environment, context, network)
         self._server = BlockServer(network, context, self._read_block_range)
@@ -90,7 +94,7 @@ class PlanDirectory:
         """Check the store for changes now, unless a check is in progress."""
         if not self._is_reading:
             keys = self._keys if self.lanes else None
-            self._read_prefixes([keys.revisions_key, DRAINS_KEY, ROLLOUT_KEY] if keys else [DEPLOYMENT_KEY])
+            self._read_prefixes([keys.revisions_key, *OPERATOR_KEYS] if keys else [DEPLOYMENT_KEY])
 
     def is_move_delayed(self, lane: int) -> bool:
         """Return whether lane is emptying, and its streams should not move yet."""
@@ -106,7 +110,8 @@ class PlanDirectory:
             "lane_count": len(self.lanes),
             "draining_lanes": sorted(self.draining_lanes),
             "drain_revision": self._drains.revision,
-            "drained_nodes": sorted(self.drained_nodes),
+            "fleet_revision": self.fleet.revision,
+            "drained_nodes": sorted(self.drained_nodes - self.fleet.retired),
             "damaged_plan_keys": self._damaged_keys,
             "sent_chunk_count": self._server.sent_chunk_count,
             "uplinked_bytes": self._server.sent_bytes,
@@ -145,20 +150,24 @@ class PlanDirectory:
             if values[DEPLOYMENT_KEY].decode() != self._deployment:
                 return  # A store that was full at the start names the previous deployment until it has space.
             self._keys = DeploymentKeys(self._deployment)
-            self._read_prefixes([self._keys.prefix, DRAINS_KEY, ROLLOUT_KEY])
+            self._read_prefixes([self._keys.prefix, *OPERATOR_KEYS])
         elif self._keys:
-            is_first_read, previous = not self.lanes, (self._drains, self.rollout)
+            is_first_read, previous = not self.lanes, (self._drains, self.rollout, self.fleet)
             records = self._keys.decode_records(values)
             for record in records.values():
                 self._apply_record(record)
             if DRAINS_KEY in values:
                 self._drains = decode_drain_record(values[DRAINS_KEY])
+            if values.get(FLEET_KEY, self._fleet_payload) != self._fleet_payload:
+                self._fleet_payload = values[FLEET_KEY]
+                self.fleet = decode_fleet_record(self._fleet_payload).get_state(self._nodes)
+                self._gateway.set_fleet(self.fleet)
             if ROLLOUT_KEY in values:
                 self.rollout = select_rollout(decode_rollout(values[ROLLOUT_KEY]), self._keys.deployment)
             if self.rollout != previous[1]:
                 self.model_entries.update(self.rollout.models)
                 self._are_model_entries_stale = True  # This station may have missed earlier records.
-            if records or (self._drains, self.rollout) != previous:
+            if records or (self._drains, self.rollout, self.fleet) != previous:
                 self._update_lane_states()
             if is_first_read and any(plan.epoch > FIRST_EPOCH for plan in self.lanes.values()):
                 self._gateway.announce_plans()
@@ -186,7 +195,7 @@ class PlanDirectory:
 
     def _update_lane_states(self) -> None:
         """A model's last lane stays open while it empties, because its streams have no other."""
-        records, drained = self._records, self._nodes.find_ids(self._drains.names)
+        records, drained = self._records, self._nodes.find_ids(self._drains.names) | self.fleet.drained
         self.drained_nodes = drained
         self.change_count += 1
         self.is_rollout_pending = bool(self.rollout.list_pending_lanes(records.values()))

@@ -16,7 +16,10 @@ from orbitmesh.protocol.control_messages import (
     SatelliteReport,
 )
 from orbitmesh.protocol.environment import Environment
+from orbitmesh.protocol.fleet import FleetState
 from orbitmesh.protocol.lane_records import LaneRecord
+from orbitmesh.protocol.link_messages import FleetNotice
+from orbitmesh.routing.fleet_notices import FleetNotices
 from orbitmesh.routing.network import Network
 
 HOLDER_COUNT = 3
@@ -36,6 +39,9 @@ class SatelliteGateway:
             satellite: set() for satellite in context.nodes.satellites
         }
         """By satellite, the lanes that name it or have named it."""
+        self._fleet_notices = FleetNotices(context, network)
+        self._empty_satellites = context.nodes.dead_satellites
+        """Plans may assign blocks to these, but they are no source."""
         network.subscribe(SatelliteReport, self._handle_report)
         network.subscribe(PollSatellites, self._handle_poll)
 
@@ -45,6 +51,10 @@ class SatelliteGateway:
         for plan in record.live_plans:
             for satellite in plan.named_satellites:
                 self._satellite_lanes[satellite].add(lane)
+
+    def set_fleet(self, fleet: FleetState) -> None:
+        self._empty_satellites = fleet.dead | fleet.joining
+        self._fleet_notices.handle_notice(self._environment.node_id, FleetNotice(fleet.revision, fleet.dead))
 
     def announce_plans(self) -> None:
         """Send their plans to this station's share of the satellites, without waiting for their reports."""
@@ -56,11 +66,13 @@ class SatelliteGateway:
 
     def _handle_poll(self, controller: int, poll: PollSatellites) -> None:
         for satellite in poll.satellites:
+            self._fleet_notices.send_notice(satellite)  # Its only routes may lead through added satellites.
             self._network.send(satellite, ReportRequest())
 
     def _handle_report(self, satellite: int, report: SatelliteReport) -> None:
         for controller in self._context.nodes.controllers:
             self._network.send(controller, report)
+        self._fleet_notices.send_notice(satellite, report.fleet_revision)
         if not self._records:
             return
         assignments = tuple(self._iterate_corrections(satellite, report.lanes))
@@ -99,6 +111,8 @@ class SatelliteGateway:
         delays = dijkstra(graph, directed=False, indices=[satellite])[0]
         remaining = set(block_ids)
         for candidate in np.argsort(delays, kind="stable")[1:].tolist():
+            if candidate in self._empty_satellites:
+                continue
             for block_id in remaining & self._get_held_blocks(candidate, model, candidate < satellite):
                 holders[block_id] += (candidate,)
                 if len(holders[block_id]) == HOLDER_COUNT:

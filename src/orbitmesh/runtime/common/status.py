@@ -93,7 +93,7 @@ class StatusBuilder:
             "layout": "bands" if self._deployment.context.group_model else "lanes",
             "band_lanes": self._describe_band_lanes(entries),
             "prefill_pipelines": self._describe_pipelines(entries),
-            "dead_satellites": [self._nodes.get_name(node) for node in sorted(self._nodes.dead_satellites)],
+            "dead_satellites": [self._nodes.get_name(node) for node in sorted(self._faults.dead_satellites)],
             "excluded_satellites": [item.model_dump() for item in ephemeris.excluded] if ephemeris else [],
             **describe_rollout(self._deployment, self._plans, leader),
             "time_scale": scenario.emulation.time_scale,

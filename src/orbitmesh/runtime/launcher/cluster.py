@@ -12,6 +12,8 @@ from msgspec.structs import replace
 
 from orbitmesh.emulation.faults import Fault, FaultSelection, create_fault_record, split_fault_records
 from orbitmesh.errors import UsageError
+from orbitmesh.protocol.fleet import FleetRecord
+from orbitmesh.protocol.version import PROTOCOL_VERSION
 from orbitmesh.runtime.common.plan_history import PlanHistory
 from orbitmesh.runtime.common.status import NodeStatus, StatusBuilder
 from orbitmesh.runtime.host.api_keys import HostKeys
@@ -21,7 +23,7 @@ from orbitmesh.runtime.host.lateness import LatenessHistory, get_percentile_ms
 from orbitmesh.runtime.launcher.cpu_meter import CpuUsage, summarize_usages
 from orbitmesh.runtime.launcher.local_host import HostReport, LocalHost
 from orbitmesh.runtime.launcher.node_programs import NodePrograms
-from orbitmesh.runtime.launcher.peers import PeerExchange, PeerState, StateRequest
+from orbitmesh.runtime.launcher.peers import LOCAL_VERSION, PeerExchange, PeerState, StateRequest
 
 
 class Cluster:
@@ -42,6 +44,9 @@ class Cluster:
         )
         self.peer_states: dict[str, PeerState] = {}
         self.is_prepared = False
+        self.fleet_record = FleetRecord()
+        """From the store, or until its first read from the running hosts."""
+        self.has_read_fleet = False
         self.store_error: str | None = None
         """Why the launcher's last request to the store failed."""
         self.ready_time: float | None = None
@@ -53,6 +58,7 @@ class Cluster:
         self._lateness = LatenessHistory()
         self._status_builder = StatusBuilder(self.deployment, local_host.faults, self.plans)
         configuration = (
+            PROTOCOL_VERSION,  # Releases without a version compare only this digest.
             self.deployment.get_digest(),
             self.deployment.checkpoint.identity.tokenizer_digest,
             json.dumps(self.deployment.checkpoint.tokenizer.get_settings(), sort_keys=True),
@@ -98,8 +104,17 @@ class Cluster:
             "station_urls": self.get_station_urls(),
             "host_cpu_cores": sum(report.cpu_usage.recent_cores for report in reports.values()),
             **summarize_usages(list(self._cpu_usages.values())),
-            "hosts": [{"name": host.name, "reachable": host.name in reports} for host in self._layout.hosts],
+            "protocol_version": PROTOCOL_VERSION,
+            "hosts": [
+                {"name": host.name, "reachable": host.name in reports, "release": self._get_release(host)}
+                for host in self._layout.hosts
+            ],
         }
+
+    def set_dead_satellites(self, satellites: frozenset[int]) -> None:
+        for node in (satellites - self.local_host.faults.dead_satellites) & self._layout.local_nodes:
+            self._status_builder.record_counters(node, self.local_host.get_node_status(node))
+        self.local_host.set_dead_satellites(satellites)
 
     def inject_fault(self, fault: Fault) -> dict[str, Any]:
         """Apply fault here. The other hosts receive it with their next poll."""
@@ -128,6 +143,10 @@ class Cluster:
         describe_fault = self._status_builder.describe_fault
         return [describe_fault(replace(selected, end_time=self.get_time())) for selected, _ in parts]
 
+    def _get_release(self, host: Host) -> str | None:
+        version = LOCAL_VERSION if host == self._layout.local_host else self.peer_states.get(host.name)
+        return version.release if version else None
+
     def _find_key_mismatch(self) -> str | None:
         names = [name for name, state in self.peer_states.items() if state.api_key_digest != self.keys.digest]
         return f"hosts {names} have other API keys; give every host the same --api-keys" if names else None
@@ -149,15 +168,18 @@ class Cluster:
     def _get_peer_state(self, request: StateRequest) -> PeerState:
         cleared_ids = self.local_host.cleared_fault_ids
         return PeerState(
-            self._launch_id,
-            self._configuration_digest,
-            self.keys.digest,
-            self.is_prepared,
-            [record for key, record in self.local_host.recent_faults.items() if key not in cleared_ids],
-            list(cleared_ids),
-            self.local_host.get_report() if request.needs_report else None,
-            self._programs.store.get_claim(includes_logs=request.needs_logs),
-            self.clock.get_time(),
+            protocol_version=LOCAL_VERSION.protocol_version,
+            release=LOCAL_VERSION.release,
+            launch_id=self._launch_id,
+            configuration_digest=self._configuration_digest,
+            api_key_digest=self.keys.digest,
+            is_prepared=self.is_prepared,
+            faults=[item for key, item in self.local_host.recent_faults.items() if key not in cleared_ids],
+            cleared_fault_ids=list(cleared_ids),
+            report=self.local_host.get_report() if request.needs_report else None,
+            store_claim=self._programs.store.get_claim(includes_logs=request.needs_logs),
+            time=self.clock.get_time(),
+            fleet_record=self.fleet_record if request.needs_report else FleetRecord(),
         )
 
     def _refuse_host(self, host: Host, reason: str) -> None:
@@ -192,6 +214,10 @@ class Cluster:
         # The peer's reading is already in the past, so following it never overtakes the fastest clock.
         self.local_host.advance_time(state.time)
         self.peer_states[host.name] = state
+        if not self.has_read_fleet and state.fleet_record.revision > self.fleet_record.revision:
+            # A joining host starts its nodes before it can read the store.
+            self.fleet_record = state.fleet_record
+            self.set_dead_satellites(self.fleet_record.get_state(self.deployment.context.nodes).dead)
         if state.report:
             self._peer_reports[host.name] = state.report
             self._cpu_usages[state.launch_id] = state.report.cpu_usage

@@ -32,6 +32,7 @@ from orbitmesh.runtime.host.shared_memory import SharedMemory, create_shared_cac
 from orbitmesh.runtime.host.shared_timelines import SharedTimelines
 from orbitmesh.runtime.host.state_directory import StateDirectory
 from orbitmesh.runtime.launcher.admin.drains import Drains
+from orbitmesh.runtime.launcher.admin.fleet import FleetChanges
 from orbitmesh.runtime.launcher.admin.server import serve_admin_api
 from orbitmesh.runtime.launcher.capacity import check_disk, check_memory
 from orbitmesh.runtime.launcher.cluster import Cluster
@@ -151,6 +152,7 @@ class Launcher:
             asyncio.get_running_loop().add_signal_handler(signal_number, signals.put_nowait, signal_number)
         store = self._programs.store.create_client()
         drains = Drains(self._cluster, self._layout, store)
+        fleet = FleetChanges(self._cluster, drains, store, self._layout.local_nodes)
         rollouts = HostRollouts(self._cluster, self._programs.state, store, self._layout)
         ports = self._programs.ports
         api_key = self._cluster.keys.dashboard_key
@@ -161,10 +163,11 @@ class Launcher:
                 self._programs.store.create_report_route, rollouts.exchange.create_route
             ),
             serve_admin_api(
-                self._cluster, drains, rollouts, socket.create_server(ports.admin_address), api_key
+                self._cluster, drains, fleet, rollouts, socket.create_server(ports.admin_address), api_key
             ),
             self._start_cluster(drains, rollouts),
-            self._follow_store(store),
+            self._follow_store(store, fleet),
+            fleet.follow_record(),
             rollouts.follow_record(),
             self._cluster.keys.watch_file(),
             self._sample_counters(),
@@ -352,7 +355,7 @@ class Launcher:
                 return f": at {self._cluster.deployment.context.nodes.get_name(node)}, {reason}"
         return ""
 
-    async def _follow_store(self, store: StoreClient) -> None:
+    async def _follow_store(self, store: StoreClient, fleet: FleetChanges) -> None:
         """Bootstrap the store, then record the plans that controllers commit to it."""
         await wait_until(lambda: self._local_host.has_started_nodes, "the start of the nodes")
         plans = self._cluster.plans
@@ -360,7 +363,7 @@ class Launcher:
             while True:
                 try:
                     if not self._is_store_bootstrapped:
-                        await self._bootstrap_store(store)
+                        await self._bootstrap_store(store, fleet)
                     if plans.is_stale((await store.execute([plans.create_revision_transaction()]))[0]):
                         plans.add_plans((await store.execute([plans.create_read_transaction()]))[0])
                     self._cluster.store_error = None
@@ -372,10 +375,11 @@ class Launcher:
         finally:
             await store.close()
 
-    async def _bootstrap_store(self, store: StoreClient) -> None:
+    async def _bootstrap_store(self, store: StoreClient, fleet: FleetChanges) -> None:
         if not self._is_store_initialized:
             await self._programs.store.ensure_initialized(store, self._cluster.deployment)
             self._is_store_initialized = True
+        await fleet.read_state()
         await transfer_operator_records(store, self._cluster.deployment)
         await store.execute(self._cluster.deployment.create_bootstrap_transactions())
         if not (deployment := self._cluster.deployment).context.nodes.controllers:

@@ -49,6 +49,7 @@ class LocalHost:
         self.cleared_fault_ids: OrderedDict[str, None] = OrderedDict()
         """The latest ones, so that a host that was unreachable does not bring a cleared fault back."""
         self.has_started_nodes = False
+        self._has_started_satellites = False
         self.model_error: str | None = None
         """Why this host lacks a deployed model."""
         self._join_time = math.inf
@@ -87,10 +88,18 @@ class LocalHost:
             self._commands.put_nowait(NodeCommand(node, self.faults.get_node_state(node)))
 
     def start_nodes(self, should_preload: bool) -> None:
-        self.has_started_nodes = True
+        self.has_started_nodes = self._has_started_satellites = True
         for node in sorted(self._local_nodes, reverse=True):
             state = self.faults.get_node_state(node)
             self._commands.put_nowait(NodeCommand(node, state, should_preload=should_preload))
+
+    def set_dead_satellites(self, satellites: frozenset[int]) -> None:
+        """Start the local satellites that are no longer dead, and stop and wipe those that now are."""
+        changed, self.faults.dead_satellites = satellites ^ self.faults.dead_satellites, satellites
+        for node in sorted(changed & self._local_nodes):
+            if node in satellites or self._has_started_satellites:
+                state = self.faults.get_node_state(node)
+                self._commands.put_nowait(NodeCommand(node, state, should_wipe=node in satellites))
 
     def stop_nodes(self) -> None:
         """Return once every process has exited."""

@@ -12,6 +12,7 @@ from functools import partial
 from orbitmesh.api.http.server import serve_api
 from orbitmesh.emulation.node_report import NodeReport
 from orbitmesh.model.checkpoint.loading import LARGE_MODEL_BYTES
+from orbitmesh.protocol.version import PROTOCOL_VERSION
 from orbitmesh.runtime.common.deployment import Deployment
 from orbitmesh.runtime.common.disks import DeduplicatingDisk, DirectoryDisk
 from orbitmesh.runtime.common.status import NodeStatus
@@ -64,7 +65,9 @@ class NodePrograms:
             self._retry_call(node, lambda: self._run_store(node))
             return
         udp_socket = self.ports.udp_sockets.get(node)
-        book = replace(self.ports.address_book, cluster_key=self.store.derive_key("datagrams"))
+        # Nodes of another protocol version then discard these datagrams, and never decode them.
+        key = self.store.derive_key(f"datagrams of version {PROTOCOL_VERSION}")
+        book = replace(self.ports.address_book, cluster_key=key)
         endpoint = DatagramEndpoint(node, udp_socket, book, self.shared.clock)
         disk = self._retry_call(node, lambda: self._create_disk(node))
         if should_preload and node in nodes.satellites:

@@ -5,6 +5,7 @@ import logging
 import math
 import time
 from collections.abc import Callable
+from importlib import metadata
 
 import aiohttp
 import msgspec
@@ -12,6 +13,8 @@ from aiohttp import web
 
 from orbitmesh.emulation.faults import FaultRecord
 from orbitmesh.errors import UsageError
+from orbitmesh.protocol.fleet import FleetRecord
+from orbitmesh.protocol.version import PROTOCOL_VERSION
 from orbitmesh.runtime.host.cluster_file import Host
 from orbitmesh.runtime.host.host_assignment import Layout
 from orbitmesh.runtime.host.shared_timelines import PublishedTimeline, SharedTimelines
@@ -31,6 +34,21 @@ PEER_TIMEOUT_S = 3.0
 MAX_REQUEST_BYTES = 1024
 STATE_PATH = "/v1/state"
 TIMELINES_PATH = "/v1/timelines"
+UPGRADE_PROCEDURE = "stop every host, install the same release on all, and start them again"
+
+
+class Version(msgspec.Struct, frozen=True):
+    """The fields that every reply to STATE_PATH has in any later release. Earlier ones had neither."""
+
+    protocol_version: int = 0
+    release: str = "unknown"
+
+
+class VersionMismatchError(Exception):
+    """A peer has another protocol version."""
+
+
+LOCAL_VERSION = Version(PROTOCOL_VERSION, metadata.version("orbitmesh"))
 
 
 class StateRequest(msgspec.Struct, frozen=True):
@@ -39,7 +57,7 @@ class StateRequest(msgspec.Struct, frozen=True):
     """As in StoreClaim. The logs' checksums can take megabytes."""
 
 
-class PeerState(msgspec.Struct, frozen=True):
+class PeerState(Version, frozen=True, kw_only=True):
     launch_id: str
     configuration_digest: str
     api_key_digest: bytes
@@ -51,6 +69,7 @@ class PeerState(msgspec.Struct, frozen=True):
     store_claim: StoreClaim
     time: float
     """Emulated time when the reply was made, or -inf before the start."""
+    fleet_record: FleetRecord
 
 
 class PeerExchange:
@@ -63,7 +82,7 @@ class PeerExchange:
         refuse_host: Callable[[Host, str], None],
         timelines: SharedTimelines,
     ) -> None:
-        """refuse_host receives a host that has another cluster key or release, and the reason."""
+        """refuse_host receives a host that has another cluster key or protocol version, and the reason."""
         self.peers = [host for host in layout.hosts if host != layout.local_host]
         self._layout = layout
         self._get_state = get_state
@@ -131,7 +150,11 @@ class PeerExchange:
         return msgspec.msgpack.encode(self._timelines.find_timelines(id_prefix.decode()))
 
     async def _serve_state(self, body: bytes) -> bytes:
-        return msgspec.msgpack.encode(self._get_state(msgspec.msgpack.decode(body, type=StateRequest)))
+        try:
+            request = msgspec.msgpack.decode(body, type=StateRequest)
+        except msgspec.DecodeError:  # The peer has another version, and needs this one for its error.
+            return msgspec.msgpack.encode(LOCAL_VERSION)
+        return msgspec.msgpack.encode(self._get_state(request))
 
     async def _poll_peer(self, session: aiohttp.ClientSession, host: Host) -> None:
         next_report_time = -math.inf
@@ -144,8 +167,8 @@ class PeerExchange:
             except PermissionError:
                 problem = "has another cluster key; set the same ORBITMESH_CLUSTER_KEY on every host"
                 self._refuse_host(host, problem)
-            except msgspec.DecodeError:
-                problem = "runs another release of orbitmesh; stop every host, and install the same release"
+            except (VersionMismatchError, msgspec.DecodeError) as error:
+                problem = f"runs another release of orbitmesh: {error}; {UPGRADE_PROCEDURE}"
                 self._refuse_host(host, problem)
             except (aiohttp.ClientError, TimeoutError):
                 problem = "is unreachable"
@@ -166,4 +189,11 @@ class PeerExchange:
         body = msgspec.msgpack.encode(StateRequest(is_report_requested, self._needs_logs()))
         async with asyncio.timeout(PEER_TIMEOUT_S):
             reply = await send_signed_request(session, self._layout.cluster_key, host, STATE_PATH, body)
+        version = msgspec.msgpack.decode(reply, type=Version)
+        if version.protocol_version != PROTOCOL_VERSION:
+            raise VersionMismatchError(
+                f"it has protocol version {version.protocol_version} (release {version.release}), and this "
+                f"host has {PROTOCOL_VERSION} (release {LOCAL_VERSION.release}). Only hosts of one protocol "
+                "version can be upgraded one at a time"
+            )
         return msgspec.msgpack.decode(reply, type=PeerState)

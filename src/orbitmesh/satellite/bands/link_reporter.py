@@ -57,12 +57,13 @@ class LinkReporter:
     def _report_links(self, is_repeat: bool) -> None:
         network, node_id, now = self._network, self._environment.node_id, self._environment.now
         plan = self._context.contact_plan
+        neighbors = [key for key in self._neighbors if key not in network.dead_satellites]
         failed = tuple(
             neighbor
-            for neighbor in self._neighbors
+            for neighbor in neighbors
             if not network.is_link_usable(neighbor) and plan.is_scheduled(node_id, neighbor, now)
         )
-        state = (failed, tuple(filter(network.is_neighbor_silent, self._neighbors)))
+        state = (failed, tuple(filter(network.is_neighbor_silent, neighbors)))
         if state == self._reported and not is_repeat:
             return
         # A repeat can be due in the instant of a change, and its route can be the slower one.

@@ -20,15 +20,17 @@ class NeighborProbes:
     def __init__(self, environment: Environment, context: NodeContext, network: Network) -> None:
         self._environment = environment
         self._network = network
-        neighbors = context.contact_plan.get_neighbors(environment.node_id)
-        self._neighbors = [key for key in neighbors if key not in context.nodes.dead_satellites]
+        self._neighbors = context.contact_plan.get_neighbors(environment.node_id)
         self._probe_time = -inf
         self._hop_count = 0
         network.subscribe(NeighborProbe, self._handle_probe)
         network.subscribe_link_changes(self._handle_link_change)
 
+    def _list_live_neighbors(self) -> list[int]:
+        return [key for key in self._neighbors if key not in self._network.dead_satellites]
+
     def _handle_link_change(self, neighbor: int, _is_usable: bool) -> None:
-        if neighbor in self._neighbors and self._network.is_neighbor_silent(neighbor):
+        if neighbor in self._list_live_neighbors() and self._network.is_neighbor_silent(neighbor):
             self._send_probes(neighbor, PROBE_HOP_COUNT)
 
     def _handle_probe(self, sender: int, probe: NeighborProbe) -> None:
@@ -42,6 +44,6 @@ class NeighborProbes:
         if hop_count <= self._hop_count or self._environment.lateness_s > MAX_LATENESS_S:
             return
         self._probe_time, self._hop_count = now, hop_count
-        for neighbor in self._neighbors:
+        for neighbor in self._list_live_neighbors():
             if neighbor != origin and self._network.is_link_usable(neighbor):
                 self._network.send(neighbor, NeighborProbe(hop_count - 1))

@@ -19,6 +19,7 @@ from orbitmesh.protocol.control_messages import (
     SatelliteReport,
 )
 from orbitmesh.protocol.environment import Disk, Environment
+from orbitmesh.routing.fleet_notices import FleetNotices
 from orbitmesh.routing.network import Network
 from orbitmesh.satellite.weights.activations import ActivationCounter
 from orbitmesh.satellite.weights.block_fetcher import BlockFetcher
@@ -44,6 +45,7 @@ class Inventory:
         self._server = BlockServer(network, context, self._store.read_block_range)
         self._fetcher = BlockFetcher(environment, context, network, self._store, self._update_missing_blocks)
         self._reporter = Reporter(environment, context, network, self._create_report)
+        self._fleet_notices = FleetNotices(context, network)
         self._activations = ActivationCounter()
         self.get_block = self._store.blocks.get
         """Return the verified block with that id, or None."""
@@ -59,6 +61,8 @@ class Inventory:
         network.subscribe(ReadinessQuery, self._relay_query)
         network.subscribe(ReadinessRequest, self._report_readiness)
         self._load_disk()
+        if context.nodes.dead_satellites:
+            self._reporter.request_update()  # It has no route to those that have been added since.
 
     @property
     def model(self) -> str:
@@ -96,6 +100,7 @@ class Inventory:
                 [plan.lane, plan.epoch] for plan in self._plans.values() if not self.is_ready(plan)
             ),
             "model": self.model,
+            "fleet_revision": self._fleet_notices.notice.revision,
             "block_count": len(self._store.blocks),
             "weight_bytes": self._store.used_bytes,
             "corrupt_block_count": self._store.corrupt_block_count,
@@ -204,6 +209,7 @@ class Inventory:
             unlocated_block_ids=self._fetcher.get_unlocated_blocks(),
             activations=self._activations.flush_counts(),
             is_reply_expected=is_reply_expected,
+            fleet_revision=self._fleet_notices.notice.revision,
         )
 
 

@@ -10,6 +10,7 @@ from pydantic import BaseModel, ConfigDict, Field
 
 from orbitmesh.errors import UsageError
 from orbitmesh.protocol.drains import DRAINS_KEY, DrainRecord, decode_drain_record
+from orbitmesh.protocol.fleet import FLEET_KEY, decode_fleet_record
 from orbitmesh.protocol.lane_records import LaneRecord, add_checksums, verify_values
 from orbitmesh.protocol.serving_lanes import list_serving_lanes
 from orbitmesh.protocol.transactions import Transaction, TransactionResult
@@ -46,17 +47,18 @@ def check_drain(
     before: frozenset[int],
     after: frozenset[int],
     is_shutdown: bool = False,
+    dead: frozenset[int] = frozenset(),
 ) -> None:
     """Raise UsageError unless a station and a lane serve once the drained nodes change from before to after.
 
-    Where the failed nodes have stopped the service already, it must return when they recover.
+    Where the failed nodes have stopped the service already, it must return when all but the dead recover.
     Each served model must keep a lane too, unless is_shutdown is set: those nodes stop even after a refusal.
     """
     is_station_outage = (before | failed).issuperset(nodes.stations)
     if (after if is_station_outage else after | failed).issuperset(nodes.stations):
         raise UsageError("the drain would leave no station in service")
     is_lane_outage = not list_serving_lanes(records, before, failed)
-    if not list_serving_lanes(records, after, nodes.dead_satellites if is_lane_outage else failed):
+    if not list_serving_lanes(records, after, dead if is_lane_outage else failed):
         raise UsageError(
             "the drain would leave no lane in service; "
             "any other lane is drained, has lost satellites, or is closed for a rollout or a repair"
@@ -97,7 +99,7 @@ class Drains:
         deadline = time.monotonic() + request.timeout_s
         await self._update_record(lambda owners: owners | {owner: names.union(owners.get(owner, ()))})
         while names <= (record := (await self._read_record())[1]).names:
-            if not (obstacles := self._list_obstacles(record)):
+            if not (obstacles := self.list_obstacles("drain_revision", record.revision)):
                 return
             if time.monotonic() >= deadline:
                 raise TimeoutError(
@@ -154,10 +156,8 @@ class Drains:
             nodes.update(node for node in drainable if self._layout.node_hosts.get(node) == host)
         return frozenset(map(self._nodes.get_name, nodes)).union(request.nodes)
 
-    async def _check_remaining_service(
-        self, before: frozenset[int], after: frozenset[int], is_shutdown: bool
-    ) -> dict[str, bytes | None]:
-        """Take the drained nodes, and return the condition that no lane has changed since this check."""
+    async def read_lanes(self) -> tuple[Collection[LaneRecord], frozenset[int], dict[str, bytes | None]]:
+        """Return the records, the nodes that cannot serve, and the condition that no lane has changed."""
         keys = self._cluster.plans.keys
         result = await self._execute_transaction(Transaction(read_prefixes=(keys.prefix,)))
         records = keys.decode_records(verify_values(result.values)[0])
@@ -171,21 +171,34 @@ class Drains:
             )
             or self._cluster.local_host.faults.get_link_faults(node).is_isolated
         )
-        check_drain(records.values(), self._nodes, failed, before, after, is_shutdown)
-        return {keys.revisions_key: result.values.get(keys.revisions_key)}
+        return records.values(), failed, {keys.revisions_key: result.values.get(keys.revisions_key)}
 
-    def _list_obstacles(self, record: DrainRecord) -> list[str]:
-        """A station that is killed, or whose host is lost, has no streams."""
+    def list_obstacles(self, revision_field: str, revision: int) -> list[str]:
+        """Return why streams may depend on the nodes that a record drains.
+
+        revision_field names that record in a station's status. One that is killed or lost has no streams.
+        """
         statuses, obstacles = self._cluster.get_node_statuses(), []
         for station in self._nodes.stations:
             name, details = self._nodes.get_name(station), statuses[station].report.details
             if statuses[station].state in ("killed", "unreachable"):
                 continue
-            if details.get("drain_revision") != record.revision:
+            if details.get(revision_field) != revision:
                 obstacles.append(f"{name} has not read it from the store")
             elif count := details["draining_stream_count"]:
                 obstacles.append(f"{count} streams of {name} depend on drained nodes")
         return obstacles
+
+    async def _check_remaining_service(
+        self, before: frozenset[int], after: frozenset[int], is_shutdown: bool
+    ) -> dict[str, bytes | None]:
+        """Take the drained nodes, and return the condition that neither a lane nor the fleet has changed."""
+        values = (await self._execute_transaction(Transaction(read_prefixes=(FLEET_KEY,)))).values
+        fleet = decode_fleet_record(verify_values(values)[0].get(FLEET_KEY)).get_state(self._nodes)
+        records, failed, conditions = await self.read_lanes()
+        before, after = before | fleet.drained, after | fleet.drained
+        check_drain(records, self._nodes, failed, before, after, is_shutdown, fleet.dead)
+        return conditions | {FLEET_KEY: values.get(FLEET_KEY)}
 
     async def _execute_transaction(self, transaction: Transaction) -> TransactionResult:
         """Outlast the election that follows the stop of a host. Every write is conditional on the record."""

@@ -2,6 +2,8 @@
 
 import asyncio
 import socket
+from collections.abc import Iterator
+from contextlib import contextmanager
 from datetime import date
 from typing import Any, TypeVar
 
@@ -23,6 +25,7 @@ from orbitmesh.runtime.host.shared_timelines import TIMELINES_PER_STATION
 from orbitmesh.runtime.launcher.admin.cluster_metrics import ClusterCollector
 from orbitmesh.runtime.launcher.admin.drains import DrainRequest, Drains
 from orbitmesh.runtime.launcher.admin.explanation import explain_stream, parse_id_prefix
+from orbitmesh.runtime.launcher.admin.fleet import FleetChanges, FleetRequest
 from orbitmesh.runtime.launcher.admin.public_prefixes import create_prefix_router
 from orbitmesh.runtime.launcher.admin.service_report import measure_service
 from orbitmesh.runtime.launcher.admin.usage_report import create_usage_report
@@ -60,12 +63,23 @@ async def read_model(request: Request, model: type[Model]) -> Model:
         raise HTTPException(400, describe_validation_error(error, model)) from error
 
 
+@contextmanager
+def convert_store_errors() -> Iterator[None]:
+    """For a request that writes a record, and then waits for its effect."""
+    try:
+        yield
+    except StoreUnavailableError as error:
+        raise HTTPException(503, f"the store is unavailable: {error}") from error
+    except TimeoutError as error:
+        raise HTTPException(504, str(error)) from error
+
+
 def create_json_response(body: Any) -> Response:
     return Response(msgspec.json.encode(body), media_type="application/json")
 
 
 def create_admin_app(
-    cluster: Cluster, drains: Drains, rollouts: HostRollouts, api_key: str | None
+    cluster: Cluster, drains: Drains, fleet: FleetChanges, rollouts: HostRollouts, api_key: str | None
 ) -> FastAPI:
     app = FastAPI(openapi_url=None, dependencies=[Depends(check_request_origin)])
     scenario = cluster.deployment.scenario
@@ -139,15 +153,18 @@ def create_admin_app(
     async def handle_drains(request: Request) -> Response:
         if request.query_params:
             raise UsageError(f"the query {request.url.query!r:.80} selects nothing; send a JSON body")
-        try:
+        with convert_store_errors():
             if request.method != "GET":
                 change_drains = drains.drain_nodes if request.method == "POST" else drains.restore_nodes
                 await change_drains(await read_model(request, DrainRequest))
             return create_json_response({"nodes": await drains.list_names()})
-        except StoreUnavailableError as error:
-            raise HTTPException(503, f"the store is unavailable: {error}") from error
-        except TimeoutError as error:
-            raise HTTPException(504, str(error)) from error
+
+    @app.api_route("/fleet", methods=["GET", "POST"])
+    async def handle_fleet(request: Request) -> Response:
+        with convert_store_errors():
+            if request.method == "POST":
+                await fleet.change_fleet(await read_model(request, FleetRequest))
+            return create_json_response(await fleet.describe_fleet())
 
     @app.api_route("/deployments", methods=["GET", "POST", "DELETE"])
     async def handle_deployments(request: Request) -> Response:
@@ -182,13 +199,14 @@ def create_admin_app(
 async def serve_admin_api(
     cluster: Cluster,
     drains: Drains,
+    fleet: FleetChanges,
     rollouts: HostRollouts,
     listening_socket: socket.socket,
     api_key: str | None,
 ) -> None:
     """Serve until canceled."""
     await serve_app(
-        create_admin_app(cluster, drains, rollouts, api_key),
+        create_admin_app(cluster, drains, fleet, rollouts, api_key),
         listening_socket,
         limit_concurrency=MAX_CONNECTION_COUNT,
     )

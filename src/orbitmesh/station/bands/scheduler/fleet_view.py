@@ -119,6 +119,12 @@ class FleetView:
         self._is_stale = self._is_stale or bool(bands)
         return bands
 
+    def record_dead_satellites(self, satellites: frozenset[int]) -> None:
+        """Those of the other cells take effect with the next record_foreign_silences."""
+        owned = frozenset(filter(self._is_owned.item, satellites))
+        self._is_stale = self._is_stale or owned != self._dead_satellites
+        self._dead_satellites, self._foreign_dead_satellites = owned, satellites - owned
+
     def record_foreign_silences(self, satellites: frozenset[int]) -> None:
         """satellites are silent in the other cells. All other links outside the graph count as working."""
         if (satellites := satellites | self._foreign_dead_satellites) != self._foreign_silences:
@@ -151,7 +157,8 @@ class FleetView:
         pairs = {
             (key, other) for key, (_, report) in self._reports.items() for other in report.silent_neighbors
         }
-        return frozenset(other for key, other in pairs if (other, key) not in pairs and self._is_owned[other])
+        silent = {other for key, other in pairs if (other, key) not in pairs and self._is_owned[other]}
+        return frozenset(silent - self._dead_satellites)
 
     def get_silent(self) -> frozenset[int]:
         """Return the result of find_silent_satellites, without a new search if no report has arrived."""

@@ -143,6 +143,7 @@ class SchedulerHost:
             for station in self._context.nodes.stations:
                 self._network.send(station, CompleteListRequest(cell=self._cell))
             self._handle_new_leader(self._cell, environment.node_id)
+        self._scheduler.view.record_dead_satellites(self._directory.fleet.dead)
         self._scheduler.view.record_foreign_silences(foreign_silences)
         if now >= self._refresh_time + REFRESH_INTERVAL_S - HEARTBEAT_INTERVAL_S / 2:
             self._refresh_time = now
@@ -199,7 +200,7 @@ class SchedulerHost:
             del self._reporting_stations[station]
             scheduler.record_requirements(station, self._decoders[station].take_requirements(), now)
             yield
-        scheduler.record_drains(self._directory.drained_nodes)
+        scheduler.record_drains(self._directory.drained_nodes | self._directory.fleet.joining)
         review_s = REVIEW_INTERVAL_S / len(scheduler.view.bands)
         self._review_time = max(self._review_time, now - REVIEW_INTERVAL_S)
         while self._review_time + review_s <= now:
