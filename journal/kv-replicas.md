@@ -1,4 +1,62 @@
 # Remote KV replicas
 
-Every holder of a stream is in one band, so the loss of a band made its streams recompute all their rows.
-`service.kv_replica` keeps a second copy in another band. Its measurements are pending.
+## The problem
+
+Every holder of a stream was in one band. At 6d5362c, the loss of two bands under `chat` stalled 81 streams for over 10 s, and some for minutes (**real processes**),
+because they recomputed all their rows. The targets: 95% of those streams get a token within 10 s and all within 30 s, output stays above 80% in every 20 s,
+and plain `chat` costs under 3 ms more CPU per token.
+
+## Decisions
+
+Only the first row compares measured options, in a reviewer's **simulated** prototype. The others are reasoned or calculated.
+
+| Question | Chosen | Rejected, and why |
+| --- | --- | --- |
+| Copy first, or decode first | Decode on the replica: 75 of 76 streams within 10 s | A copy to a slot first: 22 of 40 |
+| The replica's run | Its own, so restarts and moves of the lane leave it alone | More holders of the lane's run, which every restart would open again |
+| Its row count | Learned at the failover, from the ordinary reply | A report every 2 s: one long route per token, for a number that only a failover needs |
+| Its lease | Renewed by the writes | The station's renewals, a fifth as many packets as the writes |
+| Memory | Outside the scheduler's budget. A satellite closes a replica for any other run | Counting it would leave no empty satellite for a long context |
+| The lane after a failover | Not among the band's lanes, until the stream has a slot | The search of base indexes has no solution with two lanes on one pair, so the band would offer no slots |
+| When to fail over | Wherever the stream would otherwise start a prefill | A rule for each cause: a report of the scheduler, a timeout, restarted holders, a resume elsewhere |
+| A short tail | Decoded again, in every recovery | A prefill first copies all other rows to its workers |
+| The next turn's replica | The previous one, whose pages are cached | In `chat`, a turn starts with 355 positions and adds 215, so copies would cost more than writes (calculated). Not measured alone |
+
+## Results
+
+`lumara` with 400 sessions of `chat`, a ramp of 80 s and seed 7, on **real processes** at `time_scale = 2` on 16 cores. Every token was verified. There is one run of each,
+and the cost is that of 40 s at the peak. The first tokens are of the requests from 50 to 110 s.
+
+| | Without replicas | With replicas |
+| --- | --- | --- |
+| ITL p50 / p99 / p99.9, ms | 521 / 562 / 685 | 522 / 564 / 724 |
+| First token p50 / p90 / p99, s | 4.6 / 12.7 / 34.9 | 4.8 / 12.8 / 35.7 |
+| CPU per token, ms | 27.1 | 27.0 |
+| Of that: satellites / stations / store | 21.4 / 4.6 / 0.94 | 21.8 / 4.2 / 0.83 |
+
+Replicas cannot make the store cheaper, so the host was about 10% faster in that run. Corrected by that, they cost about 2.8 ms, and otherwise nothing. One pair of runs cannot say more.
+A token adds two writes and two forwarded ones, so four wake-ups of an interpreter. Under 0.2% of the writes were dropped.
+
+The two busiest bands, killed for good:
+
+| Run | Streams | Within 10 s | Within 30 s | Longest gap | Lowest output in 20 s |
+| --- | --- | --- | --- | --- | --- |
+| A third of `lumara`, **simulated** | 15 | 100% | 100% | 3.7 s | 78% |
+| A third, **real processes** on a saturated host (lateness p99 90 ms) | 14 | 79% | 93% | Over 30 s | 65% |
+| `lumara`, **real processes**, before the first fix below | 47 | 79% | 100% | 20.4 s | 75% |
+
+## What failed
+
+- **One timeout ended a failover.** The launcher needs about 2.5 s to kill 132 processes, and routes crossed the region for a few seconds more. Nearly every stream failed over, yet 10 took
+  10 to 20 s, as a rebuild would. I inferred that their requests to the replica were lost; that run kept no timelines. A replica that is not reported as lost may now be silent for 4.5 s. The simulator kills a region in one instant, and did not show this.
+- **The scheduler dropped a replica just when it was needed,** because one of its satellites was lost with the lane. The last complete replica now stays a candidate while its rows are cached.
+- **Rows that returned after a pause were used only by luck.** The lane tried one copy for 3 s, and the replica's writes revealed the loss sooner. It now tries again when the holders return.
+- **The piece check raised a false alarm** in seed 0 once timings shifted. Shares that no step uses had filled its table.
+
+## Left to do
+
+- **Output.** A stream on a replica usually shares boards, and both it and the lane's streams then take 0.8 to 1.3 s per token. The move limit cleared about 1.4 streams per second. The scheduler's search of groups does not avoid those boards yet.
+- A congested station does not fail over, as it restarts nothing. That explains some of the saturated run.
+- After the loss, only a quarter to a half of the prefill operations were lent to the wait loop, instead of over 90%. The likely cause is that one prompt with `lost_layers` ends the loan of its whole stop.
+- A stream has no replica during its prefill, its first copy, and between a failover and its next copy.
+- A client of a paused station waits 5 s or more before it resumes, whatever the replica does.

@@ -211,9 +211,8 @@ class ServiceSettings(Section):
     """In bands, the maximum number of pieces in which a partial sum is exchanged."""
     mirror_count: int = Field(default=1, ge=0, le=3)
     """In bands, the satellites on each side of a pair that also hold its KV rows."""
-    kv_replica: bool = False
-    """In bands, keep each stream's KV rows in a second band too, where it continues if the first is lost.
-    Off until a full-size run has measured its CPU cost (journal/kv-replicas.md)."""
+    kv_replica: bool = True
+    """In bands, keep each stream's KV rows in a second band too, where it continues if the first is lost."""
     cell_size: PositiveInt = 1100
     """In bands, about this many satellites share a scheduler."""
     spare_price: NonNegativeFloat = 1.0
