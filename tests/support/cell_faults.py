@@ -15,7 +15,7 @@ from tests.support.fault_simulation import (
 )
 from tests.support.mesh_cluster import MeshCluster
 
-CELL_SIZES = (12, 20, 32)
+CELL_SIZES = (12, 18, 24)
 """With 6 to 10 planes of 8 satellites, these give 2 to 6 cells."""
 
 

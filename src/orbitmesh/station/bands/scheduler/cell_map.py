@@ -65,8 +65,9 @@ def divide_bands(
 ) -> list[tuple[range, range]]:
     """Return the bands and columns of each cell: nearly square, with about cell_size satellites."""
     cell_count = max(round(band_count * ring_count * column_count / cell_size), 1)
-    width = max(min(round(column_count / cell_size**0.5), cell_count, column_count // MIN_COLUMN_COUNT), 1)
-    height = max(min(round(cell_count / width), band_count // MIN_BAND_COUNT), 1)
+    square_width = min(max(round(column_count / cell_size**0.5), 1), cell_count)
+    height = max(min(round(cell_count / square_width), band_count // MIN_BAND_COUNT), 1)
+    width = max(min(round(cell_count / height), column_count // MIN_COLUMN_COUNT), 1)
     return list(product(_split_range(band_count, height), _split_range(column_count, width)))
 
 
