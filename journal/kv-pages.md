@@ -71,4 +71,4 @@ Sixteen cold users got their first tokens in 27 to 33 s, where one alone takes 2
 ## The price of a long context
 
 A stream's cost grows by e for each 2.6% above a reference time. A prefix of 1,500 tokens adds 11%, so every stream would cost about 75 times more than the price of a board or of a move assumes (calculated).
-The reference now follows the lowest decile of the contexts, which leaves it unchanged while that is under 300 tokens. Its effect under load was not measured by itself.
+The reference now follows the lowest decile of the contexts, once that reaches 600 tokens. Below, it stays at 300, so plain `chat` is priced as before. Its effect under load was not measured by itself.

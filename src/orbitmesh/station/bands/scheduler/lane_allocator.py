@@ -183,14 +183,15 @@ class LaneAllocator:
             self._update_holders(stream)
 
     def update_reference_time(self, context_lengths: list[int]) -> None:
-        """Price tokens against the lowest decile of the contexts, if that is above the typical length.
+        """Price tokens against the lowest decile of the contexts, if that is twice the typical length.
 
         A prefix that most streams share slows them all. Against a fixed time, each would be worth a third
         member and many moves, and prefill would get no boards.
         """
         model, lengths = self._cell.context.group_model, sorted(context_lengths) or [0]
         assert model is not None
-        length = max(lengths[len(lengths) // 10], TYPICAL_CONTEXT_LENGTH)
+        length = lengths[len(lengths) // 10]
+        length = length if length >= 2 * TYPICAL_CONTEXT_LENGTH else TYPICAL_CONTEXT_LENGTH
         self._pricings["reference_s"] = model.get_typical_token_time(context_length=length)
 
     def update_idle_board_cost(self, backlog_s: float, now: float) -> None:
