@@ -45,6 +45,16 @@ The two busiest bands, killed for good:
 | A third, **real processes** on a saturated host (lateness p99 90 ms) | 14 | 79% | 93% | Over 30 s | 65% |
 | `lumara`, **real processes**, before the first fix below | 47 | 79% | 100% | 20.4 s | 75% |
 
+**The 95% within 10 s and the 80% of output are missed.** The full-size run was not repeated after that fix.
+
+One of eight launchers, with `benchmarks/lost_host.py` on a third of `lumara` (**real processes**). The host had no station and no etcd member. Other work saturated the cores
+(lateness p99 180 ms), so this shows only that tokens stay right. **The targets are missed, and there is no run on quiet cores.**
+
+| Fault | Streams | Within 10 s | Within 30 s | Lowest output in 20 s |
+| --- | --- | --- | --- | --- |
+| Paused for 60 s | 11 | 36% | 64% | 10% |
+| Killed and replaced, 20 s later | 6 | 0% | 17% | 13% |
+
 ## What failed
 
 - **One timeout ended a failover.** The launcher needs about 2.5 s to kill 132 processes, and routes crossed the region for a few seconds more. Nearly every stream failed over, yet 10 took
@@ -58,5 +68,6 @@ The two busiest bands, killed for good:
 - **Output.** A stream on a replica usually shares boards, and both it and the lane's streams then take 0.8 to 1.3 s per token. The move limit cleared about 1.4 streams per second. The scheduler's search of groups does not avoid those boards yet.
 - A congested station does not fail over, as it restarts nothing. That explains some of the saturated run.
 - After the loss, only a quarter to a half of the prefill operations were lent to the wait loop, instead of over 90%. The likely cause is that one prompt with `lost_layers` ends the loan of its whole stop.
+- Most simulated tests run without replicas (`MeshCluster`). With them, `test_second_turn_hits_at_another_station_after_a_pause[bands]` fails, because it counts the replica's cached rows too.
 - A stream has no replica during its prefill, its first copy, and between a failover and its next copy.
 - A client of a paused station waits 5 s or more before it resumes, whatever the replica does.
