@@ -60,7 +60,7 @@ Mirrors now keep a context whose copy takes over 2 s, which doubles the attentio
 | --- | --- | --- | --- | --- | --- |
 | First token, seeds 1 and 2, s | 4.4, 4.5 | 4.9, 4.7 | 4.9, 4.8 | 6.1, 6.0 | 9.0, 8.9 |
 
-The last case had three holders per ring in seed 2, because its lane had just slid. If the holders have no free slot or no link, the lane still waits for the whole copy.
+With the later changes, seed 3 gave 3.6, 4.6, 4.6, 5.7 and 7.1 s. The last case had three holders per ring in seed 2, because its lane had just slid. If the holders have no free slot or no link, the lane still waits for the whole copy.
 
 ## Computing a prefix once
 
@@ -72,3 +72,17 @@ Sixteen cold users got their first tokens in 27 to 33 s, where one alone takes 2
 
 A stream's cost grows by e for each 2.6% above a reference time. A prefix of 1,500 tokens adds 11%, so every stream would cost about 75 times more than the price of a board or of a move assumes (calculated).
 The reference now follows the lowest decile of the contexts, once that reaches 600 tokens. Below, it stays at 300, so plain `chat` is priced as before. Its effect under load was not measured by itself.
+
+## On real processes
+
+All runs, on 16 cores of a shared host. Each was host-limited, and no token was wrong. I first ran three clusters at once to save time, which was a mistake: their starts and ends stalled each other.
+
+| Workload | Other clusters | First tokens, s | Lateness p99, ms |
+| --- | --- | --- | --- |
+| `shared-prompt`, seed 1 | None | 5.5 to 11.8, median 11.3 | 13 |
+| The same | Two | 21.6 to 36.0 | 447 |
+| The same, seed 2 | Up to two | 5.0 to 19.9 | 158 |
+| `next-turn` | Up to two | 5.2, in one turn that later had a gap of 4.2 s. The first prompt needed a resume | 447 |
+| `chat-public-prefix` | None | [Overloaded](bugs/public-prefix-overloads-host.md) | 254 |
+
+Plain `chat` was not run.
