@@ -23,7 +23,6 @@ FIELDS_WITHOUT_EFFECT = {
     "prompt_cache_retention": "24h",
     "request_id": "request",
     "safety_identifier": "user",
-    "service_tier": "flex",
     "session_id": "session",
     "spaces_between_special_tokens": False,
     "store": True,

@@ -22,7 +22,7 @@ PATH = "/v1/responses"
 BODY = {"model": "any", "input": "Hello", "tools": [{"type": "function", **WEATHER_FUNCTION}]}
 REPLY_TEXT = "One moment." + CALL_FORMATS["hermes"].render_calls(CALLS)
 FIELDS_WITHOUT_EFFECT = {
-    *("access_programs", "background_options", "image", "max_tool_calls", "prompt_cache_key", "service_tier"),
+    *("access_programs", "background_options", "image", "max_tool_calls", "prompt_cache_key"),
     *(
         "prompt_cache_options",
         "prompt_cache_retention",
@@ -42,6 +42,7 @@ def set_reply_text(station):
 def test_every_openai_field_is_classified():
     known_fields = {*responses_request.ResponsesBody.__struct_fields__, *responses_request.NEUTRAL_VALUES}
     known_fields |= {*schemas.CHAT_NEUTRAL_VALUES, *FIELDS_WITHOUT_EFFECT, "model", "stream_options"}
+    known_fields.add("service_tier")  # GenerationBody reads it.
     assert set(response_create_params.ResponseCreateParamsBase.__annotations__) <= known_fields
 
 

@@ -120,6 +120,7 @@ def test_options_of_version_1_are_still_read(station, client):
     (stream,) = station.saved_streams.values()
     options = {"version": 1, "is_chat": True, "created": completion["created"], "include_usage": False}
     stream.request = msgspec.structs.replace(stream.request, options=msgspec.json.encode(options))
+    del completion["service_tier"]  # Version 1 sent none.
     assert client.get(f"{CHAT_PATH}/{completion['id']}").json() == completion
 
 

@@ -3,6 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
+from orbitmesh.protocol.tiers import FLEX_TIER, PRIORITY_TIER
 from orbitmesh.station.bands.prefill.scheduler import LAYOUT_INTERVAL_S
 from orbitmesh.station.bands.scheduler import backlog
 from orbitmesh.station.bands.scheduler.backlog import (
@@ -11,6 +12,7 @@ from orbitmesh.station.bands.scheduler.backlog import (
     MIN_PROMPT_LIMIT,
     PROMPTS_PER_PIPELINE,
     SHORT_POSITION_COUNT,
+    TIER_LIMIT_SHARE,
     Backlog,
     WaitingWork,
 )
@@ -58,6 +60,19 @@ def test_offer_shrinks_until_short_prompts_close_their_key_and_reopens_at_once(d
     assert idle.load < loaded.load < 1 < full.load
     assert full.backlogged_scopes == ("key",) and full.free_slot_count > 0
     assert not drained.backlogged_scopes
+
+
+def test_tiers_pass_the_prompt_limit_only_by_their_shares(driver):
+    share, prompts = int(TIER_LIMIT_SHARE * MIN_PROMPT_LIMIT), []
+    for first_key, tier, count in [
+        (0, FLEX_TIER, share),
+        (100, 0, MIN_PROMPT_LIMIT),
+        (200, PRIORITY_TIER, share),
+    ]:
+        prompts += [replace(item, tier=tier) for item in create_prompts(range(first_key, first_key + 40), 5)]
+        keys = place_prompts(driver, prompts)
+        assert [key for key in keys if key >= first_key] == list(range(first_key, first_key + count))
+        prompts = [item for item in prompts if item.key in keys]
 
 
 def test_burst_is_admitted_only_up_to_the_limit_and_the_rest_in_order_of_arrival(driver):

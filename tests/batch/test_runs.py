@@ -7,6 +7,7 @@ from orbitmesh.api.batch import limits, run
 from orbitmesh.api.batch.records import CONTENT_PREFIX, PAGE_BYTES, PREFIX, BatchRecord
 from orbitmesh.protocol.checksums import add_checksum
 from orbitmesh.protocol.transactions import Transaction
+from orbitmesh.station.admission.tier_preemption import PREEMPTED_ERROR
 from orbitmesh.station.streams.records import decode_struct
 from tests.support.batches import (
     COMPLETIONS_URL,
@@ -90,6 +91,24 @@ def test_chunks_of_an_interrupted_save_are_not_part_of_the_results(stations, cli
     call_in_loop(stations[0], stations[0].cluster.store.execute, [Transaction(writes=writes)])
     stations[1].unavailable_reason = None
     assert list_custom_ids(client, wait_for_end(client, batch.id)) == list(range(line_count))
+
+
+def test_preempted_lines_continue_and_appear_once(stations, client):
+    stations[1].unavailable_reason = "the test disabled the station"
+    stations[0].max_running_count = 4
+    batch, generations = submit_batch(client, encode_lines(LINE_COUNT, BODY)), stations[0].generations
+    preempted = []
+
+    def preempt_generation():
+        for generation in [item for item in generations if not item.is_stopped and item.token_count > 1][:1]:
+            generation.fail(PREEMPTED_ERROR)
+            preempted.append(generation)
+        return len(preempted) >= 5
+
+    wait_until(lambda: call_in_loop(stations[0], preempt_generation), interval_s=0.001)
+    batch = wait_for_end(client, batch.id)
+    assert (batch.error_file_id, list_custom_ids(client, batch)) == (None, list(range(LINE_COUNT)))
+    assert count_saved_tokens(stations) == batch.usage.output_tokens == 20 * LINE_COUNT
 
 
 def test_refusals_are_retried(stations, client):

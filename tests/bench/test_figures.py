@@ -43,6 +43,16 @@ def test_on_time_share_follows_the_deadlines(tiny_model, times_s, changes, expec
     assert compute_figures(history, {0})["on_time_share"] == 0
 
 
+def test_each_tier_has_its_own_figures(tiny_model):
+    requests = [create_request(tiny_model, [1, 2]), create_request(tiny_model, [4, 7, 10], 1)]
+    requests[1].service_tier = "flex"
+    tiers = compute_figures(create_test_history(tiny_model, requests), set())["tiers"]
+    figures = {
+        name: (tier["time_to_first_token_ms"]["p50"], tier["itl_ms"]["p99"]) for name, tier in tiers.items()
+    }
+    assert figures == {"default": (1000, 1000), "flex": (4000, 3000)}
+
+
 def test_worst_minute_and_resume_gaps_locate_a_fault(tiny_model):
     requests = [
         create_request(tiny_model, list(range(1, 120))),
@@ -139,7 +149,7 @@ def test_results_compare_placements_in_a_self_contained_page(tiny_model, tmp_pat
 @pytest.mark.parametrize(
     ("modify_text", "message"),
     [
-        (lambda text: text.replace('"version":4', '"version":5'), "version = 5"),
+        (lambda text: text.replace('"version":5', '"version":6'), "version = 6"),
         (lambda text: text.splitlines()[0], "footer record is missing"),
         (lambda text: text[:-20], "truncated"),
         (lambda text: text.replace('"epochs":[1,1]', '"epochs":[1]'), "2 tokens and 1 epochs"),

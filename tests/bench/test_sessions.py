@@ -129,6 +129,20 @@ def test_surge_sessions_send_only_within_their_interval(tiny_model):
     assert Counter(connection.time_s // 10 for connection in connections) == {0: 20, 1: 80, 2: 20}
 
 
+def test_tier_sessions_are_added_with_their_own_turns(tiny_model):
+    tiers = [{"service_tier": "flex", "sessions": 3, "turns": {"output_tokens": {"mean": 2}}}]
+    alone, mixed = (
+        [
+            item.request
+            for item in run_sessions(tiny_model, serve_reply, sessions=2, duration_s=1, tiers=added)
+        ]
+        for added in ([], tiers)
+    )
+    assert [request.max_tokens for request in mixed if request.service_tier == "flex"] == [2, 2, 2]
+    expected = [request.messages for request in alone]
+    assert [request.messages for request in mixed if request.service_tier == "default"] == expected
+
+
 def test_workload_has_its_own_context_limit(tiny_model):
     connections = run_sessions(tiny_model, serve_reply, sessions=50, duration_s=5, context_limit=100)
     requests = [connection.request for connection in connections]

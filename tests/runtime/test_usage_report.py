@@ -16,4 +16,4 @@ def test_report_survives_a_timeout_of_the_first_etcd_member():
         return store.execute(transactions)
 
     report = asyncio.run(create_usage_report(SimpleNamespace(execute=execute), date.min, date.max))
-    assert report == {"keys": []}
+    assert report == {"keys": [], "tiers": []}

@@ -2,6 +2,7 @@
 
 from collections import Counter
 from dataclasses import dataclass
+from random import Random
 from types import SimpleNamespace
 
 import pytest
@@ -54,7 +55,9 @@ class SlotMesh:
         self.generations, self.messages = [], []
         self.delivered_count = 0
         self.may_preempt = True
-        self.environments = [SimpleNamespace(node_id=node_id, now=0.0) for node_id in range(3)]
+        self.environments = [
+            SimpleNamespace(node_id=node_id, now=0.0, random=Random(node_id)) for node_id in range(3)
+        ]
         self.networks = [FakeNetwork(self, node_id) for node_id in range(3)]
         self.queues = [
             AdmissionQueue(

@@ -4,14 +4,15 @@ import asyncio
 from datetime import date, timedelta
 from types import SimpleNamespace
 
+import msgspec
 import pytest
 
 from orbitmesh.protocol.accounts import Account
-from orbitmesh.protocol.checksums import DamagedValueError
+from orbitmesh.protocol.checksums import DamagedValueError, add_checksum
 from orbitmesh.protocol.transactions import Transaction
 from orbitmesh.runtime.launcher.admin.usage_report import create_usage_report
 from orbitmesh.station.streams.usage_ledger import SETTLEMENT_BATCH_SIZE
-from orbitmesh.station.streams.usage_records import DAYS_PREFIX, get_utc_day
+from orbitmesh.station.streams.usage_records import DAYS_PREFIX, PENDING_PREFIX, get_utc_day
 from tests.support.stream_cluster import FakeStation, StreamCluster, create_request
 
 ACCOUNTS = {"a": Account("ship", tokens_per_day=50), "b": Account("ship-2")}
@@ -23,11 +24,15 @@ def start_station(cluster):
     return station
 
 
-def read_usage(cluster, first_day=date.min, last_day=date.max):
+def read_report(cluster, first_day=date.min, last_day=date.max):
     async def execute(transactions):
         return cluster.store.execute(transactions)
 
-    keys = asyncio.run(create_usage_report(SimpleNamespace(execute=execute), first_day, last_day))["keys"]
+    return asyncio.run(create_usage_report(SimpleNamespace(execute=execute), first_day, last_day))
+
+
+def read_usage(cluster, first_day=date.min, last_day=date.max):
+    keys = read_report(cluster, first_day, last_day)["keys"]
     return {key["name"]: (key["requests"], key["prompt_tokens"], key["completion_tokens"]) for key in keys}
 
 
@@ -62,6 +67,31 @@ def test_each_token_counts_once_across_crashes_races_and_unknown_outcomes(seed):
     assert read_usage(cluster) == expected
     cluster.run_for(300)
     assert (cluster.read_stream_keys(), read_usage(cluster)) == ([], expected)
+
+
+def test_tiers_have_their_own_totals_and_share_the_daily_limit():
+    cluster = StreamCluster()
+    station = start_station(cluster)
+    for token_count, tier in enumerate(["default", "flex", "priority"] * 2, 1):
+        station.create_stream(create_request(token_count, scope="a", service_tier=tier))
+        cluster.run_for(15)
+    cluster.run_for(15)
+    rows = read_report(cluster)["tiers"]
+    assert {row["service_tier"]: row["completion_tokens"] for row in rows} == {
+        "default": 5,
+        "flex": 7,
+        "priority": 9,
+    }
+    assert read_usage(cluster) == {"ship": (6, 18, 21)}
+    assert station.accounts.daily_token_counts == {"ship": 39}
+
+
+def test_pending_usage_of_earlier_releases_counts_at_the_default_tier():
+    cluster, key = StreamCluster(), PENDING_PREFIX + 32 * "0"
+    value = add_checksum(key, msgspec.msgpack.encode(["ship", 1_800_000_000, [1, 3, 0, 5]]))
+    cluster.store.execute([Transaction(writes={key: value})])
+    (row,) = read_report(cluster)["tiers"]
+    assert (row["name"], row["service_tier"], row["completion_tokens"]) == ("ship", "default", 5)
 
 
 def test_retention_waits_for_the_settlement_of_an_expired_stream(monkeypatch):

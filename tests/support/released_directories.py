@@ -38,7 +38,9 @@ def check_released_streams(cluster, directory):
     """Assert that cluster has the usage and every stream of the archive in directory, and continues one."""
     expected = json.loads((directory / "streams.json").read_bytes())
     if "usage" in expected:
-        assert httpx.get(f"{cluster.admin_url}/usage", timeout=60).json() == expected["usage"]
+        tiers = [key | {"service_tier": "default"} for key in expected["usage"]["keys"]]
+        report = httpx.get(f"{cluster.admin_url}/usage", timeout=60).json()
+        assert report == expected["usage"] | {"tiers": tiers}
     url = f"{cluster.station_urls[0]}/v1/completions"
     for name, stream in expected["streams"].items():
         resume = httpx.get(f"{url}/{stream['id']}?stream=true", timeout=60)

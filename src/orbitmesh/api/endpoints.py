@@ -78,6 +78,8 @@ class Endpoints:
 
     async def create_completion(self, request: Request) -> Response:
         origin = get_origin(request)
+        account = self._station.accounts.get_limits(origin.scope)
+        origin = origin._replace(allows_priority=account.allow_priority)
         async with self.receive_body(request) as (body, deadline):
             generation, slot = await self.parse_generation(_get_endpoint(request), body, origin, deadline)
         return self._add_result_events(

@@ -27,7 +27,7 @@ class ApiError(Exception):
         if self.status >= 500:
             error_type = "server_error"
         else:
-            types = {401: "authentication_error", 429: "rate_limit_error"}
+            types = {401: "authentication_error", 403: "permission_error", 429: "rate_limit_error"}
             error_type = types.get(self.status, "invalid_request_error")
         return {
             "error": {"message": str(self), "type": error_type, "param": self.parameter, "code": self.code}

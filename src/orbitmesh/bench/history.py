@@ -14,11 +14,13 @@ from orbitmesh.client.resumption import EndingKind, Outcome
 from orbitmesh.errors import UsageError
 from orbitmesh.model.sampling_options import GREEDY, SamplingOptions
 from orbitmesh.placement.plan import LanePlan
+from orbitmesh.protocol.tiers import ServiceTier
 from orbitmesh.scenario.settings import Scenario
 
-HISTORY_VERSION = 4
-"""Version 3 lacks fingerprints and rollouts, and version 2 also sampling and log probabilities. Version 1
-also lacks the other fields that have a default of None or empty, and arithmetic_version."""
+HISTORY_VERSION = 5
+"""Version 4 lacks service tiers, version 3 also fingerprints and rollouts, and version 2 also sampling and
+log probabilities. Version 1 also lacks arithmetic_version, and the other fields with a default of None or
+empty."""
 
 
 class Header(msgspec.Struct, tag="header", kw_only=True):
@@ -55,6 +57,7 @@ class RequestRecord(msgspec.Struct, tag="request", kw_only=True):
     prompt_token_ids: tuple[int, ...]
     max_tokens: int | None
     sampling: SamplingOptions = GREEDY
+    service_tier: ServiceTier = "default"
     known_token_count: int | None = None
     """After an absence, the leading prompt tokens whose KV rows the previous turn has computed."""
     cached_token_count: int | None = None

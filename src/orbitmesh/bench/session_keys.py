@@ -17,6 +17,7 @@ def create_key_file(key_count: int) -> Iterator[Path]:
     with tempfile.NamedTemporaryFile("w", prefix="orbitmesh-", suffix=".toml") as file:
         for index in range(key_count):
             file.write(f'[[keys]]\nname = "bench-{index}"\nkey = "{secrets.token_hex(16)}"\n')
+            file.write("allow_priority = true\n")
         file.flush()
         yield Path(file.name)
 

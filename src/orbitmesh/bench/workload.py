@@ -14,6 +14,7 @@ from orbitmesh.errors import UsageError
 from orbitmesh.model.grammar.grammar import create_json_grammar
 from orbitmesh.model.sampling_options import SamplingOptions
 from orbitmesh.model.text.vocabulary import create_prompt
+from orbitmesh.protocol.tiers import ServiceTier
 from orbitmesh.runtime.host.api_keys import MAX_KEY_COUNT
 from orbitmesh.validation import describe_validation_error, read_toml_file
 
@@ -101,6 +102,15 @@ class Surge(Section):
         return self
 
 
+class TierSessions(Section):
+    """Additional sessions of one service tier, which start over the workload's ramp_s."""
+
+    service_tier: ServiceTier
+    sessions: int = Field(ge=1, le=100_000)
+    turns: Turns | None = None
+    """The default is the workload's."""
+
+
 class ScheduledFault(Section):
     at_s: float = Field(ge=0)
     action: Literal["kill", "pause", "wipe", "isolate", "cut"]
@@ -163,6 +173,7 @@ class Workload(Section):
     arrivals: tuple[Arrival, ...] = ()
     """If not empty, these requests are sent once each, instead of those of the sessions and surges."""
     surges: tuple[Surge, ...] = ()
+    tiers: tuple[TierSessions, ...] = ()
     faults: tuple[ScheduledFault, ...] = ()
     rollouts: tuple[ScheduledRollout, ...] = ()
 

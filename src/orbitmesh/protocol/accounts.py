@@ -9,9 +9,10 @@ class Account(msgspec.Struct, frozen=True, array_like=True):
     weight: float = 1.0
     max_streams: int | None = None
     tokens_per_day: int | None = None
+    allow_priority: bool = False
 
 
-DEFAULT_ACCOUNT = Account("default")
+DEFAULT_ACCOUNT = Account("default", allow_priority=True)
 
 
 class AccountTable:

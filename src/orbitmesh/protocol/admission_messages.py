@@ -1,6 +1,7 @@
-"""The messages with which stations share the mesh's capacity between API keys."""
+"""The messages with which stations share the mesh's capacity between API keys and service tiers."""
 
 from orbitmesh.protocol.message import Message
+from orbitmesh.protocol.tiers import DEFAULT_TIER
 
 
 class KeyUsage(Message):
@@ -19,6 +20,26 @@ class PreemptionRequest(Message):
     station: int
     observed_count: int
     """Nothing is ended if station has fewer placed generations of scope, so a duplicate has no effect."""
+    tier: int = DEFAULT_TIER
+    """That of the waiting request. Higher tiers are neither ended nor deferred."""
+
+
+class CandidateRequest(Message):
+    """The sender has a priority request, and so needs the PreemptionCandidates of the default tier too."""
+
+
+class PreemptionCandidates(Message):
+    """The (tier, seconds since admission) of the generations that the sender would end first."""
+
+    ages: list[tuple[int, float]]
+
+
+class SeatRequest(Message):
+    """Makes station end one generation of a lower tier than tier, and every station defer those tiers."""
+
+    station: int
+    tier: int
+    request_id: int
 
 
 class LimitedScopes(Message):
@@ -31,4 +52,12 @@ class CapacityShortage(Message):
     """A request at the sender waits for capacity."""
 
 
-AdmissionMessage = KeyUsage | PreemptionRequest | LimitedScopes | CapacityShortage
+AdmissionMessage = (
+    KeyUsage
+    | PreemptionRequest
+    | CandidateRequest
+    | PreemptionCandidates
+    | SeatRequest
+    | LimitedScopes
+    | CapacityShortage
+)

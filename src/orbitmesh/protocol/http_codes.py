@@ -21,6 +21,7 @@ STATUS_BY_CODE = {
     "batch_expired": 400,
     "invalid_api_key": 401,
     "insufficient_quota": 402,
+    "priority_not_allowed": 403,
     "unknown_url": 404,
     "model_not_found": 404,
     "stream_not_found": 404,

@@ -7,6 +7,7 @@ from orbitmesh.protocol.kv_messages import RowSource
 from orbitmesh.protocol.message import LazyMessage, Message
 from orbitmesh.protocol.run_messages import RunSampling
 from orbitmesh.protocol.streams import TraceEntry
+from orbitmesh.protocol.tiers import DEFAULT_TIER
 from orbitmesh.scenario.costs import CostModel
 
 
@@ -52,6 +53,7 @@ class OpenRun(LazyMessage):
     sampling: RunSampling | None = None
     model: str = FIRST_MODEL
     public_row_count: int = 0
+    tier: int = DEFAULT_TIER
 
 
 class BackupRequest(LazyMessage):
@@ -178,10 +180,11 @@ class ExpertReply(Message):
 class LaneLoads(Message):
     """What one station has put on each lane.
 
-    Each item is (lane, streams, prefill-only streams, prefill positions, reserved rows).
+    Each item is (lane, streams, prefill-only streams, prefill positions, reserved rows, prefill positions
+    without the flex tier, those of the priority tier).
     """
 
-    loads: list[tuple[int, int, int, int, int]]
+    loads: list[tuple[int, int, int, int, int, int, int]]
     prefill_scopes: tuple[str, ...] = ()
     """The scopes to which the prefill positions belong."""
 

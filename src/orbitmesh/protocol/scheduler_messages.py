@@ -9,6 +9,7 @@ from orbitmesh.protocol.decode_messages import Group, Lane
 from orbitmesh.protocol.kv_messages import count_reserved_rows
 from orbitmesh.protocol.message import Message
 from orbitmesh.protocol.prefill_messages import Workers
+from orbitmesh.protocol.tiers import DEFAULT_TIER
 
 SEGMENT_ROW_COUNT = 128
 """The unit in which the scheduler knows of shared pages."""
@@ -74,6 +75,7 @@ class StreamRequirements(msgspec.Struct, array_like=True, gc=False):
     """Of the prompt's prefixes, one for each SEGMENT_ROW_COUNT rows."""
     source_holders: tuple[int, ...] = ()
     """Until the stream has rows of its own, the satellites that hold its cached prefix in a whole ring."""
+    tier: int = DEFAULT_TIER
 
     @property
     def reserved_count(self) -> int:
@@ -121,6 +123,8 @@ class Placements(Message):
     """Those of lost_satellites that a neighbor reports as silent."""
     stranded_keys: tuple[int, ...] = ()
     """The streams that need a slot or another one, and for which the cell has none."""
+    unseated_keys: tuple[int, ...] = ()
+    """The station's priority streams for which the last pass found no slot."""
 
 
 SchedulerMessage = StationRequirements | CompleteListRequest | Placements

@@ -7,9 +7,9 @@ import msgspec
 
 from orbitmesh.model.checkpoint.identity import FIRST_MODEL
 from orbitmesh.model.sampling_options import GREEDY, SamplingOptions, TokenLogprobs
+from orbitmesh.protocol.tiers import TIER_BY_NAME, ServiceTier
 
 FinishReason = Literal["stop", "length", "cancelled"]
-ServiceTier = Literal["default", "flex"]
 
 
 class TraceEntry(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -82,13 +82,16 @@ class StreamRequest(msgspec.Struct, frozen=True, kw_only=True):
     was_admitted: bool = False
     """Set for each generation that continues a saved stream."""
     service_tier: ServiceTier = "default"
-    """A flex stream starts or continues only on capacity that no other request needs."""
     retained_until: int = 0
     """The stream's retention period starts no earlier than this wall time, until it is released."""
 
     def has_body(self, body_digest: str) -> bool:
         """Earlier releases saved only the part of a digest before the colon."""
         return self.body_digest in (body_digest, body_digest.partition(":")[0])
+
+    @property
+    def tier(self) -> int:
+        return TIER_BY_NAME[self.service_tier]
 
     @property
     def cache_scope(self) -> str:

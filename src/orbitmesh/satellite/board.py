@@ -66,8 +66,8 @@ class BoardScheduler:
     def has_prefill(self) -> bool:
         return bool(self._pending)
 
-    def get_next_tag(self, previous_tag: float, position_count: int) -> float:
-        return max(previous_tag, self._virtual_time) + position_count
+    def get_next_tag(self, previous_tag: float, cost: float) -> float:
+        return max(previous_tag, self._virtual_time) + cost
 
     def submit(
         self, duration: float, priority: float, callback: Callable[..., None], *arguments: Any

@@ -46,6 +46,8 @@ class GenerationBase(ABC):
         """The prompt's rows that other streams have cached. Any further reused rows are the stream's own."""
         self.blocking_scopes: frozenset[str] = frozenset()
         """The scopes that used prefill time at its last failed admission, unless its own was among them."""
+        self.has_taken_seat = False
+        """A generation of a lower tier was ended for it, so it needs no free slot on fixed lanes."""
         self.needs_admission = False
         """The capacity with which it was admitted is gone before its first token."""
         self.requeue_time = math.inf

@@ -11,6 +11,7 @@ from orbitmesh.protocol.accounts import AccountTable
 from orbitmesh.protocol.context import NodeContext
 from orbitmesh.protocol.environment import Environment
 from orbitmesh.protocol.streams import GenerationListener, StreamError, StreamRequest
+from orbitmesh.protocol.tiers import PRIORITY_TIER
 from orbitmesh.routing.network import Network
 from orbitmesh.station.admission.congestion_window import CongestionWindow
 from orbitmesh.station.admission.model_chooser import ModelChooser
@@ -210,10 +211,7 @@ class Generator:
             generation.fail(NO_LINK)
             return True
         if not (
-            backend
-            and self.is_ready
-            and self._window.has_room(len(self._running))
-            and backend.try_start(generation)
+            backend and self.is_ready and self._has_window_room(generation) and backend.try_start(generation)
         ):
             return False
         if not generation.has_output:
@@ -223,10 +221,16 @@ class Generator:
         self._running.append(generation)
         return True
 
+    def _has_window_room(self, generation: GenerationBase) -> bool:
+        """Only other priority generations count against a priority one."""
+        if generation.request.tier == PRIORITY_TIER:
+            return self._window.has_room(sum(item.request.tier == PRIORITY_TIER for item in self._running))
+        return self._window.has_room(len(self._running))
+
     def _lacks_capacity(self, generation: GenerationBase) -> bool:
         if self._backend and self._backend.is_full(generation):
             return True
-        is_window_full = not (self._window.is_congested or self._window.has_room(len(self._running)))
+        is_window_full = not (self._window.is_congested or self._has_window_room(generation))
         return is_window_full and generation not in self._running
 
     def _get_load(self) -> float:
@@ -238,7 +242,7 @@ class Generator:
             generation.fail(
                 StreamError("no_lane_available", "This station has no plan or no link to a satellite.")
             )
-        elif self._window.has_room(len(self._running)):
+        elif self._has_window_room(generation):
             generation.fail(StreamError("overloaded", "Every lane is at capacity. Retry later."))
         else:
             generation.fail(StreamError("overloaded", HOST_OVERLOAD_MESSAGE))

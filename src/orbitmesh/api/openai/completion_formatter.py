@@ -47,6 +47,7 @@ class CompletionFormatter(Formatter):
             "created": options.created,
             "model": model.name,
             "system_fingerprint": model.fingerprint,
+            **self._tier_fields,
         }
 
     @property

@@ -31,7 +31,7 @@ DONE_EVENT = b"data: [DONE]\n\n"
 class ResponseOptions(msgspec.Struct, frozen=True, kw_only=True):
     """Saved with the request, so that a resume at any station gives the same chunks."""
 
-    version: int = 4
+    version: int = 5
     is_chat: bool = True
     created: int = 0
     include_usage: bool = False
@@ -107,6 +107,8 @@ class Formatter(ABC):
         self._request = request
         self._options = options
         self._model = model
+        self._tier_fields = {"service_tier": request.service_tier} if options.version >= 5 else {}
+        """A stream of an earlier version replays the bytes that it was sent with."""
         self._markers = [
             model.tokenizer.get_token_bytes(token_id).decode() for token_id in request.kept_token_ids
         ]

@@ -20,6 +20,7 @@ from orbitmesh.errors import UsageError
 from orbitmesh.model.sampling_options import MAX_PROMPT_LOGPROB_COUNT, SamplingOptions
 from orbitmesh.model.text.tokenizer import Tokenizer
 from orbitmesh.protocol.streams import StreamRequest
+from orbitmesh.protocol.tiers import ServiceTier
 
 DEFAULT_COMPLETION_TOKENS = 16
 
@@ -27,6 +28,7 @@ DEFAULT_COMPLETION_TOKENS = 16
 class Origin(NamedTuple):
     scope: str
     idempotency_key: str | None
+    allows_priority: bool = True
 
 
 class Generation(NamedTuple):
@@ -101,6 +103,7 @@ class RequestParser:
             is_batch = isinstance(body.prompt, list) and body.prompt and not isinstance(body.prompt[0], int)
             prompts = list(body.prompt) if is_batch else [body.prompt]
         _check_choice_count(body, len(prompts))
+        service_tier = _resolve_service_tier(body, origin)
         sampling = create_sampling_options(body, self._vocabulary_size)
         constraints = choose_constraints(body, self._tokenizer, prompts[0])
         grammar = next(reversed(constraints.grammars.values()), "")
@@ -127,6 +130,7 @@ class RequestParser:
                     replace(
                         request,
                         scope=origin.scope,
+                        service_tier=service_tier,
                         idempotency_key=key,
                         body_digest=body_digest,
                         choice_index=len(requests),
@@ -253,6 +257,15 @@ def _compute_digest(endpoint: bool | str, fields: dict[str, Any]) -> str:
     if ordered_values := [fields[name] for name in ("tools", "response_format", "text") if name in fields]:
         parts.append(msgspec.json.encode(ordered_values))
     return ":".join(hashlib.sha256(part).hexdigest() for part in parts)
+
+
+def _resolve_service_tier(body: schemas.GenerationBody, origin: Origin) -> ServiceTier:
+    if body.service_tier not in ("priority", "fast"):  # OpenAI has both names for one tier.
+        return "flex" if body.service_tier == "flex" else "default"
+    if not origin.allows_priority:
+        message = f"service_tier={body.service_tier!r} needs allow_priority = true on this API key; omit it."
+        raise ApiError("priority_not_allowed", message, "service_tier")
+    return "priority"
 
 
 def _check_choice_count(body: schemas.GenerationBody, prompt_count: int) -> None:

@@ -208,6 +208,7 @@ class ResponsesFormatter(Formatter):
             "created_at": self._options.created,
             "model": self._model.name,
             "system_fingerprint": self._model.fingerprint,
+            **self._tier_fields,
             "status": status,
             "error": None,
             "incomplete_details": None,

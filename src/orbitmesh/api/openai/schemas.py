@@ -10,6 +10,7 @@ from orbitmesh.api import limits
 from orbitmesh.api.errors import ApiError
 from orbitmesh.api.http.bodies import decode_object
 from orbitmesh.model.sampling_options import MAX_LOGIT_BIAS_COUNT, MAX_TOP_LOGPROB_COUNT
+from orbitmesh.protocol.tiers import ServiceTier
 
 PositiveInteger = Annotated[int, Meta(ge=1)]
 Probability = Annotated[float, Meta(ge=0, le=1)]
@@ -229,6 +230,7 @@ class GenerationBody(PromptOptions, kw_only=True):
     separate_reasoning: bool = True
     include_reasoning: bool = True
     cache_salt: str = ""
+    service_tier: ServiceTier | Literal["auto", "scale", "fast"] = "default"
     model: str = ""
     response_format: ResponseFormat | None = None
     temperature: float = 0.0

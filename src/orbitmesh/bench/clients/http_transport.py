@@ -98,6 +98,7 @@ class HttpTransport(HttpStations):
             "max_tokens": request.max_tokens,
             "ignore_eos": request.ignore_eos,
             "stream": True,
+            "service_tier": request.service_tier,
             "stream_options": {"include_usage": True},
             "return_token_ids": True,
             "separate_reasoning": False,  # The text is checked against the token ids.

@@ -13,8 +13,9 @@ from orbitmesh.bench.clients.conversation import Conversation, SystemPrompt, dra
 from orbitmesh.bench.clients.stream_client import StreamClient
 from orbitmesh.bench.clients.transport import ChatRequest, Transport
 from orbitmesh.bench.history import Record
-from orbitmesh.bench.workload import Workload
+from orbitmesh.bench.workload import TierSessions, Workload
 from orbitmesh.model.text.tokenizer import Tokenizer
+from orbitmesh.protocol.tiers import ServiceTier
 from orbitmesh.scenario.settings import Scenario
 
 MAX_REPLAY_COUNT = 128
@@ -31,6 +32,7 @@ class Session:
     station: int
     end_s: float
     key_index: int
+    service_tier: ServiceTier
 
 
 @dataclass(frozen=True)
@@ -78,14 +80,15 @@ class SessionRunner:
 
     def start_sessions(self) -> None:
         workload = self._workload
-        if workload.arrivals:
-            for index, arrival in enumerate(workload.arrivals):
-                self._transport.call_at(arrival.time_s, self._send_arrival, index, arrival)
-            return
-        self._schedule_sessions(0, workload.sessions, 0.0, workload.ramp_s, math.inf)
-        for group, surge in enumerate(workload.surges, start=1):
-            session_count = round(workload.sessions * (surge.multiplier - 1))
-            self._schedule_sessions(group, session_count, surge.start_s, surge.ramp_s, surge.end_s)
+        for index, arrival in enumerate(workload.arrivals):
+            self._transport.call_at(arrival.time_s, self._send_arrival, index, arrival)
+        if not workload.arrivals:
+            self._schedule_sessions(0, workload.sessions, 0.0, workload.ramp_s, math.inf)
+            for group, surge in enumerate(workload.surges, start=1):
+                session_count = round(workload.sessions * (surge.multiplier - 1))
+                self._schedule_sessions(group, session_count, surge.start_s, surge.ramp_s, surge.end_s)
+        for group, tier in enumerate(workload.tiers, start=1):
+            self._schedule_sessions(-group, tier.sessions, 0.0, workload.ramp_s, math.inf, tier)
 
     def stop_clients(self) -> None:
         self._is_stopped = True
@@ -119,18 +122,30 @@ class SessionRunner:
     def describe_progress(self) -> str:
         return f"{len(self.clients)} streams, {self.token_count:,} tokens, {self.refusal_count} refusals"
 
-    def _schedule_sessions(self, group: int, count: int, start_s: float, ramp_s: float, end_s: float) -> None:
+    def _schedule_sessions(
+        self,
+        group: int,
+        count: int,
+        start_s: float,
+        ramp_s: float,
+        end_s: float,
+        tier: TierSessions | None = None,
+    ) -> None:
         for index in range(count):
             random = Random(f"{self._workload.seed}/{group}/{index}")
-            session = self._create_session(random, end_s)
+            session = self._create_session(random, end_s, tier)
             time_s = start_s + ramp_s * (index + random.random()) / count
             self._transport.call_at(time_s, self._send_request, session, None)
 
-    def _create_session(self, random: Random, end_s: float) -> Session:
+    def _create_session(self, random: Random, end_s: float, tier: TierSessions | None = None) -> Session:
         workload, context_limit = self._workload, self._scenario.service.context_limit
+        if tier and tier.turns:
+            workload = workload.model_copy(update={"turns": tier.turns})
         station = draw_zipf_rank(self._transport.station_count, workload.station_exponent, random)
         conversation = Conversation(workload, self._tokenizer, context_limit, random, self._system_prompt)
-        return Session(conversation, station, end_s, next(self._key_indexes))
+        return Session(
+            conversation, station, end_s, next(self._key_indexes), tier.service_tier if tier else "default"
+        )
 
     def _send_arrival(self, index: int, arrival: Arrival) -> None:
         """Its session has already ended, and so sends neither a retry nor another turn."""
@@ -151,7 +166,7 @@ class SessionRunner:
         self._start_client(session, request)
 
     def _start_client(self, session: Session, request: ChatRequest) -> None:
-        request = replace(request, key_index=session.key_index)
+        request = replace(request, key_index=session.key_index, service_tier=session.service_tier)
         self.clients[request.request_id] = StreamClient(
             self._transport, request, session.station, partial(self._finish_turn, session), self._count_token
         )

@@ -133,6 +133,7 @@ class SimulatedTransport:
             ignore_eos=request.ignore_eos,
             return_trace=request.return_trace,
             sampling=request.sampling,
+            service_tier=request.service_tier,
             scope=get_scope(request.key_index),
             idempotency_key=f"{self.start_time}-{request.request_id}",
         )

@@ -37,6 +37,7 @@ class StreamClient(ResumingClient):
             prompt_token_ids=request.prompt_token_ids,
             max_tokens=request.max_tokens,
             sampling=request.sampling,
+            service_tier=request.service_tier,
             known_token_count=request.known_token_count,
             sent_s=transport.get_time(),
         )

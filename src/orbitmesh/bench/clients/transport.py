@@ -7,6 +7,7 @@ from orbitmesh.client.resumption import Ending, Stations
 from orbitmesh.model.sampling_options import GREEDY, SamplingOptions
 from orbitmesh.protocol.environment import Cancellable
 from orbitmesh.protocol.streams import Token
+from orbitmesh.protocol.tiers import ServiceTier
 
 
 @dataclass(frozen=True)
@@ -26,6 +27,7 @@ class ChatRequest:
     """After an absence, the leading prompt tokens whose KV rows the previous turn has computed."""
     key_index: int = 0
     """Selects one of the transport's API keys."""
+    service_tier: ServiceTier = "default"
 
 
 class ConnectionListener(Protocol):

@@ -3,6 +3,7 @@
 import math
 from collections import Counter
 from collections.abc import Sequence
+from dataclasses import replace
 from typing import Any
 
 import numpy as np
@@ -10,6 +11,7 @@ from numpy.typing import NDArray
 
 from orbitmesh.bench.gaps import Gaps, collect_gaps, compute_percentile
 from orbitmesh.bench.history import FaultRecord, History, RequestRecord
+from orbitmesh.protocol.tiers import TIER_BY_NAME
 from orbitmesh.scenario.nodes import NodeDirectory
 from orbitmesh.station.prefix_index import BLOCK_TOKEN_COUNT
 
@@ -48,6 +50,7 @@ def compute_figures(history: History, incorrect_request_ids: set[int | None]) ->
         **_compute_cluster_figures(history),
         "minutes": minutes,
         "stations": stations,
+        "tiers": _compute_tiers(history, gaps),
         "faults": [_compute_fault_figures(history, fault, gaps) for fault in history.faults],
     }
 
@@ -144,6 +147,26 @@ def _compute_stations(history: History, gaps: Gaps) -> list[dict[str, Any]]:
         | _summarize_gaps(gaps.durations_ms[gap_stations == index])
         for index, node in enumerate(nodes.stations)
     ]
+
+
+def _compute_tiers(history: History, gaps: Gaps) -> dict[str, dict[str, Any]]:
+    """Return the figures after the warm-up for each service tier that has requests."""
+    warmup_s, tiers = history.workload.warmup_s, dict[str, dict[str, Any]]()
+    for name in TIER_BY_NAME:
+        indexes = [index for index, request in enumerate(history.requests) if request.service_tier == name]
+        if not indexes:
+            continue
+        part = replace(history, requests=[history.requests[index] for index in indexes])
+        offered = [request for request in part.requests if request.sent_s >= warmup_s]
+        (token_count,) = count_tokens(part, [warmup_s, math.inf])
+        tiers[name] = {
+            "offered_request_count": len(offered),
+            "refusal_count": sum(map(is_refused, offered)),
+            "itl_ms": summarize_values(gaps.durations_ms[np.isin(gaps.request_indexes, indexes)]),
+            "time_to_first_token_ms": summarize_values(collect_first_token_delays(part)),
+            "output_tokens_per_s": round(token_count / (history.footer.ended_s - warmup_s), 2),
+        }
+    return tiers
 
 
 def _summarize_gaps(durations_ms: NDArray[np.float64]) -> dict[str, Any]:

@@ -56,7 +56,7 @@ def create_tables(reports: Sequence[Report]) -> list[TextTable]:
         ),
     ]
     for report in reports:
-        tables += [_create_fault_table(report), _create_violation_table(report)]
+        tables += [_create_tier_table(report), _create_fault_table(report), _create_violation_table(report)]
     return [table for table in tables if table.rows]
 
 
@@ -134,6 +134,21 @@ def _format_promise(promise: dict[str, Any]) -> str:
     if promise["status"] == "violated":
         return f"VIOLATED ({promise['violation_count']})"
     return f"{promise['status'].replace('_', ' ')} ({promise['detail']})"
+
+
+def _create_tier_table(report: Report) -> TextTable:
+    rows = [
+        [
+            name,
+            f"{tier['refusal_count']:,} / {tier['offered_request_count']:,}",
+            _format_percentiles(tier["itl_ms"], "p50", "p99"),
+            _format_percentiles(tier["time_to_first_token_ms"], "p50", "p99"),
+            _format_number(tier["output_tokens_per_s"], digits=1),
+        ]
+        for name, tier in report["tiers"].items()
+    ]
+    headings = ["Refusals / requests", "ITL p50 / p99 (ms)", "First token p50 / p99 (ms)", "Output tokens/s"]
+    return TextTable([f"Tier ({report['placement']})", *headings], rows if len(rows) > 1 else [])
 
 
 def _create_fault_table(report: Report) -> TextTable:

@@ -24,13 +24,15 @@ def show_usage(
     admin_url: AdminUrlOption = DEFAULT_ADMIN_URL,
     as_json: JsonOption = False,
 ) -> None:
-    """Show the requests and tokens of each API key of a running cluster."""
+    """Show the requests and tokens of each API key of a running cluster, by service tier."""
     days = {name: value.date() for name, value in (("since", since), ("until", until)) if value}
     report = request_admin_api(admin_url, f"/usage?{urlencode(days)}")
     period = "".join(f" {name} {day}" for name, day in days.items())
     if as_json:
         print(json.dumps(report))
     elif keys := report["keys"]:
+        if any(row["service_tier"] != "default" for row in report["tiers"]):
+            keys = report["tiers"]
         columns = [field.replace("_", " ").capitalize() for field in keys[0]]
         print_table(f"Usage{period}", columns, [list(key.values()) for key in keys])
     else:

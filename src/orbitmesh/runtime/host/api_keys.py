@@ -36,6 +36,7 @@ class NamedKey(BaseModel):
     weight: float = Field(default=1.0, ge=0.001, le=1000)
     max_streams: Limit | None = None
     tokens_per_day: Limit | None = None
+    allow_priority: bool = False
 
 
 class KeyFile(BaseModel):
@@ -86,7 +87,9 @@ class HostKeys:
         self._secret = cluster_key or secrets.token_bytes()
         self._slot = slot
         scopes = (compute_scope(api_key.encode()) for api_key in options.api_keys)
-        self._fixed_accounts = {scope: Account(f"key-{scope[:8]}") for scope in scopes}
+        self._fixed_accounts = {
+            scope: Account(f"key-{scope[:8]}", allow_priority=not self._path) for scope in scopes
+        }
         if options.api_keys or self._path:
             self.dashboard_key = hmac.digest(self._secret, b"dashboard API key", "sha256").hex()
             self._fixed_accounts[compute_scope(self.dashboard_key.encode())] = DASHBOARD_ACCOUNT

@@ -14,6 +14,7 @@ from orbitmesh.protocol.kv_messages import Mirror
 from orbitmesh.protocol.lane_messages import Handoff, Partial, PassHeader, Presence
 from orbitmesh.protocol.run_messages import RunFailed, RunRejected
 from orbitmesh.protocol.streams import StreamError
+from orbitmesh.protocol.tiers import FLEX_TIER, PRIORITY_TIER, URGENT_POSITION_COUNT
 from orbitmesh.satellite.board import PREFILL_PRIORITY
 from orbitmesh.satellite.kv.kv_cache import KvCache
 from orbitmesh.satellite.lanes.chunking import choose_prompt_chunk_size
@@ -28,6 +29,8 @@ from orbitmesh.satellite.message_checks import MessageChecks
 
 FEED_WINDOW_SIZE: Final = 6
 """The number of a prompt's chunks that the first stage holds at once."""
+POSITION_COST_BY_TIER: Final = {PRIORITY_TIER: 1 / 64, FLEX_TIER: 32.0}
+"""In fair queueing, relative to the default tier. Under a strict order, a lower tier's prompts time out."""
 PREFILL_CHECK_INTERVAL_S: Final = 1.0
 MAX_STANDBY_LAG: Final = 4
 """A standby member that lacks more rows has missed mirrors, and could not take the run over."""
@@ -75,6 +78,7 @@ class Executor:
                 )
             run.feed_position = min(position + chunk_size, end_position)
             produces_token = run.feed_position == len(request.token_ids)
+            is_priority = request.tier == PRIORITY_TIER and end_position - position <= URGENT_POSITION_COUNT
             header = PassHeader(
                 run.run_id,
                 credit.epoch,
@@ -84,7 +88,7 @@ class Executor:
                 turn=position // chunk_size,
                 is_prefill=request.start_position != len(request.token_ids) - 1,
                 produces_token=produces_token,
-                is_urgent=request.is_urgent,
+                is_urgent=request.is_urgent or is_priority,
             )
             self._admit_pass(
                 run, Handoff(header, b"", [] if request.return_trace and produces_token else None)
@@ -128,7 +132,8 @@ class Executor:
             return
         priority = now
         if header.is_prefill and not header.is_urgent:
-            run.fair_queue_tag = self._board.get_next_tag(run.fair_queue_tag, len(header.token_ids))
+            cost = len(header.token_ids) * POSITION_COST_BY_TIER.get(run.request.tier, 1.0)
+            run.fair_queue_tag = self._board.get_next_tag(run.fair_queue_tag, cost)
             priority = PREFILL_PRIORITY + run.fair_queue_tag
         self._turn += header.produces_token
         stage = run.stage

@@ -3,6 +3,7 @@
 A key may use all capacity that no other key needs. Free capacity goes to the waiting key that runs the fewest
 generations on all stations together. If none becomes free, the key that runs the most loses its newest one.
 Each count is divided by the weight of the key's account.
+All of that applies within a service tier. A higher tier goes first, and takes the seats of lower ones.
 A flex request gets only capacity that no other request needs, and leaves headroom for the next ones.
 """
 
@@ -11,13 +12,16 @@ from bisect import insort
 from collections import Counter, deque
 from collections.abc import Callable
 from dataclasses import dataclass, field
-from typing import Generic, Protocol, TypeVar
+from typing import Generic, TypeVar
 
 from orbitmesh.protocol.accounts import AccountTable
 from orbitmesh.protocol.admission_messages import CapacityShortage, KeyUsage, LimitedScopes, PreemptionRequest
 from orbitmesh.protocol.environment import Environment
-from orbitmesh.protocol.streams import StreamError, StreamRequest
+from orbitmesh.protocol.streams import StreamError
+from orbitmesh.protocol.tiers import DEFAULT_TIER, FLEX_TIER, PRIORITY_TIER
 from orbitmesh.routing.network import Network
+from orbitmesh.station.admission.admissible import Admissible
+from orbitmesh.station.admission.tier_preemption import TierPreemption
 
 MAX_QUEUE_LENGTH = 64
 MAX_QUEUE_TIME_S = 3.0
@@ -35,29 +39,6 @@ PREEMPTED_MESSAGE = "This API key exceeded its fair share while another key was 
 USAGE_UNKNOWN = StreamError("store_unavailable", "The store has not returned this API key's usage. Retry.")
 
 
-class Admissible(Protocol):
-    @property
-    def request(self) -> StreamRequest: ...
-
-    @property
-    def has_output(self) -> bool:
-        """Whether this is a resume, which precedes its key's new requests."""
-
-    @property
-    def is_stopped(self) -> bool: ...
-
-    @property
-    def is_unplaced(self) -> bool:
-        """Whether it has started, and still waits for a scheduler to find capacity."""
-
-    @property
-    def blocking_scopes(self) -> frozenset[str]:
-        """The scopes that it may preempt even if slots are free, because it waits for their prefills."""
-
-    def fail(self, error: StreamError) -> None:
-        """Stop, release the capacity, and report the error to the client."""
-
-
 Generation = TypeVar("Generation", bound=Admissible)
 
 
@@ -69,6 +50,8 @@ class _QueueEntry(Generic[Generation]):
     """The earliest time of the next preemptions for this entry."""
     preemption_count: int = 1
     """Their number. It doubles each round, because the size of the shortfall is unknown."""
+    seat_request_time: float = -math.inf
+    """The earliest time of its next preemption of a lower tier."""
 
     def __post_init__(self) -> None:
         self.preemption_time = self.arrival_time + ROUND_INTERVAL_S
@@ -78,8 +61,12 @@ class _QueueEntry(Generic[Generation]):
         return self.generation.request.scope
 
     @property
+    def tier(self) -> int:
+        return self.generation.request.tier
+
+    @property
     def is_flex(self) -> bool:
-        return self.generation.request.service_tier == "flex"
+        return self.tier == FLEX_TIER
 
 
 @dataclass(frozen=True)
@@ -117,7 +104,9 @@ class AdmissionQueue(Generic[Generation]):
         self._running: list[Generation] = []
         """In the order of admission. Stopped generations remain until the next serve_queue."""
         self._peer_usage: dict[int, _PeerUsage] = {}
-        self._deferred_until: dict[str, float] = {}
+        self._tiers = TierPreemption(environment, network, ROUND_INTERVAL_S)
+        self._deferred_until: dict[tuple[str, int], float] = {}
+        """By scope and tier."""
         self._limited_until: dict[str, float] = {}
         """By scope, the expiry time of the latest LimitedScopes that named it."""
         self._shortage_until = -math.inf
@@ -156,6 +145,8 @@ class AdmissionQueue(Generic[Generation]):
             return
         if self._refuse_if_over_quota(generation):
             return
+        if entry.tier == PRIORITY_TIER:
+            entry.seat_request_time = self._tiers.request_candidates()
         if self._is_next(entry) and self._try_admission(entry):
             return
         self._entries.append(entry)
@@ -163,7 +154,7 @@ class AdmissionQueue(Generic[Generation]):
             lengths = Counter(entry.scope for entry in self._entries)
             excess = max(
                 reversed(self._entries),
-                key=lambda entry: (entry.is_flex, lengths[entry.scope], not entry.generation.has_output),
+                key=lambda entry: (entry.tier, lengths[entry.scope], not entry.generation.has_output),
             )
             self._entries.remove(excess)
             if not excess.generation.is_stopped:
@@ -172,6 +163,7 @@ class AdmissionQueue(Generic[Generation]):
     def resubmit_generation(self, generation: Generation, arrival_time: float) -> None:
         """Queue a generation whose capacity another station has taken. It waits as from arrival_time."""
         self._running.remove(generation)
+        self._tiers.remove_generation(generation)
         insort(self._entries, _QueueEntry(generation, arrival_time), key=lambda entry: entry.arrival_time)
 
     def record_delegation(self, generation: Generation) -> None:
@@ -184,6 +176,8 @@ class AdmissionQueue(Generic[Generation]):
         if self._entries:
             self._admit_entries(self._count_usage())
             self._refuse_overdue_entries()
+        if may_preempt:
+            self._request_seats()
         entries = self._entries + self._unplaced_entries
         if may_preempt and any(self._environment.now >= entry.preemption_time for entry in entries):
             self._request_preemptions()
@@ -247,10 +241,10 @@ class AdmissionQueue(Generic[Generation]):
 
     def _get_rank(
         self, entry: _QueueEntry[Generation], usage: Counter[str]
-    ) -> tuple[bool, float, bool, float]:
+    ) -> tuple[int, float, bool, float]:
         """The entry with the lowest rank is admitted first."""
         share = self._get_share(entry.scope, usage[entry.scope])
-        return entry.is_flex, share, not entry.generation.has_output, entry.arrival_time
+        return entry.tier, share, not entry.generation.has_output, entry.arrival_time
 
     def _is_next(self, entry: _QueueEntry[Generation]) -> bool:
         if not self._entries:
@@ -265,10 +259,12 @@ class AdmissionQueue(Generic[Generation]):
             return self._refuse_if_over_quota(entry.generation)
         if entry.is_flex and not self._has_spare_capacity(entry.scope):
             return False
-        is_deferred = self._environment.now < self._deferred_until.get(entry.scope, -math.inf)
+        is_deferred = self._environment.now < self._deferred_until.get((entry.scope, entry.tier), -math.inf)
+        is_deferred |= self._tiers.is_deferred(entry.tier)
         if is_deferred or self._is_at_stream_limit(entry.scope) or not self._try_start(entry.generation):
             return False
         self._running.append(entry.generation)
+        self._tiers.record_admission(entry.generation)
         self._unplaced_entries.append(entry)
         self._remove_placed_entries()
         return True
@@ -300,6 +296,23 @@ class AdmissionQueue(Generic[Generation]):
             if not (entry.generation.is_stopped or self._try_admission(entry)):
                 self._refuse_entry(entry)
 
+    def _request_seats(self) -> None:
+        """Each request that lacks capacity ends one generation of a lower tier per round."""
+        now = self._environment.now
+        for tier in (PRIORITY_TIER, DEFAULT_TIER):
+            for entry in self._unplaced_entries + self._entries:
+                if entry.tier != tier or now < entry.seat_request_time or entry.generation.is_stopped:
+                    continue
+                if (station := self._tiers.find_station(tier)) is None:
+                    break
+                is_eligible = entry in self._unplaced_entries or self._needs_capacity(entry)
+                if is_eligible and self._lacks_capacity(entry.generation):
+                    entry.seat_request_time = entry.preemption_time = now + ROUND_INTERVAL_S
+                    entry.generation.has_taken_seat = True
+                    self._tiers.request_seat(station, tier)
+                    if entry in self._entries and self._try_admission(entry):
+                        self._entries.remove(entry)
+
     def _request_preemptions(self) -> None:
         """Only placed generations count here, because the others hold no capacity."""
         now, usage = self._environment.now, self._count_placed_generations()
@@ -328,7 +341,7 @@ class AdmissionQueue(Generic[Generation]):
                 self._claims.append((now + CLAIM_TIMEOUT_S, entry))
                 claim_counts[entry.scope] += 1
                 usage[scope] -= 1
-                self._preempt_generation(scope, entry.scope)
+                self._preempt_generation(scope, entry)
             entry.preemption_time = now + ROUND_INTERVAL_S
             entry.preemption_count *= 2
 
@@ -337,13 +350,13 @@ class AdmissionQueue(Generic[Generation]):
         waiting_share = self._get_share(waiting_scope, PREEMPTION_RATIO * next_count - 1)
         return self._get_share(scope, running_count - 1) > waiting_share
 
-    def _preempt_generation(self, scope: str, waiting_scope: str) -> None:
+    def _preempt_generation(self, scope: str, entry: _QueueEntry[Generation]) -> None:
         """Prefer a generation of this station, because the exhausted capacity may be the station's own."""
         station, counts = self._environment.node_id, self._count_placed_generations()
         if not counts[scope] and self._peer_usage:
             station = max(self._peer_usage, key=lambda peer: self._peer_usage[peer].placed_counts[scope])
             counts = self._peer_usage[station].placed_counts
-        request = PreemptionRequest(scope, waiting_scope, station, counts[scope])
+        request = PreemptionRequest(scope, entry.scope, station, counts[scope], entry.tier)
         counts[scope] -= 1
         self._network.send_to_stations(request)
         self._handle_preemption(self._environment.node_id, request)
@@ -355,14 +368,17 @@ class AdmissionQueue(Generic[Generation]):
             scope for scope, count in usage.items() if self._get_share(scope, count) > waiting_share
         ]
         for scope in (request.scope, *heavier_scopes):
-            self._deferred_until[scope] = self._environment.now + 2 * ROUND_INTERVAL_S
+            for tier in range(max(request.tier, PRIORITY_TIER), FLEX_TIER + 1):
+                self._deferred_until[scope, tier] = self._environment.now + 2 * ROUND_INTERVAL_S
         if request.station != self._environment.node_id:
             return
         generations = [
             item for item in self._list_placed_generations() if item.request.scope == request.scope
         ]
         if len(generations) >= request.observed_count > 0:
-            generations[-1].fail(StreamError("overloaded", PREEMPTED_MESSAGE))
+            generation = max(reversed(generations), key=lambda item: item.request.tier)
+            if generation.request.tier >= request.tier:
+                generation.fail(StreamError("overloaded", PREEMPTED_MESSAGE))
 
     def _list_placed_generations(self) -> list[Generation]:
         return [item for item in self._running if not (item.is_stopped or item.is_unplaced)]
@@ -415,16 +431,19 @@ class AdmissionQueue(Generic[Generation]):
         if scopes := sorted(filter(self._is_at_stream_limit, self._list_waiting_scopes())):
             self._network.send_to_stations(LimitedScopes(scopes))
         self._report_shortage()
+        self._tiers.report_candidates()
 
     def _remove_expired_state(self) -> None:
         now = self._environment.now
-        self._running = [generation for generation in self._running if not generation.is_stopped]
+        for generation in [generation for generation in self._running if generation.is_stopped]:
+            self._running.remove(generation)
+            self._tiers.remove_generation(generation)
         self._entries = [entry for entry in self._entries if not entry.generation.is_stopped]
         self._remove_placed_entries()
         self._peer_usage = {
             station: usage for station, usage in self._peer_usage.items() if usage.expiry_time > now
         }
-        self._deferred_until = {scope: time for scope, time in self._deferred_until.items() if time > now}
+        self._deferred_until = {key: time for key, time in self._deferred_until.items() if time > now}
         self._limited_until = {scope: time for scope, time in self._limited_until.items() if time > now}
         while self._delegations and self._delegations[0][0] <= now:
             self._delegations.popleft()

@@ -15,6 +15,7 @@ from orbitmesh.protocol.environment import Environment
 from orbitmesh.protocol.prefix_messages import StreamLocation
 from orbitmesh.protocol.run_messages import TokenReport
 from orbitmesh.protocol.streams import GenerationListener, StreamError, StreamRequest
+from orbitmesh.protocol.tiers import DEFAULT_TIER, PRIORITY_TIER
 from orbitmesh.satellite.kv.run_lease import LEASE_RENEWAL_S
 from orbitmesh.station.admission.congestion_window import CongestionWindow
 from orbitmesh.station.generation_base import GenerationBase
@@ -314,7 +315,14 @@ class LaneGeneration(GenerationBase):
         )
 
     def _get_demand(self) -> Demand:
-        return Demand(len(self.token_ids), get_row_capacity(self.request), self._location, self.request.model)
+        return Demand(
+            len(self.token_ids),
+            get_row_capacity(self.request),
+            self._location,
+            self.request.model,
+            self.request.tier,
+            self.has_taken_seat,
+        )
 
     def _get_end_position(self) -> int:
         if self._is_prefill_only:
@@ -368,7 +376,7 @@ class LaneGeneration(GenerationBase):
             self.has_output and prefill_count <= MAX_URGENT_ROW_COUNT + 1 and not self._is_prefill_only
         )
         if not is_urgent:
-            rebuild_times = services.chooser.get_prefill_times(prefill_count, len(self.token_ids))
+            rebuild_times = services.chooser.get_prefill_times(prefill_count, self._get_demand())
             if self._stalls.is_rebuild_too_late(now + rebuild_times[run.plan.lane]):
                 self._log_run(run, f"has no time to recompute {prefill_count - 1} rows")
                 self._lost_row_count = prefill_count - 1
@@ -447,7 +455,17 @@ class LaneGeneration(GenerationBase):
 
     def _set_load(self, run: LaneRun, prefill_count: int) -> None:
         stream_counts = (0, 1) if self._is_prefill_only else (1, 0)
-        load = (run.plan.lane, *stream_counts, prefill_count, self.reserved_row_count)
+        default_count, priority_count = (
+            prefill_count * (self.request.tier <= tier) for tier in (DEFAULT_TIER, PRIORITY_TIER)
+        )
+        load = (
+            run.plan.lane,
+            *stream_counts,
+            prefill_count,
+            self.reserved_row_count,
+            default_count,
+            priority_count,
+        )
         self._services.chooser.loads.set_load(run.credit.run_id, load, self.request.scope)
 
     def _close_run(self, run: LaneRun, is_handover: bool = False) -> None:

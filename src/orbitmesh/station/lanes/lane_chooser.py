@@ -11,7 +11,9 @@ from orbitmesh.placement.design_load import MAX_BOARD_SHARE
 from orbitmesh.protocol.context import NodeContext
 from orbitmesh.protocol.environment import Environment
 from orbitmesh.protocol.kv_messages import count_reserved_rows
+from orbitmesh.protocol.tiers import DEFAULT_TIER, FLEX_TIER, PRIORITY_TIER, URGENT_POSITION_COUNT
 from orbitmesh.station.lanes.lane_loads import (
+    POSITION_COLUMN_BY_TIER,
     PREFILL_ONLY_STREAMS,
     PREFILL_POSITIONS,
     RESERVED_ROWS,
@@ -34,7 +36,7 @@ OVERSUBSCRIPTION = 1.15
 PROMPT_POSITIONS_PER_TOKEN = 0.325
 """Admitted streams leave board time for this much prefill, the ratio of the mean prompt to the mean reply."""
 STATION_RESERVE = 0.05
-"""The share of all stream slots that only resumes and stations below an equal share may take."""
+"""The share of all slots that only resumes, priority streams and stations below an equal share may take."""
 CONTENTION_WEIGHT = 0.1
 """The delay that each other stream adds to a token, as a share of the stage time."""
 BACKLOG_PER_STREAM_S = 60.0
@@ -70,6 +72,8 @@ TARGET_PROMPT_SHARE = 0.65
 allowance for the second share of its length. Streams that arrive during a long prefill take its idle time."""
 HANDOVER_GAIN = 0.05
 """The share of token time that a lane without room for the prompt must gain to be worth a handover."""
+PRIORITY_LOOKAHEAD_COUNT = 10
+"""A priority stream gets the lane that is predicted to deliver this many tokens first."""
 PREFILL_LIMIT = 2.0
 MIN_SPARE_BOARD_SHARE = 0.08
 
@@ -81,6 +85,19 @@ class Demand:
     row_capacity: int
     location: RowLocation | None
     model: str = FIRST_MODEL
+    tier: int = DEFAULT_TIER
+    has_taken_seat: bool = False
+    """It replaces a preempted stream. The limits follow the orbit, so that may not have freed a slot."""
+
+    @property
+    def competing_column(self) -> int:
+        """The column of LoadTable with the prefill positions that delay this prompt."""
+        return POSITION_COLUMN_BY_TIER[self.tier]
+
+    @property
+    def is_urgent(self) -> bool:
+        """Whether its whole prefill has the priority of decode passes."""
+        return self.tier == PRIORITY_TIER and self.prefill_count <= URGENT_POSITION_COUNT
 
     @property
     def prefill_count(self) -> int:
@@ -149,17 +166,18 @@ class LaneChooser:
         queued_time = self.loads.total[lane, STREAMS] * self.outlook.bottleneck[lane, 0]
         return float(max(self.outlook.token_time[lane, 0], queued_time))
 
-    def get_prefill_times(self, position_count: int, end_position: int) -> Costs:
-        """Return the time for the positions before end_position in each lane's idle time, shared fairly."""
+    def get_prefill_times(self, position_count: int, demand: Demand) -> Costs:
+        """Return the time for demand's last positions in each lane's idle time, shared fairly."""
         outlook, loads = self.outlook, self.loads.total
         decoding_boards = loads[:, STREAMS] * outlook.decode_board_time / outlook.token_time[:, 0]
+        decoding_boards *= not demand.is_urgent
         spare_boards = np.maximum(
             outlook.board_count - decoding_boards, MIN_SPARE_BOARD_SHARE * outlook.board_count
         )
         prompt_counts = np.maximum(loads[:, PREFILL_ONLY_STREAMS], 1.5)
-        competing_count = np.minimum(loads[:, PREFILL_POSITIONS], prompt_counts * position_count)
+        competing_count = np.minimum(loads[:, demand.competing_column], prompt_counts * position_count)
         fill_count = outlook.board_count / 2 * np.minimum(outlook.prefill_chunk_size, position_count)
-        board_time = outlook.get_prefill_board_times(end_position - position_count // 2)
+        board_time = outlook.get_prefill_board_times(demand.token_count - position_count // 2)
         times: Costs = board_time * (position_count + competing_count + fill_count) / spare_boards
         return times
 
@@ -171,22 +189,28 @@ class LaneChooser:
 
     def has_free_slot(self, demand: Demand, is_resume: bool) -> bool:
         is_usable = self._get_usable_lanes(demand)
+        if demand.has_taken_seat:
+            return bool(is_usable.any())
         stream_limits = self._get_stream_limits()
         has_model = self.outlook.get_model_mask(demand.model)
         slot_count = stream_limits[has_model].sum()
         free_count = (stream_limits - self.loads.total[:, STREAMS])[is_usable].sum()
         promised_count = self.loads.total[has_model, PREFILL_ONLY_STREAMS].sum()
         own_count = self.loads.own[has_model][:, [STREAMS, PREFILL_ONLY_STREAMS]].sum()
-        may_use_reserve = is_resume or own_count < slot_count / self._station_count
+        may_use_reserve = (
+            is_resume or demand.tier == PRIORITY_TIER or own_count < slot_count / self._station_count
+        )
         return bool(free_count - promised_count > (0 if may_use_reserve else STATION_RESERVE * slot_count))
 
     def can_admit(self, demand: Demand, is_resume: bool) -> bool:
         """Return whether a stream would be served well, without harming the running ones."""
         if not self.has_free_slot(demand, is_resume):
             return False
+        if demand.is_urgent:
+            return True
         is_usable = self._get_usable_lanes(demand)
-        prefill_times = self.get_prefill_times(demand.prefill_count, demand.token_count)[is_usable]
-        is_idle = (self.loads.total[is_usable, PREFILL_POSITIONS] == 0).any()
+        prefill_times = self.get_prefill_times(demand.prefill_count, demand)[is_usable]
+        is_idle = (self.loads.total[is_usable, demand.competing_column] == 0).any()
         allowance = self._service.get_allowance(demand.token_count)
         return bool(is_idle or prefill_times.min() <= PREFILL_LIMIT * allowance)
 
@@ -201,9 +225,11 @@ class LaneChooser:
         for lane in stalled_lanes:
             is_usable[lane] &= is_usable.sum() == 1
         outlook = self.outlook
+        if demand.tier == FLEX_TIER:
+            return LaneChoice(self._choose_flex_lane(is_usable), is_prefill_only=False)
         copy_time = outlook.row_copy_time / 4
         copy_times = self._get_copy_times(demand)
-        prefill_times = self.get_prefill_times(demand.prefill_count, demand.token_count) + copy_times
+        prefill_times = self.get_prefill_times(demand.prefill_count, demand) + copy_times
         handover_times = demand.token_count * copy_time + 4 * outlook.route_delay + outlook.token_time[:, 0]
         separate_times = np.where(is_usable, prefill_times + handover_times, np.inf)
         prefill_lane = int(separate_times.argmin())
@@ -211,6 +237,11 @@ class LaneChooser:
         target_time = TARGET_ALLOWANCE_SHARE * allowance
         acceptable_time = max(target_time, separate_times[prefill_lane])
         decode_costs = np.where(is_usable, self._get_entry_costs(demand), np.inf)
+        if demand.tier == PRIORITY_TIER:  # It has no time for a handover, and can move later.
+            token_count = min(demand.remaining_count, PRIORITY_LOOKAHEAD_COUNT)
+            return LaneChoice(
+                int((separate_times + token_count * decode_costs).argmin()), is_prefill_only=False
+            )
         if demand.prefill_count == 1:
             return LaneChoice(int(decode_costs.argmin()), is_prefill_only=False)
         direct_costs = np.where(prefill_times <= acceptable_time, decode_costs, np.inf)
@@ -231,12 +262,21 @@ class LaneChooser:
         best_lane = int(costs.argmin())
         if lane in self._draining_lanes:
             return best_lane if np.isfinite(costs[best_lane]) else None
+        if demand.tier == FLEX_TIER:
+            return None
         gain = 1 - costs[best_lane] / self._get_decode_costs(demand, 0, NEAR_SAMPLE_COUNT)[lane]
         min_gain = max(
             MIGRATION_GAIN + MIGRATION_GAIN_PER_MOVING_SHARE * moving_share,
             MIGRATION_MIN_SAVED_TOKEN_TIMES / max(demand.remaining_count, 1),
         )
         return best_lane if gain > min_gain else None
+
+    def _choose_flex_lane(self, is_usable: NDArray[np.bool_]) -> int:
+        """Return the slowest lane with a free slot and no prefill, because other streams choose it last."""
+        loads = self.loads.total
+        is_full = loads[:, STREAMS] + 1 > self._get_stream_limits()
+        keys = (-self.outlook.token_time.max(axis=1), loads[:, PREFILL_POSITIONS] > 0, is_full, ~is_usable)
+        return int(np.lexsort(keys)[0])
 
     def _get_hop_counts(self, demand: Demand) -> Costs:
         if demand.location is None:
@@ -294,7 +334,7 @@ class LaneChooser:
             self.outlook.token_time[:, :sample_count],
             self.outlook.bottleneck[:, :sample_count],
         )
-        backlog_s = self.loads.total[:, PREFILL_POSITIONS] * self.outlook.prefill_board_time
+        backlog_s = self.loads.total[:, demand.competing_column] * self.outlook.prefill_board_time
         prompt_counts = np.minimum(backlog_s / BACKLOG_PER_STREAM_S, MAX_BACKLOG_STREAM_COUNT)[:, None]
         contention = CONTENTION_WEIGHT * (stream_counts + prompt_counts) * self.outlook.stage_time[:, None]
         times = np.maximum(token_time, stream_counts * bottleneck) + contention

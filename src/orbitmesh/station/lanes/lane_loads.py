@@ -5,11 +5,16 @@ from numpy.typing import NDArray
 
 from orbitmesh.protocol.environment import Environment
 from orbitmesh.protocol.lane_messages import LaneLoads
+from orbitmesh.protocol.tiers import DEFAULT_TIER, FLEX_TIER, PRIORITY_TIER
 from orbitmesh.routing.network import Network
 
 STREAMS, PREFILL_ONLY_STREAMS, PREFILL_POSITIONS, RESERVED_ROWS = range(4)
-Load = tuple[int, int, int, int, int]
-"""(lane, streams, streams that will decode on another lane, prefill positions, reserved rows)."""
+POSITION_COLUMN_BY_TIER = {FLEX_TIER: PREFILL_POSITIONS, DEFAULT_TIER: 4, PRIORITY_TIER: 5}
+"""The column with the prefill positions of that tier and the higher ones."""
+COLUMN_COUNT = 6
+Load = tuple[int, int, int, int, int, int, int]
+"""(lane, streams, streams that will decode on another lane, prefill positions, reserved rows, prefill
+positions without the flex tier, those of the priority tier)."""
 
 BROADCAST_DELAY_S = 0.02
 HEARTBEAT_INTERVAL_S = 1.0
@@ -24,7 +29,7 @@ class LoadTable:
     def __init__(self, environment: Environment, network: Network, lane_count: int) -> None:
         self._environment = environment
         self._network = network
-        self.own: NDArray[np.int64] = np.zeros((lane_count, 4), np.int64)
+        self.own: NDArray[np.int64] = np.zeros((lane_count, COLUMN_COUNT), np.int64)
         self.total = self.own.copy()
         self._run_loads: dict[int, tuple[Load, str]] = {}
         """By run id, its load and its scope."""
@@ -76,7 +81,7 @@ class LoadTable:
             self._network.count_malformed_message()
             return
         self._remove_peer(station)
-        loads = np.array(message.loads, np.int64).reshape(-1, 5)
+        loads = np.array(message.loads, np.int64).reshape(-1, 1 + COLUMN_COUNT)
         self.total[loads[:, 0]] += loads[:, 1:]
         self._peer_loads[station] = (self._environment.now, loads, message.prefill_scopes)
 

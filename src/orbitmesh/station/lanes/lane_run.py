@@ -243,6 +243,7 @@ class LaneRun:
                     sampling=self._sampling,
                     model=request.model,
                     public_row_count=request.public_row_count,
+                    tier=request.tier,
                 )
         return requests
 

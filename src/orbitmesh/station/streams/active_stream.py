@@ -342,7 +342,9 @@ class ActiveStream:
             usage = count_stream_usage(self._request, cached_count, token_count)
             if account := self._services.accounts.find_account(self._request.scope):
                 self._account_name = account.name
-            pending = PendingUsage(self._account_name, int(self._environment.wall_time), usage)
+            pending = PendingUsage(
+                self._account_name, int(self._environment.wall_time), usage, self._request.service_tier
+            )
             new_entries, is_finished = self._entries.encode_tokens(tokens), bool(tokens[-1].finish_reason)
             transaction = self._entries.build_append(
                 self._saved_values, new_entries, is_finished, pending, self._renew_lease()

@@ -32,8 +32,8 @@ SETTLEMENT_PAGE_SIZE = 5 * SETTLEMENT_BATCH_SIZE
 TOTALS_PAGE_SIZE = 2000
 
 Procedure = Generator[list[Transaction], list[TransactionResult], Record]
-DailyTotals = dict[tuple[str, str], TokenUsage]
-"""By ISO day and account name."""
+DailyTotals = dict[tuple[str, str, str], TokenUsage]
+"""By ISO day, account name and service tier."""
 
 _logger = logging.getLogger(__name__)
 
@@ -80,10 +80,10 @@ def read_totals(first_day: date, last_day: date) -> Procedure[DailyTotals]:
     while True:
         (page,) = yield [_build_page_read(DAYS_PREFIX, start_key, TOTALS_PAGE_SIZE)]
         for key, value in page.values.items():
-            day, name = parse_total_key(key)
+            day, name, service_tier = parse_total_key(key)
             if day > last_day.isoformat():
                 return totals
-            totals[day, name] = decode_struct(key, value, TokenUsage)
+            totals[day, name, service_tier] = decode_struct(key, value, TokenUsage)
         if len(page.values) < TOTALS_PAGE_SIZE:
             return totals
         start_key = max(page.values) + "\0"

@@ -2,7 +2,8 @@
 
 usage/v1/pending/ID       PendingUsage: all that stream ID has saved. Written with each of its tokens
 streams/ID/counted        TokenUsage: the part of that which the totals include
-usage/v1/days/DAY/NAME/   TokenUsage: the total of an account on a UTC day
+usage/v1/days/DAY/NAME/   TokenUsage: the total of an account on a UTC day, at the default tier
+usage/v1/days/DAY/NAME/TIER/   The same at another tier
 usage/v1/revision         LedgerRevision. Every change of a total is conditional on it, and replaces it
 usage/v1/settler/lease/   The lease of the station that settles usage and sweeps expired streams
 usage/v1/settler/load     SettledLoad: the size of the last settlement, by which stations group their commits
@@ -13,6 +14,7 @@ from datetime import UTC, date, datetime
 import msgspec
 
 from orbitmesh.protocol.streams import StreamRequest
+from orbitmesh.protocol.tiers import ServiceTier
 
 PENDING_PREFIX = "usage/v1/pending/"
 DAYS_PREFIX = "usage/v1/days/"
@@ -38,9 +40,11 @@ class PendingUsage(msgspec.Struct, frozen=True, array_like=True):
     account_name: str
     wall_time: int
     usage: TokenUsage
+    service_tier: ServiceTier = "default"
 
     def get_total_key(self) -> str:
-        return get_day_prefix(get_utc_day(self.wall_time)) + self.account_name + "/"
+        suffix = "" if self.service_tier == "default" else f"{self.service_tier}/"
+        return f"{get_day_prefix(get_utc_day(self.wall_time))}{self.account_name}/{suffix}"
 
 
 class LedgerRevision(msgspec.Struct, frozen=True, array_like=True):
@@ -72,7 +76,8 @@ def get_day_prefix(day: date) -> str:
     return f"{DAYS_PREFIX}{day.isoformat()}/"
 
 
-def parse_total_key(key: str) -> tuple[str, str]:
-    """Return the day in ISO format, and the account's name."""
-    day, _, name = key.removeprefix(DAYS_PREFIX).removesuffix("/").partition("/")
-    return day, name
+def parse_total_key(key: str) -> tuple[str, str, str]:
+    """Return the day in ISO format, the account's name and the service tier."""
+    day, _, account = key.removeprefix(DAYS_PREFIX).removesuffix("/").partition("/")
+    name, _, service_tier = account.partition("/")
+    return day, name, service_tier or "default"

@@ -1,6 +1,7 @@
 """A station's periodic work on usage: settles it while it holds the lease, and reads the totals."""
 
 import logging
+from collections import Counter
 from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
@@ -107,6 +108,7 @@ class UsageReader:
                 self._set_stream_count(decode_struct(LOAD_KEY, value, SettledLoad).stream_count)
         day = get_utc_day(self._environment.wall_time)
         totals = (yield from read_totals(day, day)) if self._accounts.has_daily_limits() else {}
-        self._accounts.daily_token_counts = {
-            name: usage.prompt_tokens + usage.completion_tokens for (_, name), usage in totals.items()
-        }
+        counts = Counter[str]()
+        for (_, name, _), usage in totals.items():
+            counts[name] += usage.prompt_tokens + usage.completion_tokens
+        self._accounts.daily_token_counts = counts

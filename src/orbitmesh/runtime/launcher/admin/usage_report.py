@@ -20,9 +20,17 @@ async def create_usage_report(store: StoreClient, first_day: date, last_day: dat
     except StoreUnavailableError:  # A new client of etcd starts at any member, and has now moved to the next.
         await _run_procedure(store, settle_usage(SystemRandom()))
     totals: dict[str, TokenUsage] = {}
-    for (_, name), usage in (await _run_procedure(store, read_totals(first_day, last_day))).items():
+    tier_totals: dict[tuple[str, str], TokenUsage] = {}
+    for (_, name, tier), usage in (await _run_procedure(store, read_totals(first_day, last_day))).items():
         totals[name] = totals.get(name, TokenUsage()).add_counts(usage)
-    return {"keys": [{"name": name, **asdict(totals[name])} for name in sorted(totals)]}
+        tier_totals[name, tier] = tier_totals.get((name, tier), TokenUsage()).add_counts(usage)
+    return {
+        "keys": [{"name": name, **asdict(totals[name])} for name in sorted(totals)],
+        "tiers": [
+            {"name": name, "service_tier": tier, **asdict(tier_totals[name, tier])}
+            for name, tier in sorted(tier_totals)
+        ],
+    }
 
 
 async def _run_procedure(store: StoreClient, procedure: Procedure[Result]) -> Result:

@@ -5,6 +5,7 @@ from collections.abc import Sequence
 from typing import Final
 
 from orbitmesh.protocol.prefill_messages import PromptRank
+from orbitmesh.protocol.tiers import DEFAULT_TIER
 
 DEADLINE_PER_POSITION_S: Final = 0.1
 """A prompt's deadline is its arrival plus this for each unstarted position, so that short ones go first."""
@@ -39,8 +40,8 @@ class WaitingPrompt:
 
     def get_yield_time(self, prompts: Sequence["WaitingPrompt"]) -> float:
         """Return PrefillChunk.yield_s. A slower board then follows the order of prompts, which include it."""
-        if self.rank.tier:
-            return MAX_YIELD_S
+        if self.rank.tier != DEFAULT_TIER:
+            return MAX_YIELD_S if self.rank.tier > DEFAULT_TIER else 0.0
         peers = [prompt for prompt in prompts if prompt.account == self.account]
         count = sum(min(prompt.unstarted_count, self.unstarted_count) for prompt in peers)
         load: float = count * max(prompt.rank.weight for prompt in prompts) / self.rank.weight

@@ -10,6 +10,7 @@ from orbitmesh.protocol.context import NodeContext
 from orbitmesh.protocol.decode_messages import Group
 from orbitmesh.protocol.scheduler_messages import CompleteListRequest, Placements
 from orbitmesh.protocol.streams import StreamError
+from orbitmesh.protocol.tiers import PRIORITY_TIER
 from orbitmesh.station.backend import StationServices
 from orbitmesh.station.bands.generation.cell_chooser import CellChooser
 from orbitmesh.station.bands.generation.cell_client import CellClient
@@ -27,6 +28,8 @@ SLOT_HOLD_S = 2 * HEARTBEAT_INTERVAL_S
 """Exceeds the time in which another station reads a stream from the store, and reports it."""
 MOVE_INTERVAL_S = 2.0
 """A stream changes its cell at most this often, because the offers that it follows may be out of date."""
+MIN_PRIORITY_OFFER = 8
+"""This many priority requests of a key may wait at the schedulers, whatever those have offered."""
 SLOW_LINKS_ERROR = StreamError(
     "overloaded",
     "The links are too slow for bands: one token's link time exceeds the gap timeout. "
@@ -87,7 +90,10 @@ class BandBackend:
 
     def is_full(self, generation: GenerationBase) -> bool:
         """Return whether generation waits for a slot, and not for a scheduler or its key's backlog."""
+        assert isinstance(generation, BandGeneration)
         request = generation.request
+        if request.tier == PRIORITY_TIER:
+            return any(generation.key in client.offer.unseated_keys for client in self._clients)
         return all(item.is_full(request.scope) for item in self._chooser.list_serving_cells(request.model))
 
     def run_tick(self, is_congested: bool) -> None:
@@ -127,11 +133,14 @@ class BandBackend:
 
         Without a free slot, one per key waits there, and competes with the resumes.
         """
-        scope = generation.request.scope
+        scope, tier = generation.request.scope, generation.request.tier
         clients = self._chooser.list_serving_cells(generation.request.model)
         limit = sum(1 if item.is_full(scope) else item.count_offered_slots(scope) for item in clients)
+        if tier == PRIORITY_TIER:
+            limit = max(limit, MIN_PRIORITY_OFFER)
         return limit > 0 and limit > sum(
-            item.is_unplaced and item.request.scope == scope for item in self._list_running()
+            item.is_unplaced and item.request.scope == scope and item.request.tier <= tier
+            for item in self._list_running()
         )
 
     def _list_running(self) -> list[BandGeneration]:

@@ -8,6 +8,7 @@ import numpy as np
 
 from orbitmesh.orbit.link_graph import search_tree
 from orbitmesh.protocol.streams import StreamRequest
+from orbitmesh.protocol.tiers import PRIORITY_TIER
 from orbitmesh.station.backend import StationServices
 from orbitmesh.station.bands.generation.cell_client import CellClient
 from orbitmesh.station.bands.scheduler.cell_map import CellMap
@@ -74,8 +75,9 @@ class CellChooser:
         return self._choose_nearby_cell(clients) if clients else None
 
     def _has_room(self, client: CellClient, request: StreamRequest, is_resume: bool) -> bool:
-        """A resume precedes the prompts of a backlog."""
-        has_slot = not client.offer.is_full if is_resume else client.count_offered_slots(request.scope) > 0
+        """A resume and a priority request precede the prompts of a backlog."""
+        goes_first = is_resume or request.tier == PRIORITY_TIER
+        has_slot = not client.offer.is_full if goes_first else client.count_offered_slots(request.scope) > 0
         return client.has_scheduler and has_slot
 
     def _is_below(self, client: CellClient, load_factor: float) -> bool:

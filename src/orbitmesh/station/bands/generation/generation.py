@@ -137,6 +137,7 @@ class BandGeneration(GenerationBase):
             replica_state=remote.state,
             replica_anchor=remote.anchor,
             segment_digests=self._replicas.segment_digests,
+            tier=self.request.tier,
             source_holders=self._replicas.list_source_holders(),
         )
 

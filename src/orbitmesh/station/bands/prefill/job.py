@@ -66,7 +66,7 @@ class PrefillJob:
         position_count = len(token_ids) - self.start_position
         chunk_size = choose_chunk_size(context, position_count, services.window.average_lateness_s)
         rank = PromptRank(
-            tier=int(request.service_tier == "flex"),
+            tier=request.tier,
             scope=request.scope,
             weight=services.accounts.get_limits(request.scope).weight,
             is_resume=len(owner.token_ids) > len(request.prompt_token_ids),

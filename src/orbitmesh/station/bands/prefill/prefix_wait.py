@@ -56,7 +56,9 @@ class PrefixWait:
             self.taken_count = self._count_rows()
             if awaited.has_ended or not self.count_awaited_rows():
                 self._awaited, self._version = None, -1
-        may_wait = self._digests and self._owner.prompt_logprobs.is_complete
+        # The awaited job could be of the default tier, and so behind a backlog.
+        is_priority = self._owner.request.service_tier == "priority"
+        may_wait = self._digests and self._owner.prompt_logprobs.is_complete and not is_priority
         if may_wait and self._version != self._prefills.version:
             self._version = self._prefills.version
             match = self._prefills.find_prefill(

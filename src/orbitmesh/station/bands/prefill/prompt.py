@@ -17,6 +17,8 @@ from orbitmesh.station.bands.scheduler.scheduled_stream import ScheduledStream
 
 MAX_STARTED_PER_LAYER = 4
 """More positions between the first and the last layer are queued at a slow stop, and count as unstarted."""
+LOWER_TIER_SHARE = 0.1
+"""A prompt of a lower tier delays another by about this share, with its overdue and its started chunks."""
 
 
 class Prompt:
@@ -43,22 +45,23 @@ class Prompt:
         self.unstarted_count = max(requirements.prefill_count - started_count, 0)
         self.work_s = self._position_s * self.unstarted_count
         self.deadline = self._arrival_time + DEADLINE_PER_POSITION_S * self.unstarted_count
-        self.sort_key = (not requirements.is_resume, self.deadline)
+        self.sort_key = (requirements.tier, not requirements.is_resume, self.deadline)
 
     def get_queue_time(self, prompts: Iterable["Prompt"]) -> float:
         """Return the work of prompts that precedes this one, and the time by which it delays the others."""
-        scope = self.stream.requirements.scope
-        return sum(
-            other.work_s
-            if other.sort_key < self.sort_key and other.stream.requirements.scope == scope
-            else min(other.work_s, self.work_s)
-            for other in prompts
-            if other is not self
-        )
+        return sum(self._get_delay(other) for other in prompts if other is not self)
+
+    def _get_delay(self, other: "Prompt") -> float:
+        own_item, item = self.stream.requirements, other.stream.requirements
+        if item.tier < own_item.tier or (other.sort_key < self.sort_key and item.scope == own_item.scope):
+            return other.work_s
+        return min(other.work_s, self.work_s) * (LOWER_TIER_SHARE if item.tier > own_item.tier else 1.0)
 
     def describe_work(self, now: float) -> WaitingWork:
         item = self.stream.requirements
-        return WaitingWork(item.scope, item.weight, self.work_s, self.deadline - now, item.is_resume)
+        return WaitingWork(
+            item.scope, item.weight, self.work_s, self.deadline - now, item.is_resume, item.tier
+        )
 
     def get_copy_time(self) -> float:
         """Return the link time of one layer's rows."""

@@ -65,7 +65,9 @@ class PrefillScheduler:
         prompts = [prompt.describe_work(now) for prompt in unfinished]
         position_s = self._depths.stop_time.get_interval(0, 1)
         prompts += [
-            WaitingWork(item.scope, item.weight, position_s * item.prefill_count, MAX_SLACK_S, is_resume=True)
+            WaitingWork(
+                item.scope, item.weight, position_s * item.prefill_count, MAX_SLACK_S, True, item.tier
+            )
             for item in self._postponed
         ]
         speed = sum(1 / pipeline.slowdown for pipeline in self._layout.pipelines)

@@ -7,7 +7,8 @@ from statistics import median_low
 
 import numpy as np
 
-from orbitmesh.protocol.scheduler_messages import Placement, Placements
+from orbitmesh.protocol.scheduler_messages import Placement, Placements, StreamRequirements
+from orbitmesh.protocol.tiers import DEFAULT_TIER, PRIORITY_TIER
 from orbitmesh.station.bands.scheduler.backlog import Backlog
 from orbitmesh.station.bands.scheduler.cell import Cell
 from orbitmesh.station.bands.scheduler.lane_allocator import LaneAllocator
@@ -30,6 +31,8 @@ class SlotAdmission:
         """The API keys with a resume that waits for the recovery limit, and precedes their new prompts."""
         self._full_stations: set[int] = set()
         """The stations that reach only a part of the shell, in which one of their streams found no slot."""
+        self._unseated: list[ScheduledStream] = []
+        """The priority streams that found no slot."""
         self._backlogged_scopes: tuple[str, ...] | None = ()
         self._waiting: list[ScheduledStream] = []
         """The streams without a lane, in the order of their arrival."""
@@ -42,27 +45,29 @@ class SlotAdmission:
         self._lateness_by_station[station] = lateness_s
 
     def assign_waiting_streams(self, streams: list[ScheduledStream]) -> Iterator[None]:
-        """Give lanes to the streams without one, first to the API key with the fewest slots by weight.
+        """Give lanes to the streams without one: by tier, then to the key with the fewest slots by weight.
 
         Offers only limit the streams that wait here. This admits each prompt, and so cannot overshoot.
         """
         assigned = [stream.requirements for stream in streams if stream.lane]
         slot_counts = Counter(item.scope for item in assigned)
         limit = RecoveryLimit((item for item in assigned if item.ready_holders is None), len(assigned))
-        resuming_scopes, full_stations = set(), set()
+        resuming_scopes, full_stations, unseated = set(), set(), []
         shares: dict[ScheduledStream, float] = {}
         ranks = {stream: rank for rank, stream in enumerate(self._waiting)}
         waiting = (stream for stream in streams if stream.lane is None)
         self._waiting = sorted(waiting, key=lambda item: ranks.get(item, len(ranks)))
-        for stream in sorted(self._waiting, key=lambda item: not item.requirements.is_resume):
+        for stream in sorted(
+            self._waiting, key=lambda item: (item.requirements.tier, not item.requirements.is_resume)
+        ):
             shares[stream] = slot_counts[stream.requirements.scope] / stream.requirements.weight
             slot_counts[stream.requirements.scope] += 1
-        for stream in sorted(shares, key=shares.__getitem__):
+        for stream in sorted(shares, key=lambda item: (item.requirements.tier, shares[item])):
             item = stream.requirements
             if not limit.may_start(item):
                 resuming_scopes.add(item.scope)
                 continue
-            if item.prefill_count and not item.is_resume and self._loads.get_load(item.scope) > 1:
+            if item.prefill_count and not item.is_resume and not self._has_prompt_room(item):
                 continue
             self._cell.budget.release_earlier_generations(item)
             if self._allocator.require_lane(stream):
@@ -71,8 +76,10 @@ class SlotAdmission:
                     self._record_backlog(self._backlog.add_prompt(item))
             else:
                 full_stations.add(stream.station)
+                if item.tier == PRIORITY_TIER:
+                    unseated.append(stream)
             yield
-        self._resuming_scopes, self._full_stations = resuming_scopes, full_stations
+        self._resuming_scopes, self._full_stations, self._unseated = resuming_scopes, full_stations, unseated
         view = self._cell.view
         self._is_full = any(
             np.isfinite(view.get_route_delays(station)[view.get_usable()]).all() for station in full_stations
@@ -97,7 +104,24 @@ class SlotAdmission:
         slot_count = 0 if scopes is None or station in self._full_stations else self._free_slot_count
         is_full = self._is_full and scopes is not None
         scopes = tuple(sorted(self._resuming_scopes.union(scopes or ())))
-        return Placements(placements, slot_count, scopes, self._cell.view.get_lost(), is_full, self._load)
+        keys = tuple(stream.requirements.key for stream in self._unseated if stream.station == station)
+        return Placements(
+            placements,
+            slot_count,
+            scopes,
+            self._cell.view.get_lost(),
+            is_full,
+            self._load,
+            unseated_keys=keys,
+        )
+
+    def _has_prompt_room(self, item: StreamRequirements) -> bool:
+        """A priority prompt may use the default tier's room, or else its own."""
+        if item.tier <= DEFAULT_TIER and self._loads.get_load(item.scope) <= 1:
+            return True
+        if item.tier == DEFAULT_TIER:
+            return False
+        return self._backlog.predict_loads(self._slowdown, item.tier).get_load(item.scope) <= 1
 
     def _record_backlog(self, backlog: Backlog) -> None:
         self._backlog, self._loads = backlog, backlog.predict_loads(self._slowdown)

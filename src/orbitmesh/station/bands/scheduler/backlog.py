@@ -9,6 +9,7 @@ import numpy as np
 from orbitmesh.orbit.geometry import FloatArray
 from orbitmesh.orbit.link_graph import IntArray
 from orbitmesh.protocol.scheduler_messages import StreamRequirements
+from orbitmesh.protocol.tiers import DEFAULT_TIER, FLEX_TIER, PRIORITY_TIER
 from orbitmesh.satellite.bands.prefill.prompt_order import DEADLINE_PER_POSITION_S
 
 MAX_WAIT_S = 15.0
@@ -21,6 +22,8 @@ PROMPTS_PER_PIPELINE = 8
 MIN_PROMPT_LIMIT = 32
 """The pipelines take that many prompts each, or this many together. Each move of a stop sends a plan and
 copies rows for every prompt of its pipeline, so more would slow them all (journal/pipeline-overload.md)."""
+TIER_LIMIT_SHARE = 0.25
+"""Priority prompts may exceed that limit by this share of it, and flex prompts start only below the share."""
 
 
 class WaitingWork(NamedTuple):
@@ -31,6 +34,7 @@ class WaitingWork(NamedTuple):
     slack_s: float
     """The time until its deadline."""
     is_resume: bool = False
+    tier: int = DEFAULT_TIER
 
 
 class Loads(NamedTuple):
@@ -62,10 +66,16 @@ class Backlog:
     def add_prompt(self, item: StreamRequirements) -> "Backlog":
         """Return the backlog with a prompt that has no pipeline yet."""
         work_s, slack_s = self.position_s * item.prefill_count, DEADLINE_PER_POSITION_S * item.prefill_count
-        work = WaitingWork(item.scope, item.weight, work_s, slack_s, item.is_resume)
+        work = WaitingWork(item.scope, item.weight, work_s, slack_s, item.is_resume, item.tier)
         return replace(self, prompts=[*self.prompts, work])
 
-    def predict_loads(self, slowdown: float) -> Loads:
+    def predict_loads(self, slowdown: float, tier: int = DEFAULT_TIER) -> Loads:
+        """Return the loads for a new prompt of tier. The prompts of lower tiers do not count."""
+        ahead = replace(self, prompts=[prompt for prompt in self.prompts if prompt.tier <= tier])
+        share = TIER_LIMIT_SHARE if tier in (PRIORITY_TIER, FLEX_TIER) else 1.0
+        return ahead._compute_loads(slowdown, share * self.prompt_limit)
+
+    def _compute_loads(self, slowdown: float, prompt_limit: float) -> Loads:
         """Give each scope one more prompt, and find the one that is nearest to a limit.
 
         A prompt waits for the more urgent ones of its scope, and for as much of each other scope as the
@@ -87,7 +97,7 @@ class Backlog:
         waits = (own_works - works + other_works) / self.speed
         counts: FloatArray = np.bincount(scopes).astype(np.float64)
         other_counts = _sum_other_scopes(counts, np.arange(len(counts)), counts - 1.0, scope_weights)
-        loads = slowdown * (counts + other_counts) / self.prompt_limit
+        loads = slowdown * (counts + other_counts) / prompt_limit
         np.maximum.at(loads, scopes, waits / (MAX_WAIT_S + columns[2].clip(0, MAX_SLACK_S)))
         return Loads(dict(zip(weights, loads.tolist(), strict=False)), float(loads[-1]))
 

@@ -1,0 +1,17 @@
+"""The service tiers, and their order in admission and prefill (journal/service-tiers.md)."""
+
+from typing import Final, Literal
+
+ServiceTier = Literal["priority", "default", "flex"]
+
+PRIORITY_TIER: Final = -1
+DEFAULT_TIER: Final = 0
+FLEX_TIER: Final = 1
+TIER_BY_NAME: Final[dict[ServiceTier, int]] = {
+    "priority": PRIORITY_TIER,
+    "default": DEFAULT_TIER,
+    "flex": FLEX_TIER,
+}
+"""The lowest number goes first."""
+URGENT_POSITION_COUNT: Final = 64
+"""On fixed lanes, this many last positions of a priority prompt have the priority of decode passes."""

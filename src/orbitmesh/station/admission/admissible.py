@@ -1,0 +1,30 @@
+"""What admission needs to know of a generation."""
+
+from typing import Protocol
+
+from orbitmesh.protocol.streams import StreamError, StreamRequest
+
+
+class Admissible(Protocol):
+    has_taken_seat: bool
+
+    @property
+    def request(self) -> StreamRequest: ...
+
+    @property
+    def has_output(self) -> bool:
+        """Whether this is a resume, which precedes its key's new requests."""
+
+    @property
+    def is_stopped(self) -> bool: ...
+
+    @property
+    def is_unplaced(self) -> bool:
+        """Whether it has started, and still waits for a scheduler to find capacity."""
+
+    @property
+    def blocking_scopes(self) -> frozenset[str]:
+        """The scopes that it may preempt even if slots are free, because it waits for their prefills."""
+
+    def fail(self, error: StreamError) -> None:
+        """Stop, release the capacity, and report the error to the client."""
