@@ -82,6 +82,7 @@ All runs, on 16 cores of a shared host. Each was host-limited, and no token was 
 | `shared-prompt`, seed 1 | None | 5.5 to 11.8, median 11.3 | 13 |
 | The same | Two | 21.6 to 36.0 | 447 |
 | The same, seed 2 | Up to two | 5.0 to 19.9 | 158 |
+| `next-turn`, seed 1 | None | 5.8 and 5.3 | 17 |
 | `next-turn` | Up to two | 5.2, in one turn that later had a gap of 4.2 s. The first prompt needed a resume | 447 |
 | `chat-public-prefix` | None | [Overloaded](bugs/public-prefix-overloads-host.md) | 254 |
 
