@@ -206,7 +206,7 @@ class BandBackend:
             client.is_report_due = True
         if not self._is_report_due:
             self._is_report_due = True
-            time = self._environment.now + get_batch_delay(self._environment)
+            time = self._environment.now + get_batch_delay(self._environment, len(self._clients))
             self._environment.call_at(time, self._send_requirements)
 
     def _send_requirements(self) -> None:

@@ -64,6 +64,7 @@ class FleetView:
         self._drained_nodes: frozenset[int] = frozenset()
         self._regions = SilentRegions(contact_plan)
         self._interior: frozenset[int] = frozenset()
+        self._is_stale = True
         self.refresh_links(now)
 
     def refresh_links(self, now: float) -> None:
@@ -97,14 +98,24 @@ class FleetView:
         }
         self._apply_failures()
 
+    def is_repeat(self, report: LinkReport) -> bool:
+        """Return whether report names the same neighbors as the satellite's previous one."""
+        if report.satellite not in self._reports:
+            return False
+        previous = self._reports[report.satellite][1]
+        return (report.failed_neighbors, report.silent_neighbors) == (
+            previous.failed_neighbors,
+            previous.silent_neighbors,
+        )
+
     def record_report(self, report: LinkReport, now: float) -> set[int]:
         """Return the bands that the report may affect."""
         previous = self._reports.get(report.satellite, (now, report))[1]
         # A restart may turn the satellite's clock back, which the next refresh_links forgets.
         if report.time < previous.time:
             return set()
+        self._is_stale = self._is_stale or not self.is_repeat(report)
         self._reports[report.satellite] = (now, report)
-        self._is_stale = True
         return self._get_bands((report.satellite, *report.silent_neighbors, *previous.silent_neighbors))
 
     def record_suspects(self, satellites: Iterable[int], now: float) -> set[int]:

@@ -124,12 +124,16 @@ class RowBudget:
         for key, satellite in self._release_times:
             if self._reservations[key].stream_digest == requirements.stream_digest:
                 self._release_times[key, satellite] = self._time
-        self.advance_time(self._time)
+        self._free_released_rows()
 
     def advance_time(self, now: float) -> None:
         """Free the rows that their satellites have released by now."""
-        self._time = now
-        for key, satellite in [item for item, time in self._release_times.items() if time <= now]:
+        if now != self._time:
+            self._time = now
+            self._free_released_rows()
+
+    def _free_released_rows(self) -> None:
+        for key, satellite in [item for item, time in self._release_times.items() if time <= self._time]:
             del self._release_times[key, satellite]
             reservation = self._reservations[key]
             if satellite not in reservation.holders and satellite not in reservation.workers:

@@ -117,12 +117,14 @@ class BandScheduler:
 
     def get_placements(self, station: int) -> dict[int, Placement]:
         """Return those that differ from what the station last said that it has."""
-        streams = self._streams.get(station, {})
-        return {
-            key: stream.placement
-            for key, stream in streams.items()
-            if stream.placement and stream.placement != stream.requirements.placement
-        }
+        placements = {}
+        for key, stream in self._streams.get(station, {}).items():
+            if stream.placement and stream.placement is not (confirmed := stream.requirements.placement):
+                if stream.placement == confirmed:
+                    stream.placement = confirmed  # Later calls then skip the comparison.
+                else:
+                    placements[key] = stream.placement
+        return placements
 
     def take_stranded_keys(self, station: int) -> tuple[int, ...]:
         """Return the keys of the station's streams that have found no slot since the last call."""

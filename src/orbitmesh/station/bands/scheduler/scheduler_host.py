@@ -8,7 +8,7 @@ from itertools import chain
 from msgspec.structs import replace
 
 from orbitmesh.protocol.context import NodeContext
-from orbitmesh.protocol.environment import Environment
+from orbitmesh.protocol.environment import Cancellable, Environment
 from orbitmesh.protocol.link_messages import LinkReport
 from orbitmesh.protocol.scheduler_messages import CompleteListRequest, Placements, StationRequirements
 from orbitmesh.routing.network import Network
@@ -27,6 +27,9 @@ STATION_TIMEOUT_S = 10.0
 """A station that is silent for this long loses its slots."""
 BATCH_DELAY_S = 0.02
 """The link reports of one snapshot arrive over several times this, and those within it share one search."""
+MAX_BATCH_FACTOR = 5
+"""With several cells, requirements wait for one BATCH_DELAY_S per cell, up to this many. Each station then
+reports to several schedulers, and each of those hears of some change at all times (journal/cells.md)."""
 LATENESS_FACTOR = 4.0
 """A batch is longer by this multiple of the station's lateness. With a fixed delay, searches that take longer
 than that delay would keep a late station from ever catching up."""
@@ -36,9 +39,9 @@ REVIEW_INTERVAL_S = 4.0
 _logger = logging.getLogger(__name__)
 
 
-def get_batch_delay(environment: Environment) -> float:
+def get_batch_delay(environment: Environment, cell_count: int) -> float:
     """Return how long changes are collected before they are reported, or before they are scheduled."""
-    return BATCH_DELAY_S + LATENESS_FACTOR * environment.lateness_s
+    return BATCH_DELAY_S * min(cell_count, MAX_BATCH_FACTOR) + LATENESS_FACTOR * environment.lateness_s
 
 
 class SchedulerHost:
@@ -68,7 +71,9 @@ class SchedulerHost:
         self._station_times: dict[int, float] = {}
         self._sent_placements: dict[int, Placements] = {}
         self._sent_losses: frozenset[int] = frozenset()
-        self._is_scheduled = False
+        self._timer: Cancellable | None = None
+        self._is_urgent = False
+        """Whether _timer has the delay of a single cell."""
         self._pass: Iterator[None] | None = None
         """The rest of the scheduler's present pass."""
         self._decoders: dict[int, RequirementDecoder] = {}
@@ -109,8 +114,9 @@ class SchedulerHost:
 
     def _record_links(self, report: LinkReport) -> None:
         if self._scheduler:
+            is_change = not self._scheduler.view.is_repeat(report)
             self._scheduler.record_links(report, self._environment.now)
-            self._request_schedule()
+            self._request_schedule(is_urgent=is_change)
 
     def handle_requirements(self, station: int, message: StationRequirements) -> None:
         if self._scheduler:
@@ -168,17 +174,22 @@ class SchedulerHost:
             station, replace(message, cell=self._cell, stream_count=stream_count, silent_satellites=silent)
         )
 
-    def _request_schedule(self) -> None:
-        if not self._is_scheduled:
-            self._is_scheduled, delay_s = True, get_batch_delay(self._environment)
-            # A new scheduler first hears of all the lanes that exist.
-            time = max(self._environment.now + delay_s, self._start_time + HEARTBEAT_INTERVAL_S / 2)
-            self._environment.call_at(time, self._run_scheduler)
+    def _request_schedule(self, is_urgent: bool = False) -> None:
+        """is_urgent is for a change of links, which tokens may wait for."""
+        cell_count = 1 if is_urgent else len(self._cell_map.areas)
+        if self._timer:
+            if self._is_urgent or cell_count > 1:
+                return
+            self._timer.cancel()
+        delay_s, self._is_urgent = get_batch_delay(self._environment, cell_count), cell_count == 1
+        # A new scheduler first hears of all the lanes that exist.
+        time = max(self._environment.now + delay_s, self._start_time + HEARTBEAT_INTERVAL_S / 2)
+        self._timer = self._environment.call_at(time, self._run_scheduler)
 
     def _run_scheduler(self) -> None:
-        self._is_scheduled = False
+        self._timer = None
         if self._pass is not None:
-            self._request_schedule()
+            self._request_schedule(self._is_urgent)
         elif self._scheduler is not None:
             self._pass = self._create_pass(self._scheduler, self._environment.now)
             self._advance_pass(self._scheduler)
