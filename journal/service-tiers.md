@@ -32,7 +32,8 @@ Flex prompts do not count against the others, and start only while all prompts a
 | 100 sessions with prompts of 400 tokens, without the preemption of seats | 6 of 10 | 3.81 / 5.0 |
 | 60 such sessions for 36 s, with it | 0 of 10 | 2.26 / 3.5 |
 
-That is 2.1 times the idle wait, and misses the target. On `small` the backlog holds every seat, so nearly each request first ends a stream, and in this run it learned of the need only with the next heartbeat.
+That is 2.1 times the idle wait, and misses the target. On `small` the backlog holds every seat, so nearly each request first ends a stream.
+Its station learns of that need with the scheduler's next heartbeat. Sending it at once gave 2.40 / 4.7 s, which is no gain, and was not kept. The rest of the wait has not been broken down.
 
 `python -m benchmarks.tier_model --duration-s 200` runs the real scheduler against a fluid model of `lumara`. Its transit time is a constant 2.2 s and its step 0.25 s, so it shows only admission and order.
 
