@@ -1,0 +1,18 @@
+# A priority request with one token left chooses an unusable fixed lane
+
+**Found by** the independent test of KV pages and service tiers, on ce45783. It is open.
+
+**Symptom,** simulated on `small` with fixed lanes, for `service_tier: "priority"` and `max_tokens: 1`:
+
+| Case | `max_tokens` 1 | `max_tokens` 2 |
+| --- | --- | --- |
+| A request every 1.5 s of a rollout | 63 of 133 end with `generation_stalled` | 0 of 132 |
+| That rollout after 200 s | Still waits for the outgoing model's streams | Complete |
+| Requests after the drain of lane 0 has begun | 4 of 5 run on the drained satellites | 0 of 5 |
+
+No token was wrong.
+
+**Cause.** A stream's last token is never an input, so `Demand.remaining_count` is 0. `LaneChooser.choose_lane` multiplies it by the decode costs, which are infinite for unusable lanes.
+The product is NaN, and `argmin` returns the first NaN. The same should hold for a priority stream that is resumed before its last token, which was not tested.
+
+**Test.** `test_priority_request_avoids_a_drained_lane[1]` is an expected failure. Its case with 2 tokens passes.
