@@ -12,6 +12,7 @@ from orbitmesh.scenario.nodes import NodeDirectory
 from orbitmesh.station.bands.generation import cell_chooser
 from orbitmesh.station.bands.scheduler.cell_map import divide_bands, list_candidate_groups
 from tests.control.test_drains import set_drained_nodes
+from tests.faults.test_replicas import list_holders, list_replica, wait_for_replica
 from tests.support.cell_faults import create_cell_map, list_cell_satellites
 from tests.support.mesh_client import create_token_ids, filter_messages, open_stream, record_messages
 from tests.support.mesh_cluster import BANDS, start_mesh
@@ -173,3 +174,19 @@ def test_outage_notice_has_the_silent_satellites_of_all_cells(cluster, monkeypat
     cluster.run_for(5)
     assert notices[-1].satellites == satellites
     assert get_backend(cluster, cluster.nodes.stations[0]).get_lost_satellites() >= satellites
+
+
+def test_stream_fails_over_to_its_replica_in_a_cell_of_later_bands(tiny_model):
+    cluster = start_mesh(tiny_model, None, *CELLS, "service.kv_replica=true")
+    set_drained_nodes(cluster, [key for cell in range(3) for key in list_cell_satellites(cluster, cell)])
+    cluster.run_for(3)
+    stream = open_stream(cluster, create_token_ids(40), 80)
+    generation = wait_for_replica(cluster)
+    replica = list_replica(generation)
+    assert create_cell_map(cluster).list_cells(replica) == [3]
+    stream.wait_for_tokens(len(stream.tokens) + 5)
+    cluster.inject("kill", list_holders(generation))
+    cluster.run_for(0.3)
+    token_count = len(stream.tokens)
+    stream.check_reply()
+    assert stream.get_satellites(token_count) == set(replica)
