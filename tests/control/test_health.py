@@ -1,9 +1,12 @@
 """Reports: failure detection, activation counts, and the plans that follow from them."""
 
+from unittest.mock import Mock
+
 import numpy as np
 
 from orbitmesh.controller.activations import HALF_LIFE_S, MIN_POSITION_COUNT, ActivationHistory
-from orbitmesh.controller.fleet import OUTAGE_TIMEOUT_S
+from orbitmesh.controller.fleet import OUTAGE_TIMEOUT_S, SATELLITE_TIMEOUT_S, Fleet
+from orbitmesh.protocol.control_messages import SatelliteReport, StationReport
 from orbitmesh.satellite.weights.activations import MAX_REPORT_BYTES, ActivationCounter
 from tests.support.control_cluster import ControlCluster
 
@@ -69,6 +72,17 @@ def test_outage_of_several_planes_starts_no_repair_for_minutes(tiny_model):
     cluster.inject("kill", range(16))
     cluster.run_for(OUTAGE_TIMEOUT_S + 5)
     assert len(cluster.get_leader_status()["failed_satellites"]) >= 16
+
+
+def test_late_reports_do_not_postpone_the_failure_of_a_lost_plane(cluster):
+    fleet, lost_plane, late_satellite = Fleet(cluster.context, None), set(range(8)), 8
+    for second in range(int(SATELLITE_TIMEOUT_S)):
+        for satellite in set(cluster.nodes.satellites) - lost_plane:
+            if satellite != late_satellite or second in (0, 15, 43):
+                fleet.record_satellite_report(Mock(SatelliteReport, satellite=satellite, lanes={}))
+        fleet.record_station_report(cluster.nodes.stations[0], Mock(StationReport, has_uplink=True))
+        fleet.advance_time(1)
+    assert fleet.failed_satellites == lost_plane
 
 
 def test_reports_of_activations_are_bounded_and_checked(tiny_model):

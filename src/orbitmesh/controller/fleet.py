@@ -23,6 +23,9 @@ SATELLITE_TIMEOUT_S = 3 * REPORT_INTERVAL_S
 OUTAGE_TIMEOUT_S = 300.0
 """Replaces SATELLITE_TIMEOUT_S while more satellites are silent than a failure domain has. They probably
 share one cause and return together, and a repair would only move their roles onto other lanes' boards."""
+OUTAGE_SILENCE_S = SATELLITE_TIMEOUT_S - REPORT_INTERVAL_S
+"""When one satellite times out, all that failed with it have been silent for this long. A shorter silence
+does not count toward an outage, because working satellites beside a lost plane often miss one report."""
 STATION_TIMEOUT_S = 15.0
 REPORT_LIFETIME_S = 5.0
 """An older report is no evidence that a satellite works now."""
@@ -87,7 +90,7 @@ class Fleet:
         self._new_reports.clear()
         if self._relay_stations:
             self.time += duration_s
-        if len(self._get_silent_satellites(SATELLITE_PROBE_DELAY_S)) > self._domain_size:
+        if len(self._get_silent_satellites(OUTAGE_SILENCE_S)) > self._domain_size:
             self._outage_time = self.time
         failed = frozenset(self._get_silent_satellites(SATELLITE_TIMEOUT_S))
         # After an outage, the last satellites need up to one report interval to be heard.
