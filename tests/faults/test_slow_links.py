@@ -2,8 +2,10 @@
 
 import pytest
 
+from orbitmesh.protocol.kv_messages import RowsReply
+from orbitmesh.routing.network import Network
 from tests.support.mesh_client import create_token_ids, open_stream
-from tests.support.mesh_cluster import MeshCluster
+from tests.support.mesh_cluster import BANDS, MeshCluster, start_mesh
 
 MAX_GAP_S = 3.0
 
@@ -30,3 +32,18 @@ def test_slow_links_serve_steadily(stand_in, placement, layout, rate_mbit_s):
     for stream in served_streams:
         stream.check_reply()
         assert stream.get_max_gap() < MAX_GAP_S
+
+
+def test_copy_of_one_row_chunks_finishes_while_bulk_traffic_is_starved(tiny_model, monkeypatch):
+    send, dropped_replies = Network.send, []
+
+    def drop_bulk_rows(network, destination, message, **options):
+        if isinstance(message, RowsReply) and options["is_bulk"]:
+            dropped_replies.append(message)
+        else:
+            send(network, destination, message, **options)
+
+    monkeypatch.setattr(Network, "send", drop_bulk_rows)
+    cluster = start_mesh(tiny_model, None, *BANDS, "links.rate_mbit_s=2")
+    open_stream(cluster, create_token_ids(6), 2).check_reply()
+    assert dropped_replies

@@ -77,6 +77,8 @@ class RowRange(msgspec.Struct, array_like=True, gc=False):
     """If it is below end_row, the rows are pending and the holder replies once it has all of them."""
     chain_digest: bytes
     """Identifies the model, the scope and the first digest_row_count token ids."""
+    is_probe: bool = False
+    """Set for one row after a timeout. Its reply is never bulk, and so passes a congested route."""
 
 
 class PrefixName(msgspec.Struct, frozen=True, array_like=True, gc=False):

@@ -259,7 +259,7 @@ class RowTransfers:
         token_ids = stream.read_tokens(part.first_row, end_row) if is_pending else ()
         reply = RowsReply(part.request_id, row_count, layer.read_rows(part.first_row, end_row), token_ids)
         is_bulk = row_count > MAX_PRIORITY_ROW_COUNT or row_count == self.chunk_row_count
-        self.network.send(requester, reply, is_bulk=is_bulk)
+        self.network.send(requester, reply, is_bulk=is_bulk and not part.is_probe)
 
     def _handle_reply(self, holder: int, reply: RowsReply) -> None:
         copy = self.copies.get(reply.request_id)
@@ -483,7 +483,7 @@ class RowCopy:
         if self._timeout_count == MAX_TIMEOUT_COUNT:
             self._chunks.clear()
         elif (head := self._get_next_chunk()) is not None and head.end_row > head.first_row + 1:
-            # One row is no bulk packet, so its reply distinguishes a congested route from a lost holder.
+            # The next request is a probe, which has one row.
             self._chunks[0] = replace(head, first_row=head.first_row + 1)
             self._chunks.appendleft(replace(head, end_row=head.first_row + 1))
         self._send_requests()
@@ -508,7 +508,10 @@ class RowCopy:
             self._transfers.copies[request_id] = self
             known_count = min(chunk.end_row, self._source.row_count - self._source.pending_count)
             digest = self.stream.get_chain_digest(known_count)
-            part = RowRange(request_id, chunk.layer, chunk.first_row, chunk.end_row, known_count, digest)
+            is_probe = self._timeout_count > 0 and chunk.end_row == chunk.first_row + 1
+            part = RowRange(
+                request_id, chunk.layer, chunk.first_row, chunk.end_row, known_count, digest, is_probe
+            )
             ranges[chunk.holders[0]].append(part)
             chunk = self._get_next_chunk()
         for holder in ranges:
