@@ -34,14 +34,14 @@ Each is one run on a machine with several times more runnable processes than cor
 | 3,495, in the 10 s after it | | | 0.57, and the next 0.49 |
 
 In the last row, 7 requests were refused, and the busiest station took 0.92 cores ([its journal](station-scale.md)).
-In the 10 s after the loss of host 0 of 50, which has that station, no node exceeded 0.58 cores. Nothing was refused, and the longest gap was 6.2 s.
+In the 10 s after the loss of host 0 of 50, which has that station, no node exceeded 0.58 cores, and in the next 10 s none 0.53. Nothing was refused, and the longest gap was 6.2 s.
 
 On `lumara-4x` with 1,600 sessions and a ramp of 20 s, a scheduler took 0.32 cores after the ramp. After the loss of one of 16 hosts it took 0.58 for 10 s, and then 0.47.
 The longest gap was 7.5 s. That run refused 60 requests in and after its ramp, and none after the loss. The cause of the refusals was not examined in either run.
 
 On real processes, `small` with four cells served 8 sessions for 30 s, with 0 of 435 tokens wrong.
 
-The fault seeds `cells` 0 to 35 pass. Of those, 7 lose a scheduler, 12 have two for one cell, 11 move a decoding stream to another cell, and 21 hold slots in two.
+The fault seeds `cells` 0 to 59 pass. Of the first 36, 7 lose a scheduler, 12 have two for one cell, 11 move a decoding stream to another cell, and 21 hold slots in two.
 None decodes on a replica, so a separate test does.
 
 Next: `record_requirements` and `choose_workers` still visit the streams that have not changed, and had 18% of the profile without the scan of rows.
