@@ -5,7 +5,7 @@ Two repeats of an `Idempotency-Key` get a wrong answer.
 
 ## Method
 
-Real processes on `small`, with the stand-in cut to 4 layers. The host was saturated: the lateness p99 was 100 to 220 ms during the runs with faults, so the limit of 10 s was not checked.
+Real processes on `small`, with the stand-in cut to 4 layers. The host was saturated: the lateness p99 reached 120 to 220 ms in the three runs with faults where it was sampled, so the limit of 10 s was not checked.
 The upgrades, the copies and the second rollout used `cost_model.source = "checkpoint"`.
 
 The clients compared every field of each chunk with its first delivery, and each token, digest and chosen log probability with `orbitmesh reference`. Batch lines and choices were compared by token id, and background responses by text.
@@ -34,7 +34,7 @@ Each ran once. The last two used 51978ac, and the others a8c828d.
 ## Observations
 
 - A backup of 6d5362c that is restored in a new directory serves `--model` without its drains, so unfinished streams of the deployed model get `model_changed`. The docs say that such a backup has no rollout, but the tester saw no warning.
-- In one status sample of the last run, five `flex` streams waited while nothing ran, no fault was active and no station reported congestion. They and the batch finished within 45 s. The cause was not found.
+- In one status sample of the last run, five `flex` streams waited while nothing ran, no fault was active and no station reported congestion. They and the batch finished within 45 s. The likely cause, not confirmed, is the documented rule that `flex` waits while the lateness is over half of its limit.
 - A wrong guess: the code suggested that an upgrade revives a rollout that an earlier release had ignored, and a test with a hand-written record agreed. The real release deletes that record, so the test was dropped.
 
 ## Not tried

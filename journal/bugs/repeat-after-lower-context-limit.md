@@ -1,6 +1,6 @@
 # Open: a lower context limit refuses the repeat of a saved request
 
-**Found by** the [independent test of stored data](../data-check.md), for 5 of 5 streams on real processes.
+**Found by** the [independent test of stored data](../data-check.md), for 10 of 10 streams in two runs on real processes.
 
 After a restart with `service.context_limit = 512`, a repeated POST of a finished stream of over 1,000 tokens gets `context_length_exceeded`, although its body and `Idempotency-Key` are unchanged.
 A GET by id replays it, and the POST works again under the earlier limit. A client that never received the id cannot read the reply for which it is billed.
