@@ -78,3 +78,8 @@ Only a region's edge has live neighbors that report it. The scheduler took the r
 
 An edge link that was down during the flood joins the interior to the shell when it returns. A new link therefore gets the notice, and the interior stays lost for 1.5 s.
 Removing the rule, that delay or the reporters' evidence each fails a test in `tests/faults/test_lost_region.py`. The rule is verified in the simulator only.
+
+## A pause of all satellites
+
+After such a pause, one station's links returned a probe interval later than the others'. It then handed over all its streams, which added work on a host that had just been short of CPU.
+`test_short_congestion_turns_no_decoding_stream_into_a_resume` found that. Running streams now move only after 0.375 s with offers and without a link. The runs above precede this, and had a delay of 0.2 s.

@@ -1,4 +1,4 @@
-# Open: another station's refusal keeps the request's `Idempotency-Key`
+# Another station's refusal keeps the request's `Idempotency-Key`
 
 **Found by** the [independent test of stored data](../data-check.md), in 3 of 3 attempts on real processes.
 
@@ -7,6 +7,6 @@ Another body with that `Idempotency-Key` then gets a 422 until the retention end
 
 **Cause.** On `NO_LINK`, `StreamCreation` claims the key and confirms the claim before the other station has admitted the stream. By the code, every refusal of that station has this effect, `overloaded` too.
 
-**Possible fix.** Leave the claim pending until `GenerationAdmitted`. Another body can already take over a pending claim.
+**Fix.** The claim stays pending until the client gets the stream's id. Another body can already take over a pending claim.
 
-**Test.** `test_refusal_by_another_station_leaves_the_key_free` in `tests/station/test_repeated_requests.py`, an expected failure.
+**Test.** `test_refusal_by_another_station_leaves_the_key_free` in `tests/station/test_repeated_requests.py`, which failed before that.

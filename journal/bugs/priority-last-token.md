@@ -1,6 +1,6 @@
 # A priority request with one token left chooses an unusable fixed lane
 
-**Found by** the independent test of KV pages and service tiers, on ce45783. It is open.
+**Found by** the independent test of KV pages and service tiers, on ce45783.
 
 **Symptom,** simulated on `small` with fixed lanes, for `service_tier: "priority"` and `max_tokens: 1`:
 
@@ -15,4 +15,4 @@ No token was wrong.
 **Cause.** A stream's last token is never an input, so `Demand.remaining_count` is 0. `LaneChooser.choose_lane` multiplies it by the decode costs, which are infinite for unusable lanes.
 The product is NaN, and `argmin` returns the first NaN. The same should hold for a priority stream that is resumed before its last token, which was not tested.
 
-**Test.** `test_priority_request_avoids_a_drained_lane[1]` is an expected failure. Its case with 2 tokens passes.
+**Fix.** The request counts as at least one token. `test_priority_request_avoids_a_drained_lane[1]` failed before that.

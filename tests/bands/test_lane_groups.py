@@ -77,7 +77,7 @@ def test_lane_leaves_a_column_between_itself_and_the_end_of_the_ring(tiny_model)
 @pytest.mark.usefixtures("fixed_base_indexes")
 def test_failure_in_a_group_revises_every_lane_of_the_band(tiny_model):
     """A pass of the unchanged lane may have slid, and only a new route ends that."""
-    driver = BandDriver(tiny_model, [1, 3])
+    driver = BandDriver(tiny_model, [1, 4])
     _, first = driver.fail_links()
     _, second = driver.fail_links(6)
     _, third = driver.fail_links(1)

@@ -25,7 +25,6 @@ def send_request(cluster, station_index, idempotency_key, max_tokens):
     return connection
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/delegated-refusal-keeps-key.md")
 def test_refusal_by_another_station_leaves_the_key_free(tiny_model):
     cluster = start_mesh(tiny_model, None)
     for station in cluster.nodes.stations:

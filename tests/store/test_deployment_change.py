@@ -171,11 +171,11 @@ def test_drains_of_an_earlier_release_are_converted_once(deployment, tmp_path, i
     assert read_entries(store, DRAINS_KEY) == cleared
 
 
-def test_model_file_of_another_layout_stays_until_the_model_is_loaded(tiny_model, next_model, tmp_path):
+def test_model_file_of_another_layout_stays_until_the_model_is_loaded(tiny_model, tmp_path):
     files, path = ModelFiles(tiny_model.catalog, tmp_path), tmp_path / f"{DEPLOYED}.v1-2-1"
     path.touch()
     files.retain_models([DEPLOYED])
     assert path.exists()
-    files.add_catalog(DEPLOYED, next_model.catalog)
+    files.add_catalog(DEPLOYED, tiny_model.catalog)
     files.retain_models([DEPLOYED])
     assert not path.exists()

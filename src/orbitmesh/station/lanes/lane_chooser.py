@@ -238,7 +238,7 @@ class LaneChooser:
         acceptable_time = max(target_time, separate_times[prefill_lane])
         decode_costs = np.where(is_usable, self._get_entry_costs(demand), np.inf)
         if demand.tier == PRIORITY_TIER:  # It has no time for a handover, and can move later.
-            token_count = min(demand.remaining_count, PRIORITY_LOOKAHEAD_COUNT)
+            token_count = min(max(demand.remaining_count, 1), PRIORITY_LOOKAHEAD_COUNT)
             return LaneChoice(
                 int((separate_times + token_count * decode_costs).argmin()), is_prefill_only=False
             )

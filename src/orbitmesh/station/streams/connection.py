@@ -33,6 +33,8 @@ class StreamConnection:
         self.live_deadline = self.deadline
         """The deadline after the replay, whose tokens the listener may discard as already received."""
         self.handle_close: Callable[[StreamConnection], None] | None = None
+        self.handle_start: Callable[[], None] | None = None
+        """Called when the client gets the stream's id."""
 
     def cancel(self) -> None:
         """Disconnect. The listener may call this from any of its methods."""
@@ -49,6 +51,9 @@ class StreamConnection:
     def send_start(self, stream_id: str, request: StreamRequest) -> None:
         if not self._is_started and not self.is_closed:
             self._is_started = True
+            if self.handle_start is not None:
+                self.handle_start()
+            self.handle_start = None
             self._listener.handle_start(stream_id, request)
 
     @fail_on_exception

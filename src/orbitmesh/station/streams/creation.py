@@ -152,8 +152,13 @@ class StreamCreation:
             return
         has_applied_before = all(result.values.get(key) == claim.writes[key] for key in claim.read_prefixes)
         if result.succeeded or has_applied_before:
+            # A station that generates for this one can still refuse the request.
+            self._connection.handle_start = partial(
+                self._services.committer.submit_transaction,
+                self._entries.build_confirmation(),
+                deadline=math.inf,
+            )
             self._begin_stream()
-            self._services.committer.submit_transaction(self._entries.build_confirmation(), deadline=math.inf)
         elif result.values:
             self._look_up_key(result)
         else:
