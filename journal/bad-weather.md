@@ -81,5 +81,6 @@ Removing the rule, that delay or the reporters' evidence each fails a test in `t
 
 ## A pause of all satellites
 
-After such a pause, one station's links returned a probe interval later than the others'. It then handed over all its streams, which added work on a host that had just been short of CPU.
-`test_short_congestion_turns_no_decoding_stream_into_a_resume` found that. Running streams now move only after 0.375 s with offers and without a link. The runs above precede this, and had a delay of 0.2 s.
+`test_short_congestion_turns_no_decoding_stream_into_a_resume` pauses them for 2 s. The busy station noticed first, and handed its streams to idle ones, which then returned them.
+Its own links were back by then, but its outage lasted 2 s longer, so the streams ended with an error. A station now delegates only while it has no link.
+Our first guess was that the other stations' links had returned sooner. A delay of the handover changed nothing.

@@ -206,7 +206,7 @@ class Generator:
         if error := self._backend_type.find_scenario_error(self._services.context):
             generation.fail(error)
             return True
-        if backend and self._outage.can_delegate:
+        if backend and self._outage.must_delegate:
             self._admission.record_delegation(generation)
             generation.fail(NO_LINK)
             return True
@@ -250,7 +250,7 @@ class Generator:
     def _check_links(self, backend: GenerationBackend) -> None:
         """Without a link, end the generations, whose streams then ask other stations to continue."""
         self._outage.update_state(backend.get_lost_satellites())
-        if not (self._outage.should_hand_over and self._running):
+        if not (self._outage.must_delegate and self._running):
             return
         backend.hold_slots()
         # A run that is not closed would use the lane until its credit ends.

@@ -14,15 +14,13 @@ from orbitmesh.orbit.link_graph import search_tree
 from orbitmesh.protocol.context import NodeContext
 from orbitmesh.protocol.environment import Environment
 from orbitmesh.protocol.stream_messages import GenerationOffer, GenerationOfferQuery
-from orbitmesh.routing.channel import PROBE_INTERVAL_S, SILENCE_TIMEOUT_S
+from orbitmesh.routing.channel import SILENCE_TIMEOUT_S
 from orbitmesh.routing.network import Network
 
 QUERY_INTERVAL_S = 0.5
 OFFER_LIFETIME_S = 3 * QUERY_INTERVAL_S
 OUTAGE_DELAY_S = SILENCE_TIMEOUT_S
 """A shorter time without a link, as in the handover of a single antenna, is no outage."""
-HANDOVER_DELAY_S = 1.5 * PROBE_INTERVAL_S
-"""After a pause of all satellites, another station's links can return one probe before this one's."""
 RECOVERY_DELAY_S = 2.0
 """A new link to a lost satellite looks usable until the station's next health check has used it."""
 STREAM_COST_S = 0.002
@@ -53,7 +51,7 @@ class LinkOutage:
         self.is_active = False
         self._confirmation_time = environment.now
         """When the links last agreed with is_active."""
-        self._handover_time = math.inf
+        self._lacks_link = False
         self._query_time = -math.inf
         self._offers: dict[int, _Offer] = {}
         self._assigned_counts: Counter[int] = Counter()
@@ -66,20 +64,18 @@ class LinkOutage:
         return self.is_active and bool(self._offers)
 
     @property
-    def should_hand_over(self) -> bool:
-        """Whether this station has had offers, and no link, for HANDOVER_DELAY_S."""
-        return self.can_delegate and self._environment.now >= self._handover_time
+    def must_delegate(self) -> bool:
+        """A link that has just returned is used at once, because the other stations may have lost theirs."""
+        return self.can_delegate and self._lacks_link
 
     def update_state(self, lost_satellites: Set[int]) -> None:
         now = self._environment.now
-        lacks_link = lost_satellites >= set(self._network.list_usable_neighbors())
+        self._lacks_link = lacks_link = lost_satellites >= set(self._network.list_usable_neighbors())
         if now >= self._confirmation_time + (RECOVERY_DELAY_S if self.is_active else OUTAGE_DELAY_S):
             self.is_active = lacks_link
         if lacks_link == self.is_active:
             self._confirmation_time = now
         self._offers = {station: offer for station, offer in self._offers.items() if now < offer.expiry_time}
-        needs_offer = lacks_link and bool(self._offers)
-        self._handover_time = min(self._handover_time, now + HANDOVER_DELAY_S) if needs_offer else math.inf
         if (lacks_link or self.is_active) and now >= self._query_time + QUERY_INTERVAL_S:
             self._query_time = now
             self._assigned_counts.clear()
