@@ -76,6 +76,12 @@ class StreamRequirements(msgspec.Struct, array_like=True, gc=False):
     source_holders: tuple[int, ...] = ()
     """Until the stream has rows of its own, the satellites that hold its cached prefix in a whole ring."""
     tier: int = DEFAULT_TIER
+    spread_count: int = 0
+    """The leading rows that every satellite is expected to cache."""
+
+    def count_copied_rows(self, missing_count: int) -> int:
+        """Return the rows that a new holder copies, while the last missing_count are not computed."""
+        return max(self.context_length - missing_count - self.spread_count, 0)
 
     @property
     def reserved_count(self) -> int:

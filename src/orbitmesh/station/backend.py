@@ -7,7 +7,7 @@ from typing import ClassVar, Protocol
 from orbitmesh.protocol.accounts import AccountTable
 from orbitmesh.protocol.context import NodeContext
 from orbitmesh.protocol.environment import Environment
-from orbitmesh.protocol.streams import StreamError
+from orbitmesh.protocol.streams import StreamError, StreamRequest
 from orbitmesh.routing.network import Network
 from orbitmesh.station.admission.congestion_window import CongestionWindow
 from orbitmesh.station.generation_base import GenerationBase
@@ -29,6 +29,10 @@ class StationServices:
     count_event: Callable[[str, int], None]
 
 
+class Stoppable(Protocol):
+    def stop(self) -> None: ...
+
+
 class GenerationBackend(Protocol):
     """Created once services.directory has a plan. The class-level members are also used before that."""
 
@@ -43,6 +47,13 @@ class GenerationBackend(Protocol):
     @property
     def max_row_count(self) -> int:
         """The most KV rows that one stream can have."""
+
+    @property
+    def max_spread_count(self) -> int:
+        """The most rows of all the public prefixes that every satellite caches."""
+
+    def spread_prefix(self, request: StreamRequest, handle_end: Callable[[], None]) -> Stoppable | None:
+        """Start to copy the cached public rows of request to every satellite, or return None."""
 
     def try_start(self, generation: GenerationBase) -> bool:
         """Start generation if there is capacity, and return whether it has started."""

@@ -42,6 +42,8 @@ class GenerationBase(ABC):
         self.is_stopped = False
         self.check_time = -math.inf
         """Until then check_deadlines would do nothing, unless the hosts are congested. A stop resets it."""
+        self.spread_count = 0
+        """The leading rows that every satellite is expected to cache."""
         self.shared_row_count = 0
         """The prompt's rows that other streams have cached. Any further reused rows are the stream's own."""
         self.blocking_scopes: frozenset[str] = frozenset()

@@ -1,7 +1,7 @@
 """Starts admitted generations, and runs the periodic work that they share."""
 
 from collections import Counter, deque
-from collections.abc import Container, Iterator, Sequence
+from collections.abc import Callable, Container, Iterator, Sequence
 from typing import Any
 
 import msgspec
@@ -16,7 +16,7 @@ from orbitmesh.routing.network import Network
 from orbitmesh.station.admission.congestion_window import CongestionWindow
 from orbitmesh.station.admission.model_chooser import ModelChooser
 from orbitmesh.station.admission.queue import AdmissionQueue
-from orbitmesh.station.backend import GenerationBackend, StationServices
+from orbitmesh.station.backend import GenerationBackend, StationServices, Stoppable
 from orbitmesh.station.bands.generation.backend import BandBackend
 from orbitmesh.station.generation_base import GenerationBase
 from orbitmesh.station.lane_health import LaneHealth
@@ -80,6 +80,8 @@ class Generator:
             self._lacks_capacity,
             self._get_load,
         )
+        self.count_spread_rows: Callable[[StreamRequest], int] = lambda _request: 0
+        """Returns a generation's spread_count."""
         self._running: list[GenerationBase] = []
         self._stopped_statuses: deque[dict[str, Any]] = deque(maxlen=MAX_LISTED_STOPPED_COUNT)
         self._counters = Counter(prefix_query_tokens=0, prefix_hit_tokens=0)
@@ -134,8 +136,16 @@ class Generator:
         prompt_length = len(request.prompt_token_ids)
         recorder = TimelineRecorder(self._environment, stream_id, prompt_length, self.changed_recorders)
         generation = generation_type(stream_id, request, generated_token_ids, listener, recorder)
+        generation.spread_count = self.count_spread_rows(request)
         self._environment.call_at(self._environment.now, self._admission.submit_generation, generation)
         return generation
+
+    @property
+    def max_spread_count(self) -> int:
+        return self._backend.max_spread_count if self._backend else 0
+
+    def spread_prefix(self, request: StreamRequest, handle_end: Callable[[], None]) -> Stoppable | None:
+        return self._backend.spread_prefix(request, handle_end) if self._backend else None
 
     def get_epochs_in_use(self) -> set[tuple[int, int]]:
         epochs = self._backend.get_epochs_in_use() if self._backend else set()

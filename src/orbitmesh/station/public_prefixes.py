@@ -1,6 +1,7 @@
 """A station's copy of the public prefixes, and its part in keeping them cached (journal/public-prefixes.md).
 
 A refresh is an ordinary generation of one token. It reuses the rows that exist, and computes the others.
+On bands, it then spreads the rows to every satellite (bands/kv/prefix_spread.py).
 Stations take over a due refresh in order of rank, so two of them refresh one prefix only in a partition.
 """
 
@@ -8,10 +9,12 @@ import math
 import zlib
 from collections.abc import Callable
 from dataclasses import dataclass
+from functools import partial
 
 import numpy as np
 from numpy.typing import NDArray
 
+from orbitmesh.placement.step_times import TYPICAL_CONTEXT_LENGTH
 from orbitmesh.protocol.context import NodeContext, get_context_limit
 from orbitmesh.protocol.environment import Environment
 from orbitmesh.protocol.public_prefix_messages import PrefixRefresh
@@ -28,7 +31,7 @@ from orbitmesh.protocol.public_prefixes import (
 from orbitmesh.protocol.streams import StreamError, StreamRequest, Token
 from orbitmesh.protocol.transactions import Transaction, TransactionResult
 from orbitmesh.routing.network import Network
-from orbitmesh.station.generation_base import GenerationBase
+from orbitmesh.station.backend import Stoppable
 from orbitmesh.station.generator import Generator
 from orbitmesh.station.prefix_index import BLOCK_TOKEN_COUNT
 
@@ -48,7 +51,8 @@ class _Refresh:
     cached_time: float = -math.inf
     stream_id: str = ""
     """Kept after a failure, so that the next attempt continues from the finished rows."""
-    generation: GenerationBase | None = None
+    task: Stoppable | None = None
+    """The generation in progress, and then the spread."""
 
     def handle_admitted(self) -> None:
         pass
@@ -77,6 +81,7 @@ class PublicPrefixes:
         """By prefix id, why this station's last refresh has failed."""
         self._version: bytes | None = None
         self._is_reading = False
+        generator.count_spread_rows = self._count_spread_rows
         network.subscribe(PrefixRefresh, self._record_refresh)
         if context.scenario.service.prefix_cache_s >= MIN_PREFIX_CACHE_S:
             environment.call_at(environment.now, self._run_tick)
@@ -99,6 +104,25 @@ class PublicPrefixes:
             state: PrefixState = "cached" if is_cached else "pending" if len(token_ids) else "failed"
             states[prefix_id] = state, self._errors.get(prefix_id)
         return states
+
+    def _count_spread_rows(self, request: StreamRequest) -> int:
+        if not request.public_row_count:
+            return 0
+        prompt, count = np.array(request.prompt_token_ids[: request.public_row_count], np.int32), 0
+        for prefix_id in self._list_spread_ids():
+            refresh = self._refreshes.get((prefix_id, request.model))
+            if refresh and refresh.cached_time > -math.inf:
+                count = max(count, count_common_tokens(prompt, self._token_ids[prefix_id]))
+        return count - count % BLOCK_TOKEN_COUNT
+
+    def _list_spread_ids(self) -> list[str]:
+        """Return the longest prefixes that fit together. One below a typical context is cheap to copy."""
+        free_count, prefix_ids = self._generator.max_spread_count, []
+        for prefix_id, token_ids in sorted(self._token_ids.items(), key=lambda x: (-len(x[1]), x[0])):
+            if TYPICAL_CONTEXT_LENGTH <= len(token_ids) <= free_count:
+                free_count -= len(token_ids)
+                prefix_ids.append(prefix_id)
+        return prefix_ids
 
     def _run_tick(self) -> None:
         now = self._environment.now
@@ -139,20 +163,20 @@ class PublicPrefixes:
             (prefix_id, model) for prefix_id, ids in self._token_ids.items() if len(ids) for model in models
         ]
         for key in [key for key in self._refreshes if key not in keys]:
-            if generation := self._refreshes.pop(key).generation:
-                generation.stop()
+            if task := self._refreshes.pop(key).task:
+                task.stop()
         for key in keys:
             refresh = self._refreshes.get(key) or self._add_refresh(*key)
-            if refresh.generation is None and self._environment.now >= refresh.due_time:
+            if refresh.task is None and self._environment.now >= refresh.due_time:
                 self._start_refresh(refresh, *key)
-            if refresh.generation:
+            if refresh.task:
                 self._network.send_to_stations(PrefixRefresh(*key, is_complete=False))
 
     def _add_refresh(self, prefix_id: str, model: str) -> _Refresh:
         """The first refresh waits for the next tick, by which all stations have read the prefix."""
         refresh = self._refreshes[prefix_id, model] = _Refresh(
             self._get_due_time(prefix_id, POLL_INTERVAL_S / 2),
-            lambda error: self._end_refresh(prefix_id, model, error),
+            lambda error: self._end_generation(prefix_id, model, error),
         )
         return refresh
 
@@ -163,27 +187,40 @@ class PublicPrefixes:
         )
         return self._environment.now + delay_s + rank * RANK_DELAY_S
 
-    def _start_refresh(self, refresh: _Refresh, prefix_id: str, model: str) -> None:
+    def _create_request(self, prefix_id: str, model: str) -> StreamRequest:
         """A prompt's last row is never reused, so the prompt has one token more than the prefix."""
         token_ids = self._token_ids[prefix_id].tolist()
-        request = StreamRequest(
+        return StreamRequest(
             prompt_token_ids=(*token_ids, token_ids[-1]),
             max_tokens=1,
             scope=PUBLIC_SCOPE,
             public_row_count=len(token_ids),
             model=model,
         )
-        refresh.stream_id = refresh.stream_id or f"{self._environment.random.getrandbits(128):032x}"
-        refresh.generation = self._generator.start_generation(refresh.stream_id, request, (), refresh)
 
-    def _end_refresh(self, prefix_id: str, model: str, error: StreamError | None) -> None:
+    def _start_refresh(self, refresh: _Refresh, prefix_id: str, model: str) -> None:
+        request = self._create_request(prefix_id, model)
+        refresh.stream_id = refresh.stream_id or f"{self._environment.random.getrandbits(128):032x}"
+        refresh.task = self._generator.start_generation(refresh.stream_id, request, (), refresh)
+
+    def _end_generation(self, prefix_id: str, model: str, error: StreamError | None) -> None:
         """After a failure, every other station has its turn first."""
         refresh = self._refreshes[prefix_id, model]
-        refresh.generation = None
+        refresh.task = None
         if error:
             self._errors[prefix_id] = error.message
             refresh.due_time = self._environment.now + (len(self._context.nodes.stations) + 1) * RANK_DELAY_S
             return
+        complete_refresh = partial(self._complete_refresh, prefix_id, model)
+        if prefix_id in self._list_spread_ids():
+            refresh.task = self._generator.spread_prefix(
+                self._create_request(prefix_id, model), complete_refresh
+            )
+        if refresh.task is None:
+            complete_refresh()
+
+    def _complete_refresh(self, prefix_id: str, model: str) -> None:
+        self._refreshes[prefix_id, model].task = None
         message = PrefixRefresh(prefix_id, model, is_complete=True)
         self._record_refresh(self._environment.node_id, message)
         self._network.send_to_stations(message)

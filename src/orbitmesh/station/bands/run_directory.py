@@ -36,15 +36,21 @@ ReplyHandler = Callable[[int, RunReply], None]
 """Takes the satellite and its reply."""
 
 
-class RunOwner(Protocol):
-    """The generation, as its KV replicas and its prefill see it."""
+class RowOwner(Protocol):
+    """The stream whose rows a HoldRows names."""
 
     stream_id: str
     request: StreamRequest
-    token_ids: list[int]
-    prompt_logprobs: PromptLogprobTable
 
     def get_sampling(self) -> RunSampling | None: ...
+
+
+class RunOwner(RowOwner, Protocol):
+    """The generation, as its KV replicas and its prefill see it."""
+
+    token_ids: list[int]
+    prompt_logprobs: PromptLogprobTable
+    spread_count: int
 
     def handle_reply(self, satellite: int, reply: RunReply) -> None:
         """Take a reply from one of the lane's holders."""
@@ -94,7 +100,7 @@ class RunDirectory:
 
 
 def create_hold_request(
-    owner: RunOwner,
+    owner: RowOwner,
     run_id: int,
     token_ids: tuple[int, ...],
     source: RowSource | None = None,
@@ -114,7 +120,7 @@ def create_hold_request(
         (),
         source,
         prefill,
-        None if prefill and owner.prompt_logprobs.is_complete else owner.get_sampling(),
+        None if prefill else owner.get_sampling(),
         stream.model,
         stream.public_row_count,
     )

@@ -1,11 +1,11 @@
 """A station's generations on fixed lanes, which it chooses by itself."""
 
 from collections import deque
-from collections.abc import Set
+from collections.abc import Callable, Set
 from typing import ClassVar
 
 from orbitmesh.protocol.context import NodeContext
-from orbitmesh.protocol.streams import StreamError
+from orbitmesh.protocol.streams import StreamError, StreamRequest
 from orbitmesh.station.backend import StationServices
 from orbitmesh.station.generation_base import GenerationBase
 from orbitmesh.station.lanes.generation import LaneGeneration, LaneServices
@@ -48,6 +48,14 @@ class LaneBackend:
     @property
     def max_row_count(self) -> int:
         return int(self._chooser.outlook.row_capacity.max())
+
+    @property
+    def max_spread_count(self) -> int:
+        """A lane's members keep their rows, so a prefix reaches each lane in one copy."""
+        return 0
+
+    def spread_prefix(self, request: StreamRequest, handle_end: Callable[[], None]) -> None:
+        return None
 
     def try_start(self, generation: GenerationBase) -> bool:
         assert isinstance(generation, LaneGeneration)

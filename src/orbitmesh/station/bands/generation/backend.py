@@ -2,19 +2,20 @@
 
 import math
 import zlib
-from collections.abc import Sequence, Set
+from collections.abc import Callable, Sequence, Set
 from statistics import fmean
 from typing import ClassVar
 
 from orbitmesh.protocol.context import NodeContext
 from orbitmesh.protocol.decode_messages import Group
 from orbitmesh.protocol.scheduler_messages import CompleteListRequest, Placements
-from orbitmesh.protocol.streams import StreamError
+from orbitmesh.protocol.streams import StreamError, StreamRequest
 from orbitmesh.protocol.tiers import PRIORITY_TIER
 from orbitmesh.station.backend import StationServices
 from orbitmesh.station.bands.generation.cell_chooser import CellChooser
 from orbitmesh.station.bands.generation.cell_client import CellClient
 from orbitmesh.station.bands.generation.generation import BandGeneration
+from orbitmesh.station.bands.kv.prefix_spread import PrefixSpread
 from orbitmesh.station.bands.prefill.running_prefills import RunningPrefills
 from orbitmesh.station.bands.run_directory import RunDirectory
 from orbitmesh.station.bands.scheduler.band_lanes import get_stream_limit
@@ -30,6 +31,8 @@ MOVE_INTERVAL_S = 2.0
 """A stream changes its cell at most this often, because the offers that it follows may be out of date."""
 MIN_PRIORITY_OFFER = 8
 """This many priority requests of a key may wait at the schedulers, whatever those have offered."""
+SPREAD_MEMORY_SHARE = 0.25
+"""The share of every satellite's KV memory that public prefixes may take from the other cached rows."""
 SLOW_LINKS_ERROR = StreamError(
     "overloaded",
     "The links are too slow for bands: one token's link time exceeds the gap timeout. "
@@ -45,6 +48,7 @@ class BandBackend:
         directory = services.directory
         plan = directory.lanes[0]
         self.max_row_count = get_row_limit(context, plan)
+        self.max_spread_count = int(SPREAD_MEMORY_SHARE * self.max_row_count)
         self._environment = environment
         self._network = network
         self._row_count_limit = self.max_row_count * len(directory.lanes) * len(plan.stages[0].members)
@@ -75,6 +79,12 @@ class BandBackend:
     def find_scenario_error(context: NodeContext) -> StreamError | None:
         assert context.group_model is not None
         return None if get_stream_limit(context.group_model) else SLOW_LINKS_ERROR
+
+    def spread_prefix(self, request: StreamRequest, handle_end: Callable[[], None]) -> PrefixSpread | None:
+        match = self._services.prefixes.find_prefix(request, request.prompt_token_ids, bool)
+        if match is None or match.row_count < request.public_row_count:
+            return None
+        return PrefixSpread(self._services, request, match.location, handle_end)
 
     def try_start(self, generation: GenerationBase) -> bool:
         assert isinstance(generation, BandGeneration)

@@ -115,7 +115,7 @@ class BandGeneration(GenerationBase):
     def anchor(self) -> int:
         """See StreamRequirements.anchor."""
         source = self._replicas.source
-        return source.holders[0][0] if source else -1
+        return source.holders[0][0] if source and source.row_count > self.spread_count else -1
 
     def get_requirements(self) -> StreamRequirements:
         remote = self._replicas.remote
@@ -139,6 +139,7 @@ class BandGeneration(GenerationBase):
             segment_digests=self._replicas.segment_digests,
             tier=self.request.tier,
             source_holders=self._replicas.list_source_holders(),
+            spread_count=self.spread_count,
         )
 
     @fail_on_exception

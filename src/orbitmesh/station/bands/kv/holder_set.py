@@ -14,8 +14,8 @@ from orbitmesh.protocol.timeouts import MEMBER_TIMEOUT_S, RESEND_INTERVAL_S
 from orbitmesh.satellite.kv.run_lease import LEASE_RENEWAL_S
 from orbitmesh.station.bands.run_directory import (
     ReplyHandler,
+    RowOwner,
     RunDirectory,
-    RunOwner,
     RunReply,
     create_hold_request,
 )
@@ -63,7 +63,7 @@ class HolderSet:
     def __init__(
         self,
         directory: RunDirectory,
-        owner: RunOwner,
+        owner: RowOwner,
         handle_reply: ReplyHandler,
         is_bundled: bool,
         is_replica: bool = False,

@@ -54,9 +54,8 @@ class KvReplicaSet:
         self.segment_digests = tuple(digest % 2**32 for digest in digests)
         """A collision only misleads the scheduler."""
         match = services.prefixes.find_rows(owner.stream_id, owner.request, owner.token_ids, self._is_usable)
-        self.remote = RemoteReplica(
-            services, owner, match.location if match else None, self._announce_replica
-        )
+        location = match.location if match and match.row_count > owner.spread_count else None
+        self.remote = RemoteReplica(services, owner, location, self._announce_replica)
         self._announced_band = 0
         self._offer_match(match)
         if source := services.prefixes.find_prefill(owner.stream_id):
@@ -308,7 +307,8 @@ class KvReplicaSet:
     def _list_caches(self, route: Route) -> tuple[Group, ...]:
         """Return, by ring, the holders that keep the rows after the stream."""
         services, groups = self._services, route.lane.groups
-        if is_copy_hidden(services.context, services.directory.lanes[0], self.row_count):
+        copied_count = self.row_count - self._owner.spread_count
+        if is_copy_hidden(services.context, services.directory.lanes[0], copied_count):
             return tuple(group[:CACHED_COPY_COUNT] for group in groups)
         rings = zip(groups, self._lane.list_by_ring(self.list_ready_holders()), strict=True)
         return tuple(tuple(dict.fromkeys(group + ready)) for group, ready in rings)

@@ -75,6 +75,8 @@ class PrefillJob:
         if not owner.prompt_logprobs.is_complete:
             self._plan = replace(self._plan, next_token_id=owner.request.prompt_token_ids[-1])
         self._request = create_hold_request(owner, self.run_id, tuple(token_ids), source, self._plan)
+        if not owner.prompt_logprobs.is_complete:
+            self._request.sampling = owner.get_sampling()
         self._receivers: dict[int, None] = {}
         """Every satellite that has been sent a plan."""
         self._reported_positions: dict[tuple[int, int], int] = {}

@@ -65,8 +65,9 @@ class Prompt:
 
     def get_copy_time(self) -> float:
         """Return the link time of one layer's rows."""
-        costs, row_count = self._cell.context.costs, self.stream.requirements.context_length
-        return costs.get_transmission_time(costs.kv_row_bytes) * (row_count - self.unstarted_count)
+        costs, requirements = self._cell.context.costs, self.stream.requirements
+        row_count = requirements.count_copied_rows(self.unstarted_count)
+        return costs.get_transmission_time(costs.kv_row_bytes) * row_count
 
     def can_keep_holders(self, region: Region) -> bool:
         """Return False if one of holder_workers has failed, lacks memory, or has no time for the rest."""

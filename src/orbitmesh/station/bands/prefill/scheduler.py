@@ -175,7 +175,7 @@ class PrefillScheduler:
         requirements, origin = stream.requirements, stream.placement.lane.groups[0][0]
         row_counts: dict[int, FloatArray | float] = {origin: TRAILING_ROW_COUNT}
         if requirements.anchor in self._cell.view.coordinates:
-            row_count = requirements.context_length - prompt.unstarted_count
+            row_count = requirements.count_copied_rows(prompt.unstarted_count)
             # The prompts of one prefix share each pipeline's copy, and the pipelines pass it on.
             sharer_count = sum(item.requirements.anchor == requirements.anchor for item in self._prompts)
             row_counts[requirements.anchor] = row_count * stream.get_missing_shares() / sharer_count

@@ -33,7 +33,7 @@ def estimate_copy_times(
 
     The stream's source has all of them, and the holders of the decoding others have their common segments.
     """
-    row_count = stream.context_length - 1 - stream.prefill_count
+    row_count = stream.count_copied_rows(stream.prefill_count + 1)
     if is_copy_hidden(context, plan, row_count):
         return None
     missing_counts, digests = np.full(len(context.nodes.satellites), row_count), stream.segment_digests
@@ -43,7 +43,8 @@ def estimate_copy_times(
             common_count = SEGMENT_ROW_COUNT * sum(
                 1 for _ in takewhile(lambda pair: pair[0] == pair[1], pairs)
             )
+            missing_count = max(row_count + stream.spread_count - common_count, 0)
             for holder in other.ready_holders:
-                missing_counts[holder] = min(missing_counts[holder], max(row_count - common_count, 0))
+                missing_counts[holder] = min(missing_counts[holder], missing_count)
     missing_counts[list(stream.source_holders)] = 0
     return get_ring_copy_time(context, plan, 1) * missing_counts.astype(np.float64)

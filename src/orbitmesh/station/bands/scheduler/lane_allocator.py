@@ -215,7 +215,7 @@ class LaneAllocator:
             stream.lane.message.groups[0][0] if stream.lane and stream.lane.message else requirements.anchor
         )
         if anchor in self._view.coordinates:
-            row_count = requirements.context_length - requirements.prefill_count
+            row_count = requirements.count_copied_rows(requirements.prefill_count)
             delay_costs = delay_cost + COPY_COST_PER_ROW_S * row_count * stream.get_missing_shares()
             costs += delay_costs * np.minimum(self._view.get_route_delays(anchor), 1.0)
         if stream.copy_times is not None:

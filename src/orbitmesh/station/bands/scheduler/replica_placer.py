@@ -121,7 +121,8 @@ class ReplicaPlacer:
         for stream in streams:
             if stream.replica and stream.lane:
                 indexes.append((stream.lane.band, *self._get_index(stream.replica)))
-                position_counts.append(-sign * stream.requirements.reserved_count)
+                item = stream.requirements
+                position_counts.append(-sign * (item.reserved_count - item.spread_count))
         _add_to_pairs(occupancy.replica_counts, indexes, sign)
         _add_to_pairs(occupancy.free_positions, [index[1:] for index in indexes], position_counts)
 
@@ -175,7 +176,9 @@ class ReplicaPlacer:
         hop_counts = search_tree(self._cell.context.contact_plan.graph, link_costs, origin, np.zeros(1))[0]
         is_possible = view.get_usable() & (view.get_route_delays(stream.station) < np.inf)
         hop_counts = np.where(is_possible, hop_counts, np.inf)[view.members].mean(axis=1)
-        hop_counts[occupancy.free_positions < requirements.reserved_count] = np.inf
+        hop_counts[occupancy.free_positions < requirements.reserved_count - requirements.spread_count] = (
+            np.inf
+        )
         domain_counts = self._count_shared_domains(lane)
         # The replicas of the lanes that would fail together with this one.
         replica_counts = occupancy.replica_counts[domain_counts[:, lane.base_index] > 0].sum(axis=0)

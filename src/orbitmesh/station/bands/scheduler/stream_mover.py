@@ -143,7 +143,7 @@ class StreamMover:
         if requirements.ready_holders is not None:
             return True
         prefill_s = stream.prefill.end_time - self._time if requirements.prefill_count else 0.0
-        copy_s = self._position_copy_s * (requirements.context_length - requirements.prefill_count)
+        copy_s = self._position_copy_s * requirements.count_copied_rows(requirements.prefill_count)
         return not stream.is_reassigned and copy_s <= prefill_s + VACANCY_TIMEOUT_S
 
     def _has_unusable_slot(self, stream: ScheduledStream, route_delays: FloatArray) -> bool:

@@ -1,0 +1,136 @@
+"""Copies a public prefix's rows to every satellite, so that no stream copies them over a long route."""
+
+import hashlib
+from collections.abc import Callable, Iterator
+from itertools import zip_longest
+
+import msgspec
+
+from orbitmesh.protocol.kv_messages import RowSource
+from orbitmesh.protocol.prefix_messages import StreamLocation
+from orbitmesh.protocol.streams import StreamRequest
+from orbitmesh.station.bands.kv.holder_set import HolderSet
+from orbitmesh.station.bands.services import BandServices
+
+CHECK_INTERVAL_S = 0.1
+
+Requests = dict[int, tuple[tuple[int, ...], RowSource]]
+"""By satellite, its layers and their source."""
+RingHolders = dict[int, int]
+"""By column, the satellites of one ring that have the rows."""
+
+
+class PrefixSpread:
+    """Visits the bands from that of the rows, one in each direction at a time.
+
+    A satellite that still caches the rows copies nothing, and renews their expiry. One that fails is skipped:
+    its streams copy the rows like those of any cached prefix.
+    """
+
+    def __init__(
+        self,
+        services: BandServices,
+        request: StreamRequest,
+        location: StreamLocation,
+        handle_end: Callable[[], None],
+    ) -> None:
+        """location has the first request.public_row_count rows of request's prompt."""
+        digest = hashlib.blake2b(msgspec.msgpack.encode((request.model, request.prompt_token_ids)))
+        self.stream_id = f"public/{digest.hexdigest()[:32]}"
+        """The same in every refresh, so that a satellite keeps one entry."""
+        self.request = request
+        self._services = services
+        self._handle_end = handle_end
+        self._complete: set[int] = set()
+        self._rounds = self._iterate_rounds(location)
+        self._run: HolderSet | None = None
+        self._timer = services.environment.call_at(services.environment.now, self._advance_rounds)
+
+    def get_sampling(self) -> None:
+        return None
+
+    def stop(self) -> None:
+        self._timer.cancel()
+        self._close_run()
+
+    def _advance_rounds(self) -> None:
+        """No round starts while the hosts are congested."""
+        services, environment, window = self._services, self._services.environment, self._services.window
+        self._timer = environment.call_at(environment.now + CHECK_INTERVAL_S, self._advance_rounds)
+        if self._run:
+            self._run.check_replies(window.host_delay_s, is_idle=True, may_time_out=True)
+            if any(holder.is_pending for holder in self._run.holders.values()):
+                return
+            self._complete.update(key for key, item in self._run.holders.items() if item.has_requested_rows)
+            self._close_run()
+        if window.is_congested:
+            return
+        if (requests := next(self._rounds, None)) is None:
+            self.stop()
+            self._handle_end()
+        else:
+            self._run = HolderSet(services.runs, self, lambda _satellite, _reply: None, is_bundled=False)
+            self._run.request_rows(self.request.prompt_token_ids, requests)
+
+    def _close_run(self) -> None:
+        if self._run:
+            self._run.close(caching=set(self._run.holders))
+        self._run = None
+
+    def _iterate_rounds(self, location: StreamLocation) -> Iterator[Requests]:
+        """The holders of location first take the rows under stream_id, which all later copies name."""
+        plans, origin = self._services.directory.lanes, location.lane
+        requests: Requests = {}
+        for stage, holders in zip(plans[origin].stages, location.holders, strict=True):
+            layers = tuple(plans[origin].get_attention_layers(stage))
+            rows = RowSource(
+                location.stream_id, self.request.public_row_count, dict.fromkeys(layers, holders)
+            )
+            requests |= dict.fromkeys(holders, (layers, rows))
+        yield requests
+        rings = self._list_ring_holders(origin)
+        if not all(rings):
+            return
+        yield self._plan_band(origin, rings)
+        bands = [band for band, plan in plans.items() if plan.model == self.request.model and band != origin]
+        bands.sort(key=lambda band: (band - origin) % len(plans))
+        middle = len(bands) // 2
+        directions = [self._iterate_bands(origin, part) for part in (bands[:middle], bands[middle:][::-1])]
+        for first, second in zip_longest(*directions):
+            yield (first or {}) | (second or {})
+
+    def _iterate_bands(self, origin: int, bands: list[int]) -> Iterator[Requests]:
+        """Each ring copies from the same ring of the latest band in which a satellite has the rows."""
+        rings = self._list_ring_holders(origin)
+        for band in bands:
+            yield self._plan_band(band, rings)
+            rings = [new or old for new, old in zip(self._list_ring_holders(band), rings, strict=True)]
+
+    def _list_ring_holders(self, band: int) -> list[RingHolders]:
+        return [
+            {column: key for column, key in enumerate(stage.members) if key in self._complete}
+            for stage in self._services.directory.lanes[band].stages
+        ]
+
+    def _plan_band(self, band: int, rings: list[RingHolders]) -> Requests:
+        """One satellite of each ring copies from rings, and two chains of neighbors pass each frame on."""
+        services, plan = self._services, self._services.directory.lanes[band]
+        contact_plan, now = services.context.contact_plan, services.environment.now
+        excluded = services.lost_satellites | services.network.dead_satellites
+        requests: Requests = {}
+        for ring, (stage, holders) in enumerate(zip(plan.stages, rings, strict=True)):
+            layers = tuple(plan.get_attention_layers(stage))
+            members = [(column, key) for column, key in enumerate(stage.members) if key not in excluded]
+            # The rings' roots are in different columns, so that their rows take different links.
+            root = min(len(members) // 2 + ring, len(members) - 1)
+            for index, (column, key) in enumerate(members):
+                keys = [holders[min(holders, key=lambda other: abs(other - column))]]
+                if index != root:
+                    neighbor = members[index + (1 if index < root else -1)][1]
+                    # Over a pole, the previous band is nearer than the neighbor.
+                    if column not in holders or contact_plan.is_scheduled(key, neighbor, now):
+                        keys.insert(0, neighbor)
+                sources = dict.fromkeys(layers, tuple(dict.fromkeys(keys)))
+                rows = RowSource(self.stream_id, self.request.public_row_count, sources, may_wait=True)
+                requests[key] = (layers, rows)
+        return requests

@@ -1,0 +1,95 @@
+"""On bands, every satellite caches a long public prefix, so its streams copy only their own rows."""
+
+import pytest
+
+from orbitmesh.bench.public_prefix import add_simulated_prefix
+from orbitmesh.protocol.scheduler_messages import StationRequirements
+from orbitmesh.runtime.common.public_prefixes import create_addition, create_removal
+from orbitmesh.station.public_prefixes import REFRESH_INTERVAL_S
+from tests.station.test_prefix_cache import list_caching_satellites
+from tests.station.test_public_prefixes import create_sized_prefix, read_values
+from tests.support.mesh_client import create_token_ids, open_stream, record_messages
+from tests.support.mesh_cluster import BANDS, start_mesh
+
+ROW_COUNT = 320
+
+
+@pytest.fixture(scope="module")
+def prefix(tiny_model):
+    return create_sized_prefix(tiny_model.tokenizer, ROW_COUNT)
+
+
+@pytest.fixture
+def cluster(tiny_model):
+    return start_mesh(tiny_model, None, *BANDS, "service.prefix_cache_s=60")
+
+
+def list_members(cluster):
+    return sorted(key for plan in cluster.get_lane_plans() for key in plan.stage_indexes)
+
+
+def count_copied_rows(cluster):
+    return cluster.sum_statuses("copied_row_count", cluster.nodes.satellites)
+
+
+def list_complete_satellites(cluster):
+    plan, row_bytes = cluster.get_lane_plans()[0], cluster.context.costs.kv_row_bytes
+    byte_count = ROW_COUNT * len(plan.get_attention_layers(plan.stages[0])) * row_bytes
+    statuses = cluster.get_statuses(key for key in cluster.nodes.satellites if cluster.get_node(key))
+    return [key for key, status in statuses.items() if status["kv_cache_bytes"] >= byte_count]
+
+
+def test_streams_of_a_spread_prefix_copy_only_their_own_rows(cluster, tiny_model, prefix, monkeypatch):
+    add_simulated_prefix(cluster, prefix)
+    cluster.run_for(1)
+    assert list_complete_satellites(cluster) == list_members(cluster)
+    copied_count, reports = count_copied_rows(cluster), record_messages(monkeypatch, StationRequirements)
+    token_ids = prefix.encode_tokens(tiny_model.tokenizer)[:ROW_COUNT]
+    prompts = [(*token_ids, *create_token_ids(8, index)) for index in range(6)]
+    streams = [
+        open_stream(cluster, prompt, 3, index % 3, scope=str(index)) for index, prompt in enumerate(prompts)
+    ]
+    for stream in streams:
+        stream.check_reply()
+        assert stream.cached_count == ROW_COUNT
+    assert count_copied_rows(cluster) - copied_count < ROW_COUNT * cluster.context.model.shape.layer_count
+    requirements = [item for report in reports for item in report.streams]
+    assert {item.spread_count for item in requirements} == {ROW_COUNT}
+    assert {item.anchor for item in requirements if item.placement is None} == {-1}
+
+
+def test_refresh_copies_the_prefix_only_to_a_satellite_that_lacks_it(cluster, prefix):
+    members = list_members(cluster)
+    absent = members[len(members) // 2]
+    cluster.inject("kill", [absent], 40)
+    add_simulated_prefix(cluster, prefix)
+    cluster.run_for(1)
+    assert list_complete_satellites(cluster) == [key for key in members if key != absent]
+    cluster.run_for(40 + 1.5 * REFRESH_INTERVAL_S)
+    assert list_complete_satellites(cluster) == members
+    copied_count = count_copied_rows(cluster)
+    cluster.run_for(1.5 * REFRESH_INTERVAL_S)
+    assert count_copied_rows(cluster) == copied_count
+
+
+def test_prefix_that_is_removed_during_its_spread_leaves_nothing(cluster, prefix):
+    cluster.store.execute([create_addition({}, prefix, cluster.context)])
+    satellites = cluster.nodes.satellites
+
+    def is_spreading():
+        stream_ids = (
+            run.request.stream_id for key in satellites for run in cluster.get_node(key).held.runs.values()
+        )
+        return any(stream_id.startswith("public/") for stream_id in stream_ids)
+
+    cluster.wait_until(is_spreading, 120)
+    cluster.store.execute([create_removal(read_values(cluster), prefix.compute_id())])
+    cluster.run_for(75)
+    assert not list_caching_satellites(cluster) and not cluster.find_leaks()
+
+
+def test_prefix_above_a_quarter_of_the_kv_memory_is_not_spread(tiny_model, prefix):
+    cluster = start_mesh(tiny_model, None, *BANDS, "board.kv_memory_mb=30", "service.context_limit=512")
+    add_simulated_prefix(cluster, prefix)
+    cluster.run_for(1)
+    assert 0 < len(list_complete_satellites(cluster)) < len(list_members(cluster)) / 2
