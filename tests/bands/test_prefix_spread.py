@@ -88,8 +88,13 @@ def test_prefix_that_is_removed_during_its_spread_leaves_nothing(cluster, prefix
     assert not list_caching_satellites(cluster) and not cluster.find_leaks()
 
 
-def test_prefix_above_a_quarter_of_the_kv_memory_is_not_spread(tiny_model, prefix):
-    cluster = start_mesh(tiny_model, None, *BANDS, "board.kv_memory_mb=30", "service.context_limit=512")
+@pytest.mark.parametrize(
+    "overrides",
+    [("board.kv_memory_mb=30",), ("service.prefix_cache_s=10", "links.rate_mbit_s=50")],
+    ids=["above the memory share", "would expire during the spread"],
+)
+def test_prefix_above_the_limit_is_not_spread(tiny_model, prefix, overrides):
+    cluster = start_mesh(tiny_model, None, *BANDS, "service.context_limit=512", *overrides)
     add_simulated_prefix(cluster, prefix)
     cluster.run_for(1)
     assert 0 < len(list_complete_satellites(cluster)) < len(list_members(cluster)) / 2

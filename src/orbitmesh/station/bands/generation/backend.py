@@ -15,7 +15,7 @@ from orbitmesh.station.backend import StationServices
 from orbitmesh.station.bands.generation.cell_chooser import CellChooser
 from orbitmesh.station.bands.generation.cell_client import CellClient
 from orbitmesh.station.bands.generation.generation import BandGeneration
-from orbitmesh.station.bands.kv.prefix_spread import PrefixSpread
+from orbitmesh.station.bands.kv.prefix_spread import PrefixSpread, get_spread_limit
 from orbitmesh.station.bands.prefill.running_prefills import RunningPrefills
 from orbitmesh.station.bands.run_directory import RunDirectory
 from orbitmesh.station.bands.scheduler.band_lanes import get_stream_limit
@@ -31,8 +31,6 @@ MOVE_INTERVAL_S = 2.0
 """A stream changes its cell at most this often, because the offers that it follows may be out of date."""
 MIN_PRIORITY_OFFER = 8
 """This many priority requests of a key may wait at the schedulers, whatever those have offered."""
-SPREAD_MEMORY_SHARE = 0.25
-"""The share of every satellite's KV memory that public prefixes may take from the other cached rows."""
 SLOW_LINKS_ERROR = StreamError(
     "overloaded",
     "The links are too slow for bands: one token's link time exceeds the gap timeout. "
@@ -48,7 +46,7 @@ class BandBackend:
         directory = services.directory
         plan = directory.lanes[0]
         self.max_row_count = get_row_limit(context, plan)
-        self.max_spread_count = int(SPREAD_MEMORY_SHARE * self.max_row_count)
+        self.max_spread_count = get_spread_limit(context, plan, len(directory.lanes))
         self._environment = environment
         self._network = network
         self._row_count_limit = self.max_row_count * len(directory.lanes) * len(plan.stages[0].members)

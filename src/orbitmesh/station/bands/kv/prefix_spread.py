@@ -6,18 +6,33 @@ from itertools import zip_longest
 
 import msgspec
 
+from orbitmesh.placement.plan import LanePlan
+from orbitmesh.protocol.context import NodeContext
 from orbitmesh.protocol.kv_messages import RowSource
 from orbitmesh.protocol.prefix_messages import StreamLocation
 from orbitmesh.protocol.streams import StreamRequest
 from orbitmesh.station.bands.kv.holder_set import HolderSet
+from orbitmesh.station.bands.scheduler.cached_rows import get_ring_copy_time
+from orbitmesh.station.bands.scheduler.row_budget import get_row_limit
 from orbitmesh.station.bands.services import BandServices
 
 CHECK_INTERVAL_S = 0.1
+MEMORY_SHARE = 0.25
+"""The share of every satellite's KV memory that public prefixes may take from the other cached rows."""
+DETOUR_FACTOR = 2
+"""A round takes this many times a ring's copy, because a detour around a failed link shares another one."""
 
 Requests = dict[int, tuple[tuple[int, ...], RowSource]]
 """By satellite, its layers and their source."""
 RingHolders = dict[int, int]
 """By column, the satellites of one ring that have the rows."""
+
+
+def get_spread_limit(context: NodeContext, plan: LanePlan, band_count: int) -> int:
+    """Return the rows that fit MEMORY_SHARE, and that reach the last band before the first one's expire."""
+    row_s = DETOUR_FACTOR * (band_count // 2 + 1) * get_ring_copy_time(context, plan, 1)
+    timely_count = context.scenario.service.prefix_cache_s / 2 / row_s
+    return int(min(MEMORY_SHARE * get_row_limit(context, plan), timely_count))
 
 
 class PrefixSpread:
