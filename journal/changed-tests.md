@@ -241,3 +241,44 @@ Since [packs](store-throughput.md), a finished stream has no token keys. Nobody 
 | Three tests of damaged token keys | They run without packs. A flipped bit in a pack and a missing pack are new cases |
 | Two tests that count the tokens that resumes read | Their tokens are too large for packs. A resume reads a pack whole |
 | `test_streams_are_retained_across_a_restart_then_swept_in_batches` | Three batches and two streams as before, which is now 194 streams |
+
+## Review from 10dc27c
+
+An independent reviewer read every change to an existing test or helper, with those for packs above, and wrote none of them. No test file was deleted.
+
+### Weaker than before, and restored
+
+| Test | What the change had lost | Now |
+| --- | --- | --- |
+| `test_streams_replay.py`, four tests | Their tokens were made too large for packs, so nothing bounded the reads of an ordinary reply | Both forms run. The bounds for keys are unchanged. Those for packs are wider by design: a resume reads one pack of up to 1,000 tokens, where it read 2 tokens |
+| `test_unreadable_stream_is_refused`, `test_damaged_token_before_starting_after_…` | Packs were turned off | Both forms run, with a missing, a moved and a damaged pack |
+| `test_delete_ends_the_stream_everywhere` | It compared only token keys after the DELETE, instead of all keys | It compares all keys, except the packing and the two keys of the settlement, which may follow |
+| `test_stations_together_are_offered_the_prompts_that_reach_the_limit` | Deleted with the offers' role. Its successors reach only the limit of the count, not that of the wait | `test_burst_on_slow_boards_is_admitted_up_to_the_maximum_wait`, on the same shell and prompts |
+| `test_many_keys_with_one_prompt_each_…` | It reached only the limit of the count | It reaches both limits |
+| `MeshCluster` | It turned `service.kv_replica` off, so the seeds and most tests skipped the default | It uses the default |
+
+None of these exposed a product fault. One behavior has changed: a burst of 64-token prompts is admitted up to 22 s of work (simulated), which is `MAX_WAIT_S`
+plus their deadline, where the offers stopped at 15 s. Both figures use the idle pipelines' speed, which that burst's own slots then reduce from 26.5 to 12.5.
+
+### Changed, and accepted
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| `test_blocked_seats.py`, two long copies | A fixture ignores the prefix's holders | Needed: without it no long copy occurs, and only the preconditions fail (run). Limits and workload are unchanged |
+| `test_recomputation_of_a_cached_prefix_is_progress` | Pages are not shared | Needed: without it nothing is recomputed, and only that assertion fails (run) |
+| `test_restarted_mirror_is_refilled` | It looks for mirrors only in the lane's band | As strict: a replica's runs are not mirrors |
+| `test_offer_shrinks_…`, `test_slow_hosts_stretch_the_wait` | Other counts of prompts; not every prompt must get a lane | The scheduler now refuses prompts. The burst tests assert exactly which |
+| `test_start_converts_the_drains_of_an_earlier_release_once` | Moved to `test_deployment_change.py` | Stricter: also a restore, and an unknown node |
+| `test_format_1_takes_the_rollout_…` | It mocks the state directory's copy of the model | True: the archive of 022d613 has that copy |
+| `test_client_resumes_at_another_station_…` | Any other station, instead of the next | The order is now random. A new test checks the rounds and the spread |
+| `test_station_without_coverage_…` | 200 instead of 503 | Such a station now serves. The test still checks the state in which no station can |
+| `test_every_flipped_bit_is_detected`, `test_missing_entries.py` | Token keys without packs, and a new case for packs | Stricter |
+| `test_second_turn_hits_at_another_station_…[bands]` | 4 copies of the rows instead of 2, with the replica | Still an exact count. The reviewer made this change, and nobody else has checked it |
+| `service_tier` in the API and usage tests | No longer a field without effect | `test_service_tiers.py` covers it, and CHANGELOG.md has the upgrade step |
+| Invalid faults in `test_workload.py` and `test_launcher.py` | `cut` with nodes is now valid | Other invalid bodies replace it |
+| `fault_simulation.py` | 40% of the seeds also cut stations | Stricter. A copied generator leaves the other draws as they were |
+| `stream_cluster.py` and its users | Tokens are counted inside packs, and the settler's lease is no stream key | As strict |
+| `test_next_turn.py`, `test_prefix_cache.py`, `test_copied_logs.py` | Three expected failures are removed | Stricter |
+| `test_long_contexts.py`, the sweep in `test_streams.py` | Sizes follow the larger context limit and batch | As strict |
+
+The other changes add tests or assertions, or follow a moved name, a new field or a new format version.

@@ -4,6 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from orbitmesh.protocol.tiers import FLEX_TIER, PRIORITY_TIER
+from orbitmesh.satellite.bands.prefill.prompt_order import DEADLINE_PER_POSITION_S
 from orbitmesh.station.bands.prefill.scheduler import LAYOUT_INTERVAL_S
 from orbitmesh.station.bands.scheduler import backlog
 from orbitmesh.station.bands.scheduler.backlog import (
@@ -18,12 +19,14 @@ from orbitmesh.station.bands.scheduler.backlog import (
 )
 from tests.bands.test_seating import SchedulerDriver, create_requirements
 
+WIDE_SHELL = ("constellation.plane_count=33", "constellation.raan_spread_deg=165")
+
 
 @pytest.fixture
 def driver(tiny_model, monkeypatch):
     """Its lanes have more slots than its pipelines take prompts."""
     monkeypatch.setattr(backlog, "PROMPTS_PER_PIPELINE", 1)
-    driver = SchedulerDriver(tiny_model, "constellation.plane_count=33", "constellation.raan_spread_deg=165")
+    driver = SchedulerDriver(tiny_model, *WIDE_SHELL)
     place_prompts(driver, [])
     return driver
 
@@ -84,6 +87,17 @@ def test_burst_is_admitted_only_up_to_the_limit_and_the_rest_in_order_of_arrival
     assert place_prompts(driver, later) == [1000]
 
 
+def test_burst_on_slow_boards_is_admitted_up_to_the_maximum_wait(tiny_model):
+    driver = SchedulerDriver(tiny_model, *WIDE_SHELL, "board.gflops=0.5")
+    place_prompts(driver, [])
+    speed = driver.scheduler._prefill.get_backlog(driver.cluster.now).speed
+    placements = driver.place_streams(create_prompts(range(200), 65))
+    admitted = driver.scheduler._prefill.get_backlog(driver.cluster.now)
+    assert len(placements) < admitted.prompt_limit
+    expected_wait_s = MAX_WAIT_S + 64 * DEADLINE_PER_POSITION_S
+    assert sum(item.work_s for item in admitted.prompts) / speed == pytest.approx(expected_wait_s, rel=0.1)
+
+
 def test_full_pipelines_still_admit_a_resume_a_cached_prompt_and_another_key(driver):
     resume = replace(create_prompts([1000], 5)[0], is_resume=True)
     others = [resume, create_requirements(1001), *create_prompts([1002], 5, "other")]
@@ -135,6 +149,8 @@ def test_key_with_more_weight_may_have_a_longer_backlog():
     assert loads["a"] > 1 > loads["b"]
 
 
-def test_many_keys_with_one_prompt_each_close_admission_for_a_new_key():
-    prompts = [(1, str(index), 1, 2, 0) for index in range(MIN_PROMPT_LIMIT)]
-    assert predict_loads(*prompts[:-1])[1] <= 1 < predict_loads(*prompts)[1]
+@pytest.mark.parametrize(("speed", "key_count"), [(4, MIN_PROMPT_LIMIT), (0.5, 16)], ids=["count", "wait"])
+def test_many_keys_with_one_prompt_each_close_admission_for_a_new_key(speed, key_count):
+    """Each key delays the new prompt by 0.5 s / speed."""
+    prompts = [(1, str(index), 1, 2, 0) for index in range(key_count)]
+    assert predict_loads(*prompts[:-1], speed=speed)[1] <= 1 < predict_loads(*prompts, speed=speed)[1]

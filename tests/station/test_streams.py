@@ -6,6 +6,7 @@ import msgspec
 import pytest
 
 from orbitmesh.model.checkpoint.identity import ModelIdentity
+from orbitmesh.station.streams.entries import StreamEntries
 from orbitmesh.station.streams.retention import SWEEP_BATCH_SIZE
 from tests.support.stream_cluster import REPLY, FakeStation, StreamCluster, create_request
 
@@ -175,14 +176,21 @@ def test_refusal_does_not_remove_a_stream_that_another_station_serves(
 def test_delete_ends_the_stream_everywhere(cluster, station, other_station, delay_s, is_remote):
     first = station.create_stream(create_request())
     cluster.run_for(delay_s)
-    outcomes = []
+    outcomes, entries = [], StreamEntries(first.stream_id)
+
+    def read_unpacked_keys():
+        """Only the packing of the tokens and the settlement of the usage may follow the DELETE."""
+        usage_keys = (entries.pending_usage_key, entries.counted_usage_key)
+        keys = {key for key in cluster.read_stream_keys() if "/packs/" not in key and key not in usage_keys}
+        return keys.union(cluster.read_token_keys(first.stream_id))
+
     (other_station if is_remote else station).streams.delete_stream(
-        first.stream_id, "", lambda error: outcomes.append((error, cluster.read_token_keys(first.stream_id)))
+        first.stream_id, "", lambda error: outcomes.append((error, read_unpacked_keys()))
     )
     cluster.run_for(3)
     second = other_station.resume_stream(first.stream_id)
     cluster.run_for(1)
-    assert outcomes == [(None, cluster.read_token_keys(first.stream_id))]
+    assert outcomes == [(None, read_unpacked_keys())]
     assert first.ending == second.ending == ("cancelled", len(first.tokens))
     assert first.tokens == second.tokens
     assert station.generations[0].is_stopped

@@ -1,7 +1,10 @@
 """Replays read only what they send, no faster than their clients, and within their API key's share."""
 
+import math
+
 import pytest
 
+from orbitmesh.station.streams.entries import BLOCK_TOKEN_COUNT, PAGE_TOKEN_COUNT
 from tests.support.stream_cluster import FakeStation, StreamCluster, create_request, list_token_keys
 
 TOKEN_COUNT = 2000
@@ -23,12 +26,18 @@ def station(cluster):
     return station
 
 
+@pytest.fixture(params=[False, True], ids=["keys", "packs"])
+def is_packed(request, station):
+    station.digest_suffix = "" if request.param else LARGE_DIGEST_SUFFIX
+    return request.param
+
+
 @pytest.fixture
-def finished(cluster, station):
-    station.digest_suffix = LARGE_DIGEST_SUFFIX
+def finished(cluster, station, is_packed):
     client = station.create_stream(create_request(TOKEN_COUNT, return_trace=True))
     cluster.run_for(6)
     assert client.ending == ("length", TOKEN_COUNT)
+    assert bool(cluster.read_keys(f"streams/{client.stream_id}/packs/")) == is_packed
     return client
 
 
@@ -46,14 +55,14 @@ def record_token_reads(cluster):
     return counts
 
 
-def test_resume_reads_only_the_tokens_from_its_position(cluster, station, finished):
+def test_resume_reads_only_the_tokens_from_its_position(cluster, station, finished, is_packed):
     counts = record_token_reads(cluster)
     clients = [station.resume_stream(finished.stream_id, TOKEN_COUNT - 2) for _ in range(300)]
     cluster.run_for(3)
     assert all(
         (client.tokens, client.ending) == (finished.tokens[-1:], finished.ending) for client in clients
     )
-    assert sum(counts) == 2 * 300
+    assert sum(counts) == (BLOCK_TOKEN_COUNT if is_packed else 2) * 300
 
 
 @pytest.mark.parametrize("return_trace", [False, True])
@@ -87,8 +96,7 @@ def test_unread_replay_holds_one_page(cluster, station, finished):
     assert (client.tokens, client.ending) == (finished.tokens, finished.ending)
 
 
-def test_concurrent_resumes_of_a_suspended_stream_load_it_once(cluster, station):
-    station.digest_suffix = LARGE_DIGEST_SUFFIX
+def test_concurrent_resumes_of_a_suspended_stream_load_it_once(cluster, station, is_packed):
     first = station.create_stream(create_request(TOKEN_COUNT))
     cluster.run_for(4)
     first.disconnect()
@@ -99,10 +107,14 @@ def test_concurrent_resumes_of_a_suspended_stream_load_it_once(cluster, station)
     clients = [station.resume_stream(first.stream_id, saved_count - 1) for _ in range(100)]
     cluster.run_for(5)
     assert {client.ending for client in clients} == {("length", TOKEN_COUNT)}
-    assert sum(counts) < saved_count + 2 * len(clients)
+    # A load reads one page per transaction, and each page reads at most two packs.
+    load_count = (
+        2 * BLOCK_TOKEN_COUNT * math.ceil(saved_count / PAGE_TOKEN_COUNT) if is_packed else saved_count
+    )
+    assert sum(counts) < load_count + (BLOCK_TOKEN_COUNT if is_packed else 2) * len(clients)
 
 
-def test_flood_of_replays_is_bounded_and_delays_no_other_key(cluster, station, finished):
+def test_flood_of_replays_is_bounded_and_delays_no_other_key(cluster, station, finished, is_packed):
     other = station.create_stream(create_request(scope="other"))
     cluster.run_for(1)
     counts = record_token_reads(cluster)
@@ -114,7 +126,7 @@ def test_flood_of_replays_is_bounded_and_delays_no_other_key(cluster, station, f
     cluster.run_for(0.06)
     assert replay.ending == other.ending
     cluster.run_for(9)
-    assert max(counts) <= 8 * 128 + 10
+    assert max(counts) <= 8 * (BLOCK_TOKEN_COUNT if is_packed else 128) + 10
     assert {(client.stream_id, client.ending) for client in flood} == {
         (finished.stream_id, finished.ending),
         (None, "overloaded"),

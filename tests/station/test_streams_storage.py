@@ -52,16 +52,20 @@ def test_every_flipped_bit_is_detected(entry, caplog, request):
 
 
 @pytest.mark.parametrize("damage", ["version", "gap", "moved"])
-@pytest.mark.usefixtures("no_packs")
-def test_unreadable_stream_is_refused(cluster, station, damage):
-    first = station.create_stream(create_request())
+@pytest.mark.parametrize("is_packed", [False, True])
+def test_unreadable_stream_is_refused(cluster, station, damage, is_packed, request):
+    if not is_packed:
+        request.getfixturevalue("no_packs")
+    first, other = (station.create_stream(create_request()) for _ in range(2))
     cluster.run_for(5)
     prefix = f"streams/{first.stream_id}/"
-    key, next_key = prefix + "tokens/00000003", prefix + "tokens/00000004"
+    key, source_key = prefix + "tokens/00000003", prefix + "tokens/00000004"
+    if is_packed:
+        key, source_key = prefix + "packs/00000", f"streams/{other.stream_id}/packs/00000"
     transactions = {
         "version": Transaction(writes={prefix + "request": msgspec.msgpack.encode({"format_version": 3})}),
         "gap": Transaction(delete_prefixes=(key,)),
-        "moved": Transaction(writes={key: cluster.read_values(next_key)[next_key]}),
+        "moved": Transaction(writes={key: cluster.read_values(source_key)[source_key]}),
     }
     cluster.store.execute([transactions[damage]])
     second = station.resume_stream(first.stream_id)
@@ -69,12 +73,16 @@ def test_unreadable_stream_is_refused(cluster, station, damage):
     assert (second.tokens, second.ending) == ([], "stream_damaged")
 
 
-@pytest.mark.usefixtures("no_packs")
-def test_damaged_token_before_starting_after_is_not_given_to_the_generator(cluster, station):
+@pytest.mark.parametrize("entry", ["tokens/00000001", "packs/00000"])
+def test_damaged_token_before_starting_after_is_not_given_to_the_generator(cluster, station, entry, request):
+    if "tokens" in entry:
+        request.getfixturevalue("no_packs")
     first = station.create_stream(create_request())
     cluster.run_for(1.5)
     first.disconnect()
-    key = f"streams/{first.stream_id}/tokens/00000001"
+    if "packs" in entry:
+        cluster.run_for(1)
+    key = f"streams/{first.stream_id}/{entry}"
     value = cluster.read_values(key)[key].replace(b"\x01h", b"\x01i")
     cluster.store.execute([Transaction(writes={key: value})])
     second = station.resume_stream(first.stream_id, starting_after=5)
