@@ -255,9 +255,9 @@ An independent reviewer read every change to an existing test or helper, with th
 | `test_delete_ends_the_stream_everywhere` | It compared only token keys after the DELETE, instead of all keys | It compares all keys, except the packing and the two keys of the settlement, which may follow |
 | `test_stations_together_are_offered_the_prompts_that_reach_the_limit` | Deleted with the offers' role. Its successors reach only the limit of the count, not that of the wait | `test_burst_on_slow_boards_is_admitted_up_to_the_maximum_wait`, on the same shell and prompts |
 | `test_many_keys_with_one_prompt_each_…` | It reached only the limit of the count | It reaches both limits |
-| `MeshCluster` | It turned `service.kv_replica` off, so the seeds and most tests skipped the default | It uses the default |
+| `MeshCluster` | It turned `service.kv_replica` off, so the seeds and most tests skipped the default | It uses the default. Only `test_late_replies_make_no_holder_a_suspect` keeps it off: with replicas its pause causes no restart, for a reason that was not examined |
 
-None of these exposed a product fault. One behavior has changed: a burst of 64-token prompts is admitted up to 22 s of work (simulated), which is `MAX_WAIT_S`
+Nobody else has read the restored tests. None exposed a product fault. One behavior has changed: a burst of 64-token prompts is admitted up to 22 s of work (simulated), which is `MAX_WAIT_S`
 plus their deadline, where the offers stopped at 15 s. Both figures use the idle pipelines' speed, which that burst's own slots then reduce from 26.5 to 12.5.
 
 ### Changed, and accepted
@@ -273,7 +273,7 @@ plus their deadline, where the offers stopped at 15 s. Both figures use the idle
 | `test_client_resumes_at_another_station_…` | Any other station, instead of the next | The order is now random. A new test checks the rounds and the spread |
 | `test_station_without_coverage_…` | 200 instead of 503 | Such a station now serves. The test still checks the state in which no station can |
 | `test_every_flipped_bit_is_detected`, `test_missing_entries.py` | Token keys without packs, and a new case for packs | Stricter |
-| `test_second_turn_hits_at_another_station_…[bands]` | 4 copies of the rows instead of 2, with the replica | Still an exact count. The reviewer made this change, and nobody else has checked it |
+| `test_second_turn_hits_at_another_station_…[bands]` | 4 copies of the rows instead of 2, with the replica | Still an exact count. It is the reviewer's own change |
 | `service_tier` in the API and usage tests | No longer a field without effect | `test_service_tiers.py` covers it, and CHANGELOG.md has the upgrade step |
 | Invalid faults in `test_workload.py` and `test_launcher.py` | `cut` with nodes is now valid | Other invalid bodies replace it |
 | `fault_simulation.py` | 40% of the seeds also cut stations | Stricter. A copied generator leaves the other draws as they were |

@@ -68,6 +68,5 @@ One of eight launchers, with `benchmarks/lost_host.py` on a third of `lumara` (*
 - **Output.** A stream on a replica usually shares boards, and both it and the lane's streams then take 0.8 to 1.3 s per token. The move limit cleared about 1.4 streams per second. The scheduler's search of groups does not avoid those boards yet.
 - A congested station does not fail over, as it restarts nothing. That explains some of the saturated run.
 - After the loss, only a quarter to a half of the prefill operations were lent to the wait loop, instead of over 90%. The likely cause is that one prompt with `lost_layers` ends the loan of its whole stop.
-- Most simulated tests run without replicas (`MeshCluster`). With them, `test_second_turn_hits_at_another_station_after_a_pause[bands]` fails, because it counts the replica's cached rows too.
 - A stream has no replica during its prefill, its first copy, and between a failover and its next copy.
 - A client of a paused station waits 5 s or more before it resumes, whatever the replica does.

@@ -12,6 +12,8 @@ from tests.support.mesh_cluster import start_mesh
 PROMPT = create_token_ids(70)
 COPY_COUNTS = {"lanes": 1, "bands": 2}
 """After a long pause."""
+RECENT_COPY_COUNTS = {"lanes": 2, "bands": 4}
+"""Soon after a turn. On bands, two of them are on the replica."""
 
 
 @pytest.fixture(params=COPY_COUNTS)
@@ -49,7 +51,8 @@ def test_second_turn_hits_at_another_station_after_a_pause(cluster):
     assert first.cached_count == 0
     assert second.cached_count in (78, 79), "a lane's member may close before the last row's mirror"
     cluster.run_for(HANDOVER_CACHE_S + SWEEP_INTERVAL_S)
-    assert count_cached_rows(cluster) == 2 * 98, "the first turn's rows are superseded"
+    copy_count = RECENT_COPY_COUNTS[cluster.context.scenario.service.layout]
+    assert count_cached_rows(cluster) == copy_count * 98, "the first turn's rows are superseded"
     assert run_turn(cluster, create_next_prompt(second), 2).cached_count == 98
 
 

@@ -81,8 +81,8 @@ class MeshCluster(SteppedSimulation):
         impairments: Impairments | None = None,
         plan: Plan | None = None,
     ) -> None:
-        """plan replaces the planner's first plan. A test that needs KV replicas names them in overrides."""
-        scenario = load_scenario("small", ["service.kv_replica=false", *overrides])
+        """plan replaces the planner's first plan."""
+        scenario = load_scenario("small", overrides)
         deployment = create_deployment(scenario, checkpoint, placement, seed)
         if plan:
             deployment = replace(deployment, placement="fixed", initial_plan=plan)
