@@ -267,6 +267,9 @@ plus their deadline, where the offers stopped at 15 s. Both figures use the idle
 | `test_blocked_seats.py`, two long copies | A fixture ignores the prefix's holders | Needed: without it no long copy occurs, and only the preconditions fail (run). Limits and workload are unchanged |
 | `test_recomputation_of_a_cached_prefix_is_progress` | Pages are not shared | Needed: without it nothing is recomputed, and only that assertion fails (run) |
 | `test_restarted_mirror_is_refilled` | It looks for mirrors only in the lane's band | As strict: a replica's runs are not mirrors |
+| `test_failure_in_a_group_revises_every_lane_of_the_band` | The second lane starts at column 4 instead of 3 | As strict: it fails without `_update_revision` (run). At 3, the first lane's slide now displaces that lane, although columns 0 and 1 are free. Whether that is cheaper was not examined |
+| `test_model_file_of_another_layout_…` | It adds the first model's catalog instead of the second's | As strict for the file's retention. After band tests, the shared first catalog lists quarters that the second lacks |
+| `test_cell_seeds_keep_the_promises_…` | It starts at seed 7 instead of 0 | No failure is hidden: seeds 0 to 6 pass (run) |
 | `test_offer_shrinks_…`, `test_slow_hosts_stretch_the_wait` | Other counts of prompts; not every prompt must get a lane | The scheduler now refuses prompts. The burst tests assert exactly which |
 | `test_start_converts_the_drains_of_an_earlier_release_once` | Moved to `test_deployment_change.py` | Stricter: also a restore, and an unknown node |
 | `test_format_1_takes_the_rollout_…` | It mocks the state directory's copy of the model | True: the archive of 022d613 has that copy |
@@ -278,7 +281,7 @@ plus their deadline, where the offers stopped at 15 s. Both figures use the idle
 | Invalid faults in `test_workload.py` and `test_launcher.py` | `cut` with nodes is now valid | Other invalid bodies replace it |
 | `fault_simulation.py` | 40% of the seeds also cut stations | Stricter. A copied generator leaves the other draws as they were |
 | `stream_cluster.py` and its users | Tokens are counted inside packs, and the settler's lease is no stream key | As strict |
-| `test_next_turn.py`, `test_prefix_cache.py`, `test_copied_logs.py` | Three expected failures are removed | Stricter |
+| `test_next_turn.py`, `test_prefix_cache.py`, `test_copied_logs.py`, `test_priority_lane_choice.py`, `test_repeated_requests.py` | Five expected failures are removed | Stricter |
 | `test_long_contexts.py`, the sweep in `test_streams.py` | Sizes follow the larger context limit and batch | As strict |
 
 The other changes add tests or assertions, or follow a moved name, a new field or a new format version.
