@@ -8,7 +8,7 @@ Repeated work is no progress, so the stream ended with `generation_stalled`. No 
 **Cause.** After a timeout, a copy requests a single row. Its reply should pass the bulk queues, and so distinguish congestion from a lost holder. But a whole chunk is always bulk,
 and on a slow link a chunk is one row. The probe waited behind the other copies, and the third timeout ended the copy.
 
-**Fix.** The request says that it is a probe (`RowRange.is_probe`), and the reply to a probe is never bulk. The same run now recomputes nothing.
+**Fix.** The request says that it is a probe (`RowRange.is_probe`), and the reply to a probe is never bulk. The same run now recomputes nothing. At 1.5 Mbit/s, all six streams finish instead of five.
 
 **Cost.** On slow links a starved copy sends one row per timeout with the priority of tokens. The run's longest gap between tokens went from 1.35 to 1.36 s.
 At 0.5 Mbit/s the test still fails, and remains an expected failure.
