@@ -14,9 +14,6 @@ from orbitmesh.placement.lanes.grid import ShellGrid
 from orbitmesh.placement.lanes.repair import LaneRepair
 from orbitmesh.placement.memory import MemoryLedger
 from orbitmesh.placement.plan import DecodeMode, LanePlan, Plan, Stage
-from orbitmesh.protocol.drains import DRAINS_KEY, DrainRecord
-from orbitmesh.protocol.lane_records import add_checksums
-from orbitmesh.protocol.transactions import Transaction
 from orbitmesh.runtime.common.deployment import create_deployment
 from orbitmesh.runtime.simulator.impairments import Impairments
 from orbitmesh.runtime.simulator.simulation import Simulation
@@ -94,13 +91,6 @@ class MeshCluster(SteppedSimulation):
     def deploy_model(self, checkpoint: Checkpoint) -> None:
         super().deploy_model(checkpoint)
         self.deployed_checkpoints[checkpoint.identity.weights_digest] = checkpoint
-
-    def write_drains(self, nodes: Iterable[int], revision: int) -> None:
-        names = frozenset(map(self.nodes.get_name, nodes))
-        writes = add_checksums(
-            {DRAINS_KEY: msgspec.msgpack.encode(DrainRecord(revision, {"operator": names}))}
-        )
-        self.execute_transactions(self.nodes.stations[0], [Transaction(writes=writes)], bool)
 
     def sum_statuses(self, key: str, nodes: Iterable[int]) -> int:
         return sum(status.get(key, 0) for status in self.get_statuses(nodes).values())
