@@ -45,7 +45,7 @@ The two busiest bands, killed for good:
 | A third, **real processes** on a saturated host (lateness p99 90 ms) | 14 | 79% | 93% | Over 30 s | 65% |
 | `lumara`, **real processes**, before the first fix below | 47 | 79% | 100% | 20.4 s | 75% |
 
-**The 95% within 10 s and the 80% of output are missed.** The full-size run was not repeated after that fix.
+**These runs miss the 95% within 10 s and the 80% of output.** The run on a quiet machine below meets the first.
 
 One of eight launchers, with `benchmarks/lost_host.py` on a third of `lumara` (**real processes**). The host had no station and no etcd member. Other work saturated the cores
 (lateness p99 180 ms), so this shows only that tokens stay right. **The targets are missed, and there is no run on quiet cores.**
@@ -54,6 +54,22 @@ One of eight launchers, with `benchmarks/lost_host.py` on a third of `lumara` (*
 | --- | --- | --- | --- | --- |
 | Paused for 60 s | 11 | 36% | 64% | 10% |
 | Killed and replaced, 20 s later | 6 | 0% | 17% | 13% |
+
+### On a quiet machine
+
+7060b65 with and without replicas, alternately on an otherwise idle 32-core machine, at `time_scale` 1 and seed 21 (**real processes**, one run each). This precedes the fix of the failover's timeout.
+
+| | Without | With |
+| --- | --- | --- |
+| `chat`, 280 s: ITL p99 / p99.9, ms | 567 / 854 | 567 / 768 |
+| First token p50 / p99, s | 4.0 / 16 | 4.1 / 15 |
+| CPU per token, ms | 25.3 | 26.0 |
+| `lost-region`, 230 s: streams of the two bands | 44 | 45 |
+| With a token within 10 s, and within 30 s | 0%, 11% | **98%, 100%** |
+| Longest gap, s | 67 | 19 |
+| Lowest output in 20 s | 52% | **79.5%** |
+| Connections that ended with an error, and refused requests | 389, 309 | 5, 9 |
+| Steal, cores | 0.0 | 2.3 |
 
 ## What failed
 

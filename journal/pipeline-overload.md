@@ -56,8 +56,22 @@ The same short surge with that change, which ended 15 s earlier. Other work took
 The main job stays far below the limit: it had at most 26 prompts, at the end of its ramp, with a limit of 44.
 In the fluid model (`python -m benchmarks.scheduler_model`), 2,400 s of `chat` have no refusal, and first tokens take up to 32 s at p99 in each 300 s (simulated).
 
+## The bundled surge
+
+`surge` for 400 s at `time_scale` 1, on an otherwise idle 32-core machine with no steal, at 7060b65 and seed 21. The extra sessions send from 200 to 320 s. Both runs passed their verdict.
+
+| | Without replicas | With replicas |
+| --- | --- | --- |
+| Errors of admitted connections | 0 | 0 |
+| Tokens/s | 644 | 645 |
+| ITL p99 / p99.9 / longest (ms) | 609 / 1,259 / 2,932 | 613 / 1,242 / 3,347 |
+| First token p50 / p99 / longest (s) | 9.0 / 48 / 119 | 9.1 / 55 / 100 |
+| Refusals in each 20 s from 300 s | 1,530, 383, 161, 132, 97 | 1,513, 393, 196, 141, 104 |
+| CPU per token (ms) | 25.5 | 26.7 |
+| p99 lateness (ms) | 4.5 | 7.6 |
+
 ## When refusals end
 
-In that model, the refusals of `surge` end 120 to 140 s after the extra sessions' last request. The aim was 60 s. The extra streams outlast the surge: a reply takes 110 s on average,
+They had not ended 80 s after the surge in those runs. In the fluid model, the refusals of `surge` end 120 to 140 s after the extra sessions' last request. The aim was 60 s. The extra streams outlast the surge: a reply takes 110 s on average,
 and about 125 of them still decode after 60 s. With the 325 streams of the ordinary sessions that makes 450, and the boards carry at most 430 streams with their prefill (calculated).
 Earlier versions of the model ended their refusals sooner only because about 100 admitted prompts waited in the pipelines, which is the state that collapses.

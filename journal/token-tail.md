@@ -199,3 +199,13 @@ excess delays of that real run, by kind of event, and a uniform 0 to 260 ms for 
 
 Differences of 1 ms are within the noise. A change cost of 0.5 kept a lone stream from its third members. A steeper cost buys p99 with boards and with detours. Moves are not useless: without any by choice, the forecast's p99 after 600 s is 557 ms instead of 549, because lanes ride onto longer links.
 No row comes near 540 ms. In the real run, p99 without the 1.5 s after each snapshot was still 556 ms: the lanes' own times reach 548 ms at p99, and the way down adds the rest.
+
+With 420 sessions the model keeps that order: 561.8 / 681 ms for the chosen row, and 564.9 / 709 for the first. On real processes, one run each:
+
+| Run | ITL p99 / p99.9 / longest (ms) | p99 of each minute from 100 s |
+| --- | --- | --- |
+| 10ed9c9, before both changes: seed 0, 240 s, `time_scale` 2 | 559 / 658 / 2,840 | 558, 560 |
+| After both, and with replicas: the same for 200 s | 554 / 584 / 3,002 | At most 555 |
+| 7060b65 with replicas: seed 21, 280 s, `time_scale` 1, 609 tokens/s instead of 590 | 567 / 768 / 1,401 | 560, 565, 577 |
+
+The last run is worse than the model's estimate, and worsens with time. It has no counterpart with the earlier constants, so their gain on processes is not established.

@@ -44,3 +44,5 @@ The limit in time rose from 30 to 45 s, because [a run of 2,400 s](303-long-runs
 **Rerun, still open in part.** The bundled `surge` at 6cc0937, for 480 s, beside an almost idle cluster. Output was 520 to 580 tokens/s in every 40 s from 80 s on, and promises 1 to 4 held for 240,854 tokens.
 The verdict still **failed** it, for one prompt that waited too long instead of 140. Eleven more were overdue at the end, and two connections got `generation_stalled`. Refusals had not ended 120 s after the surge.
 Short prompts go first, so I suspect that they overtake the longer ones that were admitted at the surge's start. That was not examined, and has no expected failure.
+
+**With the standing pipelines,** [two runs](../pipeline-overload.md#the-bundled-surge) passed the verdict with no error of an admitted connection. Refusals still outlast the surge by over 80 s.
