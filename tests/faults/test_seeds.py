@@ -7,6 +7,7 @@ those on bands.
 import os
 import subprocess
 import sys
+from functools import partial
 
 import pytest
 
@@ -15,13 +16,17 @@ from orbitmesh.satellite.kv.kv_cache import KvCache
 from orbitmesh.satellite.kv.layer_rows import LayerRows
 from orbitmesh.station.lanes import generation
 from orbitmesh.station.lanes.lane_chooser import LaneChooser
-from tests.support.band_coverage import CELL_SITUATIONS, REPLICA_SITUATIONS, SITUATIONS, BandCoverage
+from tests.support.band_coverage import CELL_SITUATIONS, REPLICA_SITUATIONS, SITUATIONS
 from tests.support.cell_faults import CellFaultRun
 from tests.support.fault_simulation import BandFaultRun, FaultRun
 from tests.support.replica_faults import ReplicaFaultRun
+from tests.support.run_seeds import run_seed
+from tests.support.targeted_faults import list_targeted_overrides
 
 SEEDS = range(*map(int, os.environ.get("ORBITMESH_FAULT_SEEDS", "0:24").split(":")))
 BAND_SEEDS = range(*map(int, os.environ.get("ORBITMESH_BAND_SEEDS", "0:12").split(":")))
+TARGETED_SEEDS = range(7)
+"""A coverage test ends once it has reached every situation, and fails after the last of these."""
 
 
 @pytest.mark.parametrize("seed", SEEDS)
@@ -61,31 +66,36 @@ def test_promises_hold_on_bands(tiny_model, seed):
         pytest.fail(failure, pytrace=False)
 
 
-def check_coverage(runs, situations):
-    """The later runs are needed only if a change has moved a rare situation."""
+def check_coverage(create_run, situations, random_seeds):
+    """Run random_seeds, and then targeted faults for the situations that no earlier run has reached."""
     missing = set(situations)
-    for run in runs:
-        with pytest.MonkeyPatch.context() as monkeypatch:
-            coverage = BandCoverage(monkeypatch, run)
-            if failure := run.find_failure():
-                pytest.fail(failure, pytrace=False)
-        missing -= set(+coverage.counts)
-        if not missing:
-            return
-    pytest.fail(f"no seed reaches {sorted(missing)}")
+
+    def check_run(run, targets=()):
+        failure, counts = run_seed(run, counts_situations=True, targets=targets)
+        if failure:
+            pytest.fail(failure, pytrace=False)
+        missing.difference_update(counts)
+
+    for seed in random_seeds:
+        check_run(create_run(seed))
+    for seed in TARGETED_SEEDS:
+        if missing:
+            check_run(create_run(seed, list_targeted_overrides(seed)), frozenset(missing))
+    assert not missing, f"no seed in {random_seeds} or {TARGETED_SEEDS} reaches {sorted(missing)}"
 
 
 def test_band_seeds_reach_every_rare_situation(tiny_model):
-    check_coverage((BandFaultRun(tiny_model, seed) for seed in range(3, 100)), SITUATIONS)
+    check_coverage(partial(BandFaultRun, tiny_model), SITUATIONS, range(3, 5))
 
 
 def test_replica_seeds_keep_the_promises_in_every_kind_of_loss(tiny_model, next_model):
-    check_coverage((ReplicaFaultRun(tiny_model, seed, next_model) for seed in range(100)), REPLICA_SITUATIONS)
+    check_coverage(
+        partial(ReplicaFaultRun, tiny_model, next_checkpoint=next_model), REPLICA_SITUATIONS, range(3)
+    )
 
 
 def test_cell_seeds_keep_the_promises_in_every_situation(tiny_model):
-    """Two seeds suffice from this start."""
-    check_coverage((CellFaultRun(tiny_model, seed) for seed in range(7, 100)), CELL_SITUATIONS)
+    check_coverage(partial(CellFaultRun, tiny_model), CELL_SITUATIONS, range(3))
 
 
 def test_lane_seeds_decode_in_every_mode(tiny_model):

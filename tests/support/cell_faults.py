@@ -1,5 +1,6 @@
 """The fault seeds of cells: those of bands on several cells, with faults that aim at a whole cell."""
 
+from collections.abc import Sequence
 from random import Random
 
 import numpy as np
@@ -33,7 +34,10 @@ class CellFaultInjector(BandFaultInjector):
     def __init__(self, cluster: MeshCluster, random: Random) -> None:
         super().__init__(cluster, random)
         self._cell_map = create_cell_map(cluster)
-        self._drain_revision = 0
+
+    def schedule_random_faults(self) -> None:
+        super().schedule_random_faults()
+        cluster, random = self._cluster, self._random
         for _ in range(random.randint(1, 3)):
             cluster.call_at(cluster.now + random.uniform(3, LAST_FAULT_TIME_S), self._inject_cell_fault)
 
@@ -42,25 +46,12 @@ class CellFaultInjector(BandFaultInjector):
         cell = self._cell_map.get_cell(self._choose_satellite())
         satellites, duration_s = list_cell_satellites(cluster, cell), random.choice(FAULT_DURATIONS_S[2:])
         if random.random() < 0.4:
-            self._write_drains(satellites)
-            self.heal_time = max(self.heal_time, cluster.now + duration_s)
-            cluster.call_at(cluster.now + duration_s, self._write_drains, ())
+            self.drain_satellites(satellites, duration_s)
             return
         scheduler = list_candidate_groups(cluster.context, cell, len(self._cell_map.areas))[0][:1]
         names = self._get_names(random.choice([satellites, scheduler, satellites + scheduler]))
         action = random.choice(["kill", "pause", "isolate"])
         self._start_fault(Fault(action=action, nodes=names, duration_s=duration_s))
-
-    def _write_drains(self, satellites) -> None:
-        self._drain_revision += 1
-        self._cluster.timeline.append((self._cluster.now, f"drained {satellites}"))
-        self._repeat_write(satellites, self._drain_revision)
-
-    def _repeat_write(self, satellites, revision) -> None:
-        """A fault may keep a write from the store, so the latest one is repeated for good."""
-        if revision == self._drain_revision:
-            self._cluster.write_drains(satellites, revision)
-            self._cluster.call_at(self._cluster.now + 1, self._repeat_write, satellites, revision)
 
 
 class CellFaultRun(BandFaultRun):
@@ -68,7 +59,7 @@ class CellFaultRun(BandFaultRun):
 
     injector_type = CellFaultInjector
 
-    def __init__(self, checkpoint: Checkpoint, seed: int) -> None:
+    def __init__(self, checkpoint: Checkpoint, seed: int, fixed_overrides: Sequence[str] = ()) -> None:
         plane_count = Random(seed).choice([6, 8, 10])
         overrides = [
             f"constellation.plane_count={plane_count}",
@@ -76,5 +67,5 @@ class CellFaultRun(BandFaultRun):
             f"service.cell_size={CELL_SIZES[seed % len(CELL_SIZES)]}",
             f"service.kv_replica={'true' if seed % 2 else 'false'}",
         ]
-        super().__init__(checkpoint, seed, overrides)
+        super().__init__(checkpoint, seed, [*overrides, *fixed_overrides])
         assert len(create_cell_map(self.cluster).areas) > 1

@@ -2,10 +2,10 @@
 
 import sys
 import traceback
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from copy import copy
 from dataclasses import replace
-from itertools import pairwise
+from itertools import chain, pairwise
 from random import Random
 
 import msgspec
@@ -69,6 +69,13 @@ def draw_impairments(random: Random) -> Impairments:
     )
 
 
+def list_generations(cluster: MeshCluster) -> list:
+    """Return the running generations of all live stations of a cluster with bands."""
+    stations = filter(None, map(cluster.get_node, cluster.nodes.stations))
+    backends = filter(None, (station._generator._backend for station in stations))
+    return [*chain(*(backend._list_running() for backend in backends))]
+
+
 class FaultInjector:
     """Aims most faults at satellites that hold a pass, and follows some with a fault during recovery."""
 
@@ -78,6 +85,9 @@ class FaultInjector:
         self._nodes = cluster.context.nodes
         self.heal_time = cluster.now
         self._faults: list[tuple[float, Fault]] = []
+
+    def schedule_random_faults(self) -> None:
+        cluster, random = self._cluster, self._random
         for _ in range(random.randint(2, 6)):
             time = cluster.now + random.uniform(1, LAST_FAULT_TIME_S)
             cluster.call_at(time, self._inject_fault)
@@ -174,6 +184,7 @@ class FaultRun:
     injector_type = FaultInjector
     session_counts = (2, 4, 8)
     mean_prompt_lengths = (15, 60)
+    mean_output_length = 40
 
     def __init__(self, checkpoint: Checkpoint, seed: int, fixed_overrides: Sequence[str] = ()) -> None:
         self._random = random = Random(seed)
@@ -184,6 +195,8 @@ class FaultRun:
         self._settings = f"placement={placement} {' '.join(overrides)} {impairments}"
         self.cluster = MeshCluster(checkpoint, overrides, placement, seed, impairments)
         self.history: History | None = None
+        self.schedule_faults: Callable[..., object] = self.injector_type.schedule_random_faults
+        """Called with the injector before the workload starts."""
 
     def find_failure(self) -> str | None:
         """Run all phases. Return the seed, the violations and the timeline if there is a violation."""
@@ -206,7 +219,7 @@ class FaultRun:
         cluster, random = self.cluster, self._random
         turns = Turns(
             prompt_tokens=LogNormal(mean=random.choice(self.mean_prompt_lengths), sigma=0.6),
-            output_tokens=LogNormal(mean=40, sigma=0.7),
+            output_tokens=LogNormal(mean=self.mean_output_length, sigma=0.7),
             pause_s=LogNormal(mean=2, sigma=0.5),
         )
         workload = Workload(
@@ -219,6 +232,7 @@ class FaultRun:
             sampling=SAMPLING,
         )
         injector = self.injector_type(cluster, random)
+        self.schedule_faults(injector)
         self.history = history = simulate_workload(cluster, self._checkpoint, workload)
         faults = injector.create_fault_records(history.header.orbit_time_s)
         yield from self._check_promises(replace(history, faults=faults))
@@ -301,6 +315,24 @@ class FaultRun:
 
 class BandFaultInjector(FaultInjector):
     """Also aims at the links of a ring, at whole planes and rings, and at the scheduler's station."""
+
+    _drain_revision = 0
+
+    def drain_satellites(self, satellites: Sequence[int], duration_s: float) -> None:
+        self._write_drains(satellites)
+        self.heal_time = max(self.heal_time, self._cluster.now + duration_s)
+        self._cluster.call_at(self._cluster.now + duration_s, self._write_drains, ())
+
+    def _write_drains(self, satellites) -> None:
+        self._drain_revision += 1
+        self._cluster.timeline.append((self._cluster.now, f"drained {satellites}"))
+        self._repeat_write(satellites, self._drain_revision)
+
+    def _repeat_write(self, satellites, revision) -> None:
+        """A fault may keep a write from the store, so the latest one is repeated for good."""
+        if revision == self._drain_revision:
+            self._cluster.write_drains(satellites, revision)
+            self._cluster.call_at(self._cluster.now + 1, self._repeat_write, satellites, revision)
 
     def _create_satellite_fault(self) -> dict:
         fault, satellite = super()._create_satellite_fault(), self._choose_satellite()

@@ -1,5 +1,7 @@
 """The fault seeds of remote replicas: those of bands, with faults that aim at lanes and their replicas."""
 
+from collections.abc import Callable, Sequence
+from functools import partial
 from itertools import chain
 from random import Random
 
@@ -13,6 +15,7 @@ from tests.support.fault_simulation import (
     LAST_FAULT_TIME_S,
     BandFaultInjector,
     BandFaultRun,
+    list_generations,
 )
 from tests.support.mesh_cluster import MeshCluster
 from tests.support.stepped_simulation import POLL_INTERVAL_S
@@ -30,10 +33,7 @@ SMALL_BLOCKS = (
 
 def list_replicated_generations(cluster: MeshCluster) -> list:
     """Return the generations of all live stations that decode and have a complete replica."""
-    stations = filter(None, map(cluster.get_node, cluster.nodes.stations))
-    backends = filter(None, (station._generator._backend for station in stations))
-    generations = chain(*(backend._list_running() for backend in backends))
-    decoding = (item for item in generations if item.routes.route)
+    decoding = (item for item in list_generations(cluster) if item.routes.route)
     return [
         item
         for item in decoding
@@ -50,6 +50,10 @@ class ReplicaFaultInjector(BandFaultInjector):
     def __init__(self, cluster: MeshCluster, random: Random) -> None:
         super().__init__(cluster, random)
         self._end_time = cluster.now + LAST_FAULT_TIME_S
+
+    def schedule_random_faults(self) -> None:
+        super().schedule_random_faults()
+        cluster, random = self._cluster, self._random
         for _ in range(random.randint(4, 6)):
             cluster.call_at(cluster.now + random.uniform(3, LAST_FAULT_TIME_S), self._choose_stream)
 
@@ -68,17 +72,24 @@ class ReplicaFaultInjector(BandFaultInjector):
         station = generation._environment.node_id
         targets = random.choice([lane, lane, lane, [*lane, station], part, lane + part])
         lagging, lag_count = random.choice([replica, part]), random.choice([0, 3, MAX_REPLAY_COUNT + 2])
-        set_lateness(cluster, lagging, WRITE_DROPPING_LATENESS_S)
-        self._lose_nodes(targets, lagging, generation, len(generation.token_ids) + lag_count)
+        self.delay_replica(generation, lagging, lag_count, partial(self._lose_nodes, targets))
 
-    def _lose_nodes(self, targets: list[int], lagging: list[int], generation, token_count: int) -> None:
-        now = self._cluster.now
-        if len(generation.token_ids) < token_count and not generation.is_stopped and now < self._end_time:
-            self._cluster.call_at(
-                now + POLL_INTERVAL_S, self._lose_nodes, targets, lagging, generation, token_count
-            )
-            return
-        set_lateness(self._cluster, lagging, 0.0)
+    def delay_replica(self, generation, lagging: list[int], lag_count: int, start_fault: Callable) -> None:
+        """Have lagging drop the writes of the stream's next lag_count tokens, and then call start_fault."""
+        cluster, token_count = self._cluster, len(generation.token_ids) + lag_count
+
+        def check_lag() -> None:
+            is_pending = len(generation.token_ids) < token_count and not generation.is_stopped
+            if is_pending and cluster.now < self._end_time:
+                cluster.call_at(cluster.now + POLL_INTERVAL_S, check_lag)
+                return
+            set_lateness(cluster, lagging, 0.0)
+            start_fault()
+
+        set_lateness(cluster, lagging, WRITE_DROPPING_LATENESS_S)
+        check_lag()
+
+    def _lose_nodes(self, targets: list[int]) -> None:
         action = self._random.choice(["kill", "kill", "pause", "isolate"])
         duration_s = self._random.choice([0.05, 3, 3, 6, 20])
         self._start_fault(Fault(action=action, nodes=self._get_names(targets), duration_s=duration_s))
@@ -89,10 +100,19 @@ class ReplicaFaultRun(BandFaultRun):
 
     injector_type = ReplicaFaultInjector
 
-    def __init__(self, checkpoint: Checkpoint, seed: int, next_checkpoint: Checkpoint) -> None:
+    def __init__(
+        self,
+        checkpoint: Checkpoint,
+        seed: int,
+        fixed_overrides: Sequence[str] = (),
+        *,
+        next_checkpoint: Checkpoint,
+    ) -> None:
         has_rollout = seed % 3 == 0
         super().__init__(
-            checkpoint, seed, ["service.kv_replica=true", *(SMALL_BLOCKS if has_rollout else ())]
+            checkpoint,
+            seed,
+            ["service.kv_replica=true", *(SMALL_BLOCKS if has_rollout else ()), *fixed_overrides],
         )
         if has_rollout:
             self.cluster.call_at(

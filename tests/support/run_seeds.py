@@ -11,7 +11,7 @@ import os
 import resource
 import sys
 from collections import Counter
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Collection, Iterator
 from functools import partial
 from multiprocessing.connection import Connection, wait
 from pathlib import Path
@@ -26,8 +26,10 @@ from tests.support.band_coverage import CELL_SITUATIONS, REPLICA_SITUATIONS, SIT
 from tests.support.cell_faults import CellFaultRun
 from tests.support.fault_simulation import BandFaultRun, FaultRun
 from tests.support.replica_faults import ReplicaFaultRun
+from tests.support.targeted_faults import list_targeted_overrides, use_targeted_faults
 
 RUN_TYPES = {"bands": BandFaultRun, "cells": CellFaultRun, "lanes": FaultRun, "replicas": ReplicaFaultRun}
+LAYOUT_SITUATIONS = {"bands": SITUATIONS, "cells": CELL_SITUATIONS, "replicas": REPLICA_SITUATIONS}
 CPU_LIMIT_S = 900
 """A seed that needs more has stopped advancing virtual time."""
 
@@ -35,22 +37,27 @@ SeedResult = tuple[str | None, Counter[str]]
 """The report of a failure, and the count of each situation."""
 
 
-def run_seed(run: FaultRun, counts_situations: bool) -> SeedResult:
+def run_seed(run: FaultRun, counts_situations: bool, targets: Collection[str] = ()) -> SeedResult:
+    """targets has the situations that get targeted faults, which need counts_situations."""
     if not counts_situations:
         return run.find_failure(), Counter()
     with pytest.MonkeyPatch.context() as monkeypatch:
         coverage = BandCoverage(monkeypatch, run)
+        if targets:
+            use_targeted_faults(run, targets, coverage.counts)
         return run.find_failure(), +coverage.counts
 
 
 def run_seeds(
-    options: argparse.Namespace, create_run: Callable[[int], FaultRun]
+    options: argparse.Namespace, create_run: Callable[..., FaultRun]
 ) -> Iterator[tuple[int, SeedResult]]:
     """Fork a process for each seed, so that a crash of compiled code fails only that seed."""
 
     def send_result(seed: int, connection: Connection) -> None:
         resource.setrlimit(resource.RLIMIT_CPU, (CPU_LIMIT_S, CPU_LIMIT_S))
-        connection.send(run_seed(create_run(seed), options.coverage))
+        targets = LAYOUT_SITUATIONS[options.layout] if options.targeted else ()
+        run = create_run(seed, list_targeted_overrides(seed) if targets else ())
+        connection.send(run_seed(run, options.coverage, targets))
 
     context, pending_seeds = multiprocessing.get_context("fork"), list(reversed(options.seeds))
     running = {}
@@ -82,7 +89,9 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("seeds", type=parse_seeds, help="seeds or FIRST:END[:STEP], separated by commas")
     parser.add_argument("--jobs", type=int, default=len(os.sched_getaffinity(0)))
     parser.add_argument("--coverage", action="store_true", help="count the seeds that reach each situation")
+    parser.add_argument("--targeted", action="store_true", help="use targeted faults; implies --coverage")
     options = parser.parse_args()
+    options.coverage |= options.targeted
     if options.coverage and (orbitmesh.IS_COMPILED or options.layout == "lanes"):
         parser.error("--coverage needs bands, cells or replicas, and ORBITMESH_INTERPRETED=1")
     return options
