@@ -13,6 +13,7 @@
 No token was wrong.
 
 **Cause.** A stream's last token is never an input, so `Demand.remaining_count` is 0. `LaneChooser.choose_lane` multiplies it by the decode costs, which are infinite for unusable lanes.
-The product is NaN, and `argmin` returns the first NaN. The same should hold for a priority stream that is resumed before its last token, which was not tested.
+The product is NaN, and `argmin` returns the first NaN. The same holds for a priority stream that moves before its last token: on real processes, one with `max_tokens` 2 retried a dead lane for 8.5 s.
+In four simulated rollouts, retries did not finish within 120 s. All four pass if `remaining_count` is at least 1.
 
 **Fix.** The request counts as at least one token. `test_priority_request_avoids_a_drained_lane[1]` failed before that.
