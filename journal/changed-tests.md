@@ -269,7 +269,8 @@ plus their deadline, where the offers stopped at 15 s. Both figures use the idle
 | `test_restarted_mirror_is_refilled` | It looks for mirrors only in the lane's band | As strict: a replica's runs are not mirrors |
 | `test_failure_in_a_group_revises_every_lane_of_the_band` | The second lane starts at column 4 instead of 3 | As strict: it fails without `_update_revision` (run). At 3, the first lane's slide now displaces that lane, although columns 0 and 1 are free. Whether that is cheaper was not examined |
 | `test_model_file_of_another_layout_…` | It adds the first model's catalog instead of the second's | As strict for the file's retention. After band tests, the shared first catalog lists quarters that the second lacks |
-| `test_cell_seeds_keep_the_promises_…` | It starts at seed 7 instead of 0 | No failure is hidden: seeds 0 to 6 pass (run) |
+| `test_cell_seeds_keep_the_promises_…` | It started at seed 7 instead of 0 for a while | No failure was hidden: seeds 0 to 6 pass (run) |
+| The three coverage tests in `test_seeds.py` (25a70be) | Two or three random seeds, then targeted faults | The same situations, promises and random draws. Narrower: on bands the scan also checked 23 random seeds, of which 12 to 25 no longer run interpreted. Only read, not run |
 | `test_offer_shrinks_…`, `test_slow_hosts_stretch_the_wait` | Other counts of prompts; not every prompt must get a lane | The scheduler now refuses prompts. The burst tests assert exactly which |
 | `test_start_converts_the_drains_of_an_earlier_release_once` | Moved to `test_deployment_change.py` | Stricter: also a restore, and an unknown node |
 | `test_format_1_takes_the_rollout_…` | It mocks the state directory's copy of the model | True: the archive of 022d613 has that copy |
