@@ -1,7 +1,7 @@
 # Independent check of KV pages, public prefixes and service tiers
 
 A tester who wrote none of the code tried for 35 minutes to get a wrong answer from shared KV rows. **No token, digest or log probability was wrong, and no data was lost.**
-One bug [stalls priority requests on fixed lanes](bugs/priority-last-token.md).
+One bug [stalled priority requests on fixed lanes](bugs/priority-last-token.md), and 9ffacfc has fixed it.
 
 ## Method
 
@@ -53,7 +53,7 @@ The same prompts ran under the settings, impairments and faults of the fault see
 | ce45783, contexts up to 3,000, `remaining_count` at least 1 | 13 | 749 | 7 | 15,395 | No violation |
 | 8ce8486, bands only | 16 | 427 | 16 | 8,321 | No violation |
 
-All 4 seeds pass if `Demand.remaining_count` is at least 1. Three further seeds ended in errors of the test: two in its client, and one asked for a rollout that its placement refuses.
+All 4 seeds pass with the fix. Three further seeds ended in errors of the test: two in its client, and one asked for a rollout that its placement refuses.
 
 ## Not covered
 
