@@ -301,9 +301,11 @@ class RowCopy:
         """Set if the rows are another stream's."""
         self._peer = -1
         """A satellite that is making the same copy, and is asked before the source's holders."""
-        self._is_announced = (
-            prefix is None or source.row_count < MIN_TREE_ROW_COUNT or len(chunks) <= WINDOW_SIZE
+        self._is_in_tree = (
+            prefix is not None and source.row_count >= MIN_TREE_ROW_COUNT and len(chunks) > WINDOW_SIZE
         )
+        """Whether other copies of the prefix may wait for this one."""
+        self._is_announced = not self._is_in_tree
         """Until the first reply, a long copy of a prefix requests one chunk, as it may get a peer."""
         self._leader: RowCopy | None = None
         """A copy on this satellite that brings the same pages. This one requests nothing until that ends."""
@@ -317,7 +319,7 @@ class RowCopy:
         """By (holder, layer), the first row that the holder lacked. It is asked for no later one."""
         self._timeout_s = self._expired_timeout_s = IDLE_TIMEOUT_S
         self._timeout_count = 0
-        is_owner = len(source.holders) == 1 and not self._is_announced
+        is_owner = len(source.holders) == 1 and self._is_in_tree
         self._window_limit = self._max_window_size = OWNER_WINDOW_SIZE if is_owner else MAX_WINDOW_SIZE
         """As in TCP, 1 after a timeout and 1 more per reply, so that congestion causes few duplicates."""
         self._timer: Cancellable | None = None
@@ -328,8 +330,9 @@ class RowCopy:
 
     @property
     def is_long(self) -> bool:
-        """Whether more than a window of rows remains, all of which are computed."""
-        return len(self._chunks) > MAX_WINDOW_SIZE and not self._source.awaits_prefill
+        """Whether it is part of a tree or more than a window of rows remains, and all rows are computed."""
+        is_long = self._is_in_tree or len(self._chunks) > MAX_WINDOW_SIZE
+        return is_long and not self._source.awaits_prefill
 
     def choose_peer(self, message: RowPeers) -> None:
         """Prefer a peer or a mirror that is nearer than the members. It may wait, so the timeout doubles."""
