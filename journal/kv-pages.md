@@ -84,6 +84,6 @@ All runs, on 16 cores of a shared host. Each was host-limited, and no token was 
 | The same, seed 2 | Up to two | 5.0 to 19.9 | 158 |
 | `next-turn`, seed 1 | None | 5.8 and 5.3 | 17 |
 | `next-turn` | Up to two | 5.2, in one turn that later had a gap of 4.2 s. The first prompt needed a resume | 447 |
-| `chat-public-prefix` | None | [Overloaded](bugs/public-prefix-overloads-host.md) | 254 |
+| `chat-public-prefix` | None | Overloaded, until [the prefix was spread](prefix-spread.md) | 254 |
 
 Plain `chat` was not run.
