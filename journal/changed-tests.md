@@ -286,3 +286,8 @@ plus their deadline, where the offers stopped at 15 s. Both figures use the idle
 | `test_long_contexts.py`, the sweep in `test_streams.py` | Sizes follow the larger context limit and batch | As strict |
 
 The other changes add tests or assertions, or follow a moved name, a new field or a new format version.
+
+### Targeted faults
+
+The three coverage tests of `test_seeds.py` run 2 or 3 random seeds and then at most 6 with [targeted faults](targeted-faults.md), instead of up to 100 random seeds.
+They require the same situations and check the same promises. The random seeds' draws are unchanged. Nobody but its author has read this change.

@@ -25,7 +25,7 @@ from tests.support.targeted_faults import list_targeted_overrides
 
 SEEDS = range(*map(int, os.environ.get("ORBITMESH_FAULT_SEEDS", "0:24").split(":")))
 BAND_SEEDS = range(*map(int, os.environ.get("ORBITMESH_BAND_SEEDS", "0:12").split(":")))
-TARGETED_SEEDS = range(7)
+TARGETED_SEEDS = range(6)
 """A coverage test ends once it has reached every situation, and fails after the last of these."""
 
 

@@ -185,6 +185,7 @@ class FaultRun:
     session_counts = (2, 4, 8)
     mean_prompt_lengths = (15, 60)
     mean_output_length = 40
+    sampling = SAMPLING
 
     def __init__(self, checkpoint: Checkpoint, seed: int, fixed_overrides: Sequence[str] = ()) -> None:
         self._random = random = Random(seed)
@@ -229,7 +230,7 @@ class FaultRun:
             seed=self._seed,
             trace_share=0.5,
             turns=turns,
-            sampling=SAMPLING,
+            sampling=self.sampling,
         )
         injector = self.injector_type(cluster, random)
         self.schedule_faults(injector)

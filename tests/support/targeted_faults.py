@@ -6,13 +6,20 @@ from functools import partial
 from itertools import chain
 from random import Random
 
+from orbitmesh.bench.workload import Sampling
 from orbitmesh.emulation.faults import Fault
 from orbitmesh.station.bands.generation.generation import Phase
 from orbitmesh.station.bands.kv.replica_set import MAX_REPLAY_COUNT
 from orbitmesh.station.row_location import get_row_capacity
 from tests.support.band_coverage import get_stream_kind
 from tests.support.cell_faults import list_cell_satellites
-from tests.support.fault_simulation import LAST_FAULT_TIME_S, BandFaultInjector, FaultRun, list_generations
+from tests.support.fault_simulation import (
+    LAST_FAULT_TIME_S,
+    SCHEMA,
+    BandFaultInjector,
+    FaultRun,
+    list_generations,
+)
 from tests.support.kv_pages import get_cache
 from tests.support.mesh_cluster import PAIR_PRICE
 from tests.support.replica_faults import list_replicated_generations
@@ -21,6 +28,7 @@ from tests.support.stepped_simulation import POLL_INTERVAL_S
 SESSION_COUNT = 6
 MEAN_PROMPT_LENGTH = 60
 MEAN_OUTPUT_LENGTH = 80
+SAMPLING = (Sampling(share=0.35, temperature=0.7), Sampling(share=0.45, temperature=1, json_schema=SCHEMA))
 FAULT_DURATION_S = 4.0
 """Longer than the detection of a lost satellite or scheduler."""
 FAULT_INTERVAL_S = 1.5
@@ -251,5 +259,5 @@ TARGETS: dict[str, Callable[[TargetedFaults], bool]] = {
 def use_targeted_faults(run: FaultRun, situations: Collection[str], counts: Counter) -> None:
     """Replace the random faults of run, which has list_targeted_overrides. BandCoverage updates counts."""
     run.session_counts, run.mean_prompt_lengths = (SESSION_COUNT,), (MEAN_PROMPT_LENGTH,)
-    run.mean_output_length = MEAN_OUTPUT_LENGTH
+    run.mean_output_length, run.sampling = MEAN_OUTPUT_LENGTH, SAMPLING
     run.schedule_faults = partial(TargetedFaults, run._seed, situations, counts)
