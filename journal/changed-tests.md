@@ -232,7 +232,7 @@ As before, a deletion that ends before the member serves would leave nothing to 
 
 ### Tokens in packs
 
-Since [packs](store-throughput.md), a finished stream has no token keys. Nobody but their author has read these changes.
+Since [packs](store-throughput.md), a finished stream has no token keys. [A later review](#review-from-10dc27c) restored what some of these changes had lost.
 
 | Test | Change |
 | --- | --- |

@@ -18,5 +18,5 @@ They replace the expected failure, which required a refusal from two generations
 
 **Cost.** After a restore into new directories, a cold start in which half of the hosts or more have their earlier directories is refused until those are emptied.
 
-**Limits.** Two stores of 022d613 have no ids until their first start, which is [still open](indistinguishable-stores.md).
+**Limits.** Two stores of 022d613 have no ids until their first start, which was [left open](indistinguishable-stores.md), until [`orbitmesh migrate`](../store-id.md) named them.
 An external etcd's id was checked at a launcher's start only, which was [fixed later](foreign-etcd-under-running-hosts.md).

@@ -1,4 +1,4 @@
-# A start waits for a host that is lost after the first etcd member has started (open)
+# A start waits for a host that is lost after the first etcd member has started
 
 **Superseded** by [one history per store id](../store-id.md), which removed the mechanism and its expected failure.
 

@@ -1,4 +1,4 @@
-# One old directory stops the start after a second restore (open)
+# One old directory stops the start after a second restore
 
 **Superseded** by [one history per store id](../store-id.md), which removed the mechanism and its expected failure.
 
