@@ -3,7 +3,7 @@
 ## The problem
 
 A station whose links are cut, or lead only to lost satellites, ended every connection with an error. Its clients then all went to the next station, and
-got new slots there, 16 at a time. `physics.md` lets another station generate, if the first one reads the saved tokens.
+got new slots there, 16 at a time. The emulated physics lets another station generate, if the first one reads the saved tokens.
 
 ## Design
 
