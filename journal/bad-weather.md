@@ -84,3 +84,6 @@ Removing the rule, that delay or the reporters' evidence each fails a test in `t
 `test_short_congestion_turns_no_decoding_stream_into_a_resume` pauses them for 2 s. The busy station noticed first, and handed its streams to idle ones, which then returned them.
 Its own links were back by then, but its outage lasted 2 s longer, so the streams ended with an error. A station now delegates only while it has no link.
 Our first guess was that the other stations' links had returned sooner. A delay of the handover changed nothing.
+
+A longer pause then failed `test_refusal_raises_in_both_clients_and_a_resume_works` in one run. By the code, a stream that every station had returned ended at once, although earlier releases wait 8 s.
+It now retries at its own station until its connections' deadline.

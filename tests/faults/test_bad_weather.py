@@ -106,6 +106,18 @@ def test_other_stations_refusal_precedes_the_start_of_the_stream(tiny_model):
     assert (stream.error.code, stream.stream_id) == ("overloaded", None)
 
 
+@pytest.mark.parametrize(("pause_s", "error_code"), [(5, None), (13, "generation_stalled")])
+def test_stream_that_every_station_returns_waits_for_its_own_link(tiny_model, pause_s, error_code):
+    cluster = start_mesh(tiny_model, None, *BANDS)
+    streams = [open_stream(cluster, create_token_ids(2, seed), 40) for seed in range(6)]
+    streams[-1].wait_for_tokens(5)
+    cluster.inject("pause", cluster.nodes.satellites, pause_s)
+    cluster.wait_until(lambda: list_values(cluster, "is_delegating")[0], 3)
+    for stream in streams:
+        stream.wait_for_end()
+    assert {stream.error and stream.error.code for stream in streams} == {error_code}
+
+
 def test_lost_requests_end_in_an_error_after_each_station_was_asked(tiny_model, monkeypatch):
     cluster = start_cut_mesh(tiny_model)
     filter_messages(

@@ -30,6 +30,7 @@ RETRY_TIMEOUT_S = 300.0
 STATUS_POLL_INTERVAL_S = 2.0
 """A stream that is saving no tokens checks this often for other stations' tokens and for a DELETE."""
 MAX_TOKENS_PER_SAVE = 32
+LINK_RETRY_DELAY_S = 0.25
 
 _STALLED = StreamError(
     "generation_stalled", f"No token was generated for {GAP_TIMEOUT_S:g} s. Resume the stream."
@@ -153,7 +154,8 @@ class ActiveStream:
         if self._is_delegate and not self.connections and self._services.generator.lacks_link:
             self.fail(NO_LINK)  # Its follower has already waited, and decides what is next.
         now = self._environment.now
-        error = STORE_UNAVAILABLE if self._unsaved_tokens or not self.has_claim else _STALLED
+        is_generating = self.has_claim or self._asked_stations
+        error = STORE_UNAVAILABLE if self._unsaved_tokens or not is_generating else _STALLED
         for connection in list(self.connections):
             if (connection.next_number or self._unsaved_tokens) and now >= connection.deadline:
                 self._services.counters["stall_count"] += 1
@@ -201,8 +203,24 @@ class ActiveStream:
 
     @fail_on_exception
     def handle_failed(self, error: StreamError) -> None:
-        if not (error is NO_LINK and self.connections and self._delegate_generation()):
+        if error is NO_LINK and self.connections and self._delegate_generation():
+            return
+        if error.code == NO_LINK.code and self._can_wait_for_link():
+            time = self._environment.now + LINK_RETRY_DELAY_S
+            self._environment.call_at(time, self._retry_generation, self._generation)
+        else:
             self.fail(error)
+
+    def _can_wait_for_link(self) -> bool:
+        """The other stations have returned the stream, and its connections have their own deadline."""
+        is_returned = self._asked_stations and self._saved_tokens and not self._unsaved_tokens
+        return bool(is_returned and self.connections) and self._services.generator.lacks_link
+
+    @fail_on_exception
+    def _retry_generation(self, failed_generation: GenerationHandle | None) -> None:
+        if self._generation is failed_generation and not self._is_closed:
+            self._generation = None
+            self.read_from_store()
 
     def _delegate_generation(self) -> bool:
         """Ask another station to continue from the saved tokens, and return whether one was left to ask."""
