@@ -63,3 +63,8 @@ def load_model(
 def byte_fallback_model(tiny_model_directory: Path, tmp_path_factory: pytest.TempPathFactory) -> Checkpoint:
     directory = tmp_path_factory.mktemp("byte-fallback") / "model"
     return load_checkpoint(create_byte_fallback_model(tiny_model_directory, directory))
+
+
+def pytest_collection_modifyitems(items: list[pytest.Item]) -> None:
+    """Start the longest file first. At the end of a worker's queue, it would run while the others idle."""
+    items.sort(key=lambda item: item.path.name != "test_rollout_processes.py")
