@@ -54,13 +54,14 @@ A sent chunk proves that the tasks since its input are complete. Their work foll
 Comparing each operation with its own interval would miss two that overlap. The check instead keeps the board's free intervals, and gives each result the earliest ones after its input.
 Results come in the order of their deadlines, so this is earliest-deadline-first, which fails only if no preemptive schedule exists. It also checks an input's charged size, and that the satellite holds the blocks.
 
-`tests/bands/test_stop_check.py` plants 11 faults, and each is caught. The smallest are an attention core and a router that are charged a tenth too little, which is under 1 µs. Three versions of the check were wrong themselves:
+`tests/bands/test_stop_check.py` plants 11 faults, and each is caught. The smallest are an attention core and a router that are charged a tenth too little, which is under 1 µs. Four versions of the check were wrong themselves:
 
 | Mistake | How it showed |
 | --- | --- |
 | A chunk that the satellite had sent counted as an input of its later stop | A planted fault of 20 µs passed. Such a chunk now counts only after a new plan |
 | The last layer's report counted as a result, although a scored prompt's chunk follows it | A false violation of 14 ms |
 | Only the first copy of an input gave the quarters | Band seed 28, the one failure in seeds 0 to 135. Two attention workers had left opposite halves |
+| An unstarted chunk did not count as an input | [Band seeds 231, 355 and 991](bugs/stop-check-unstarted-chunk.md) |
 
 The check does not see the last stop's chunks that are not reported, the embedding lookup, or a second computation of a result that the satellite has already sent.
 It assumes the least weight reads, those of `top_k` experts. A stop that starts before its earlier rows exist gives wrong tokens, which other checks find.

@@ -126,6 +126,33 @@ def test_quarters_of_either_attention_worker_may_be_the_input(tiny_model, monkey
     assert check.chunk_count == 1
 
 
+def finish_chunk_on_arrival(cluster, satellite, unstarted_end_position, is_used=False):
+    """Position 2 arrives before task 1 and leaves at once, 0.1 s after a range of unstarted chunks."""
+    check = cluster.stop_checks[satellite]
+    check.record_payload(encode_chunk(PrefillChunk(1, 0, 0, unstarted_end_position)))
+    cluster.run_for(0.1)
+    if is_used:
+        cluster.call_node(satellite, check._check_result, PrefillChunk(1, 0, 2, 3, 1))
+    chunk = PrefillChunk(1, 0, 2, 3, 1, states=bytes(2**15))
+    cluster.call_node(satellite, check.record_payload, encode_chunk(chunk))
+    cluster.call_node(satellite, check._check_result, PrefillChunk(1, 0, 2, 3, 2, 0.0, 0, 4))
+    return check
+
+
+def test_unstarted_chunk_may_be_the_input_when_an_earlier_workers_result_arrives(tiny_model, monkeypatch):
+    cluster, (workers,) = start_pipeline(tiny_model, monkeypatch, BANDS)
+    assert finish_chunk_on_arrival(cluster, workers[1], unstarted_end_position=3).chunk_count == 1
+
+
+@pytest.mark.parametrize(("end_position", "is_used"), [(2, False), (3, True)], ids=["other", "used"])
+def test_other_or_used_unstarted_chunk_allows_no_earlier_start(
+    tiny_model, monkeypatch, end_position, is_used
+):
+    cluster, (workers,) = start_pipeline(tiny_model, monkeypatch, BANDS)
+    with pytest.raises(PhysicsViolationError, match=r"before task 2 is complete .* ms too early"):
+        finish_chunk_on_arrival(cluster, workers[1], end_position, is_used)
+
+
 def test_preempted_work_uses_the_free_time_around_later_work():
     board = FreeTime(0.0)
     assert board.spend_time(1.0, 1.0) == 2.0

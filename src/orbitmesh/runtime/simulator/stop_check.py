@@ -109,6 +109,7 @@ class StopCheck:
         self._environment = environment
         self._costs = context.costs
         self._shape = context.costs.charged_shape
+        self._max_position_count: int = context.model.max_position_count
         self._settings = context.scenario.cost_model
         self._board = context.scenario.board
         self._free_time = FreeTime(environment.time)
@@ -153,19 +154,30 @@ class StopCheck:
         return self._runs[run_id]
 
     def _open_run(self, held: HeldRun) -> None:
-        if held.request.prefill is not None:
+        if (plan := held.request.prefill) is not None:
             run = self._get_run(held.run_id)
             run.plan_count += 1
             run.is_open, run.is_scored = True, held.request.sampling is not None
+            if plan.first_worker == self._environment.node_id:
+                self._record_unstarted(run, plan.start_position, len(held.request.token_ids), is_sent=False)
 
     def _close_run(self, held: HeldRun) -> None:
         self._runs.pop(held.run_id, None)
 
+    def _record_unstarted(self, run: RunInputs, position: int, end_position: int, is_sent: bool) -> None:
+        """The worker cuts the range into chunks, so each position may be an input of task 0."""
+        for index in range(position, min(end_position, self._max_position_count)):
+            inputs = run.chunks.setdefault(index, {})
+            if 0 not in inputs:
+                inputs[0] = TaskInput(self._environment.time, self._inventory.block_change_count)
+            inputs[0].plan_count = run.plan_count if is_sent else -1
+
     def _record_chunk(self, chunk: PrefillChunk, is_sent: bool = False) -> None:
         run = self._get_run(chunk.run_id)
-        inputs = run.chunks.setdefault(chunk.position, {})
         if not chunk.task:
+            self._record_unstarted(run, chunk.position, chunk.end_position, is_sent)
             return
+        inputs = run.chunks.setdefault(chunk.position, {})
         if chunk.task not in inputs:
             inputs[chunk.task] = TaskInput(self._environment.time, self._inventory.block_change_count)
             run.positions[chunk.end_position] = chunk.position
@@ -229,6 +241,8 @@ class StopCheck:
             ]
             start_time, quarters, chosen.is_used = min([chosen.time, *times]), chosen.quarters, True
             has_same_blocks = chosen.block_change_count == self._inventory.block_change_count
+        elif 0 in inputs:
+            inputs[0].is_used = True
         duration_s, block_ids = self._sum_tasks(result, first_task, quarters)
         for block_id in block_ids if has_same_blocks else ():
             if self._inventory.get_block(block_id) is None:
