@@ -75,3 +75,9 @@ In the fluid model (`python -m benchmarks.scheduler_model`), 2,400 s of `chat` h
 They had not ended 80 s after the surge in those runs. In the fluid model, the refusals of `surge` end 120 to 140 s after the extra sessions' last request. The aim was 60 s. The extra streams outlast the surge: a reply takes 110 s on average,
 and about 125 of them still decode after 60 s. With the 325 streams of the ordinary sessions that makes 450, and the boards carry at most 430 streams with their prefill (calculated).
 Earlier versions of the model ended their refusals sooner only because about 100 admitted prompts waited in the pipelines, which is the state that collapses.
+
+## Light load, and the seeds
+
+With 50 sessions, `chat` had first tokens of 2.5 / 8.4 s and an ITL of 461 / 523 ms at p50 / p99 (690cdf8, seed 34, 97 requests, `time_scale` 1 on 16 cores).
+
+Of the band seeds 0 to 999, 997 passed at e976117 (simulated). The other three raised [a false alarm of the stop check](bugs/stop-check-unstarted-chunk.md), and pass since its fix.

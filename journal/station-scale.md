@@ -27,7 +27,9 @@ Measured on real processes with `python -m benchmarks.station_load --ramp-s 80 -
 | Polling, and CPython's garbage collections | 1,365 | 0 | 0.83 | 1,302 to 1,522 |
 
 The only run with the last two changes and the spread link reports shared 16 cores with a load average of 160 to 340. It reached about 450 tokens/s, with many refusals and a p99 gap of about 900 ms.
-The likely cause is the starved scheduler, which needs most of a core for 10,000 satellites, but that was not verified. Repeat it on idle cores.
+The likely cause is the starved scheduler, which needs most of a core for 10,000 satellites, but that was not verified.
+At 690cdf8, on 16 cores of its own while simulations filled the other 16, the benchmark's defaults gave 1,325 to 1,372 tokens/s with no refusal, 0.97 to 1.0 cores and a p99 gap of 679 to 778 ms.
+The scheduler's station took 0.8 cores. One process is therefore at its limit, and the workers are needed.
 
 With the main job's load (`--scenario lumara --sessions 400 --all-stations --store embedded`), the 12 stations and the scheduler took 2.08 ms per token before, and 1.76 ms after.
 Both ran side by side on overloaded cores. Real satellites evict more of the caches, and that case was not measured.
