@@ -209,3 +209,7 @@ With 420 sessions the model keeps that order: 561.8 / 681 ms for the chosen row,
 | 7060b65 with replicas: seed 21, 280 s, `time_scale` 1, 609 tokens/s instead of 590 | 567 / 768 / 1,401 | 560, 565, 577 |
 
 The last run is worse than the model's estimate, and worsens with time. It has no counterpart with the earlier constants, so their gain on processes is not established.
+
+[Three alternating runs](../docs/performance.md#the-main-job) at 57650ab gave a p99 of 566, 563 and 566 ms, against 564, 561 and 563 for 6d5362c, and a p99.9 of 668, 670 and 737 against 1,022, 854 and 908.
+So p99 is 2 ms worse in every pair. Sessions wait less for first tokens, and 6% more streams decode, which probably explains it. The aims of 560 and 700 ms are missed, and the model's estimate was 5 ms too low.
+First tokens took 4.1 to 4.2 s at p50, against 3.8 at 0f43158 with other seeds. The steeper cost takes half a pipeline in the model, so it may have cost that; no run separates the two.
