@@ -45,7 +45,7 @@ The two busiest bands, killed for good:
 | A third, **real processes** on a saturated host (lateness p99 90 ms) | 14 | 79% | 93% | Over 30 s | 65% |
 | `lumara`, **real processes**, before the first fix below | 47 | 79% | 100% | 20.4 s | 75% |
 
-**These runs miss the 95% within 10 s and the 80% of output.** The run on a quiet machine below meets the first.
+**These runs miss the 95% within 10 s and the 80% of output.** One of the two later runs meets the first.
 
 One of eight launchers, with `benchmarks/lost_host.py` on a third of `lumara` (**real processes**). The host had no station and no etcd member. Other work saturated the cores
 (lateness p99 180 ms), so this shows only that tokens stay right. **The targets are missed, and there is no run on quiet cores.**
@@ -70,6 +70,10 @@ One of eight launchers, with `benchmarks/lost_host.py` on a third of `lumara` (*
 | Lowest output in 20 s | 52% | **79.5%** |
 | Connections that ended with an error, and refused requests | 389, 309 | 5, 9 |
 | Steal, cores | 0.0 | 2.3 |
+
+**A second run with replicas was much worse.** At faf2f31 with seed 35, on another 32-core machine with 1.7 cores of steal and a p99 lateness of 45 ms, 75% of 44 streams had a token within 10 s and 91% within 30 s.
+The longest gap was 70 s, output fell to 59%, and 104 connections ended with an error. No token was wrong. We did not separate the seed, the host and the commits in between.
+The loss saturates the host in every run, so the CPU that recovery takes is the first thing to measure.
 
 ## What failed
 

@@ -80,4 +80,4 @@ Earlier versions of the model ended their refusals sooner only because about 100
 
 With 50 sessions, `chat` had first tokens of 2.5 / 8.4 s and an ITL of 461 / 523 ms at p50 / p99 (690cdf8, seed 34, 97 requests, `time_scale` 1 on 16 cores).
 
-Of the band seeds 0 to 999, 997 passed at e976117 (simulated). The other three raised [a false alarm of the stop check](bugs/stop-check-unstarted-chunk.md), and pass since its fix.
+Of the band seeds 0 to 999, 997 passed at e976117 (simulated). The other three raised [a false alarm of the stop check](bugs/stop-check-unstarted-chunk.md). All 1,000 pass at faf2f31, which has its fix.
