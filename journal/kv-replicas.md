@@ -57,7 +57,7 @@ One of eight launchers, with `benchmarks/lost_host.py` on a third of `lumara` (*
 
 ### On a quiet machine
 
-7060b65 with and without replicas, alternately on an otherwise idle 32-core machine, at `time_scale` 1 and seed 21 (**real processes**, one run each). This precedes the fix of the failover's timeout.
+b859eb9 with eec5676's constants, with and without replicas, alternately on an otherwise idle 32-core machine, at `time_scale` 1 and seed 21 (**real processes**, one run each). This precedes the fix of the failover's timeout.
 
 | | Without | With |
 | --- | --- | --- |

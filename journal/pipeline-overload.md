@@ -58,7 +58,7 @@ In the fluid model (`python -m benchmarks.scheduler_model`), 2,400 s of `chat` h
 
 ## The bundled surge
 
-`surge` for 400 s at `time_scale` 1, on an otherwise idle 32-core machine with no steal, at 7060b65 and seed 21. The extra sessions send from 200 to 320 s. Both runs passed their verdict.
+`surge` for 400 s at `time_scale` 1, on an otherwise idle 32-core machine with no steal, at b859eb9 with eec5676's constants and seed 21. The extra sessions send from 200 to 320 s. Both runs passed their verdict.
 
 | | Without replicas | With replicas |
 | --- | --- | --- |

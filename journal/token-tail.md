@@ -206,7 +206,7 @@ With 420 sessions the model keeps that order: 561.8 / 681 ms for the chosen row,
 | --- | --- | --- |
 | 10ed9c9, before both changes: seed 0, 240 s, `time_scale` 2 | 559 / 658 / 2,840 | 558, 560 |
 | After both, and with replicas: the same for 200 s | 554 / 584 / 3,002 | At most 555 |
-| 7060b65 with replicas: seed 21, 280 s, `time_scale` 1, 609 tokens/s instead of 590 | 567 / 768 / 1,401 | 560, 565, 577 |
+| b859eb9 with eec5676's constants and replicas: seed 21, 280 s, `time_scale` 1, 609 tokens/s instead of 590 | 567 / 768 / 1,401 | 560, 565, 577 |
 
 The last run is worse than the model's estimate, and worsens with time. It has no counterpart with the earlier constants, so their gain on processes is not established.
 
