@@ -291,3 +291,8 @@ The other changes add tests or assertions, or follow a moved name, a new field o
 
 The three coverage tests of `test_seeds.py` run 2 or 3 random seeds and then at most 6 with [targeted faults](targeted-faults.md), instead of up to 100 random seeds.
 They require the same situations and check the same promises. The random seeds' draws are unchanged. Nobody but its author has read this change.
+
+## The reviewer's own changes
+
+A second reader, who wrote none of them, read the diffs of 8ce8486, 01756d4, d61691d and e976117 without running mutations. The restored tests add cases with packs, and keep the earlier bounds without them.
+The count of 4 cached copies is exact. `test_late_replies_make_no_holder_a_suspect` keeps its earlier setting, so it does not cover replicas. The scan of targeted seeds ends one seed sooner, and requires the same situations.
