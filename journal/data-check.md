@@ -1,7 +1,7 @@
 # An independent check of stored data
 
 A tester who wrote none of the code tried to lose confirmed data after packs, the settler, delegation and the transfer of rollouts were added. **No data was lost, and no token, log probability or usage total was wrong.**
-Two repeats of an `Idempotency-Key` got a wrong answer: [one is fixed](bugs/delegated-refusal-keeps-key.md), and [the other is open](bugs/repeat-after-lower-context-limit.md).
+Two repeats of an `Idempotency-Key` got a wrong answer: [one after a delegated refusal](bugs/delegated-refusal-keeps-key.md), and [one under a lower context limit](bugs/repeat-after-lower-context-limit.md). Both are fixed.
 
 ## Method
 

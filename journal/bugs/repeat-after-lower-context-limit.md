@@ -1,4 +1,4 @@
-# Open: a lower context limit refuses the repeat of a saved request
+# Fixed: a lower context limit refused the repeat of a saved request
 
 **Found by** the [independent test of stored data](../data-check.md), for 10 of 10 streams in two runs on real processes.
 
@@ -7,6 +7,7 @@ A GET by id replays it, and the POST works again under the earlier limit. A clie
 
 **Cause.** The parser applies the limit before any lookup of the key. Whether earlier releases did the same was not tested.
 
-**Possible fix.** Look the key up before that refusal, as `_find_repeated_response` does for a missing previous response.
+**Fix.** That refusal first looks the key up. If the saved request has the same body, the repeat is parsed under the model's own limit.
+Using the saved request alone, as `/v1/responses` does, would have dropped every choice but the first.
 
-**Test.** `test_repeat_returns_the_saved_stream_under_a_lower_context_limit` in `tests/station/test_repeated_requests.py`, an expected failure.
+**Test.** `test_repeat_returns_the_saved_stream_under_a_lower_context_limit` in `tests/station/test_repeated_requests.py`.

@@ -43,12 +43,14 @@ def test_refusal_by_another_station_leaves_the_key_free(tiny_model):
     assert (retry.error, len(retry.tokens)) == (None, 3)
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/repeat-after-lower-context-limit.md")
-def test_repeat_returns_the_saved_stream_under_a_lower_context_limit(tiny_model, monkeypatch):
+@pytest.mark.parametrize("fields", [{}, {"n": 2, "prompt": [[5, 6, 7], [8, 9]]}])
+def test_repeat_returns_the_saved_stream_under_a_lower_context_limit(tiny_model, monkeypatch, fields):
     context_limits = iter([4096, 8])
     monkeypatch.setattr("orbitmesh.api.endpoints.get_context_limit", lambda _context: next(context_limits))
-    body, headers = {"prompt": [5, 6, 7], "max_tokens": 10}, {"Idempotency-Key": "key"}
+    body, headers = {"prompt": [5, 6, 7], "max_tokens": 10, **fields}, {"Idempotency-Key": "key"}
     with serve_stream_cluster(tiny_model) as stations:
         first, repeat = (each.client.post("/v1/completions", json=body, headers=headers) for each in stations)
+        other = stations[1].client.post("/v1/completions", json=body | {"max_tokens": 11}, headers=headers)
     assert (first.status_code, repeat.status_code) == (200, 200)
+    assert other.json()["error"]["code"] == "context_length_exceeded"
     assert repeat.json() == first.json()

@@ -26,7 +26,13 @@ from orbitmesh.api.metrics import StationMetrics
 from orbitmesh.api.openai.choices import ChoicesResponse
 from orbitmesh.api.openai.formatting import ID_PREFIXES, Endpoint, ServedModel, decode_options
 from orbitmesh.api.openai.grammar_checker import GrammarChecker
-from orbitmesh.api.openai.parsing import Generation, Origin, RequestParser, compute_response_digest
+from orbitmesh.api.openai.parsing import (
+    Generation,
+    Origin,
+    RequestParser,
+    compute_completion_digest,
+    compute_response_digest,
+)
 from orbitmesh.api.openai.responses_request import ResponsesRequest
 from orbitmesh.api.saved_responses import SavedResponses
 from orbitmesh.api.station_interface import StationInterface
@@ -51,6 +57,9 @@ class Endpoints:
         self._station = station
         self._enter_node = enter_node
         self._parser = RequestParser(station.tokenizer, context_limit, context.model.shape.vocabulary_size)
+        self._repeat_parser = RequestParser(
+            station.tokenizer, context.model.max_position_count, context.model.shape.vocabulary_size
+        )
         self._grammars = GrammarChecker(station.tokenizer, context.model.shape.vocabulary_size)
         self._next_metrics: asyncio.Task[bytes] | None = None
         self._next_metrics_time = 0.0
@@ -93,7 +102,7 @@ class Endpoints:
         context = self._context
         run_function = partial(context.worker.run_function, origin.scope, deadline=deadline)
         if endpoint != "responses":
-            generation = await run_function(self._parser.parse_completion, body, endpoint == "chat", origin)
+            generation = await self._parse_completion(body, endpoint == "chat", origin, deadline)
             await self._grammars.check_grammars(origin.scope, generation.grammars, deadline)
             return generation, None
         parsed = await run_function(_parse_responses_body, body)
@@ -107,7 +116,8 @@ class Endpoints:
             await self._grammars.check_grammars(origin.scope, generation.grammars, deadline)
             slot = context.background.reserve_slot(origin.scope) if parsed.body.background else None
         except ApiError as error:
-            return await self._find_repeated_response(parsed, origin, error), None
+            saved = await self._find_repeated_request(origin, partial(compute_response_digest, parsed), error)
+            return Generation([saved], 1, bool(parsed.fields.get("stream")), {}), None
         return generation, slot
 
     async def resume_completion(
@@ -210,10 +220,24 @@ class Endpoints:
             self._context, scope, open_stream, generation.is_streaming, background_slot=background_slot
         )
 
-    async def _find_repeated_response(
-        self, request: ResponsesRequest, origin: Origin, refusal: ApiError
+    async def _parse_completion(
+        self, body: bytes, is_chat: bool, origin: Origin, deadline: float
     ) -> Generation:
-        """Raise refusal, unless request repeats a saved one, which needs no previous response and no slot."""
+        """The context limit does not apply to the repeat of a request that was saved under a higher one."""
+        run_function = partial(self._context.worker.run_function, origin.scope)
+        try:
+            return await run_function(self._parser.parse_completion, body, is_chat, origin, deadline=deadline)
+        except ApiError as error:
+            if error.code != "context_length_exceeded":
+                raise
+            compute_digest = partial(compute_completion_digest, body, is_chat)
+            saved = await self._find_repeated_request(origin, compute_digest, error)
+        return await run_function(self._repeat_parser.parse_repeat, body, is_chat, origin, saved)
+
+    async def _find_repeated_request(
+        self, origin: Origin, compute_digest: Callable[[], str], refusal: ApiError
+    ) -> StreamRequest:
+        """Return the saved request with the same key and body digest, or raise refusal."""
         if origin.idempotency_key is None:
             raise refusal
         result: asyncio.Future[StreamRequest | StreamError | None] = asyncio.Future()
@@ -222,10 +246,9 @@ class Endpoints:
         saved = await asyncio.shield(result)
         if isinstance(saved, StreamError):
             raise ApiError(saved.code, saved.message)
-        body_digest = await self._context.worker.run_function(origin.scope, compute_response_digest, request)
-        if saved is None or not saved.has_body(body_digest):
-            raise refusal
-        return Generation([saved], 1, bool(request.fields.get("stream")), {})
+        if saved and saved.has_body(await self._context.worker.run_function(origin.scope, compute_digest)):
+            return saved
+        raise refusal
 
     async def _render_next_metrics(self) -> bytes:
         await asyncio.sleep(self._next_metrics_time - time.monotonic())

@@ -58,6 +58,16 @@ class RequestParser:
             self._encoder.truncate_messages(fields) if is_chat else fields, options, origin, digest
         )
 
+    def parse_repeat(self, data: bytes, is_chat: bool, origin: Origin, saved: StreamRequest) -> Generation:
+        """saved is choice 0. Its truncated prompt and default max_tokens also apply to its other choices."""
+        generation = self.parse_completion(data, is_chat, origin)
+        requests, count = generation.requests, generation.choices_per_prompt
+        requests[:count] = [
+            replace(request, prompt_token_ids=saved.prompt_token_ids, max_tokens=saved.max_tokens)
+            for request in requests[:count]
+        ]
+        return generation
+
     def convert_output(self, output: list[Any], token_ids: list[int]) -> list[InputItem]:
         """Return a response's output as input items. The model may have repeated a user's text in it."""
         items = msgspec.convert(output, list[InputItem])
@@ -245,6 +255,10 @@ def _create_response_options(request: ResponsesRequest, messages: list[Any]) -> 
         )
         raise ApiError("context_length_exceeded", message, "input")
     return options
+
+
+def compute_completion_digest(data: bytes, is_chat: bool) -> str:
+    return _compute_digest(is_chat, decode_fields(data))
 
 
 def compute_response_digest(request: ResponsesRequest) -> str:
