@@ -61,7 +61,7 @@ The lost launcher had one of the three stations, the busiest. **Every run misses
 ## Wrong guesses
 
 - With every satellite dead, a request went from station to station, each with stale evidence of health and a new timeout, and failed after more than 10 s. A station
-  that loses its own link now returns a delegated stream at once. [A related case](bugs/delegation-restarts-progress-timeout.md) is open.
+  that loses its own link now returns a delegated stream at once. [A related case](bugs/delegation-restarts-progress-timeout.md) needed a timeout at the follower.
 - The outage's message first replaced the one in `/health` that names a missing block.
 - Holding a stream's slot looked like inheritance in a test of one stream, which took the lane's second slot. The test now has eight.
 - Applying a station's cut to every satellite's `has_faults` would have taken all of them out of the compiled loop. Only those in its view leave it.

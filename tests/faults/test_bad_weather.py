@@ -169,7 +169,6 @@ def test_resumes_inherit_the_slots_of_a_lost_station(tiny_model):
     assert get_lanes(cluster.nodes.stations[1:]) == expected_lanes
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/delegation-restarts-progress-timeout.md")
 def test_stalled_first_prefill_fails_within_10_s_across_a_delegation(tiny_model, monkeypatch):
     cluster = start_mesh(tiny_model, None)
     filter_messages(
@@ -179,3 +178,12 @@ def test_stalled_first_prefill_fails_within_10_s_across_a_delegation(tiny_model,
     cluster.run_until(cluster.now + 6)
     cut_station(cluster, 0)
     stream.wait_for_end(4)
+
+
+@LAYOUTS
+def test_delegated_first_prefill_that_advances_outlasts_10_s(tiny_model, overrides):
+    cluster = start_cut_mesh(tiny_model, *overrides, "board.gflops=2.5")
+    stream, start_time = open_stream(cluster, create_token_ids(900), 2), cluster.now
+    stream.wait_for_end(120)
+    stream.check_reply()
+    assert cluster.now > start_time + 15

@@ -205,6 +205,8 @@ class FakeStation:
 
 
 class FakeGeneration:
+    progress_count = 0
+
     def __init__(self, station, request, token_count, listener):
         self.is_stopped = False
         self.token_count = self.confirmed_count = token_count

@@ -41,6 +41,12 @@ class GenerationAdmitted(Message):
     stream_id: str
 
 
+class GenerationProgress(Message):
+    """Tells a stream's followers that its generation has advanced toward the first token."""
+
+    stream_id: str
+
+
 class IdleTimeouts(Message):
     """How long a stream's later generations may continue without a client."""
 
@@ -63,6 +69,7 @@ StreamMessage = (
     | GenerationOffer
     | GenerationRequest
     | GenerationAdmitted
+    | GenerationProgress
     | IdleTimeouts
     | ClockReading
 )

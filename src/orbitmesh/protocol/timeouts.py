@@ -17,6 +17,9 @@ DETOUR_TIMEOUT_S = GAP_TIMEOUT_S / 2
 # From the last progress toward the next token.
 PROGRESS_TIMEOUT_S = PROMISED_GAP_S - 1.5
 """The generation fails."""
+DELEGATED_PROGRESS_TIMEOUT_S = PROGRESS_TIMEOUT_S + 0.5
+"""A delegated stream without a token fails, whichever stations have generated it. The margin covers the
+interval of their progress reports."""
 PREFILL_STALL_S = PROMISED_GAP_S / 2
 """A prefill or a copy restarts, and has the rest of PROGRESS_TIMEOUT_S to make progress."""
 PROBE_DELAY_S = PROMISED_GAP_S / 5

@@ -69,6 +69,11 @@ class GenerationBase(ABC):
         return self._stalls.has_token
 
     @property
+    def progress_count(self) -> int:
+        """Increases with each advance toward the next token."""
+        return self._stalls.progress_count
+
+    @property
     def has_output(self) -> bool:
         return len(self.token_ids) > len(self.request.prompt_token_ids)
 

@@ -24,6 +24,7 @@ class StallDetector:
         self._last_gap_s = 0.0
         self._longest_gap_s = 0.0
         self._progress_time = 0.0
+        self.progress_count = 0
         self._deadline = 0.0
         self._backoff = 1.0
 
@@ -35,8 +36,12 @@ class StallDetector:
         """Return the longest time between two tokens, including the gap that is open at now."""
         return 0.0 if self._last_token_time is None else max(self._longest_gap_s, now - self._last_token_time)
 
+    def restart_progress_timeout(self, now: float) -> None:
+        self._progress_time = now
+
     def record_progress(self, now: float) -> None:
         self._progress_time = now
+        self.progress_count += 1
 
     def record_token(self, now: float) -> None:
         if self._last_token_time is not None:

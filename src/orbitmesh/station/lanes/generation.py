@@ -101,7 +101,7 @@ class LaneGeneration(GenerationBase):
         self._environment = services.environment
         self._migration_time = services.environment.now
         if not self.needs_admission:
-            self._stalls.record_progress(services.environment.now)
+            self._stalls.restart_progress_timeout(services.environment.now)
             self._listener.handle_admitted()
         self.needs_admission = False
         if not self.is_stopped:
@@ -392,7 +392,7 @@ class LaneGeneration(GenerationBase):
             self._has_started, self._start_time = True, now
             self._record_prefix_hit(position, services.count_event)
             self.progress.record_positions(position)
-            self._stalls.record_progress(now)
+            self._stalls.restart_progress_timeout(now)
         self._location = self._get_own_location(run.plan)
         services.prefixes.announce_location(self._describe_location(run.plan))
         if position >= run.credit.end_position and self._is_prefill_only:

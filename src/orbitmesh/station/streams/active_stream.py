@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from orbitmesh.model.checkpoint.loading import ARITHMETIC_VERSION
 from orbitmesh.protocol.checksums import DamagedValueError
 from orbitmesh.protocol.streams import StreamError, Token
-from orbitmesh.protocol.timeouts import GAP_TIMEOUT_S
+from orbitmesh.protocol.timeouts import DELEGATED_PROGRESS_TIMEOUT_S, GAP_TIMEOUT_S
 from orbitmesh.protocol.transactions import TransactionResult
 from orbitmesh.station.streams.connection import StreamConnection
 from orbitmesh.station.streams.entries import StreamEntries, get_page_size
@@ -34,6 +34,9 @@ LINK_RETRY_DELAY_S = 0.25
 
 _STALLED = StreamError(
     "generation_stalled", f"No token was generated for {GAP_TIMEOUT_S:g} s. Resume the stream."
+)
+_NO_PROGRESS = StreamError(
+    "generation_stalled", f"The first token made no progress for {DELEGATED_PROGRESS_TIMEOUT_S:g} s."
 )
 _KEY_REMOVED = StreamError("invalid_api_key", "The API key was removed; send a configured key.")
 _STATION_ERROR_CODES = ("no_lane_available", "store_unavailable")
@@ -86,6 +89,10 @@ class ActiveStream:
         self._asked_stations: set[int] = set()
         """Those that were asked to generate the stream, and have not saved a token since."""
         self._is_delegated = False
+        self._progress_time = math.inf
+        """Until the first token: the first admission, or the last progress of any station's generation."""
+        self._progress_count = 0
+        """That of this station's generation, at the last check."""
         self._has_reconnected = False
         self._expects_reconnect = False
         """The last client had reconnected, and left before this generation's first token."""
@@ -153,6 +160,8 @@ class ActiveStream:
         self._fail_if_key_is_removed()
         if self._is_delegate and not self.connections and self._services.generator.lacks_link:
             self.fail(NO_LINK)  # Its follower has already waited, and decides what is next.
+        if not (self._saved_tokens or self._unsaved_tokens):
+            self._check_first_prefill()
         now = self._environment.now
         is_generating = self.has_claim or self._asked_stations
         error = STORE_UNAVAILABLE if self._unsaved_tokens or not is_generating else _STALLED
@@ -167,6 +176,21 @@ class ActiveStream:
             transaction = self._entries.build_check(self._saved_values, self._renew_lease())
             self._services.committer.submit_transaction(transaction, self._handle_poll, self.fail)
 
+    def record_progress(self) -> None:
+        self._progress_time = self._environment.now
+
+    def _check_first_prefill(self) -> None:
+        """Each generation has its own progress timeout, so a delegated stream needs one that spans them."""
+        if self._generation is not None and self._generation.progress_count > self._progress_count:
+            self._progress_count = self._generation.progress_count
+            self.record_progress()
+            self._services.claims.announce_progress(self._entries.stream_id)
+        elif (
+            self._asked_stations
+            and self._environment.now > self._progress_time + DELEGATED_PROGRESS_TIMEOUT_S
+        ):
+            self.fail(_NO_PROGRESS)
+
     def fail(self, error: StreamError) -> None:
         """End every connection. The saved stream stays resumable."""
         self._close(error)
@@ -175,6 +199,7 @@ class ActiveStream:
 
     def handle_admitted(self) -> None:
         self._is_admitted = True
+        self._progress_time = min(self._progress_time, self._environment.now)
         if self._is_delegate and self._generation is not None:
             self._services.claims.announce_admission(self._entries.stream_id)
         self._update_connections()
@@ -466,6 +491,7 @@ class ActiveStream:
 
     def _start_generation(self) -> None:
         token_ids = [saved.token.token_id for saved in self._saved_tokens]
+        self._progress_count = 0
         self._generation = self._services.generator.start_generation(
             self._entries.stream_id, replace(self._request, was_admitted=True), token_ids, self
         )

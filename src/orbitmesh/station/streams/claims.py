@@ -9,6 +9,7 @@ from typing import NamedTuple
 from orbitmesh.protocol.environment import Environment
 from orbitmesh.protocol.stream_messages import (
     GenerationAdmitted,
+    GenerationProgress,
     GenerationRequest,
     StreamClaims,
     StreamRelease,
@@ -72,6 +73,10 @@ class ClaimTable:
     def announce_admission(self, stream_id: str) -> None:
         for station in self._get_claims(stream_id):
             self._network.send(station, GenerationAdmitted(stream_id))
+
+    def announce_progress(self, stream_id: str) -> None:
+        for station in self._get_claims(stream_id):
+            self._network.send(station, GenerationProgress(stream_id))
 
     def release_claim(self, stream_id: str, error: StreamError | None) -> None:
         self._network.send_to_stations(StreamRelease(stream_id, error))

@@ -12,7 +12,7 @@ from orbitmesh.protocol.accounts import AccountTable
 from orbitmesh.protocol.checksums import DamagedValueError
 from orbitmesh.protocol.context import NodeContext
 from orbitmesh.protocol.environment import Cancellable, Environment
-from orbitmesh.protocol.stream_messages import GenerationAdmitted
+from orbitmesh.protocol.stream_messages import GenerationAdmitted, GenerationProgress
 from orbitmesh.protocol.streams import RequestPredicate, StreamError, StreamListener, StreamRequest
 from orbitmesh.protocol.transactions import Transaction, TransactionResult
 from orbitmesh.routing.network import Network
@@ -77,6 +77,7 @@ class StreamManager:
         UsageReader(environment, accounts, self._committer.set_cluster_stream_count)
         DelegationServer(self._services, self, network)
         network.subscribe(GenerationAdmitted, self._handle_remote_admission)
+        network.subscribe(GenerationProgress, self._handle_remote_progress)
         environment.call_at(environment.now, self._check_timeouts)
 
     @property
@@ -236,6 +237,10 @@ class StreamManager:
     def _handle_remote_admission(self, _station: int, message: GenerationAdmitted) -> None:
         if (stream := self._streams.get(message.stream_id)) and stream.get_claim() is None:
             stream.handle_admitted()
+
+    def _handle_remote_progress(self, _station: int, message: GenerationProgress) -> None:
+        if stream := self._streams.get(message.stream_id):
+            stream.record_progress()
 
     def _handle_claim_change(self, stream_id: str, error: StreamError | None) -> None:
         if stream := self._streams.get(stream_id):

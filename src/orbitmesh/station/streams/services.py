@@ -26,6 +26,9 @@ from orbitmesh.station.wall_clocks import WallClocks
 
 
 class GenerationHandle(Protocol):
+    @property
+    def progress_count(self) -> int: ...
+
     def confirm_saved(self, token_count: int) -> None: ...
 
     def stop(self) -> None: ...

@@ -87,7 +87,7 @@ class BandGeneration(GenerationBase):
         self.key = services.environment.random.getrandbits(62)
         self._replicas = KvReplicaSet(services, self)
         self._prefill = StreamPrefill(services, self, self._replicas, self._handle_prefill_reply)
-        self._stalls.record_progress(self._start_time)
+        self._stalls.restart_progress_timeout(self._start_time)
 
     def list_satellites(self) -> list[int]:
         return [*self._prefill.list_satellites(), *self._replicas.list_satellites()]
@@ -205,7 +205,7 @@ class BandGeneration(GenerationBase):
             return
         self._may_restart = may_restart
         if self.has_output and not may_restart and self.needs_recovery(0.0):
-            self._stalls.record_progress(now)  # Its connections have their own deadline.
+            self._stalls.restart_progress_timeout(now)  # Its connections have their own deadline.
         if self._fail_if_prefill_stalled(now):
             return
         self._replicas.check_replies(is_decoding, may_restart)
