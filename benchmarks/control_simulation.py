@@ -21,6 +21,7 @@ from orbitmesh.bench.simulated_run import GC_ALLOCATION_COUNT
 from orbitmesh.emulation.faults import Fault
 from orbitmesh.model.checkpoint.loading import load_checkpoint
 from orbitmesh.runtime.common.deployment import create_deployment
+from orbitmesh.runtime.host.cluster_file import Host
 from orbitmesh.runtime.host.host_assignment import assign_nodes
 from orbitmesh.runtime.simulator.simulation import Simulation
 from orbitmesh.scenario.loading import load_scenario
@@ -105,9 +106,9 @@ def measure_window(simulation, meter, duration_s):
 
 
 def list_host_nodes(deployment, host_count, host_index):
-    hosts = tuple(range(host_count))
+    hosts = tuple(Host(name=str(index), address="") for index in range(host_count))
     node_hosts = assign_nodes(deployment.scenario, deployment.initial_plan, hosts, store="")
-    return [node for node, host in node_hosts.items() if host == host_index]
+    return [node for node, host in node_hosts.items() if host == hosts[host_index]]
 
 
 def main():

@@ -14,6 +14,7 @@ from unittest.mock import patch
 from orbitmesh.model.checkpoint.loading import load_checkpoint
 from orbitmesh.runtime.common.deployment import create_deployment
 from orbitmesh.runtime.drivers.satellite_driver import compile_wait_loop
+from orbitmesh.runtime.host.cluster_file import DEFAULT_BASE_PORT
 from orbitmesh.runtime.host.forking import fork_process
 from orbitmesh.runtime.host.options import LaunchOptions
 from orbitmesh.runtime.launcher import launcher
@@ -24,6 +25,7 @@ START_TIMEOUT_S = 600
 def add_port_options(parser):
     parser.add_argument("--port", type=int, default=8100, help="that of the first station")
     parser.add_argument("--admin-port", type=int, default=8200, help="that of the first host")
+    parser.add_argument("--base-port", type=int, default=DEFAULT_BASE_PORT, help="that of every host")
 
 
 def run_host(scenario, options, log_path):
@@ -63,6 +65,7 @@ def start_launchers(scenario, host_count, arguments):
         directory = Path(name)
         tables = [
             f'[[hosts]]\nname = "{name}"\naddress = "127.0.1.{index + 1}"\n'
+            f"base_port = {arguments.base_port}\n"
             for index, name in enumerate(names)
         ]
         (directory / "cluster.toml").write_text("".join(tables))

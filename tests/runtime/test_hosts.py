@@ -53,15 +53,26 @@ def create_lane(*stage_members):
     return LanePlan(0, 1, stages, (), (), "sharded", 1, 0.0)
 
 
-def assign_lumara(plan, host_names):
-    """Return the host name of each node, as one string."""
+def assign_lumara(plan, host_names, store="etcd", **roles):
+    """Return the host name of each node, as one string. roles is by host name."""
     hosts = tuple(Host(name=name, address="127.0.0.1") for name in host_names)
-    return "".join(host.name for host in assign_nodes(load_scenario("lumara"), plan, hosts, "etcd").values())
+    hosts += tuple(Host(name=name, address="127.0.0.1", roles=value) for name, value in roles.items())
+    return "".join(host.name for host in assign_nodes(load_scenario("lumara"), plan, hosts, store).values())
 
 
 def test_hosts_get_whole_bands_and_a_share_of_the_ground_nodes():
     bands = [create_lane(range(slot, 1056, 32), range(slot + 1, 1056, 32)) for slot in range(0, 32, 2)]
     assert assign_lumara(bands, "abc") == ("a" * 10 + "b" * 12 + "c" * 10) * 33 + "abc" * 4 + "cb" + "abc"
+
+
+def test_hosts_get_only_the_nodes_of_their_roles():
+    bands = [create_lane(range(slot, 1056, 32), range(slot + 1, 1056, 32)) for slot in range(0, 32, 2)]
+    roles = {"a": ["satellite"], "b": ["station", "controller"], "c": ["satellite"], "d": ["station"]}
+    expected = ("a" * 16 + "c" * 16) * 33 + "bd" * 6 + "bb"
+    assert assign_lumara(bands, "", "etcd://127.0.0.1:1", **roles) == expected
+    assert assign_lumara(bands, "", **roles, e=["store"], f=[]) == expected + "eee"
+    with pytest.raises(UsageError, match='no host of --cluster has "store"'):
+        assign_lumara(bands, "", **roles)
 
 
 def test_hosts_get_whole_planes_if_the_lanes_follow_the_planes():

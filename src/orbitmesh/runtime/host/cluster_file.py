@@ -2,11 +2,12 @@
 
 from ipaddress import IPv4Address
 from pathlib import Path
-from typing import Literal
+from typing import Literal, get_args
 
 from pydantic import BaseModel, ConfigDict, Field, ValidationError
 
 from orbitmesh.errors import UsageError
+from orbitmesh.scenario.nodes import Role
 from orbitmesh.validation import describe_validation_error, read_toml_file
 
 DEFAULT_BASE_PORT = 10_000
@@ -20,6 +21,8 @@ class Host(BaseModel):
     address: str
     """An IPv4 address or a name. The host binds to it, and the other hosts reach it there."""
     base_port: int = Field(default=DEFAULT_BASE_PORT, ge=1024, le=MAX_FIXED_PORT)
+    roles: tuple[Role, ...] = get_args(Role)
+    """The nodes of each role are divided among the hosts that list it."""
 
 
 class ClusterFile(BaseModel):

@@ -5,6 +5,7 @@ import socket
 from bisect import bisect_right
 from dataclasses import dataclass
 from functools import cached_property
+from itertools import cycle
 from math import ceil, floor
 
 from orbitmesh.errors import UsageError
@@ -12,7 +13,7 @@ from orbitmesh.placement.plan import Plan
 from orbitmesh.runtime.host.cluster_file import MAX_FIXED_PORT, Host, is_loopback, load_hosts
 from orbitmesh.runtime.host.options import EMBEDDED_STORE, LOOPBACK_ADDRESS, MANAGED_ETCD_STORE, LaunchOptions
 from orbitmesh.runtime.transport.host_transport import Address
-from orbitmesh.scenario.nodes import STORE_COUNT, NodeDirectory
+from orbitmesh.scenario.nodes import STORE_COUNT, NodeDirectory, Role
 from orbitmesh.scenario.settings import Scenario
 
 STORE_PORT_OFFSET = 1
@@ -84,18 +85,26 @@ def create_layout(scenario: Scenario, plan: Plan, options: LaunchOptions, store:
 
 
 def assign_nodes(scenario: Scenario, plan: Plan, hosts: tuple[Host, ...], store: str) -> dict[int, Host]:
-    """Divide the satellites, and spread each kind of ground node."""
+    """Divide the satellites, and spread each kind of ground node, among the hosts that have their role."""
     nodes = NodeDirectory(scenario)
-    host_indices = divide_satellites(scenario, plan, len(hosts))
-    node_hosts = {node: hosts[index] for node, index in enumerate(host_indices)}
+    satellite_hosts = list_role_hosts(hosts, "satellite")
+    host_indices = divide_satellites(scenario, plan, len(satellite_hosts))
+    node_hosts = {node: satellite_hosts[index] for node, index in enumerate(host_indices)}
     store_count = {EMBEDDED_STORE: 1, MANAGED_ETCD_STORE: STORE_COUNT}.get(store, 0)
     for group, host_order in (
         (nodes.stations, hosts),
         (nodes.controllers, hosts[::-1]),
         (nodes.stores[:store_count], hosts),
     ):
-        node_hosts.update((node, host_order[index % len(hosts)]) for index, node in enumerate(group))
+        if group:
+            node_hosts.update(zip(group, cycle(list_role_hosts(host_order, nodes.get_role(group[0])))))
     return node_hosts
+
+
+def list_role_hosts(hosts: tuple[Host, ...], role: Role) -> list[Host]:
+    if role_hosts := [host for host in hosts if role in host.roles]:
+        return role_hosts
+    raise UsageError(f'no host of --cluster has "{role}" in hosts.roles; add it to at least one')
 
 
 def divide_satellites(scenario: Scenario, plan: Plan, host_count: int) -> list[int]:
