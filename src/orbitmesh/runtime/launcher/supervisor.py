@@ -10,6 +10,7 @@ import select
 import signal
 import socket
 import time
+from collections import deque
 from contextlib import suppress
 
 import msgspec
@@ -48,11 +49,17 @@ class Supervisor:
         os.setpgid(0, 0)  # A terminal's SIGINT must reach only the launcher.
         poller = select.poll()
         poller.register(self._connection, select.POLLIN)
+        commands: deque[NodeCommand] = deque()
         while True:
-            if poller.poll(POLL_INTERVAL_MS):
+            if poller.poll(0 if commands else POLL_INTERVAL_MS):
                 if not (data := self._connection.recv(MAX_COMMAND_BYTES)):
                     break
-                self._apply_command(msgspec.msgpack.decode(data, type=NodeCommand))
+                commands.append(command := msgspec.msgpack.decode(data, type=NodeCommand))
+                # A process takes about 20 ms to exit, and the nodes of one fault must stop together.
+                if command.state == "killed" and (pid := self._pids[command.node]):
+                    os.kill(pid, signal.SIGKILL)
+            elif commands:
+                self._apply_command(commands.popleft())
             else:
                 self._restart_crashed_nodes()
         # The kernel then reaps the nodes in parallel, and wait fails once the last one is gone.
