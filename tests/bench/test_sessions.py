@@ -62,6 +62,15 @@ def test_clients_of_one_station_spread_evenly_and_try_each_station_once_per_roun
     assert 80 < next_stations[0] < 120
 
 
+def test_client_tries_the_stations_of_other_hosts_first():
+    for request_id in range(20):
+        transport = FakeTransport(lambda connection: connection.listener.handle_end(Ending("broken")))
+        transport.station_hosts = ("a", "b", "a")
+        StreamClient(transport, ChatRequest(request_id, [], 4), 2, lambda _client: None, lambda _text: None)
+        transport.run_until(2)
+        assert [connection.station for connection in transport.connections[:3]] == [2, 1, 0]
+
+
 def test_client_repeats_the_request_after_five_seconds_without_a_keep_alive():
     transport = FakeTransport()
     client = start_client(transport)

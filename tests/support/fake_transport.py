@@ -32,6 +32,7 @@ class FakeConnection(FakeHandle):
 
 class FakeTransport:
     station_count = 3
+    station_hosts = ("",) * station_count
 
     def __init__(self, serve_connection: Callable[[FakeConnection], None] = lambda _: None) -> None:
         self.connections: list[FakeConnection] = []

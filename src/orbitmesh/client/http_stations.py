@@ -4,6 +4,7 @@ import asyncio
 from collections.abc import Awaitable, Callable, Sequence
 from dataclasses import dataclass
 from typing import Any
+from urllib.parse import urlsplit
 
 import aiohttp
 import msgspec
@@ -80,6 +81,7 @@ class HttpStations:
     ) -> None:
         self.station_count = len(station_urls)
         self.urls = [url.rstrip("/").removesuffix("/v1") for url in station_urls]
+        self.station_hosts: Sequence[str] = [urlsplit(url).hostname or "" for url in station_urls]
         self.time_scale = time_scale
         self._session = session
         self._loop = asyncio.get_running_loop()

@@ -2,7 +2,7 @@
 
 import math
 from abc import ABC, abstractmethod
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from itertools import cycle
 from random import Random
@@ -59,6 +59,8 @@ class Stations(Protocol):
     """Stations are numbered from 0. Times are emulated seconds since this object was created."""
 
     station_count: int
+    station_hosts: Sequence[str]
+    """By station, the host name in its URL."""
 
     def get_time(self) -> float: ...
 
@@ -73,8 +75,10 @@ class ResumingClient(ABC):
     ) -> None:
         """stream_id is that of an existing stream. A subclass sets it once a GET can resume the stream."""
         others = [other for other in range(stations.station_count) if other != station]
-        self._next_stations = cycle([*random.sample(others, len(others)), station])
-        """A random order spreads a lost station's clients over all others."""
+        hosts = stations.station_hosts
+        others = sorted(random.sample(others, len(others)), key=lambda other: hosts[other] == hosts[station])
+        self._next_stations = cycle([*others, station])
+        """A random order spreads a lost station's clients. Its host's other stations come last."""
         self.station = station
         self.stream_id = stream_id
         self.ending = Ending("open")

@@ -1,6 +1,6 @@
 """Connects clients to the stream managers of a simulation, with the semantics of the HTTP API."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from typing import Any, cast
 
 from orbitmesh.api.limits import KEEP_ALIVE_INTERVAL_S
@@ -116,6 +116,7 @@ class SimulatedTransport:
         self._simulation = simulation
         self._stations = simulation.context.nodes.stations
         self.station_count = len(self._stations)
+        self.station_hosts: Sequence[str] = [""] * self.station_count
         self._connections: dict[int, dict[SimulatedConnection, None]] = {node: {} for node in self._stations}
         simulation.subscribe_node_exits(self._reset_connections)
 
