@@ -8,7 +8,7 @@ from orbitmesh.bench.fault_targets import list_exposed_streams, resolve_fault
 from orbitmesh.bench.workload import ScheduledFault
 from orbitmesh.emulation.faults import Fault
 from orbitmesh.errors import UsageError
-from orbitmesh.protocol.link_messages import NeighborProbe
+from orbitmesh.protocol.link_messages import NeighborProbe, OutageNotice
 from orbitmesh.protocol.scheduler_messages import Placements
 from tests.support.mesh_client import create_token_ids, open_stream, record_messages
 from tests.support.mesh_cluster import STRIP_SHELL, start_mesh
@@ -44,8 +44,9 @@ def test_interior_with_a_ground_link_is_lost_and_stays_so_when_a_link_into_it_re
     cluster.inject_fault(Fault(action="cut", links=[link], duration_s=7))
     region = kill_slots(cluster, slots)
     cluster.run_until(cluster.now + 5)
-    messages = record_messages(monkeypatch, Placements)
+    messages, notices = (record_messages(monkeypatch, kind) for kind in (Placements, OutageNotice))
     cluster.run_until(cluster.now + 8)
+    assert {notice.satellites for notice in notices} == {frozenset(region)}
     assert {message.lost_satellites for message in messages} == {frozenset(region)}
     cluster.wait_until(lambda: not messages[-1].lost_satellites, 5)
 

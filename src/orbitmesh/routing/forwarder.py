@@ -119,7 +119,9 @@ class Forwarder:
         buckets_s: tuple[float, ...] = (BUCKET_S, SHORT_BUCKET_S),
     ) -> Link | None:
         """Give the packet the shortest route through one of first_hops, and return its first link."""
-        if not first_hops:
+        if not first_hops or (
+            self.routes.is_avoided(packet.destination) and packet.destination not in first_hops
+        ):
             return None
         # The only way out of a polar dead end may be a link that has just begun or will soon end.
         for bucket_s in buckets_s:

@@ -61,4 +61,6 @@ class OutageNotices:
 
     def _apply_notice(self, notice: OutageNotice) -> None:
         self._notice = notice
-        self._network.avoid_satellites(notice.satellites)
+        # A satellite that has returned would otherwise avoid its neighbors, and have no route for its report.
+        is_named = self._environment.node_id in notice.satellites
+        self._network.avoid_satellites(frozenset() if is_named else notice.satellites)

@@ -156,6 +156,9 @@ class RouteTable:
         self._get_cached_tree.cache_clear()
         return True
 
+    def is_avoided(self, node: int) -> bool:
+        return node in self._avoided_satellites
+
     def cache_link_delays(self, t: float) -> None:
         """Compute what repair_route needs at t, unless the host has it."""
         self._contact_plan.lasting_delays.get_delays(int(self._get_bucket_start(t, BUCKET_S)))

@@ -163,18 +163,13 @@ class FleetView:
         self.get_usable()
         return self._lost
 
-    def find_silent_satellites(self) -> frozenset[int]:
-        """Two satellites that report each other are alive, and have only lost their link."""
-        pairs = {
-            (key, other) for key, (_, report) in self._reports.items() for other in report.silent_neighbors
-        }
-        silent = {other for key, other in pairs if (other, key) not in pairs and self._is_owned[other]}
-        return frozenset(silent - self._dead_satellites)
-
     def get_silent(self) -> frozenset[int]:
-        """Return the result of find_silent_satellites, without a new search if no report has arrived."""
+        """Return the silent satellites, and those that they enclose.
+
+        A satellite on a region's edge is not silent while its link is down, and would attract all routes.
+        """
         self.get_usable()
-        return self._silent
+        return self._silent | self._interior
 
     def get_link_delays(self) -> FloatArray:
         """Return the delay of each of ContactPlan.links, with inf if it is down or outside the graph."""
@@ -250,11 +245,19 @@ class FleetView:
     def _get_bands(self, satellites: Iterable[int]) -> set[int]:
         return {self.coordinates[satellite][0] for satellite in satellites if satellite in self.coordinates}
 
+    def _find_silent_satellites(self) -> frozenset[int]:
+        """Two satellites that report each other are alive, and have only lost their link."""
+        pairs = {
+            (key, other) for key, (_, report) in self._reports.items() for other in report.silent_neighbors
+        }
+        silent = {other for key, other in pairs if (other, key) not in pairs and self._is_owned[other]}
+        return frozenset(silent - self._dead_satellites)
+
     def _apply_failures(self) -> None:
         self._is_stale = False
         self._station_delays: dict[tuple[int, float], FloatArray] = {}
         delays = self._link_delays.copy()
-        self._silent = self.find_silent_satellites()
+        self._silent = self._find_silent_satellites()
         lost = self._dead_satellites | self._silent
         for _, report in self._reports.values():
             for neighbor in report.failed_neighbors:

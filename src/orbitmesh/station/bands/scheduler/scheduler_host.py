@@ -158,7 +158,7 @@ class SchedulerHost:
             del self._station_times[station]
             self._decoders[station] = RequirementDecoder()
             self._queue_requirements(station)
-        return self._scheduler.view.find_silent_satellites()
+        return self._scheduler.view.get_silent()
 
     def send_heartbeats(self) -> None:
         assert self._scheduler is not None
