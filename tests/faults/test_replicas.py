@@ -15,6 +15,7 @@ from orbitmesh.protocol.scheduler_messages import StationRequirements
 from orbitmesh.protocol.timeouts import MEMBER_TIMEOUT_S
 from orbitmesh.runtime.common.deployment import create_deployment
 from orbitmesh.scenario.loading import load_scenario
+from orbitmesh.station.admission.congestion_window import MAX_HOST_DELAY_S
 from orbitmesh.station.bands.kv.replica_set import MAX_REPLAY_COUNT
 from tests.support.mesh_client import create_token_ids, filter_messages, open_stream, record_messages
 from tests.support.mesh_cluster import RELIABLE_LINKS, SLICED_BANDS, STRIP_SHELL, LoanCluster, start_mesh
@@ -69,6 +70,27 @@ def test_stream_of_a_lost_lane_decodes_on_its_replica_then_moves_and_gets_anothe
     stream.check_reply()
     assert not chunks and stream.get_max_gap() < 3
     cluster.wait_until(lambda: not cluster.find_leaks(), 20)
+
+
+@pytest.mark.parametrize("lag_count", [0, MAX_REPLAY_COUNT - 3])
+def test_congested_station_fails_over(tiny_model, monkeypatch, lag_count):
+    cluster, stream, generation = start_stream(tiny_model, max_tokens=80)
+    lag_replica(cluster, stream, generation, lag_count)
+    window = generation._services.window
+    monkeypatch.setattr(window, "update_size", lambda _running_count: None)
+    monkeypatch.setattr(window, "should_shed", lambda _running_count: True)
+    window.host_delay_s = MAX_HOST_DELAY_S
+    cluster.inject("kill", list_holders(generation))
+    stream.check_reply()
+    assert stream.get_max_gap() < 3
+
+
+def test_resume_closes_the_run_of_a_lost_station(tiny_model):
+    cluster, stream, generation = start_stream(tiny_model)
+    run_id, holders = generation._replicas.run_id, list_holders(generation)
+    cluster.inject("kill", [stream.station])
+    stream.resume(1).wait_for_tokens(len(stream.tokens) + 5)
+    assert not any(run_id in cluster.get_node(key).held.runs for key in holders)
 
 
 def test_failover_needs_no_scheduler(tiny_model, monkeypatch):

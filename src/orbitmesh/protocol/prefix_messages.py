@@ -16,6 +16,8 @@ class StreamLocation(Message):
     """The fixed lanes on which generations of the stream have stalled since its last token, latest first."""
     replica: Lane | None = None
     """On bands, the stream's complete replica."""
+    run_id: int = 0
+    """On bands, the run that is open on holders, or 0. The stream's next generation closes it."""
 
 
 class PrefillLocation(Message):

@@ -73,7 +73,7 @@ class BandGeneration(GenerationBase):
         self._vacancy_deadline = math.inf
         self._pass_start_time = 0.0
         self._may_restart = True
-        """False while the hosts are congested. A timeout is then no evidence of a loss."""
+        """False while the hosts are congested and no rows are reported as lost. Timeouts are no evidence."""
         self._has_decoded = False
         self._replayed_positions = range(0)
         """Those of the known tokens that the present run decodes again."""
@@ -203,14 +203,18 @@ class BandGeneration(GenerationBase):
             if now > self._start_time + MAX_QUEUE_TIME_S:
                 self.fail(StreamError("overloaded", "Every lane is at capacity. Retry later."))
             return
-        self._may_restart = may_restart
+        has_loss = self.has_output and self._replicas.is_recovering_from_loss()
+        self._may_restart = may_restart = may_restart or has_loss
         if self.has_output and not may_restart and self.needs_recovery(0.0):
             self._stalls.restart_progress_timeout(now)  # Its connections have their own deadline.
+            self.routes.probe_holders(len(self.token_ids))
         if self._fail_if_prefill_stalled(now):
             return
         self._replicas.check_replies(is_decoding, may_restart)
         self._prefill.repeat_requests(expects_reports=self.phase is Phase.PREFILLING)
-        if may_restart and self.needs_recovery(self._services.window.host_delay_s):
+        if may_restart and self.needs_recovery(
+            0.0 if has_loss and is_decoding else self._services.window.host_delay_s
+        ):
             self._restart_run()
         elif is_decoding and self._replicas.is_settled(self._placement):
             if may_restart and not self._replicas.awaits_replies():

@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Sequence
+from itertools import chain
 
 from msgspec.structs import replace
 
@@ -17,6 +18,7 @@ from orbitmesh.protocol.decode_messages import (
 )
 from orbitmesh.protocol.environment import Environment
 from orbitmesh.protocol.holder_messages import RELEASE_DELAY_S
+from orbitmesh.protocol.link_messages import NeighborProbe
 from orbitmesh.protocol.timeouts import PREFILL_STALL_S
 from orbitmesh.routing.network import Network
 
@@ -31,7 +33,7 @@ class RouteSender:
         self._run_id = 0
         self.trailing_pass: GroupHandoff | None = None
         """The run's first pass, if it was sent before the members had their rows, until the run decodes."""
-        self._version = -1
+        self._version = self._probed_position = -1
         self._plan: LanePlan | None = None
         self._epoch_times: dict[tuple[int, int], float] = {}
         """By (band, epoch), the time until which a pass may use that plan."""
@@ -137,6 +139,13 @@ class RouteSender:
         if route and now > route.start_time + min_age_s:
             self.route = replace(route, version=self._take_version(), start_time=now + ROUTE_LEAD_S)
             self._send_update([key for group in self.groups for key in group], self.end_position, False)
+
+    def probe_holders(self, position: int) -> None:
+        """Have their neighbors find the silent ones among the route's holders, once for each position."""
+        if self.route and position != self._probed_position:
+            self._probed_position = position
+            for holder in chain(*self.route.holders):
+                self._network.send(holder, NeighborProbe(0))
 
     def extend_credit(self, end_position: int) -> None:
         self._send_update(self.groups[0], end_position, is_urgent=True)

@@ -8,7 +8,7 @@ from orbitmesh.protocol.decode_messages import Group, Lane, Route
 from orbitmesh.protocol.holder_messages import HolderAbsent, RowsHeld
 from orbitmesh.protocol.kv_messages import RowSource
 from orbitmesh.protocol.prefix_messages import StreamLocation
-from orbitmesh.protocol.run_messages import RunRejected
+from orbitmesh.protocol.run_messages import CloseRun, RunRejected
 from orbitmesh.protocol.scheduler_messages import SEGMENT_ROW_COUNT, Placement
 from orbitmesh.protocol.timeouts import PREFILL_STALL_S
 from orbitmesh.station.bands.kv.holder_set import HolderSet
@@ -57,6 +57,9 @@ class KvReplicaSet:
         location = match.location if match and match.row_count > owner.spread_count else None
         self.remote = RemoteReplica(services, owner, location, self._announce_replica)
         self._announced_band = 0
+        self._earlier_location = (
+            match.location if match and match.location.stream_id == owner.stream_id else None
+        )
         self._offer_match(match)
         if source := services.prefixes.find_prefill(owner.stream_id):
             if not self.count_missing_rows():
@@ -107,6 +110,13 @@ class KvReplicaSet:
     def have_members_run(self, lane: Lane) -> bool:
         return self._lane.has_run_on(chain(*lane.groups))
 
+    def is_recovering_from_loss(self) -> bool:
+        """Return whether the scheduler reports the rows of a ring as lost, or a failover has just begun."""
+        if self._source is None:
+            is_known = self._services.lost_satellites and self._lane.is_mirroring
+            return bool(is_known) and self._has_lost_ring(self._lane.list_by_ring(self.list_ready_holders()))
+        return self._has_lost_ring(self._source.holders.values()) or self._awaits_replica()
+
     def is_settled(self, placement: Placement) -> bool:
         """Return whether update_holders has nothing to do for a decoding stream."""
         return self._lane.is_settled(placement) and placement.replica == self.remote.lane
@@ -121,6 +131,10 @@ class KvReplicaSet:
 
     def open_run(self) -> None:
         services = self._services
+        if (earlier := self._earlier_location) and earlier.run_id and not self._has_run:
+            # A lost station's run would use its lane's boards until its credit ends.
+            for satellite in sorted(set(chain(*earlier.holders)) - services.lost_satellites):
+                services.network.send(satellite, CloseRun(earlier.run_id))
         run = HolderSet(services.runs, self._owner, self._owner.handle_reply, is_bundled=not self._has_run)
         plan, lost = services.directory.lanes[0], services.lost_satellites
         self._lane = LaneHolders(services.environment, run, self._owner.stream_id, plan, lost)
@@ -288,7 +302,9 @@ class KvReplicaSet:
 
     def announce_holders(self, band: int) -> None:
         self._announced_band = band
-        self._services.prefixes.announce_location(self._create_location(band, self.list_holders()))
+        self._services.prefixes.announce_location(
+            self._create_location(band, self.list_holders(), is_running=True)
+        )
 
     def announce_prefixes(self, route: Route) -> None:
         self._announce_prefixes(route.lane.band, self._list_caches(route), is_running=True)
@@ -301,7 +317,7 @@ class KvReplicaSet:
         return True
 
     def _announce_prefixes(self, band: int, holders: tuple[Group, ...], is_running: bool) -> None:
-        owner, location = self._owner, self._create_location(band, holders)
+        owner, location = self._owner, self._create_location(band, holders, is_running)
         self._services.prefixes.announce_prefixes(location, owner.request, owner.token_ids, is_running)
 
     def _list_caches(self, route: Route) -> tuple[Group, ...]:
@@ -337,10 +353,11 @@ class KvReplicaSet:
             return False
         return not self._has_lost_ring(self._source.holders.values())
 
-    def _create_location(self, band: int, holders: tuple[Group, ...]) -> StreamLocation:
+    def _create_location(self, band: int, holders: tuple[Group, ...], is_running: bool) -> StreamLocation:
         """Members come first, because a mirror may still be copying."""
         holders = tuple(tuple(sorted(ring, key=lambda key: key not in self._members)) for ring in holders)
-        return StreamLocation(self._owner.stream_id, band, holders, replica=self.remote.get_complete_lane())
+        replica, run_id = self.remote.get_complete_lane(), self.run_id if is_running else 0
+        return StreamLocation(self._owner.stream_id, band, holders, replica=replica, run_id=run_id)
 
     def _announce_replica(self) -> None:
         if self._lane.is_mirroring:

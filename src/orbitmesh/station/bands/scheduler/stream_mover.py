@@ -21,6 +21,8 @@ MOVING_SHARE = 0.02
 MIN_MOVE_LIMIT = 4
 """At most that share of the streams, or this many, move by choice at once. A move copies all rows to every
 holder, so unlimited moves overload the links and hosts, which causes more (journal/overload.md)."""
+FAILOVER_LIMIT_FACTOR = 3
+"""Streams leave their former replicas up to this many move limits. Each one there also slows a lane."""
 COPY_LINK_SHARE = 1 / 3
 """The share of a link's rate that a pair leaves for a copy of rows."""
 
@@ -100,12 +102,19 @@ class StreamMover:
     def _move_delayed_streams(self, streams: list[ScheduledStream]) -> Iterator[None]:
         """Move streams off detours, former replicas and blocked slots, those with the fewest rows first."""
         moving_count = sum(bool(stream.next_lane) or stream.is_reassigned for stream in streams)
-        self._move_quota = get_move_limit(len(streams)) - moving_count
-        for stream in sorted(streams, key=lambda item: item.requirements.context_length):
+        limit = get_move_limit(len(streams))
+        streams = sorted(streams, key=lambda item: item.requirements.context_length)
+        self._move_quota = FAILOVER_LIMIT_FACTOR * limit - moving_count
+        for stream in streams:
+            is_on_replica = stream.lane and stream.lane.is_failover and stream.requirements.ready_holders
+            if is_on_replica and stream.next_lane is None and self._move_quota > 0:
+                self._try_move(stream, np.inf)
+                yield
+        self._move_quota -= (FAILOVER_LIMIT_FACTOR - 1) * limit
+        for stream in streams:
             if self._move_quota <= 0:
                 break
-            is_on_replica = stream.lane and stream.lane.is_failover and stream.requirements.ready_holders
-            if (is_on_replica or stream.lane in self._detoured_lanes) and stream.next_lane is None:
+            if stream.lane in self._detoured_lanes and stream.next_lane is None:
                 self._try_move(stream, np.inf)
                 yield
             elif stream in self._blocked_streams and (
@@ -117,13 +126,12 @@ class StreamMover:
         self._blocked_streams.clear()
 
     def _will_fail_over(self, stream: ScheduledStream) -> bool:
-        """Return whether the stream decodes, has a replica, and a ring without a live holder."""
-        return (
-            stream.get_replica_state() is ReplicaState.COMPLETE
-            and stream.requirements.ready_holders is not None
-            and stream.placement is not None
-            and any(map(self._cell.view.get_lost().issuperset, stream.placement.holders))
-        )
+        """Return whether the stream decodes, has a replica, and has lost the rows of a ring."""
+        view = self._cell.view
+        holders = view.coordinates.keys() & (stream.requirements.ready_holders or ())
+        if not holders or stream.get_replica_state() is not ReplicaState.COMPLETE:
+            return False
+        return len({view.coordinates[key][1] for key in holders - view.get_lost()}) < self._cell.ring_count
 
     def _try_move(self, stream: ScheduledStream, max_cost: float) -> bool:
         if not self._has_time_to_move(stream):
