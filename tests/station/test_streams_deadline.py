@@ -6,6 +6,7 @@ import pytest
 
 from orbitmesh.client.resumption import SILENCE_TIMEOUT_S
 from orbitmesh.protocol.streams import StreamError
+from orbitmesh.station.streams import claims
 from tests.support.stream_cluster import REPLY, FakeStation, RecordingClient, StreamCluster, create_request
 
 
@@ -153,6 +154,28 @@ def test_follower_takes_over_from_a_failed_generator(cluster, stations, failure)
         stations[0].generations[0].fail(StreamError("generation_stalled", "stalled"))
     wait_for_end(cluster, second, 12)
     assert "".join(second.texts) == REPLY[:50]
+
+
+@pytest.mark.parametrize("case", ["announced", "lost", "oversized"])
+def test_follower_reads_only_the_tokens_that_no_announcement_has(cluster, stations, monkeypatch, case):
+    if case == "oversized":
+        monkeypatch.setattr(claims, "MAX_ANNOUNCED_BYTES", 1)
+    first = stations[0].create_stream(create_request(max_tokens=50))
+    cluster.run_for(1)
+    second = stations[1].resume_stream(first.stream_id)
+    cluster.run_for(1)
+    cluster.requests.clear()
+    remaining_count = 50 - len(second.tokens)
+    cluster.message_delay_s = None if case == "lost" else 0.01
+    cluster.run_for(0.7)
+    cluster.message_delay_s = 0.01
+    wait_for_end(cluster, second, 12)
+    assert (second.tokens, second.texts, second.ending) == (first.tokens, first.texts, ("length", 50))
+    token_prefix = f"streams/{first.stream_id}/tokens/"
+    read_count = sum(token_prefix in item.read_prefixes for items in cluster.requests for item in items)
+    # The generating station ends its claim with the last token, and does not announce that.
+    assert read_count >= remaining_count if case == "oversized" else read_count == 1 + (case == "lost")
+    assert stations[1].generations == []
 
 
 def test_follower_of_a_first_prefill_gets_its_stall(cluster, stations):

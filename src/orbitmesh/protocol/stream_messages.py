@@ -11,6 +11,15 @@ class StreamClaims(Message):
     """By stream id, the saved tokens if the sender generates it, and None if it waits for another station."""
 
 
+class SavedTokens(Message):
+    """Renews the sender's claim after a save, and replaces the read of each follower."""
+
+    stream_id: str
+    saved_count: int
+    last_values: list[bytes]
+    """The stored values of the new tokens and of their predecessor, if any. Empty if they are too large."""
+
+
 class StreamRelease(Message):
     """Withdraws one of the sender's StreamClaims."""
 
@@ -64,6 +73,7 @@ class ClockReading(Message):
 
 StreamMessage = (
     StreamClaims
+    | SavedTokens
     | StreamRelease
     | GenerationOfferQuery
     | GenerationOffer

@@ -16,7 +16,7 @@ from orbitmesh.protocol.streams import StreamError, Token
 from orbitmesh.protocol.timeouts import DELEGATED_PROGRESS_TIMEOUT_S, GAP_TIMEOUT_S
 from orbitmesh.protocol.transactions import TransactionResult
 from orbitmesh.station.streams.connection import StreamConnection
-from orbitmesh.station.streams.entries import StreamEntries, get_page_size
+from orbitmesh.station.streams.entries import StreamEntries, TokenPage, get_page_size
 from orbitmesh.station.streams.errors import NO_LINK, STREAM_NOT_FOUND, fail_on_exception
 from orbitmesh.station.streams.group_commit import STORE_UNAVAILABLE
 from orbitmesh.station.streams.idle_timeouts import MIN_REBUILD_TIMEOUT_S, RECONNECT_TIMEOUT_S
@@ -151,8 +151,10 @@ class ActiveStream:
             self.fail(error)
         elif has_lost_generator and error and self._is_delegated and error.code not in _STATION_ERROR_CODES:
             self.fail(error)
-        elif has_lost_generator or (saved_count or 0) > len(self._saved_tokens):
+        elif has_lost_generator:
             self.read_from_store()
+        elif (saved_count or 0) > len(self._saved_tokens):
+            self._load_announced_tokens()
         self._close_if_unused()
 
     @fail_on_exception
@@ -419,7 +421,9 @@ class ActiveStream:
             self._update_connections()
             self._close_if_unused()
             if self._generation is not None:
-                self._services.claims.announce_tokens(self._entries.stream_id, len(self._saved_tokens))
+                self._services.claims.announce_tokens(
+                    self._entries.stream_id, self._saved_values, len(tokens)
+                )
             self._confirm_progress()
         else:
             # Another save was first, the stream has ended, or the store has lost the previous token.
@@ -436,8 +440,8 @@ class ActiveStream:
     def _handle_page(self, result: TransactionResult) -> None:
         if self._is_closed:
             return
-        known_count = len(self._saved_tokens)
-        page = self._entries.decode_page(result.values, max(0, known_count - 1), get_page_size(self._request))
+        first_number = max(0, len(self._saved_tokens) - 1)
+        page = self._entries.decode_page(result.values, first_number, get_page_size(self._request))
         if page is None:
             if self._entries.is_erased(result.values):
                 self._close()
@@ -445,6 +449,22 @@ class ActiveStream:
                     connection.send_finish(self._saved_tokens[-1] if self._saved_tokens else None)
             self.fail(STREAM_NOT_FOUND)
             return
+        self._add_page(page)
+
+    def _load_announced_tokens(self) -> None:
+        """A follower takes them from the announcement, if that continues its own. Otherwise it reads them."""
+        first_number = max(0, len(self._saved_tokens) - 1)
+        values = self._services.claims.find_saved_values(self._entries.stream_id, first_number)
+        if values and self._is_following and not (self._is_busy or self._is_closed):
+            # Their save has also checked the status, and renewed the lease.
+            self._is_busy, self._status_checked_at = True, self._environment.now
+            self._add_page(self._entries.decode_announced_page(values, first_number))
+        else:
+            self.read_from_store()
+
+    def _add_page(self, page: TokenPage) -> None:
+        """page starts at the last of _saved_tokens, if any."""
+        known_count = len(self._saved_tokens)
         if known_count and page.values[:1] != self._saved_values[-1:]:
             raise DamagedValueError(f"the store has lost token {known_count - 1} after confirming it")
         self._services.trace_names.name_earlier_tokens(page.tokens)

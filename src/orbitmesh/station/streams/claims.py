@@ -3,7 +3,7 @@
 A claim is only a hint. If one is lost, two stations generate the stream, and the store orders their tokens.
 """
 
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Mapping, Sequence
 from typing import NamedTuple
 
 from orbitmesh.protocol.environment import Environment
@@ -11,6 +11,7 @@ from orbitmesh.protocol.stream_messages import (
     GenerationAdmitted,
     GenerationProgress,
     GenerationRequest,
+    SavedTokens,
     StreamClaims,
     StreamRelease,
 )
@@ -19,11 +20,14 @@ from orbitmesh.routing.network import Network
 
 RENEWAL_INTERVAL_S = 0.5
 CLAIM_LIFETIME_S = 3 * RENEWAL_INTERVAL_S
+MAX_ANNOUNCED_BYTES = 16_000
+"""A follower reads larger values from the store."""
 
 
 class _Claim(NamedTuple):
     saved_count: int | None
     expiry_time: float
+    last_values: Sequence[bytes] = ()
 
 
 class ClaimTable:
@@ -45,6 +49,7 @@ class ClaimTable:
         self._claims: dict[str, dict[int, _Claim]] = {}
         """The other stations' claims, by stream id and station."""
         network.subscribe(StreamClaims, self._record_claims)
+        network.subscribe(SavedTokens, self._record_tokens)
         network.subscribe(StreamRelease, self._remove_claim)
         environment.call_at(environment.now, self._renew_claims)
 
@@ -53,16 +58,25 @@ class ClaimTable:
         counts = (claim.saved_count for claim in self._get_claims(stream_id).values())
         return max((count for count in counts if count is not None), default=None)
 
+    def find_saved_values(self, stream_id: str, first_number: int) -> Sequence[bytes]:
+        """Return the announced values of the tokens from first_number on, or none if that one is missing."""
+        for saved_count, _, values in self._get_claims(stream_id).values():
+            if saved_count and 0 < saved_count - first_number <= len(values):
+                return values[first_number - saved_count :]
+        return ()
+
     def has_follower(self, stream_id: str) -> bool:
         return any(claim.saved_count is None for claim in self._get_claims(stream_id).values())
 
     def announce_claim(self, stream_id: str, saved_count: int | None) -> None:
         self._network.send_to_stations(StreamClaims({stream_id: saved_count}))
 
-    def announce_tokens(self, stream_id: str, saved_count: int) -> None:
-        """Have the other stations that serve the stream read its new tokens now."""
+    def announce_tokens(self, stream_id: str, saved_values: list[bytes], new_count: int) -> None:
+        """Call once the store has confirmed the last new_count of saved_values."""
         for station in self._get_claims(stream_id):
-            self._network.send(station, StreamClaims({stream_id: saved_count}))
+            values = saved_values[-new_count - 1 :]
+            values = values if sum(map(len, values)) <= MAX_ANNOUNCED_BYTES else []
+            self._network.send(station, SavedTokens(stream_id, len(saved_values), values))
 
     def request_generation(self, stream_id: str, station: int) -> None:
         """Follow station, which counts as the stream's generator until its claim is overdue."""
@@ -87,8 +101,15 @@ class ClaimTable:
     def _record_claims(self, station: int, message: StreamClaims) -> None:
         expiry_time = self._environment.now + CLAIM_LIFETIME_S
         for stream_id, saved_count in message.saved_counts.items():
-            self._claims.setdefault(stream_id, {})[station] = _Claim(saved_count, expiry_time)
-            self._handle_change(stream_id, None)
+            self._record_claim(stream_id, station, _Claim(saved_count, expiry_time))
+
+    def _record_tokens(self, station: int, message: SavedTokens) -> None:
+        claim = _Claim(message.saved_count, self._environment.now + CLAIM_LIFETIME_S, message.last_values)
+        self._record_claim(message.stream_id, station, claim)
+
+    def _record_claim(self, stream_id: str, station: int, claim: _Claim) -> None:
+        self._claims.setdefault(stream_id, {})[station] = claim
+        self._handle_change(stream_id, None)
 
     def _remove_claim(self, station: int, message: StreamRelease) -> None:
         claims = self._claims.get(message.stream_id, {})

@@ -273,6 +273,13 @@ class StreamEntries:
             raise DamagedValueError(f"{self.get_token_key(next_number)} is missing")
         return TokenPage(tokens, token_values, has_more, status == _CANCELLED)
 
+    def decode_announced_page(self, values: Sequence[bytes], first_number: int) -> TokenPage:
+        """values are those that another station has saved, from token first_number on."""
+        tokens = [
+            decode_token(self.get_token_key(key), value) for key, value in enumerate(values, first_number)
+        ]
+        return TokenPage(tokens, list(values), has_more=False, is_cancelled=False)
+
     def iterate_token_entries(
         self, values: Mapping[str, bytes], first_number: int, page_size: int
     ) -> Iterator[tuple[str, bytes]]:
