@@ -1,10 +1,10 @@
-"""Loads one station process through HTTP, with etcd and mock satellites, and prints its CPU use and gaps.
+"""Loads one station through HTTP, with etcd and mock satellites, and prints its CPU use and gaps.
 
     python -m benchmarks.station_load [--scenario lumara-10x] [--sessions 850] [--set KEY=VALUE]
 
-The sessions start evenly over the ramp, so its rows show every lower load. The mock's gap is 500 ms. A second
-station runs the scheduler, and the others do not run. The exit status is 1 if a row after the ramp exceeds
-MAX_CORES or MAX_GAP_MS.
+The sessions start evenly over the ramp, so its rows show every lower load. The mock's gap is 500 ms. Of the
+other stations, only those that lead a cell run. The exit status is 1 if a row after the ramp exceeds
+MAX_CORES in any process of a station, or MAX_GAP_MS.
 
 `--scenario lumara --sessions 400 --all-stations --store embedded` gives the stations the main job's load.
 """
@@ -19,14 +19,13 @@ import sys
 import tempfile
 import time
 from contextlib import ExitStack, closing
+from itertools import cycle, islice
 from pathlib import Path
 
-import numpy as np
 import psutil
 
 from benchmarks.load_meter import LoadMeter, print_row
 from benchmarks.mock_fleet import MockDeployment, MockFleet, list_gateways
-from orbitmesh.api.http.server import serve_api
 from orbitmesh.bench.clients.http_transport import HttpTransport
 from orbitmesh.bench.http_run import suspend_full_collections
 from orbitmesh.client.http_stations import create_http_session
@@ -42,10 +41,12 @@ from orbitmesh.runtime.host.forking import fork_process
 from orbitmesh.runtime.host.heap import freeze_heap
 from orbitmesh.runtime.host.ports import raise_descriptor_limit
 from orbitmesh.runtime.host.shared_memory import SharedMemory
+from orbitmesh.runtime.host.station_processes import StationProcesses
 from orbitmesh.runtime.launcher.node_programs import LISTEN_BACKLOG
 from orbitmesh.runtime.transport.datagrams import AddressBook, DatagramEndpoint
 from orbitmesh.runtime.transport.inbox import create_inboxes
 from orbitmesh.scenario.loading import load_scenario
+from orbitmesh.station.bands.scheduler.cell_map import CellMap
 from orbitmesh.store.client import create_store_client
 from orbitmesh.store.witness import EvidenceTable, Witness
 from tests.support.store_processes import EmbeddedStoreProcess, EtcdCluster, execute_with_retries
@@ -65,11 +66,14 @@ class MockCluster:
         self._fleet = MockFleet(deployment.context)
         self._deployment = MockDeployment(**vars(deployment), fleet=self._fleet)
         self._store, self._directory = store, directory
-        self._stations = deployment.context.nodes.stations
+        self._nodes = nodes = deployment.context.nodes
+        self._stations = nodes.stations
+        self.processes = [*nodes.stations, *nodes.subprocesses]
+        self._station_processes = StationProcesses(nodes, self.processes)
         self._gateways = sorted(list_gateways(deployment.context, duration_s))
         self.shared = SharedMemory(deployment.scenario, deployment.context.nodes.stores.stop)
-        self._book = AddressBook(create_inboxes([*self._gateways, *self._stations]), {}, None)
-        self._evidence = EvidenceTable(len(self._stations))
+        self._book = AddressBook(create_inboxes([*self._gateways, *self.processes]), {}, None)
+        self._evidence = EvidenceTable(len(self.processes))
         self._drivers = {}
 
     @property
@@ -82,24 +86,31 @@ class MockCluster:
     def call_node(self, node, function, *arguments):
         self._drivers[node].enter_node(function, *arguments)
 
-    async def run_station(self, index, server_socket):
-        witness = Witness(self._evidence, index, self._directory / f"witness-{index}")
+    async def run_station_process(self, node, server_socket):
+        if node in self._nodes.workers:
+            self._station_processes.wait_until_needed(node)
+        witness = Witness(self._evidence, self.processes.index(node), self._directory / f"witness-{node}")
         client = create_store_client(self._store.url, None, self._store.tls, witness)
-        driver = self._create_driver(self._stations[index], client)
-        server = serve_api(driver.environment.node, server_socket, driver.enter_node, 1.0)
+        driver = self._create_driver(node, client)
+        if node in self._nodes.schedulers:
+            await driver.failure
+        server = self._station_processes.serve_clients(
+            driver.environment.node, server_socket, driver.enter_node
+        )
         await asyncio.gather(driver.failure, server, pace_collections())
 
     async def run_fleet(self, station_count):
-        """The last station also gets the link reports of those of station_count stations that do not run."""
+        """The first station gets 1 / station_count of the link reports, and the others the rest."""
         client = create_store_client(self._store.url, None, self._store.tls)
         self._drivers = {gateway: self._create_driver(gateway, client) for gateway in self._gateways}
-        omitted_count = station_count - len(self._stations)
-        self._fleet.start(self, [*self._stations, *[self._stations[-1]] * omitted_count], REPORT_DURATION_S)
+        others = islice(cycle(self._stations[1:]), station_count - 1)
+        self._fleet.start(self, [self._stations[0], *others], REPORT_DURATION_S)
         with suspend_full_collections():
             await asyncio.gather(*(driver.failure for driver in self._drivers.values()))
 
     def _create_driver(self, node, client):
         endpoint = DatagramEndpoint(node, None, self._book, self.shared.clock)
+        endpoint.discard_datagrams()
         return GroundDriver(node, self._deployment, self.shared, endpoint, MemoryDisk({}), client)
 
 
@@ -116,27 +127,32 @@ async def start_store(store, deployment):
 
 
 async def measure_load(options, deployment, urls, pids):
-    """Print a row for each window, and return whether one after the ramp exceeds a limit."""
+    """Print a row for each window, and return whether one after the ramp exceeds a limit.
+
+    pids has the processes of each column of cores, which is their maximum if its name says so, or their sum.
+    """
 
     def read_times():
-        times_s = [sum(sum(psutil.Process(pid).cpu_times()[:2]) for pid in group) for group in pids.values()]
-        return np.array([time.monotonic(), *times_s])
+        all_pids = set().union(*pids.values())
+        return time.monotonic(), {pid: sum(psutil.Process(pid).cpu_times()[:2]) for pid in all_pids}
 
     await asyncio.sleep(START_DELAY_S)
     async with create_http_session(None) as session:
         transport = HttpTransport(session, urls)
         meter = LoadMeter(transport, deployment, options.sessions, options.ramp_s)
-        times_s, has_failed = read_times(), False
+        (end_time, times_s), has_failed = read_times(), False
         for start_s in range(0, options.ramp_s + options.steady_s, options.window_s):
             await transport.sleep_until(start_s + options.window_s)
-            previous_times_s, times_s = times_s, read_times()
-            duration_s, *cpu_times_s = (times_s - previous_times_s).tolist()
+            start_time, previous_times_s, (end_time, times_s) = end_time, times_s, read_times()
             row = meter.measure_window()
-            row |= {
-                f"{name} cores": cpu_s / duration_s for name, cpu_s in zip(pids, cpu_times_s, strict=True)
-            }
+            for name, group in pids.items():
+                cores = [(times_s[pid] - previous_times_s[pid]) / (end_time - start_time) for pid in group]
+                row[name] = max(cores, default=0.0) if name.startswith("max") else sum(cores)
             print_row(row, has_header=not start_s)
-            is_over_limit = row["busiest cores"] > MAX_CORES or row["p99 gap ms"] > MAX_GAP_MS
+            is_over_limit = (
+                max(row[name] for name in pids if name.startswith("max")) > MAX_CORES
+                or row["p99 gap ms"] > MAX_GAP_MS
+            )
             has_failed |= is_over_limit and start_s >= options.ramp_s
         meter.runner.stop_clients()
     return has_failed
@@ -163,35 +179,48 @@ def main():
     parser.add_argument("--store-directory", help="the parent of the store's temporary directory")
     options = parser.parse_args()
     logging.disable(logging.WARNING)
-    raise_descriptor_limit(2 * options.sessions + 1000)
+    raise_descriptor_limit(2 * options.sessions + 4000)
     scenario = load_scenario(options.scenario, options.overrides)
     all_stations = scenario.ground.stations
-    stations = all_stations if options.all_stations else (all_stations[0], all_stations[-1])
-    scenario = scenario.model_copy(
-        update={"ground": scenario.ground.model_copy(update={"stations": stations})}
-    )
     deployment = create_deployment(scenario, load_checkpoint(None), "mesh")
+    if not options.all_stations:
+        cell_count = len(CellMap(deployment.context, dict(enumerate(deployment.initial_plan))).areas)
+        ground = scenario.ground.model_copy(
+            update={"stations": (all_stations[0], *all_stations[1:][-cell_count:])}
+        )
+        deployment = create_deployment(
+            scenario.model_copy(update={"ground": ground}), deployment.checkpoint, "mesh"
+        )
+    nodes = deployment.context.nodes
     with ExitStack() as stack:
         directory = Path(stack.enter_context(tempfile.TemporaryDirectory(dir=options.store_directory)))
         store = stack.enter_context(closing(STORE_TYPES[options.store](directory)))
         cluster = MockCluster(deployment, store, directory, START_DELAY_S + options.ramp_s + options.steady_s)
         store_pids = asyncio.run(start_store(store, deployment))
-        sockets = [socket.create_server(("127.0.0.1", 0), backlog=LISTEN_BACKLOG) for _ in stations]
+        sockets = {
+            key: socket.create_server(("127.0.0.1", 0), backlog=LISTEN_BACKLOG) for key in nodes.stations
+        }
         compile_lateness_recorder()
         compile_link_functions()
         compile_transmitter_functions()
         freeze_heap()
         cluster.shared.clock.advance_time(scenario.emulation.start_time_s)
-        station_pids = [start_process(stack, cluster.run_station, *item) for item in enumerate(sockets)]
+        node_pids = {
+            node: start_process(stack, cluster.run_station_process, node, sockets.get(node))
+            for node in cluster.processes
+        }
+        first = nodes.stations[0]
         pids = {
-            "busiest": station_pids[:1],
-            "scheduler": station_pids[-1:],
-            "all stations": station_pids,
+            "max main": [node_pids[node] for node in nodes.stations],
+            "max worker": [node_pids[node] for node in nodes.workers],
+            "max scheduler": [node_pids[node] for node in nodes.schedulers],
+            "first station": [node_pids[node] for node in (first, *nodes.list_workers(first))],
+            "all stations": list(node_pids.values()),
             "store": store_pids,
             "mock": [start_process(stack, cluster.run_fleet, len(all_stations))],
             "clients": [os.getpid()],
         }
-        urls = [f"http://127.0.0.1:{item.getsockname()[1]}" for item in sockets]
+        urls = [f"http://127.0.0.1:{item.getsockname()[1]}" for item in sockets.values()]
         with suspend_full_collections():
             load = measure_load(options, deployment, urls if options.all_stations else urls[:1], pids)
             sys.exit(int(asyncio.run(load)))

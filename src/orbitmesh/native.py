@@ -22,7 +22,8 @@ COMPILED_MODULES = {
     "model/kernels": "model_kernels",
     "orbit": "contact_plan imported_links satellite_links sgp4_links",
     "protocol": "chunk_format codec",
-    "routing": "bulk_queue channel counters forwarder frames link link_functions network routes",
+    "routing": "bulk_queue channel counters forwarder frames link link_functions network routes "
+    "station_networks",
     "runtime/common": "host_clock",
     "runtime/drivers": "ground_driver process_driver satellite_driver",
     "runtime/simulator": "calendar_queue event_loop impairments piece_check stop_borrower stop_check",

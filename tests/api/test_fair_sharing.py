@@ -188,8 +188,8 @@ def test_compilations_delay_no_plain_request_and_their_queue_has_a_timeout(start
 
 def test_concurrent_scrapes_share_renderings_and_yield_to_a_key(start_station, monkeypatch):
     station, first, _ = start_station()
-    get_status, status_calls = station.get_status, []
-    monkeypatch.setattr(station, "get_status", lambda: status_calls.append(None) or get_status())
+    get_counts, status_calls = station.get_counts, []
+    monkeypatch.setattr(station, "get_counts", lambda: status_calls.append(None) or get_counts())
     with contextlib.ExitStack() as stack:
         sockets = [stack.enter_context(open_socket(station)) for _ in range(300)]
         for client_socket in sockets:

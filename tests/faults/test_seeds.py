@@ -17,7 +17,7 @@ from orbitmesh.satellite.kv.layer_rows import LayerRows
 from orbitmesh.station.lanes import generation
 from orbitmesh.station.lanes.lane_chooser import LaneChooser
 from tests.support.band_coverage import CELL_SITUATIONS, REPLICA_SITUATIONS, SITUATIONS
-from tests.support.cell_faults import CellFaultRun
+from tests.support.cell_faults import CellFaultRun, WorkerFaultRun
 from tests.support.fault_simulation import BandFaultRun, FaultRun
 from tests.support.replica_faults import ReplicaFaultRun
 from tests.support.run_seeds import run_seed
@@ -96,6 +96,14 @@ def test_replica_seeds_keep_the_promises_in_every_kind_of_loss(tiny_model, next_
 
 def test_cell_seeds_keep_the_promises_in_every_situation(tiny_model):
     check_coverage(partial(CellFaultRun, tiny_model), CELL_SITUATIONS, range(3))
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_promises_hold_with_workers(tiny_model, seed):
+    run = WorkerFaultRun(tiny_model, seed)
+    if failure := run.find_failure():
+        pytest.fail(failure, pytrace=False)
+    assert run.cluster.sum_statuses("saved_token_count", run.cluster.nodes.workers) > 0
 
 
 def test_lane_seeds_decode_in_every_mode(tiny_model):

@@ -43,6 +43,7 @@ class FakeNetwork:
     def __init__(self, mesh, node_id):
         self.handlers = {}
         self.subscribe = self.handlers.__setitem__
+        self.list_siblings = list
         self.send_to_stations = lambda message: mesh.messages.append((node_id, message))
 
 

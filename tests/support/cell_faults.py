@@ -69,3 +69,31 @@ class CellFaultRun(BandFaultRun):
         ]
         super().__init__(checkpoint, seed, [*overrides, *fixed_overrides])
         assert len(create_cell_map(self.cluster).areas) > 1
+
+
+class WorkerFaultInjector(CellFaultInjector):
+    """Also aims at single processes of a station."""
+
+    def schedule_random_faults(self) -> None:
+        super().schedule_random_faults()
+        cluster, random = self._cluster, self._random
+        for _ in range(random.randint(1, 3)):
+            cluster.call_at(cluster.now + random.uniform(3, LAST_FAULT_TIME_S), self._inject_process_fault)
+
+    def _inject_process_fault(self) -> None:
+        random, nodes = self._random, self._nodes
+        workers = list(filter(self._cluster.get_node, nodes.workers))
+        names = self._get_names([random.choice(random.choice([workers, workers, []]) or nodes.schedulers)])
+        action = random.choice(["kill", "pause", "isolate"])
+        self._start_fault(Fault(action=action, nodes=names, duration_s=random.choice(FAULT_DURATIONS_S)))
+
+
+class WorkerFaultRun(CellFaultRun):
+    """Stations have workers and scheduler processes."""
+
+    injector_type = WorkerFaultInjector
+    session_counts = (8, 16)
+
+    def __init__(self, checkpoint: Checkpoint, seed: int, fixed_overrides: Sequence[str] = ()) -> None:
+        overrides = [f"service.station_worker_count={1 + seed % 4}", "service.connections_per_process=1"]
+        super().__init__(checkpoint, seed, [*overrides, *fixed_overrides])

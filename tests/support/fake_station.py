@@ -112,7 +112,7 @@ class FakeStation:
         """The store has no batch to run."""
         asyncio.get_running_loop().call_soon(callback, [TransactionResult(True, {})])
 
-    def get_status(self):
+    def get_counts(self):
         return {
             "running_count": len(self.tasks),
             "waiting_count": 2,

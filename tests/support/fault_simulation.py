@@ -71,7 +71,7 @@ def draw_impairments(random: Random) -> Impairments:
 
 def list_generations(cluster: MeshCluster) -> list:
     """Return the running generations of all live stations of a cluster with bands."""
-    stations = filter(None, map(cluster.get_node, cluster.nodes.stations))
+    stations = filter(None, map(cluster.get_node, [*cluster.nodes.stations, *cluster.nodes.workers]))
     backends = filter(None, (station._generator._backend for station in stations))
     return [*chain(*(backend._list_running() for backend in backends))]
 

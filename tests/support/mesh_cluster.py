@@ -123,7 +123,7 @@ class MeshCluster(SteppedSimulation):
                 self.call_node(node, self.get_node(node).propose_lane, plan)
 
     def find_leaks(self) -> list[str]:
-        statuses = self.get_statuses([*self.nodes.satellites, *self.nodes.stations])
+        statuses = self.get_statuses([*self.nodes.satellites, *self.nodes.stations, *self.nodes.workers])
         for satellite in statuses.keys() & self.nodes.satellites:
             statuses[satellite]["leaked_page_count"] = count_leaked_pages(get_cache(self.get_node(satellite)))
         return [

@@ -23,12 +23,18 @@ import orbitmesh
 from orbitmesh.model.checkpoint.loading import Checkpoint, load_checkpoint
 from orbitmesh.model.checkpoint.stand_in import create_stand_in
 from tests.support.band_coverage import CELL_SITUATIONS, REPLICA_SITUATIONS, SITUATIONS, BandCoverage
-from tests.support.cell_faults import CellFaultRun
+from tests.support.cell_faults import CellFaultRun, WorkerFaultRun
 from tests.support.fault_simulation import BandFaultRun, FaultRun
 from tests.support.replica_faults import ReplicaFaultRun
 from tests.support.targeted_faults import list_targeted_overrides, use_targeted_faults
 
-RUN_TYPES = {"bands": BandFaultRun, "cells": CellFaultRun, "lanes": FaultRun, "replicas": ReplicaFaultRun}
+RUN_TYPES = {
+    "bands": BandFaultRun,
+    "cells": CellFaultRun,
+    "lanes": FaultRun,
+    "replicas": ReplicaFaultRun,
+    "workers": WorkerFaultRun,
+}
 LAYOUT_SITUATIONS = {"bands": SITUATIONS, "cells": CELL_SITUATIONS, "replicas": REPLICA_SITUATIONS}
 CPU_LIMIT_S = 900
 """A seed that needs more has stopped advancing virtual time."""
@@ -92,7 +98,7 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--targeted", action="store_true", help="use targeted faults; implies --coverage")
     options = parser.parse_args()
     options.coverage |= options.targeted
-    if options.coverage and (orbitmesh.IS_COMPILED or options.layout == "lanes"):
+    if options.coverage and (orbitmesh.IS_COMPILED or options.layout not in LAYOUT_SITUATIONS):
         parser.error("--coverage needs bands, cells or replicas, and ORBITMESH_INTERPRETED=1")
     return options
 

@@ -37,6 +37,10 @@ class BackgroundStreams:
         self._positions: OrderedDict[tuple[str, int], _Position] = OrderedDict()
         """By stream id and token count."""
 
+    @property
+    def has_streams(self) -> bool:
+        return bool(self._tasks)
+
     def reserve_slot(self, scope: str) -> ExitStack:
         """Raises ApiError if scope has its share of the background responses."""
         slot = ExitStack()

@@ -11,7 +11,7 @@ from typing import Any
 import msgspec
 from fastapi import Request, Response
 from fastapi.responses import JSONResponse
-from prometheus_client import CONTENT_TYPE_PLAIN_0_0_4
+from prometheus_client import CONTENT_TYPE_PLAIN_0_0_4, Metric
 
 from orbitmesh.api import limits
 from orbitmesh.api.background import BackgroundStreams
@@ -22,7 +22,7 @@ from orbitmesh.api.http.connection import EnterNode
 from orbitmesh.api.http.fair_sharing import FairPool, FairWorker, LoopScheduler
 from orbitmesh.api.http.responses import BufferedResponse, CompletionResponse, ResponseContext
 from orbitmesh.api.http.result_events import ResultEventsResponse
-from orbitmesh.api.metrics import StationMetrics
+from orbitmesh.api.metrics import StationMetrics, render_text
 from orbitmesh.api.openai.choices import ChoicesResponse
 from orbitmesh.api.openai.formatting import ID_PREFIXES, Endpoint, ServedModel, decode_options
 from orbitmesh.api.openai.grammar_checker import GrammarChecker
@@ -35,6 +35,7 @@ from orbitmesh.api.openai.parsing import (
 )
 from orbitmesh.api.openai.responses_request import ResponsesRequest
 from orbitmesh.api.saved_responses import SavedResponses
+from orbitmesh.api.shared_metrics import SharedMetrics
 from orbitmesh.api.station_interface import StationInterface
 from orbitmesh.protocol.context import get_context_limit
 from orbitmesh.protocol.http_codes import RESULT_EVENTS_HEADER
@@ -49,11 +50,17 @@ _DELETED_OBJECT_TYPES: dict[Endpoint, str] = {
 
 class Endpoints:
     def __init__(
-        self, station: StationInterface, scheduler: LoopScheduler, enter_node: EnterNode, time_scale: float
+        self,
+        station: StationInterface,
+        scheduler: LoopScheduler,
+        enter_node: EnterNode,
+        time_scale: float,
+        shared_metrics: SharedMetrics | None,
     ) -> None:
         context = station.context
         context_limit = get_context_limit(context)
         self.metrics = StationMetrics(context.model.name)
+        self._shared_metrics = shared_metrics
         self._station = station
         self._enter_node = enter_node
         self._parser = RequestParser(station.tokenizer, context_limit, context.model.shape.vocabulary_size)
@@ -186,6 +193,12 @@ class Endpoints:
         await self._context.scheduler.wait_for_turn(ANONYMOUS_CLIENT)
         return Response(text, media_type=CONTENT_TYPE_PLAIN_0_0_4)
 
+    def collect_metrics(self) -> list[Metric]:
+        """Return those of this process."""
+        counts = self._enter_node(self._station.get_counts)
+        is_ready = self._enter_node(self._station.find_unavailable_reason) is None
+        return self.metrics.collect_families({**counts, "is_ready": is_ready})
+
     async def _end_stream(self, request: Request, should_erase: bool) -> None:
         scope, stream_id = authenticate_request(request), _get_stream_id(request)
         result: asyncio.Future[StreamError | None] = asyncio.get_running_loop().create_future()
@@ -254,9 +267,10 @@ class Endpoints:
         await asyncio.sleep(self._next_metrics_time - time.monotonic())
         self._next_metrics = None
         start_time, start_cpu_time = time.monotonic(), time.thread_time()
-        status = self._enter_node(self._station.get_status)
-        is_ready = self._enter_node(self._station.find_unavailable_reason) is None
-        text = self.metrics.render_text({**status, "is_ready": is_ready})
+        families = self.collect_metrics()
+        text = render_text(
+            self._shared_metrics.merge_families(families) if self._shared_metrics else families
+        )
         self._next_metrics_time = (
             start_time + (time.thread_time() - start_cpu_time) / limits.MAX_METRICS_TIME_SHARE
         )

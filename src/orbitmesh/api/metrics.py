@@ -1,6 +1,6 @@
 """Prometheus metrics, with vLLM's names where the meaning is the same. Durations are emulated seconds."""
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Sequence
 from typing import Any, get_args
 from weakref import WeakValueDictionary
 
@@ -15,6 +15,8 @@ INTER_TOKEN_LATENCY_NAME = "vllm:inter_token_latency_seconds"
 OUTPUT_TOKENS_NAME = "vllm:generation_tokens"
 RUNNING_NAME = "vllm:num_requests_running"
 WAITING_NAME = "vllm:num_requests_waiting"
+KV_USAGE_NAME = "vllm:kv_cache_usage_perc"
+OPEN_REQUESTS_NAME = "orbitmesh:open_requests"
 
 # A ratio of 1.1, from 10 ms to 11.5 s, keeps an interpolated percentile within 10% of the true value.
 _GAP_BUCKETS = [round(0.01 * 1.1**index, 4) for index in range(75)]
@@ -24,7 +26,7 @@ _LENGTH_BUCKETS = [1, 2, 5, 10, 20, 50, 100, 200, 500, 1000, 2000, 5000]
 _STATUS_METRICS = (
     (GaugeMetricFamily, RUNNING_NAME, "running_count", "Streams that are being generated."),
     (GaugeMetricFamily, WAITING_NAME, "waiting_count", "Streams in the admission queue."),
-    (GaugeMetricFamily, "vllm:kv_cache_usage_perc", "kv_usage", "Used share of the KV memory, 0 to 1."),
+    (GaugeMetricFamily, KV_USAGE_NAME, "kv_usage", "Used share of the KV memory, 0 to 1."),
     (CounterMetricFamily, "vllm:prefix_cache_queries", "prefix_query_tokens", "Prompt tokens looked up."),
     (CounterMetricFamily, "vllm:prefix_cache_hits", "prefix_hit_tokens", "Prompt tokens found in the cache."),
     (CounterMetricFamily, OUTPUT_TOKENS_NAME, "saved_token_count", "Tokens that this station saved."),
@@ -35,18 +37,16 @@ _STATUS_METRICS = (
 )
 
 
-class StatusCollector(Collector):
-    """Exposes the figures of one result of Station.get_status."""
+class _FamilyList(Collector):
+    def __init__(self, families: list[Metric]) -> None:
+        self._families = families
 
-    def __init__(self, status: dict[str, Any], model_name: str) -> None:
-        self._status = status
-        self._model_name = model_name
+    def collect(self) -> list[Metric]:
+        return self._families
 
-    def collect(self) -> Iterator[Metric]:
-        for family_type, name, key, description in _STATUS_METRICS:
-            family = family_type(name, description, labels=["model_name"])
-            family.add_metric([self._model_name], self._status[key])
-            yield family
+
+def render_text(families: list[Metric]) -> bytes:
+    return generate_latest(_FamilyList(families))
 
 
 class StationMetrics:
@@ -78,7 +78,7 @@ class StationMetrics:
             "vllm:request_success", "Finished requests.", "finished_reason"
         )
         self._errors = self._create_counter("orbitmesh:errors", "Errors sent to clients.", "code")
-        self.open_requests = Gauge("orbitmesh:open_requests", "HTTP requests in progress.", registry=registry)
+        self.open_requests = Gauge(OPEN_REQUESTS_NAME, "HTTP requests in progress.", registry=registry)
         # increase() misses the first event of a series that was not scraped at 0.
         for finish_reason in get_args(FinishReason):
             self._successes.labels(model_name, finish_reason)
@@ -96,10 +96,13 @@ class StationMetrics:
     def count_error(self, code: str) -> None:
         self._errors.labels(self._model_name, code).inc()
 
-    def render_text(self, station_status: dict[str, Any]) -> bytes:
-        return generate_latest(StatusCollector(station_status, self._model_name)) + generate_latest(
-            self._registry
-        )
+    def collect_families(self, station_counts: dict[str, Any]) -> list[Metric]:
+        families: list[Metric] = []
+        for family_type, name, key, description in _STATUS_METRICS:
+            family = family_type(name, description, labels=["model_name"])
+            family.add_metric([self._model_name], station_counts[key])
+            families.append(family)
+        return [*families, *self._registry.collect()]
 
     def _create_histogram(self, name: str, description: str, buckets: Sequence[float]) -> Histogram:
         histogram = Histogram(name, description, ["model_name"], registry=self._registry, buckets=buckets)

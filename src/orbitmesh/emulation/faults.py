@@ -152,14 +152,18 @@ def list_affected_nodes(record: FaultRecord, context: NodeContext) -> list[int]:
             nodes.update(context.nodes.satellites)
         else:
             nodes.update(context.nodes.stations, context.contact_plan.get_neighbors(node))
-    return sorted(nodes)
+    return sorted(nodes.union(*map(context.nodes.list_subprocesses, record.nodes)))
 
 
 class ActiveFaults:
-    """The faults in effect. They may overlap: a node recovers when the last one on it has ended."""
+    """The faults in effect. They may overlap: a node recovers when the last one on it has ended.
 
-    def __init__(self, dead_satellites: frozenset[int]) -> None:
-        self.dead_satellites = dead_satellites
+    A fault on a station applies to its subprocesses too.
+    """
+
+    def __init__(self, nodes: NodeDirectory) -> None:
+        self.dead_satellites = nodes.dead_satellites
+        self._get_station = nodes.get_station
         self.records: dict[str, FaultRecord] = {}
         self.ended_records: deque[FaultRecord] = deque(maxlen=MAX_ENDED_FAULT_COUNT)
 
@@ -172,7 +176,8 @@ class ActiveFaults:
         self.ended_records.append(self.records.pop(record.fault_id))
 
     def get_node_state(self, node: int) -> NodeState:
-        actions = {record.action for record in self.records.values() if node in record.nodes}
+        targets = {node, self._get_station(node)}
+        actions = {record.action for record in self.records.values() if targets & record.nodes}
         if node in self.dead_satellites or actions.intersection(KILL_ACTIONS):
             return "killed"
         return "paused" if "pause" in actions else "running"
@@ -182,7 +187,7 @@ class ActiveFaults:
         dropped_sources: set[int] = set()
         is_isolated = are_all_links_cut = False
         for record in self.records.values():
-            if node not in record.nodes:
+            if record.nodes.isdisjoint((node, self._get_station(node))):
                 cut_neighbors.update(record.nodes if record.cuts_nodes else ())
                 continue
             are_all_links_cut |= record.cuts_nodes

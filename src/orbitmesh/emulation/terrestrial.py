@@ -25,6 +25,9 @@ class TerrestrialNetwork:
         self.is_isolated = False
         self._node_id = node_id
         self._clock = clock
+        station = context.nodes.get_station(node_id)
+        self._local_nodes = frozenset([station, *context.nodes.list_subprocesses(station)]) - {node_id}
+        """The other processes of this node's station. Their payloads never leave the station."""
         self._members = range(context.nodes.stations.start, context.nodes.controllers.stop)
         self._one_way_delay_s = context.scenario.ground.store_round_trip_ms / 2000
         self._deliver_payload = deliver_payload
@@ -37,12 +40,14 @@ class TerrestrialNetwork:
     def send_payload(self, destination: int, payload: bytes) -> None:
         self._check_member(self._node_id)
         self._check_member(destination)
-        if not self.is_isolated:
+        if destination in self._local_nodes:
+            self._deliver_payload(self._node_id, destination, self._clock.time, payload)
+        elif not self.is_isolated:
             arrival_time = self._clock.time + self._one_way_delay_s
             self._deliver_payload(self._node_id, destination, arrival_time, payload)
 
     def receive_payload(self, source: int, payload: bytes) -> None:
-        if not self.is_isolated:
+        if not self.is_isolated or source in self._local_nodes:
             self._node.handle_terrestrial(source, payload)
 
     def request_store(self, transactions: list[Transaction], callback: StoreCallback) -> None:

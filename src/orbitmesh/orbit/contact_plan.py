@@ -25,7 +25,7 @@ CHANGE_MARGIN_S: Final = 1e-7
 
 class ContactPlan:
     def __init__(self, scenario: Scenario) -> None:
-        nodes = NodeDirectory(scenario)
+        self.nodes = nodes = NodeDirectory(scenario)
         self._stations = nodes.stations
         self._satellite_count = len(nodes.satellites)
         self._geometry = create_geometry(scenario)

@@ -52,6 +52,18 @@ class CapacityShortage(Message):
     """A request at the sender waits for capacity."""
 
 
+class LockRequest(Message):
+    """To the station's main process, for the right to admit requests of keys that have max_streams."""
+
+
+class LockGrant(Message):
+    """The receiver admits what it can, and replies with a LockRelease."""
+
+
+class LockRelease(Message):
+    """Follows the sender's KeyUsage to the other processes of its station."""
+
+
 AdmissionMessage = (
     KeyUsage
     | PreemptionRequest
@@ -60,4 +72,7 @@ AdmissionMessage = (
     | SeatRequest
     | LimitedScopes
     | CapacityShortage
+    | LockRequest
+    | LockGrant
+    | LockRelease
 )

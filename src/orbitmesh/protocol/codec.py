@@ -19,6 +19,7 @@ from orbitmesh.protocol.public_prefix_messages import PrefixRefresh
 from orbitmesh.protocol.run_messages import RunMessage
 from orbitmesh.protocol.scheduler_messages import SchedulerMessage
 from orbitmesh.protocol.stream_messages import StreamMessage
+from orbitmesh.protocol.worker_messages import WorkerMessage
 
 _encode: Final = msgspec.msgpack.Encoder().encode
 _decode: Final = msgspec.msgpack.Decoder(
@@ -35,6 +36,7 @@ _decode: Final = msgspec.msgpack.Decoder(
     | RunMessage
     | SchedulerMessage
     | StreamMessage
+    | WorkerMessage
     | Bundle
     | MessageBatch
 ).decode

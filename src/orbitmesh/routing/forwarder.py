@@ -36,7 +36,11 @@ class Forwarder:
         self._is_neighbor_silent = is_neighbor_silent
         self._counters = counters
         self._stations = context.nodes.stations
-        self.routes = RouteTable(environment.node_id, context.contact_plan, context.nodes.dead_satellites)
+        self.routes = RouteTable(
+            context.nodes.get_station(environment.node_id),
+            context.contact_plan,
+            context.nodes.dead_satellites,
+        )
         shell = context.scenario.constellation
         self.max_hop_count: int = 2 * (shell.plane_count + shell.satellites_per_plane) + 16
         self._held_packets: deque[tuple[float, Packet]] = deque()

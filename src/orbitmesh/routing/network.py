@@ -2,7 +2,7 @@
 
 import ctypes
 from array import array
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from math import inf
 from typing import Any, Final, TypeVar
 
@@ -13,6 +13,7 @@ from orbitmesh.protocol.codec import decode_message, encode_message
 from orbitmesh.protocol.context import NodeContext
 from orbitmesh.protocol.environment import Environment
 from orbitmesh.protocol.message import Bundle, LazyMessage, Message, MessageBatch
+from orbitmesh.protocol.worker_messages import ActiveWorkers
 from orbitmesh.routing import route_repair
 from orbitmesh.routing.channel import RoutinePacketSender
 from orbitmesh.routing.counters import RoutingCounters
@@ -40,6 +41,8 @@ class Network:
         self._context = context
         self._costs = context.costs
         self._node_id = environment.node_id
+        self._source_id = context.nodes.get_station(environment.node_id)
+        """The source of this node's packets. Satellites know no subprocess of a station."""
         self._node_count = context.nodes.stores.stop
         self._satellite_count = len(context.nodes.satellites)
         self._counters = RoutingCounters()
@@ -70,6 +73,9 @@ class Network:
         self._batches = GroundBatches(environment, len(context.nodes.stations) - 1)
         self.relay_station: int | None = None
         """While set, this station's messages to satellites go up there. They must have no tensors."""
+        self._active_workers: dict[int, tuple[int, ...]] = {}
+        """By station."""
+        self.subscribe(ActiveWorkers, self._record_active_workers)
         self.subscribe(Bundle, self._unpack_bundle)
         self.subscribe(MessageBatch, self._unpack_batch)
 
@@ -108,12 +114,8 @@ class Network:
             return
         extra_bytes = message.get_extra_bytes(self._costs)
         is_lazy = is_lazy or is_bulk or isinstance(message, LazyMessage)
-        packet = Packet(self._node_id, destination, payload, extra_bytes, is_bulk, is_lazy, is_repeated)
-        link = self._usable_links.get(destination)
-        if link is None or is_bulk:
-            self._forwarder.forward_packet(packet)
-        else:
-            link.channel.send_packet(packet)
+        packet = Packet(self._source_id, destination, payload, extra_bytes, is_bulk, is_lazy, is_repeated)
+        self._send_packet(packet)
 
     def send_at(
         self, neighbor: int, message: Message, extra_bytes: int, ready_time: float, is_lazy: bool = False
@@ -126,10 +128,27 @@ class Network:
         self._usable_links[neighbor].channel.send_packet(packet, ready_time)
 
     def send_to_stations(self, message: Message) -> None:
-        """Send a message from a station to all the others, in their next batches."""
-        for station in self._context.nodes.stations:
-            if station != self._node_id:
-                self.send(station, message, is_lazy=True)
+        """Send a message to all other processes that serve streams, in their next batches."""
+        self.send_to_nodes(self.list_stream_processes(), message)
+
+    def send_to_nodes(self, nodes: Iterable[int], message: Message) -> None:
+        """Send a message to each of the ground nodes except this one, in their next batches."""
+        for node in nodes:
+            if node != self._node_id:
+                self.send(node, message, is_lazy=True)
+
+    def list_stream_processes(self) -> list[int]:
+        """Return the stations, and their workers that are known to run."""
+        workers = [worker for workers in self._active_workers.values() for worker in workers]
+        return [*self._context.nodes.stations, *workers]
+
+    def list_siblings(self) -> list[int]:
+        """Return the other processes of this station that serve streams."""
+        processes = [self._source_id, *self._active_workers.get(self._source_id, ())]
+        return [node for node in processes if node != self._node_id]
+
+    def create_run_id(self) -> int:
+        return self._environment.random.getrandbits(62)
 
     def send_bundle(self, messages: Mapping[int, Message]) -> None:
         """Send messages without tensors to a group of nearby satellites, with one packet for the long route.
@@ -240,13 +259,26 @@ class Network:
         except DECODE_ERRORS:
             self._counters.malformed_frames += 1
             return
-        self._dispatch_message(source, message)
+        self._receive_message(source, message, payload)
 
     def handle_terrestrial(self, source: int, payload: bytes) -> None:
         self.deliver_payload(source, payload)
 
     def handle_link_change(self, neighbor: int, is_up: bool) -> None:
         self._get_link(neighbor).set_up(is_up)
+
+    def _send_packet(self, packet: Packet) -> None:
+        link = self._usable_links.get(packet.destination)
+        if link is None or packet.is_bulk:
+            self._forwarder.forward_packet(packet)
+        else:
+            link.channel.send_packet(packet)
+
+    def _receive_message(self, source: int, message: Message, payload: bytes) -> None:
+        self._dispatch_message(source, message)
+
+    def _record_active_workers(self, station: int, message: ActiveWorkers) -> None:
+        self._active_workers[station] = message.workers
 
     def _relay_packet(self, packet: Packet, frame: bytes, offset: int) -> None:
         now = self._environment.now
@@ -277,6 +309,7 @@ class Network:
         return bytes(self._relay_buffer[:size])
 
     def _unpack_bundle(self, source: int, bundle: Bundle) -> None:
+        source = source if source < self._satellite_count else self._context.nodes.get_station(source)
         for destination, payload in bundle.payloads.items():
             if destination == self._node_id:
                 self.deliver_payload(source, payload)

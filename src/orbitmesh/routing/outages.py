@@ -35,6 +35,7 @@ class OutageNotices:
             # The previous scheduler's clock may have been ahead.
             notice = OutageNotice(max(now, nextafter(self._notice.time, inf)), satellites)
             self._network.send_to_stations(notice)
+            self._network.send_to_nodes(self._context.nodes.schedulers, notice)
             self._handle_notice(self._environment.node_id, notice)
 
     def _handle_notice(self, sender: int, notice: OutageNotice) -> None:

@@ -9,21 +9,43 @@ from orbitmesh.scenario.settings import Scenario
 
 Role = Literal["satellite", "station", "controller", "store"]
 STORE_COUNT = 3
+SATELLITES_PER_WORKER = 1000
+MAX_DEFAULT_WORKER_COUNT = 8
+"""With more workers, the relay in the station's main process is the limit (journal/station-scale.md)."""
+
+
+def get_worker_count(scenario: Scenario) -> int:
+    """Return the most workers of one station. One process can serve the streams of a single cell."""
+    if scenario.service.station_worker_count is not None:
+        return scenario.service.station_worker_count
+    count = round(scenario.constellation.satellite_count / SATELLITES_PER_WORKER)
+    return min(count, MAX_DEFAULT_WORKER_COUNT) if count > 1 else 0
 
 
 class NodeDirectory:
-    """Consecutive id ranges: satellites (by plane, then by slot), then the ground nodes."""
+    """Consecutive id ranges: satellites (by plane, then by slot), then the ground nodes.
+
+    A station's id is that of its main process. Its subprocesses, the workers and the scheduler, have others.
+    """
 
     def __init__(self, scenario: Scenario) -> None:
         self.coordinates = scenario.constellation.list_coordinates()
         """The plane and the slot of each satellite."""
         self.satellites = range(scenario.constellation.satellite_count)
         self.stations = _create_next_range(self.satellites, len(scenario.ground.stations))
-        self.controllers = _create_next_range(self.stations, scenario.service.controller_count)
+        self.worker_count = get_worker_count(scenario)
+        """Per station."""
+        self.workers = _create_next_range(self.stations, len(self.stations) * self.worker_count)
+        self.schedulers = _create_next_range(self.workers, len(self.stations) if self.workers else 0)
+        self.subprocesses = range(self.workers.start, self.schedulers.stop)
+        self.controllers = _create_next_range(self.subprocesses, scenario.service.controller_count)
         self.stores = _create_next_range(self.controllers, STORE_COUNT)
+        station_names = [f"station-{index:02}" for index in range(len(self.stations))]
         self._names = [
             *(f"sat-{plane:02}-{slot:02}" for plane, slot in self.coordinates),
-            *(f"station-{index:02}" for index in range(len(self.stations))),
+            *station_names,
+            *(f"{name}.worker-{index + 1}" for name in station_names for index in range(self.worker_count)),
+            *(f"{name}.scheduler" for name in station_names if self.schedulers),
             *(f"controller-{index}" for index in range(len(self.controllers))),
             *(f"store-{index}" for index in range(len(self.stores))),
         ]
@@ -51,9 +73,30 @@ class NodeDirectory:
     def get_role(self, node: int) -> Role:
         if node in self.satellites:
             return "satellite"
-        if node in self.stations:
+        if node < self.controllers.start:
             return "station"
         return "controller" if node in self.controllers else "store"
+
+    def get_station(self, node: int) -> int:
+        """Return the station of a subprocess, and any other node itself."""
+        if node not in self.subprocesses:
+            return node
+        if node in self.workers:
+            return self.stations[self.workers.index(node) // self.worker_count]
+        return self.stations[self.schedulers.index(node)]
+
+    def list_workers(self, station: int) -> range:
+        start = self.stations.index(station) * self.worker_count
+        return self.workers[start : start + self.worker_count]
+
+    def get_scheduler(self, station: int) -> int:
+        """Return the process in which the station runs schedulers."""
+        return (self.schedulers or self.stations)[self.stations.index(station)]
+
+    def list_subprocesses(self, node: int) -> list[int]:
+        """A node that is no station has none."""
+        has_subprocesses = self.subprocesses and node in self.stations
+        return [*self.list_workers(node), self.get_scheduler(node)] if has_subprocesses else []
 
     def _select_satellites(self, selection: tuple[str, ...] | float) -> frozenset[int]:
         """A share always selects the same satellites of a shell, and a larger one adds to them."""

@@ -215,6 +215,10 @@ class ServiceSettings(Section):
     """In bands, keep each stream's KV rows in a second band too, where it continues if the first is lost."""
     cell_size: PositiveInt = 1100
     """In bands, about this many satellites share a scheduler."""
+    station_worker_count: int | None = Field(default=None, ge=0, le=32)
+    """In bands, the most worker processes of a station. With any, schedulers have processes of their own."""
+    connections_per_process: PositiveInt = 160
+    """A station starts another worker when its processes would have more client connections than this."""
     spare_price: NonNegativeFloat = 1.0
     """In bands, what an idle board is worth to prefill. A lower value lends more of them to slow lanes."""
     stage_count: PositiveInt | None = None

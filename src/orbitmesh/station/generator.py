@@ -19,7 +19,7 @@ from orbitmesh.station.admission.queue import AdmissionQueue
 from orbitmesh.station.backend import GenerationBackend, StationServices, Stoppable
 from orbitmesh.station.bands.generation.backend import BandBackend
 from orbitmesh.station.generation_base import GenerationBase
-from orbitmesh.station.lane_health import LaneHealth
+from orbitmesh.station.lane_health import create_health_check
 from orbitmesh.station.lanes.backend import LaneBackend
 from orbitmesh.station.link_outage import LinkOutage
 from orbitmesh.station.plan_directory import PlanDirectory
@@ -50,13 +50,14 @@ class Generator:
     ) -> None:
         self._environment = environment
         self._network = network
+        self._station = context.nodes.get_station(environment.node_id)
         self._window = CongestionWindow(environment, network)
         self._prefixes = PrefixIndex(environment, context, network)
         self._directory = PlanDirectory(environment, context, network, self, deployment)
         self.models = ModelChooser(
             environment, context, network, self._directory, self._prefixes, self._count_model_streams
         )
-        self._health = LaneHealth(environment, context, network, self._directory)
+        self._find_lane_failure = create_health_check(environment, context, network, self._directory)
         self._outage = LinkOutage(environment, context, network, self._count_offered_load)
         self._services = StationServices(
             environment,
@@ -95,7 +96,11 @@ class Generator:
 
     @property
     def is_drained(self) -> bool:
-        return self._environment.node_id in self._directory.drained_nodes
+        return self._station in self._directory.drained_nodes
+
+    @property
+    def has_prefix_index(self) -> bool:
+        return self._prefixes.is_complete
 
     @property
     def lacks_link(self) -> bool:
@@ -103,7 +108,7 @@ class Generator:
 
     def find_unavailable_reason(self) -> str | None:
         """Return what is missing to generate a token now, here or at another station, or None."""
-        reason = None if self._outage.can_delegate else self._health.find_unavailable_reason()
+        reason = None if self._outage.can_delegate else self._find_lane_failure()
         return f"{reason}, and no other station can generate" if reason and self.lacks_link else reason
 
     def choose_station(
@@ -152,18 +157,23 @@ class Generator:
         lanes = (self._directory.lanes[lane] for lane in self._directory.rollout_phases)
         return epochs.union((plan.lane, plan.epoch) for plan in lanes if self._is_lane_needed(plan))
 
-    def get_status(self) -> dict[str, Any]:
+    def get_counts(self) -> dict[str, Any]:
         return {
             "running_count": sum(not generation.is_stopped for generation in self._running),
             "waiting_count": self._admission.waiting_count,
-            "draining_stream_count": self._count_draining_streams(),
             "kv_usage": self._backend.get_kv_usage() if self._backend else 0.0,
+            **self._counters,
+        }
+
+    def get_status(self) -> dict[str, Any]:
+        return {
+            **self.get_counts(),
+            "draining_stream_count": self._count_draining_streams(),
             "lane_groups": self._backend.get_lane_groups() if self._backend else {},
             "pipelines": self._backend.list_pipelines() if self._backend else [],
             "streams": [*self._stopped_statuses, *self._iterate_running_statuses()],
             "is_delegating": self._outage.can_delegate,
             "is_host_congested": self._window.is_congested,
-            **self._counters,
             **self._directory.get_status(),
         }
 
@@ -186,8 +196,10 @@ class Generator:
         )
 
     def _count_offered_load(self) -> int | None:
-        is_available = self.is_ready and not self.is_drained and not self._health.find_unavailable_reason()
-        return len(self._running) if is_available else None
+        """A main process that relays for workers leaves the offers to them."""
+        is_available = self.is_ready and not self.is_drained and not self._find_lane_failure()
+        is_relay = self._environment.node_id == self._station and self._network.list_siblings()
+        return len(self._running) if is_available and not is_relay else None
 
     def _count_model_streams(self) -> Counter[str]:
         return Counter(item.request.model for item in self._running if not item.is_stopped)

@@ -1,7 +1,7 @@
 """Whether some lane can produce a token for this station now, and what is missing otherwise."""
 
 import math
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from itertools import pairwise
 
 from orbitmesh.model import steps
@@ -11,6 +11,7 @@ from orbitmesh.protocol.control_messages import ReadinessQuery, ReadinessReply
 from orbitmesh.protocol.environment import Environment
 from orbitmesh.protocol.run_messages import TokenReport
 from orbitmesh.routing.network import Network
+from orbitmesh.routing.station_networks import MainProcessNetwork, WorkerNetwork
 from orbitmesh.station.plan_directory import PlanDirectory
 
 ROUND_INTERVAL_S = 1.0
@@ -21,8 +22,21 @@ MAX_REQUESTS_PER_S = 16
 """An idle station renews its evidence less often on a lane with many satellites."""
 RENEWAL_TIMEOUT_S = 4.0
 SEARCH_LANE_COUNT = 4
+NO_PLAN_REASON = "the station has not read a plan from the store"
 
 HostGroups = dict[tuple[int, ...], str]
+
+
+def create_health_check(
+    environment: Environment, context: NodeContext, network: Network, directory: PlanDirectory
+) -> Callable[[], str | None]:
+    """Return a function like LaneHealth.find_unavailable_reason. A worker has its main process's result."""
+    if isinstance(network, WorkerNetwork):
+        return lambda: network.find_unavailable_reason() if directory.lanes else NO_PLAN_REASON
+    find_reason = LaneHealth(environment, context, network, directory).find_unavailable_reason
+    if isinstance(network, MainProcessNetwork):
+        network.find_unavailable_reason = find_reason
+    return find_reason
 
 
 class LaneHealth:
@@ -58,7 +72,7 @@ class LaneHealth:
 
     def find_unavailable_reason(self) -> str | None:
         if not self._directory.lanes:
-            return "the station has not read a plan from the store"
+            return NO_PLAN_REASON
         if not self._network.has_usable_link:
             return "the station has no link to a satellite"
         if self._environment.now < self._renewal_time + RENEWAL_TIMEOUT_S:

@@ -47,6 +47,7 @@ class LinkOutage:
         self._environment = environment
         self._contact_plan = context.contact_plan
         self._network = network
+        self._get_station = context.nodes.get_station
         self._get_running_count = get_running_count
         self.is_active = False
         self._confirmation_time = environment.now
@@ -83,7 +84,7 @@ class LinkOutage:
 
     def get_relay_station(self) -> int:
         """Return a station with a link. Call only if can_delegate."""
-        return min(self._offers, key=self._offers.__getitem__)
+        return self._get_station(min(self._offers, key=self._offers.__getitem__))
 
     def choose_station(self, holder: int | None, excluded_stations: Container[int]) -> int | None:
         """Return the station for a stream whose KV rows the satellite holder has, or None if none offers."""
@@ -98,14 +99,17 @@ class LinkOutage:
             plan, now = self._contact_plan, self._environment.now
             delays = search_tree(plan.graph, plan.get_link_delays(now), np.array([holder]), np.zeros(1))[0]
             for station in costs:
-                routes = (delays.item(key) + delay_s for key, delay_s in plan.get_station_links(station, now))
+                links = plan.get_station_links(self._get_station(station), now)
+                routes = (delays.item(key) + delay_s for key, delay_s in links)
                 costs[station] += min([MAX_ROUTE_DELAY_S, *routes])
         station = min(costs, key=costs.__getitem__)
         self._assigned_counts[station] += 1
         return station
 
     def _send_offer(self, station: int, _query: GenerationOfferQuery) -> None:
-        if not self.is_active and (running_count := self._get_running_count()) is not None:
+        if self.is_active or self._get_station(station) == self._get_station(self._environment.node_id):
+            return
+        if (running_count := self._get_running_count()) is not None:
             self._network.send(station, GenerationOffer(running_count))
 
     def _record_offer(self, station: int, offer: GenerationOffer) -> None:

@@ -6,7 +6,7 @@ from orbitmesh.model.checkpoint.loading import Checkpoint
 from orbitmesh.protocol.accounts import AccountTable
 from orbitmesh.protocol.context import NodeContext
 from orbitmesh.protocol.environment import Environment
-from orbitmesh.routing.network import Network
+from orbitmesh.routing.station_networks import create_network
 from orbitmesh.station.generator import Generator
 from orbitmesh.station.public_prefixes import PublicPrefixes
 from orbitmesh.station.streams import StreamManager
@@ -14,13 +14,15 @@ from orbitmesh.station.wall_clocks import WallClocks
 
 
 class Station:
+    """A station's main process, or one of its workers. Other processes treat each as a station."""
+
     def __init__(
         self, environment: Environment, context: NodeContext, checkpoint: Checkpoint, deployment: str
     ) -> None:
         self.context = context
         self.tokenizer = checkpoint.tokenizer
         self.accounts = AccountTable()
-        self.network = network = Network(environment, context)
+        self.network = network = create_network(environment, context)
         self.handle_frame = network.handle_frame
         self.handle_terrestrial = network.handle_terrestrial
         self.handle_link_change = network.handle_link_change
@@ -28,7 +30,8 @@ class Station:
         self._generator = Generator(environment, context, network, self.accounts, deployment)
         self.models = self._generator.models
         self.changed_recorders = self._generator.changed_recorders
-        self.clocks = WallClocks(environment, network, context.scenario)
+        self.is_worker = environment.node_id in context.nodes.workers
+        self.clocks = WallClocks(environment, network, context.scenario, saves_history=not self.is_worker)
         self.public_prefixes = PublicPrefixes(environment, context, network, self._generator)
         self.streams = StreamManager(
             environment,
@@ -39,7 +42,12 @@ class Station:
             self.clocks,
             network,
             self.public_prefixes.count_public_rows,
+            maintains_store=not self.is_worker,
         )
+
+    @property
+    def has_prefix_index(self) -> bool:
+        return self._generator.has_prefix_index
 
     def can_serve(self) -> bool:
         return self.find_unavailable_reason() is None
@@ -51,6 +59,10 @@ class Station:
         if not self.streams.is_store_reachable:
             return self.environment.store_refusal or "the store does not confirm writes"
         return self._generator.find_unavailable_reason()
+
+    def get_counts(self) -> dict[str, Any]:
+        """Return the part of get_status that lists no streams."""
+        return self._generator.get_counts() | self.streams.get_status()
 
     def get_status(self) -> dict[str, Any]:
         status = {**self.network.get_status(), **self._generator.get_status(), **self.streams.get_status()}

@@ -53,9 +53,10 @@ class PlanDirectory:
         environment: Environment,
         context: NodeContext,
         network: Network,
-        usage: EpochUsage,
+        usage: EpochUsage | None,
         deployment: str,
     ) -> None:
+        """usage is None in a process without streams, which does not report to the controllers."""
         self._deployment = deployment
         self._environment = environment
         self._nodes = context.nodes
@@ -124,6 +125,8 @@ class PlanDirectory:
     def _poll_store(self) -> None:
         self._environment.call_at(self._environment.now + POLL_INTERVAL_S, self._poll_store)
         self.refresh()
+        if self._usage is None:
+            return
         report = StationReport(
             revision=self._applied_revision,
             epochs_in_use=frozenset(self._usage.get_epochs_in_use()),
@@ -169,7 +172,8 @@ class PlanDirectory:
                 self._are_model_entries_stale = True  # This station may have missed earlier records.
             if records or (self._drains, self.rollout, self.fleet) != previous:
                 self._update_lane_states()
-            if is_first_read and any(plan.epoch > FIRST_EPOCH for plan in self.lanes.values()):
+            has_later_epoch = is_first_read and any(plan.epoch > FIRST_EPOCH for plan in self.lanes.values())
+            if has_later_epoch and self._environment.node_id in self._nodes.stations:
                 self._gateway.announce_plans()
             self._read_changed_lanes(self._keys, self._keys.decode_revisions(values))
 

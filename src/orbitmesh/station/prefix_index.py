@@ -99,6 +99,11 @@ class PrefixIndex:
             environment, network, context.nodes.stations, self._lifetime_s, self._add_page
         )
 
+    @property
+    def is_complete(self) -> bool:
+        """Whether the entries from before this process's start have been read."""
+        return self._reader.is_complete
+
     def announce_location(self, location: StreamLocation) -> None:
         self._record_location(self._environment.node_id, location)
         self._network.send_to_stations(location)

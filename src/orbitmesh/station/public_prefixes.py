@@ -181,7 +181,9 @@ class PublicPrefixes:
         return refresh
 
     def _get_due_time(self, prefix_id: str, delay_s: float) -> float:
-        """The ranks depend on the prefix, which spreads the prefixes over the stations."""
+        """The ranks depend on the prefix, which spreads the prefixes over the stations. Workers have none."""
+        if self._environment.node_id in self._context.nodes.workers:
+            return math.inf
         rank = (self._environment.node_id + zlib.crc32(prefix_id.encode())) % len(
             self._context.nodes.stations
         )

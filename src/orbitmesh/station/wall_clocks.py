@@ -48,7 +48,10 @@ _logger = logging.getLogger(__name__)
 
 
 class WallClocks:
-    def __init__(self, environment: Environment, network: Network, scenario: Scenario) -> None:
+    def __init__(
+        self, environment: Environment, network: Network, scenario: Scenario, saves_history: bool = True
+    ) -> None:
+        """A worker only reads the history, which its main process saves on their disk."""
         self._environment = environment
         self._network = network
         self._time_scale = scenario.emulation.time_scale
@@ -63,7 +66,8 @@ class WallClocks:
         """By the wall time of its start, the monotonic time of a downtime's end."""
         network.subscribe(ClockReading, self._record_reading)
         environment.call_at(environment.now, self._send_reading)
-        environment.call_at(environment.now, self._save_history)
+        if saves_history:
+            environment.call_at(environment.now, self._save_history)
 
     def list_wall_times(self) -> list[float]:
         """Return the last reading of each station that was heard recently, and the time by each offset.

@@ -11,8 +11,6 @@ from orbitmesh.api.batch.endpoints import BatchEndpoints
 from orbitmesh.api.batch.runner import BatchRunner
 from orbitmesh.api.endpoints import Endpoints
 from orbitmesh.api.errors import ApiError
-from orbitmesh.api.http.connection import EnterNode
-from orbitmesh.api.http.fair_sharing import LoopScheduler
 from orbitmesh.api.http.request_limiter import RequestLimiter
 from orbitmesh.api.station_interface import StationInterface
 from orbitmesh.protocol.checksums import DamagedValueError
@@ -20,14 +18,9 @@ from orbitmesh.protocol.http_codes import RESULT_EVENTS_HEADER
 
 
 def create_app(
-    station: StationInterface,
-    scheduler: LoopScheduler,
-    enter_node: EnterNode,
-    time_scale: float,
-    allowed_origins: Sequence[str],
+    station: StationInterface, endpoints: Endpoints, allowed_origins: Sequence[str]
 ) -> tuple[FastAPI, BatchRunner]:
     """Create the API of a station that runs on the same event loop, and the runner of its batches."""
-    endpoints = Endpoints(station, scheduler, enter_node, time_scale)
     app = FastAPI(openapi_url=None, redirect_slashes=False)
     for path in ("/v1/chat/completions", "/v1/completions"):
         app.post(path)(endpoints.create_completion)

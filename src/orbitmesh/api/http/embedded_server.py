@@ -5,10 +5,13 @@ import contextlib
 import logging
 import socket
 from collections.abc import Iterator
+from functools import partial
 from typing import Any
 
 import uvicorn
 from starlette.types import ASGIApp
+
+from orbitmesh.api.http.socket_sharing import SocketSharing
 
 MAX_ACCEPT_COUNT = 4
 """Per iteration of the event loop. The other connections wait in the kernel's backlog."""
@@ -36,7 +39,13 @@ def _should_log_record(record: logging.LogRecord) -> bool:
     return not (task and task.cancelling())
 
 
-async def serve_app(app: ASGIApp, listening_socket: socket.socket, http: Any = "h11", **options: Any) -> None:
+async def serve_app(
+    app: ASGIApp,
+    listening_socket: socket.socket | None,
+    http: Any = "h11",
+    sharing: SocketSharing | None = None,
+    **options: Any,
+) -> None:
     """Serve until canceled. http and options are arguments of uvicorn.Config.
 
     The parser is h11, because httptools drops the body of a request that offers an upgrade to HTTP/2.
@@ -54,4 +63,9 @@ async def serve_app(app: ASGIApp, listening_socket: socket.socket, http: Any = "
         proxy_headers=False,
         **options,
     )
-    await EmbeddedServer(config).serve([listening_socket])
+    server = EmbeddedServer(config)
+    coroutines = [server.serve([listening_socket] if listening_socket else [])]
+    if sharing:
+        create_protocol = partial(http, config=config, server_state=server.server_state, app_state={})
+        coroutines.append(sharing.share_sockets(create_protocol))
+    await asyncio.gather(*coroutines)

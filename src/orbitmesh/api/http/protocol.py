@@ -18,6 +18,7 @@ from uvicorn.protocols.http.h11_impl import H11Protocol, RequestResponseCycle
 from orbitmesh.api import limits
 from orbitmesh.api.http.authentication import Authenticator
 from orbitmesh.api.http.fair_sharing import LoopScheduler
+from orbitmesh.api.http.socket_sharing import SocketSharing
 
 NEW_CLIENT = "new"
 """The client of a socket before its first request."""
@@ -35,7 +36,8 @@ class SocketTable:
     A socket is idle unless it carries a request that counts toward its client's share.
     """
 
-    def __init__(self) -> None:
+    def __init__(self, sharing: SocketSharing) -> None:
+        self.sharing = sharing
         self._idle_sockets: defaultdict[str, OrderedDict[asyncio.Transport, None]] = defaultdict(OrderedDict)
         self._clients: dict[asyncio.Transport, str] = {}
 
@@ -46,16 +48,22 @@ class SocketTable:
             evicted = next(iter(idle_sockets))
             self.remove_socket(evicted)
             evicted.abort()
+        self.sharing.record_socket_count(len(self._clients))
 
     def update_socket(self, transport: asyncio.Transport, client: str, is_idle: bool) -> None:
-        self.remove_socket(transport)
+        self._remove_idle_socket(transport)
         self._clients[transport] = client
         if is_idle:
             self._idle_sockets[client][transport] = None
 
     def remove_socket(self, transport: asyncio.Transport) -> None:
+        self._remove_idle_socket(transport)
+        self._clients.pop(transport, None)
+        self.sharing.record_socket_count(len(self._clients))
+
+    def _remove_idle_socket(self, transport: asyncio.Transport) -> None:
         if transport in self._clients:
-            self._idle_sockets[self._clients.pop(transport)].pop(transport, None)
+            self._idle_sockets[self._clients[transport]].pop(transport, None)
 
 
 class LimitedHttpProtocol(H11Protocol, asyncio.BufferedProtocol):
@@ -80,6 +88,9 @@ class LimitedHttpProtocol(H11Protocol, asyncio.BufferedProtocol):
 
     def connection_made(self, transport: asyncio.Transport) -> None:  # type: ignore[override]
         super().connection_made(transport)
+        if self._sockets.sharing.pass_socket(transport.get_extra_info("socket").fileno()):
+            transport.abort()  # This closes only this process's descriptor, from which nothing was read.
+            return
         # asyncio sets this itself only if the listening socket was created with an explicit protocol.
         transport.get_extra_info("socket").setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         self._set_read_timeout(limits.REQUEST_TIMEOUT_S)
@@ -219,6 +230,8 @@ class LimitedHttpProtocol(H11Protocol, asyncio.BufferedProtocol):
         scope["path"] = scope["path"].rstrip("/") or "/"
         if b"transfer-encoding" in headers and b"content-length" in headers:
             cycle.keep_alive = False  # A proxy may disagree about the end of the body (section 6.1).
+        if not self._sockets.sharing.keeps_sockets:
+            cycle.keep_alive = False  # The client's next socket then goes to another process.
         self._is_chunked = scope["http_version"] >= "1.1"
         if not self._is_chunked:
             set_reset_on_close(self.transport, True)

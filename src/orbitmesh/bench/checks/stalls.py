@@ -49,9 +49,14 @@ def _is_unexplained_loss(history: History, connection: ConnectionRecord) -> bool
 def _has_station_fault(
     history: History, connection: ConnectionRecord, actions: tuple[str, ...], start_s: float, end_s: float
 ) -> bool:
-    """Return whether one of actions was in effect at the connection's station between start_s and end_s."""
+    """Return whether one of actions was in effect at the connection's station between start_s and end_s.
+
+    That includes a fault of one of its workers, because a client cannot see which process it has.
+    """
     nodes = NodeDirectory(history.scenario)
-    name = nodes.get_name(nodes.stations[connection.station])
+    station = nodes.stations[connection.station]
+    names = set(map(nodes.get_name, (station, *nodes.list_workers(station))))
     return any(
-        fault["action"] in actions and name in fault["nodes"] for fault in history.list_faults(start_s, end_s)
+        fault["action"] in actions and not names.isdisjoint(fault["nodes"])
+        for fault in history.list_faults(start_s, end_s)
     )

@@ -12,6 +12,7 @@ from orbitmesh.protocol.http_codes import STATUS_BY_CODE, get_retry_delay
 from orbitmesh.protocol.streams import FinishReason, StreamError, StreamListener, StreamRequest, Token
 from orbitmesh.runtime.simulator.simulation import Simulation
 from orbitmesh.station.node import Station
+from orbitmesh.station.process_choice import ProcessLoads
 
 Opener = Callable[[Station, StreamListener, float], Cancellable | None]
 """The third argument is the time that the request has waited for a paused station."""
@@ -117,7 +118,9 @@ class SimulatedTransport:
         self._stations = simulation.context.nodes.stations
         self.station_count = len(self._stations)
         self.station_hosts: Sequence[str] = [""] * self.station_count
-        self._connections: dict[int, dict[SimulatedConnection, None]] = {node: {} for node in self._stations}
+        self._connections: dict[int, dict[SimulatedConnection, None]] = {
+            node: {} for node in (*self._stations, *simulation.context.nodes.workers)
+        }
         simulation.subscribe_node_exits(self._reset_connections)
 
     def get_time(self) -> float:
@@ -162,10 +165,25 @@ class SimulatedTransport:
         )
 
     def _open_connection(self, station: int, listener: ConnectionListener, opener: Opener) -> Cancellable:
-        node_id = self._stations[station]
+        node_id = self._choose_process(self._stations[station])
         connection = SimulatedConnection(self._simulation, node_id, listener, self._connections[node_id])
         connection.connect(opener)
         return connection
+
+    def _choose_process(self, station: int) -> int:
+        simulation = self._simulation
+        workers = simulation.list_available_workers(station)
+        counts = {node: len(self._connections[node]) for node in (station, *workers)}
+        loads = ProcessLoads(station, counts, simulation.context.scenario.service.connections_per_process)
+        for worker in loads.needed_workers:
+            simulation.start_worker(worker)
+        return loads.choose_process(
+            [
+                worker
+                for worker in loads.needed_workers
+                if cast(Station, simulation.get_node(worker)).can_serve()
+            ]
+        )
 
     def _reset_connections(self, node_id: int) -> None:
         for connection in self._connections.get(node_id, ()):

@@ -5,6 +5,7 @@ from dataclasses import dataclass, replace
 from orbitmesh.controller.bootstrap import create_bootstrap_transactions, get_deployment_keys
 from orbitmesh.controller.node import Controller
 from orbitmesh.emulation.failure_draw import FailureDraw
+from orbitmesh.errors import UsageError
 from orbitmesh.model.checkpoint.identity import FIRST_MODEL
 from orbitmesh.model.checkpoint.library import ModelLibrary, check_compatibility
 from orbitmesh.model.checkpoint.loading import Checkpoint
@@ -33,6 +34,7 @@ from orbitmesh.scenario.nodes import NodeDirectory
 from orbitmesh.scenario.settings import Scenario
 from orbitmesh.station.bands.prefill.layout_search import compile_layout_search
 from orbitmesh.station.bands.scheduler.band_lanes import compile_searches
+from orbitmesh.station.bands.scheduler.node import SchedulerNode
 from orbitmesh.station.node import Station
 
 
@@ -49,6 +51,8 @@ class Deployment:
         role = self.context.nodes.get_role(environment.node_id)
         if role == "satellite":
             return (BandSatellite if self.context.group_model else Satellite)(environment, self.context)
+        if environment.node_id in self.context.nodes.schedulers:
+            return SchedulerNode(environment, self.context, self.get_id())
         if role == "station":
             return Station(environment, self.context, self.checkpoint, self.get_id())
         return Controller(environment, self.context, self.placement, self.initial_plan)
@@ -115,7 +119,20 @@ def create_deployment(
     initial_plan = create_plan(placement, node_scenario, context.contact_plan, context.costs, activations)
     if initial_plan[0].decode_mode == "band":
         context = _prepare_bands(context, initial_plan, _derive_band_blocks(checkpoint))
+    elif context.nodes.workers:
+        scenario, node_scenario = _remove_workers(scenario), _remove_workers(node_scenario)
+        context = replace(context, scenario=node_scenario, nodes=NodeDirectory(node_scenario))
     return Deployment(scenario, checkpoint, placement, context, initial_plan, failure_draw)
+
+
+def _remove_workers(scenario: Scenario) -> Scenario:
+    """On fixed lanes a station has one process. Raises UsageError if scenario asks for more."""
+    if count := scenario.service.station_worker_count:
+        raise UsageError(
+            f'service.station_worker_count = {count} needs bands; remove it, or set service.layout = "bands"'
+        )
+    service = scenario.service.model_copy(update={"station_worker_count": 0})
+    return scenario.model_copy(update={"service": service})
 
 
 def _derive_band_blocks(checkpoint: Checkpoint) -> FloatArray:

@@ -22,7 +22,8 @@ FLEET_COUNTERS = ("migrated_bytes", "sent_frames", "retransmitted_frames", "drop
 
 
 class NodeStatus(msgspec.Struct, frozen=True):
-    state: NodeState | Literal["starting", "unresponsive", "unreachable"]
+    state: NodeState | Literal["starting", "idle", "unresponsive", "unreachable"]
+    """Only a worker that its station does not need is idle."""
     pid: int | None = None
     incarnation: int = 0
     """Differs after each restart."""
@@ -61,6 +62,7 @@ class StatusBuilder:
 
         A summary omits the satellites that run normally and the links that are up.
         """
+        statuses = {node: item for node, item in statuses.items() if node not in self._nodes.subprocesses}
         for node, status in statuses.items():
             self.record_counters(node, status)
         phases = self._find_satellite_phases(statuses)

@@ -98,6 +98,7 @@ def assign_nodes(scenario: Scenario, plan: Plan, hosts: tuple[Host, ...], store:
     ):
         if group:
             node_hosts.update(zip(group, cycle(list_role_hosts(host_order, nodes.get_role(group[0])))))
+    node_hosts.update((node, node_hosts[nodes.get_station(node)]) for node in nodes.subprocesses)
     return node_hosts
 
 

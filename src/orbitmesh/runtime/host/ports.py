@@ -35,6 +35,7 @@ class HostPorts:
         self, nodes: NodeDirectory, layout: Layout, options: LaunchOptions, state: StateDirectory
     ) -> None:
         node_descriptor_count = len(layout.local_nodes) * (DESCRIPTORS_PER_INBOX + bool(layout.cluster_key))
+        node_descriptor_count += 2 * len(layout.local_nodes.intersection(nodes.workers))  # SocketChannel.
         raise_descriptor_limit(node_descriptor_count + len(nodes.stations) + SPARE_DESCRIPTOR_COUNT)
         self._nodes = nodes
         self._layout = layout

@@ -4,6 +4,7 @@ import asyncio
 import mmap
 import os
 from collections import deque
+from collections.abc import Sequence
 from weakref import WeakKeyDictionary
 
 import msgspec
@@ -25,16 +26,17 @@ class PublishedTimeline(msgspec.Struct, frozen=True):
 
 
 class SharedTimelines:
-    """One ring buffer per station."""
+    """One ring buffer for each of a host's processes that serve streams."""
 
-    def __init__(self, stations: range) -> None:
-        slot_count = len(stations) * TIMELINES_PER_STATION
+    def __init__(self, stations: Sequence[int]) -> None:
+        ring_count = max(len(stations), 1)  # A mapping cannot be empty.
+        slot_count = ring_count * TIMELINES_PER_STATION
         self._stations = stations
         self._slots = SharedSlots(slot_count, PublishedTimeline, TIMELINE_SLOT_BYTES)
         self._stream_ids = np.frombuffer(
             mmap.mmap(-1, slot_count * STREAM_ID_DTYPE.itemsize), STREAM_ID_DTYPE
         )
-        self._next_numbers = memoryview(mmap.mmap(-1, len(stations) * 8)).cast("q")
+        self._next_numbers = memoryview(mmap.mmap(-1, ring_count * 8)).cast("q")
         self._numbers: WeakKeyDictionary[TimelineRecorder, int] = WeakKeyDictionary()
 
     async def publish_changes(self, changed_recorders: deque[TimelineRecorder]) -> None:

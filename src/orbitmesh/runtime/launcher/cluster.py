@@ -72,7 +72,7 @@ class Cluster:
         return max(self.clock.get_time(), self.deployment.scenario.emulation.start_time_s)
 
     def sample_counters(self) -> None:
-        self.local_host.sample_cpu_time()
+        self.local_host.sample_counters()
         self._lateness.update_host(self._launch_id, self._programs.shared.get_lateness_histogram())
         self._lateness.add_sample(self.get_time())
 

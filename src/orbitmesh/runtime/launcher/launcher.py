@@ -31,6 +31,7 @@ from orbitmesh.runtime.host.ports import HostPorts
 from orbitmesh.runtime.host.shared_memory import SharedMemory, create_shared_cache
 from orbitmesh.runtime.host.shared_timelines import SharedTimelines
 from orbitmesh.runtime.host.state_directory import StateDirectory
+from orbitmesh.runtime.host.station_processes import StationProcesses
 from orbitmesh.runtime.launcher.admin.drains import Drains
 from orbitmesh.runtime.launcher.admin.fleet import FleetChanges
 from orbitmesh.runtime.launcher.admin.server import serve_admin_api
@@ -74,7 +75,7 @@ def run_launcher(scenario: Scenario, options: LaunchOptions) -> None:
     if has_foreign_rollout := state.manifest.rollout_deployment not in ("", deployment.get_id()):
         state.manifest.preloaded_digest = INCOMPLETE_PRELOAD
     nodes = deployment.context.nodes
-    layout = create_layout(scenario, deployment.initial_plan, options, store)
+    layout = create_layout(deployment.scenario, deployment.initial_plan, options, store)
     host_indexes = tuple(layout.hosts.index(layout.node_hosts[key]) for key in nodes.satellites)
     station_hosts = {key: layout.hosts.index(layout.node_hosts[key]) for key in nodes.stations}
     context = replace(deployment.context, host_indexes=host_indexes, station_host_indexes=station_hosts)
@@ -92,9 +93,19 @@ def run_launcher(scenario: Scenario, options: LaunchOptions) -> None:
     deployment.context.contact_plan.lasting_delays.share_with_children()
     keys = HostKeys(options, layout.cluster_key, shared.accounts)
     disk_errors = DiskErrors(options.state_directory)
-    timelines = SharedTimelines(nodes.stations)
+    timelines = SharedTimelines(sorted(layout.local_nodes.intersection([*nodes.stations, *nodes.workers])))
+    stations = StationProcesses(nodes, layout.local_nodes)
     programs = NodePrograms(
-        deployment, options, ports, state, shared, host_store, disk_errors, timelines, has_foreign_rollout
+        deployment,
+        options,
+        ports,
+        state,
+        shared,
+        host_store,
+        disk_errors,
+        timelines,
+        stations,
+        has_foreign_rollout,
     )
     if not IS_COMPILED:
         logger.warning("running from source, which uses more CPU; install with a C compiler to avoid that")
@@ -288,9 +299,9 @@ class Launcher:
             )
         urls = dict(zip(stations, cluster.get_station_urls(), strict=False))
         url = urls[min(urls, key=uncovered.__contains__)]
+        node_count = len(self._layout.node_hosts) - len(cluster.deployment.context.nodes.subprocesses)
         print(
-            f"ready: {len(self._layout.node_hosts)} nodes, API at {url}/v1, "
-            f"dashboard at http://{address}:{port}/",
+            f"ready: {node_count} nodes, API at {url}/v1, dashboard at http://{address}:{port}/",
             flush=True,
         )
 
@@ -341,7 +352,7 @@ class Launcher:
         uncovered = self._find_uncovered_stations()
         if uncovered.issuperset(self._cluster.deployment.context.nodes.stations):
             uncovered.clear()
-        omitted = uncovered | self._drained_nodes
+        omitted = uncovered.union(self._drained_nodes, self._cluster.deployment.context.nodes.workers)
         return {
             node: status
             for node, status in self._cluster.get_node_statuses().items()

@@ -17,6 +17,7 @@ from orbitmesh.emulation.faults import (
     NodeState,
     list_affected_nodes,
 )
+from orbitmesh.runtime.common.station_status import StationStatuses
 from orbitmesh.runtime.common.status import NodeStatus
 from orbitmesh.runtime.host.forking import fork_process
 from orbitmesh.runtime.launcher.cpu_meter import CpuMeter, CpuUsage
@@ -44,7 +45,7 @@ class HostReport(msgspec.Struct, frozen=True):
 class LocalHost:
     def __init__(self, programs: NodePrograms) -> None:
         """Fork the supervisor. The calling process must not have started a thread or an event loop."""
-        self.faults = ActiveFaults(programs.deployment.context.nodes.dead_satellites)
+        self.faults = ActiveFaults(programs.deployment.context.nodes)
         self.recent_faults: dict[str, FaultRecord] = {}
         self.cleared_fault_ids: OrderedDict[str, None] = OrderedDict()
         """The latest ones, so that a host that was unreachable does not bring a cleared fault back."""
@@ -61,6 +62,7 @@ class LocalHost:
         self._local_nodes = programs.ports.local_nodes
         self._stores = programs.deployment.context.nodes.stores
         self._cpu_meter = CpuMeter()
+        self._station_statuses = StationStatuses(programs.deployment.context.nodes)
         self._connection, supervisor_connection = socket.socketpair(type=socket.SOCK_SEQPACKET)
 
         def run_supervisor() -> None:
@@ -186,19 +188,26 @@ class LocalHost:
 
     def get_report(self) -> HostReport:
         return HostReport(
-            statuses={node: self.get_node_status(node) for node in self._local_nodes},
+            statuses=self._get_statuses(self._local_nodes),
             station_urls=self.get_station_urls(),
             lateness_counts=self._shared.get_lateness_histogram().tolist(),
             cpu_usage=self._cpu_meter.usage,
             model_error=self.model_error,
         )
 
-    def sample_cpu_time(self) -> None:
+    def sample_counters(self) -> None:
+        """Read those that the exit of a process would lose."""
         self._cpu_meter.sample_processes(self._get_roles_by_pid())
+        nodes = self._programs.deployment.context.nodes
+        if nodes.workers:
+            self._get_statuses(self._local_nodes.intersection([*nodes.stations, *nodes.subprocesses]))
 
     def measure_memory(self) -> int:
         """Return the proportional set size of all local processes in bytes."""
         return estimate_memory(self._get_roles_by_pid())
+
+    def _get_statuses(self, nodes: frozenset[int]) -> dict[int, NodeStatus]:
+        return self._station_statuses.merge_statuses({node: self.get_node_status(node) for node in nodes})
 
     def _get_silence_duration(self, node: int, status: NodeStatus) -> float:
         """A store publishes only one status. A hung embedded store appears in store_error instead."""

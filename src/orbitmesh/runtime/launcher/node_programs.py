@@ -4,12 +4,11 @@ import asyncio
 import os
 import socket
 import time
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from contextlib import closing
 from dataclasses import dataclass, replace
 from functools import partial
 
-from orbitmesh.api.http.server import serve_api
 from orbitmesh.emulation.node_report import NodeReport
 from orbitmesh.model.checkpoint.loading import LARGE_MODEL_BYTES
 from orbitmesh.protocol.version import PROTOCOL_VERSION
@@ -28,6 +27,7 @@ from orbitmesh.runtime.host.ports import HostPorts
 from orbitmesh.runtime.host.shared_memory import SharedMemory
 from orbitmesh.runtime.host.shared_timelines import SharedTimelines
 from orbitmesh.runtime.host.state_directory import StateDirectory
+from orbitmesh.runtime.host.station_processes import StationProcesses
 from orbitmesh.runtime.launcher.store.host_store import HostStore
 from orbitmesh.runtime.transport.datagrams import DatagramEndpoint
 from orbitmesh.station.node import Station
@@ -48,6 +48,7 @@ class NodePrograms:
     store: HostStore
     disk_errors: DiskErrors
     timelines: SharedTimelines
+    stations: StationProcesses
     has_foreign_rollout: bool
     """Whether the disks may hold the blocks of another deployment's rollout."""
 
@@ -64,6 +65,9 @@ class NodePrograms:
         if node in nodes.stores:
             self._retry_call(node, lambda: self._run_store(node))
             return
+        if node in nodes.workers:
+            self.shared.statuses.write_value(node, NodeStatus("idle", os.getpid()))
+            self.stations.wait_until_needed(node)
         udp_socket = self.ports.udp_sockets.get(node)
         # Nodes of another protocol version then discard these datagrams, and never decode them.
         key = self.store.derive_key(f"datagrams of version {PROTOCOL_VERSION}")
@@ -95,8 +99,10 @@ class NodePrograms:
         self.shared.statuses.write_value(node, NodeStatus("starting", os.getpid(), report=report))
 
     def _create_disk(self, node: int) -> DirectoryDisk:
-        directory = self.state.get_node_directory(self.get_name(node))
+        """A subprocess reads its station's files. Its own directory has only its store witness."""
         context = self.deployment.context
+        self.state.get_node_directory(self.get_name(node)).mkdir(parents=True, exist_ok=True)
+        directory = self.state.get_node_directory(self.get_name(context.nodes.get_station(node)))
         # Each satellite of a band holds half of the model.
         if context.catalog.weights.nbytes < LARGE_MODEL_BYTES and context.group_model is None:
             return DirectoryDisk(directory)
@@ -110,23 +116,18 @@ class NodePrograms:
     async def _run_ground_node(self, node: int, endpoint: DatagramEndpoint, disk: DirectoryDisk) -> None:
         client = self._retry_call(node, lambda: self.store.create_client(node))
         driver = GroundDriver(node, self.deployment, self.shared, endpoint, disk, client)
+        tasks: list[Awaitable[None]] = [driver.failure]
         if isinstance(station := driver.environment.node, Station):
             station.accounts.accounts = self.shared.accounts.read_value(0)
-            server = serve_api(
-                station,
-                self._create_server_socket(node),
-                driver.enter_node,
-                self.shared.clock.time_scale,
-                self.options.allowed_origins,
-            )
-            await asyncio.gather(
-                driver.failure,
-                server,
+            server_socket = None if station.is_worker else self._create_server_socket(node)
+            origins = self.options.allowed_origins
+            tasks += [
+                self.stations.serve_clients(station, server_socket, driver.enter_node, origins),
                 pace_collections(),
                 self.timelines.publish_changes(station.changed_recorders),
                 follow_accounts(self.shared.accounts, station.accounts),
-            )
-        await driver.failure
+            ]
+        await next(asyncio.as_completed(tasks))
 
     def _run_store(self, node: int) -> None:
         status = NodeStatus("running", os.getpid(), time.time_ns(), is_ready=True)

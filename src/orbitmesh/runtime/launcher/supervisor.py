@@ -75,10 +75,7 @@ class Supervisor:
         self._commands[node] = command
         self._restart_times.pop(node, None)
         if command.state == "killed":
-            if pid := self._pids[node]:
-                os.kill(pid, signal.SIGKILL)
-                os.waitpid(pid, 0)
-                self._remove_process(pid)
+            self._kill_node(node)
             if command.should_wipe:
                 self._programs.wipe_disk(node)
             return
@@ -91,13 +88,25 @@ class Supervisor:
         while self._nodes_by_pid and (result := os.waitpid(-1, os.WNOHANG))[0]:
             node = self._remove_process(result[0])
             exit_code = os.waitstatus_to_exitcode(result[1])
-            logger.error(
-                "%s exited with status %d and will restart", self._programs.get_name(node), exit_code
-            )
-            self._restart_times[node] = time.monotonic() + RESTART_DELAY_S
+            nodes = self._programs.deployment.context.nodes
+            if exit_code == 0 and node in nodes.workers:
+                self._restart_times[node] = time.monotonic()  # It was unused, and becomes idle.
+                continue
+            logger.error("%s exited with status %d and will restart", nodes.get_name(node), exit_code)
+            # A station is lost as a whole with its main process, which has its links and its port.
+            for each in (node, *nodes.list_subprocesses(node)):
+                self._kill_node(each)
+                if each in self._commands:
+                    self._restart_times[each] = time.monotonic() + RESTART_DELAY_S
         for node, restart_time in list(self._restart_times.items()):
             if time.monotonic() >= restart_time:
                 self._apply_command(NodeCommand(node, self._commands[node].state))
+
+    def _kill_node(self, node: int) -> None:
+        if pid := self._pids[node]:
+            os.kill(pid, signal.SIGKILL)
+            os.waitpid(pid, 0)
+            self._remove_process(pid)
 
     def _remove_process(self, pid: int) -> int:
         node = self._nodes_by_pid.pop(pid)

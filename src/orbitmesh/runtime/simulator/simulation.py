@@ -26,6 +26,7 @@ from orbitmesh.runtime.common.deployment import Deployment, create_deployment
 from orbitmesh.runtime.common.disks import MemoryDisk
 from orbitmesh.runtime.common.plan_history import PlanHistory
 from orbitmesh.runtime.common.rollouts import create_rollout_transaction, start_rollout, stop_rollout
+from orbitmesh.runtime.common.station_status import StationStatuses
 from orbitmesh.runtime.common.status import NodeStatus, StatusBuilder
 from orbitmesh.runtime.simulator.event_loop import EventLoop, PassBorrower
 from orbitmesh.runtime.simulator.impairments import Impairments
@@ -77,7 +78,9 @@ class Simulation:
         self.store.execute(self._deployment.create_bootstrap_transactions())
 
         self._check_pieces, self._take_loans = check_pieces, take_loans
-        self._faults = ActiveFaults(self.context.nodes.dead_satellites)
+        self._faults = ActiveFaults(self.context.nodes)
+        self._idle_workers = set(self.context.nodes.workers)
+        self._station_statuses = StationStatuses(self.context.nodes)
         self._fault_count = 0
         self._plans = PlanHistory(self._deployment)
         self._status_builder = StatusBuilder(self._deployment, self._faults, self._plans)
@@ -96,7 +99,7 @@ class Simulation:
         for satellite in self.context.nodes.satellites:
             self._deployment.preload_satellite(satellite, self.disks[satellite])
         for node in node_ids:
-            if self._faults.get_node_state(node) == "running":
+            if self._faults.get_node_state(node) == "running" and node not in self._idle_workers:
                 self._start_node(node)
 
     @property
@@ -132,6 +135,17 @@ class Simulation:
             else:
                 environment.add_timer(self.now, function, arguments)
 
+    def list_available_workers(self, station: int) -> list[int]:
+        """Return the workers that no fault has killed or paused."""
+        workers = self.context.nodes.list_workers(station)
+        return [worker for worker in workers if self._faults.get_node_state(worker) == "running"]
+
+    def start_worker(self, worker: int) -> None:
+        """Start an available worker if it is idle. It then runs until a fault kills it."""
+        if worker in self._idle_workers:
+            self._idle_workers.remove(worker)
+            self._start_node(worker)
+
     def subscribe_node_exits(self, callback: Callable[[int], None]) -> None:
         self._exit_callbacks.append(callback)
 
@@ -162,6 +176,7 @@ class Simulation:
 
     def get_status(self, is_summary: bool = False) -> dict[str, Any]:
         statuses = {node: self._get_node_status(node) for node in range(self._store_id + 1)}
+        statuses = self._station_statuses.merge_statuses(statuses)
         return self._status_builder.create_status(self.now, statuses, is_summary)
 
     def get_plans(self) -> list[dict[str, Any]]:
@@ -206,11 +221,13 @@ class Simulation:
         state = self._faults.get_node_state(node)
         if node == self._store_id:
             return NodeStatus(state)
+        if node in self._idle_workers and state == "running":
+            return NodeStatus("idle")
         report = NodeReport()
         if environment := self._environments[node]:
             self._loop.enter_node(environment)
             report = environment.get_report()
-        return NodeStatus(state, None, self._incarnations[node], report)
+        return NodeStatus(state, None, self._incarnations[node] + 1, report)
 
     def _end_fault(self, record: FaultRecord) -> None:
         self._faults.remove_record(record)
@@ -224,7 +241,7 @@ class Simulation:
                 self._set_clock_state(self._store_clock, state)
             elif state == "killed":
                 self._kill_node(node)
-            else:
+            elif node not in self._idle_workers:
                 environment = self._environments[node] or self._start_node(node)
                 self._loop.enter_node(environment)
                 self._set_clock_state(environment, state)
@@ -282,5 +299,7 @@ class Simulation:
             self._set_clock_state(environment, "killed")
             self._environments[node] = self.borrowers[node] = None
             self._incarnations[node] += 1
+            if node in self.context.nodes.workers:
+                self._idle_workers.add(node)
             for callback in self._exit_callbacks:
                 callback(node)

@@ -21,6 +21,7 @@ from orbitmesh.protocol.streams import StreamError
 from orbitmesh.protocol.tiers import DEFAULT_TIER, FLEX_TIER, PRIORITY_TIER
 from orbitmesh.routing.network import Network
 from orbitmesh.station.admission.admissible import Admissible
+from orbitmesh.station.admission.station_lock import StationLock
 from orbitmesh.station.admission.tier_preemption import TierPreemption
 
 MAX_QUEUE_LENGTH = 64
@@ -105,6 +106,7 @@ class AdmissionQueue(Generic[Generation]):
         """In the order of admission. Stopped generations remain until the next serve_queue."""
         self._peer_usage: dict[int, _PeerUsage] = {}
         self._tiers = TierPreemption(environment, network, ROUND_INTERVAL_S)
+        self._lock = StationLock(environment, network, self._admit_with_lock)
         self._deferred_until: dict[tuple[str, int], float] = {}
         """By scope and tier."""
         self._limited_until: dict[str, float] = {}
@@ -261,7 +263,10 @@ class AdmissionQueue(Generic[Generation]):
             return False
         is_deferred = self._environment.now < self._deferred_until.get((entry.scope, entry.tier), -math.inf)
         is_deferred |= self._tiers.is_deferred(entry.tier)
-        if is_deferred or self._is_at_stream_limit(entry.scope) or not self._try_start(entry.generation):
+        if is_deferred or self._is_at_stream_limit(entry.scope):
+            return False
+        needs_lock = self._accounts.get_limits(entry.scope).max_streams is not None
+        if (needs_lock and not self._lock.try_acquire()) or not self._try_start(entry.generation):
             return False
         self._running.append(entry.generation)
         self._tiers.record_admission(entry.generation)
@@ -289,6 +294,13 @@ class AdmissionQueue(Generic[Generation]):
                 candidates.remove(entry)
             else:
                 candidates = [other for other in candidates if other.scope != entry.scope]
+
+    def _admit_with_lock(self) -> None:
+        self._admit_entries(self._count_usage())
+        usage = KeyUsage(dict(self._count_local_usage()), dict(self._count_placed_generations()))
+        self._has_reported_usage = True
+        for process in self._network.list_siblings():
+            self._network.send(process, usage)
 
     def _refuse_overdue_entries(self) -> None:
         while self._entries and self._environment.now - self._entries[0].arrival_time >= MAX_QUEUE_TIME_S:

@@ -79,7 +79,7 @@ class RunDirectory:
 
     def open_run(self, handle_reply: ReplyHandler) -> int:
         """Return the new run's id."""
-        run_id = self.environment.random.getrandbits(62)
+        run_id = self.network.create_run_id()
         self._handlers[run_id] = handle_reply
         return run_id
 

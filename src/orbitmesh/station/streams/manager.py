@@ -61,7 +61,9 @@ class StreamManager:
         clocks: WallClocks,
         network: Network,
         count_public_rows: Callable[[StreamRequest], int] = lambda _: 0,
+        maintains_store: bool = True,
     ) -> None:
+        """With maintains_store, this process competes for the settlement of usage and the retention."""
         self._count_public_rows = count_public_rows
         self._environment = environment
         claims = ClaimTable(environment, network, self._list_claims, self._handle_claim_change)
@@ -71,9 +73,10 @@ class StreamManager:
         self._committer = self._services.committer
         self._streams: dict[str, ActiveStream] = {}
         self._migration_callbacks: dict[str, list[CompletionCallback]] = {}
-        lease = Lease(environment, SETTLER_LEASE_PREFIX)
-        RetentionSweeper(environment, lease, clocks, context.scenario.service.retention_s)
-        UsageSettler(environment, lease)
+        if maintains_store:
+            lease = Lease(environment, SETTLER_LEASE_PREFIX)
+            RetentionSweeper(environment, lease, clocks, context.scenario.service.retention_s)
+            UsageSettler(environment, lease)
         UsageReader(environment, accounts, self._committer.set_cluster_stream_count)
         DelegationServer(self._services, self, network)
         network.subscribe(GenerationAdmitted, self._handle_remote_admission)

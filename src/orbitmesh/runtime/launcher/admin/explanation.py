@@ -40,7 +40,7 @@ def explain_stream(
             durations_s[timeline.phase] = durations_s.get(timeline.phase, 0) + elapsed_s
         generations.append(
             {
-                "station": nodes.get_name(timeline.station),
+                "station": nodes.get_name(nodes.get_station(timeline.station)),
                 "state": state,
                 "cached_token_count": timeline.cached_token_count,
                 "phase_durations_s": durations_s,

@@ -114,7 +114,7 @@ class HostStore:
         self._is_external = "://" in layout.store
         self._tls = get_host_files(state.get_tls_directory()) if self._members else options.store_tls
         self._secret = layout.cluster_key or secrets.token_bytes(32)
-        self._client_nodes = [*nodes.stations, *nodes.controllers]
+        self._client_nodes = [*nodes.stations, *nodes.subprocesses, *nodes.controllers]
         self._evidence = EvidenceTable(len(self._client_nodes) + 2)
         """The last two slots are those of the launcher and the embedded store."""
         self.commit_evidence = EvidenceTable(1)

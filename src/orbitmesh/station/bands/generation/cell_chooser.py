@@ -96,9 +96,8 @@ class CellChooser:
         if environment.now >= self._delay_time + REFRESH_INTERVAL_S:
             self._delay_time = now = environment.now
             is_down = np.isin(plan.links, list(self._lost)).any(axis=1)
-            links = [
-                item for item in plan.get_station_links(environment.node_id, now) if item[0] not in self._lost
-            ]
+            station = self._services.context.nodes.get_station(environment.node_id)
+            links = [item for item in plan.get_station_links(station, now) if item[0] not in self._lost]
             delays = search_tree(
                 plan.graph,
                 np.where(is_down, np.inf, plan.get_link_delays(now)),

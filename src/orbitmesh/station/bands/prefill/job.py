@@ -54,6 +54,7 @@ class PrefillJob:
     ) -> None:
         """token_ids has the positions that need rows. source has those of them that were computed before."""
         directory, context, request = services.runs, services.context, owner.request
+        self._station = context.nodes.get_station(services.environment.node_id)
         self.run_id = directory.open_run(handle_reply)
         self.start_position = source.row_count if source else 0
         self.finished_counts = (0,) * context.model.shape.layer_count
@@ -242,7 +243,7 @@ class PrefillJob:
         environment = self._directory.environment
         for index in range(0, len(workers), chain_length):
             first, *others = workers[index : index + chain_length]
-            chain = WorkerChain(environment.node_id, request, tuple(others), environment.now)
+            chain = WorkerChain(self._station, request, tuple(others), environment.now)
             self._directory.network.send(first, chain)
 
 

@@ -204,6 +204,7 @@ class FleetView:
         self.get_usable()
         graph, link_delays = self._contact_plan.graph, self._live_link_delays
         if node >= self.satellite_count:
+            node = self._contact_plan.nodes.get_station(node)
             if (key := (node, lookahead_s)) not in self._station_delays:
                 delays = search_tree(graph, link_delays, *self._get_entries(node, lookahead_s))[0]
                 self._station_delays[key] = delays.astype(np.float64)

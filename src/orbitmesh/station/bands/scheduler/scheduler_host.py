@@ -1,6 +1,7 @@
 """Runs a cell's scheduler on its first candidate that can. Losing it, or having two, costs only time."""
 
 import logging
+import math
 from collections.abc import Callable, Iterator
 from functools import partial
 from itertools import chain
@@ -64,9 +65,13 @@ class SchedulerHost:
         self._cell_map, self._cell = cell_map, cell
         self._handle_new_leader = handle_new_leader
         groups = list_candidate_groups(context, cell, len(cell_map.areas))
-        self._ranks = {station: rank for rank, station in enumerate(chain(*groups))}
-        self._takeover_delay_s = LEADER_TIMEOUT_S * (self._ranks[environment.node_id] // len(groups[0]))
-        self._leader, self._leader_deadline = groups[0][0], environment.now
+        candidates = list(map(context.nodes.get_scheduler, chain(*groups)))
+        self._ranks = {node: rank for rank, node in enumerate(candidates)}
+        # A process that is no candidate has the last rank, and only follows the leader.
+        rank = self._ranks.setdefault(environment.node_id, len(candidates))
+        is_candidate = rank < len(candidates)
+        self._takeover_delay_s = LEADER_TIMEOUT_S * (rank // len(groups[0])) if is_candidate else math.inf
+        self._leader, self._leader_deadline = candidates[0], environment.now
         self._start_time = self._refresh_time = self._review_time = environment.now
         self._station_times: dict[int, float] = {}
         self._sent_placements: dict[int, Placements] = {}
@@ -146,7 +151,7 @@ class SchedulerHost:
             self._start_time = self._refresh_time = self._review_time = now
             self._decoders.clear()
             self._reporting_stations.clear()
-            for station in self._context.nodes.stations:
+            for station in self._network.list_stream_processes():
                 self._network.send(station, CompleteListRequest(cell=self._cell))
             self._handle_new_leader(self._cell, environment.node_id)
         self._scheduler.view.record_dead_satellites(self._directory.fleet.dead)
@@ -163,7 +168,7 @@ class SchedulerHost:
     def send_heartbeats(self) -> None:
         assert self._scheduler is not None
         scheduler = self._scheduler
-        for station in self._context.nodes.stations:
+        for station in (*self._network.list_stream_processes(), *self._context.nodes.schedulers):
             message = scheduler.create_message(station, {})
             message.stranded_keys = scheduler.take_stranded_keys(station)
             self._send_placements(scheduler, station, message)
