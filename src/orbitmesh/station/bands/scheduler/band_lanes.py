@@ -1,6 +1,6 @@
 """The lanes of one band: their order, their base indexes, and their groups under the present failures."""
 
-from itertools import islice, pairwise, takewhile
+from itertools import chain, islice, pairwise, takewhile
 
 import numpy as np
 
@@ -36,6 +36,11 @@ class BandLanes:
         self._budget = budget
         self._pricings = pricings
         self._members = view.members[band]
+        self._rings: list[list[int]] = self._members.tolist()
+        self._flat_indexes = {key: index for index, key in enumerate(chain(*self._rings))}
+        self._neighborhoods: dict[int, list[int]] = {}
+        self._neighborhood_inputs = b""
+        """The usable members, for which _neighborhoods is valid."""
         self._mirror_count = int(pricings["mirror_count"][0])
         self._stream_limit = get_stream_limit(model)
         self._revision = 0
@@ -74,20 +79,23 @@ class BandLanes:
     def update_groups(self) -> None:
         """A lane that does not decode yet gives way to those that do."""
         self._update_revision()
-        self._choose_groups(self.lanes)
+        has_rows = {lane: self._find_rows(lane) for lane in self.lanes}
+        self._choose_groups(self.lanes, has_rows)
         overlaps = {lane for pair in pairwise(self.lanes) if _is_overlapping(*pair) for lane in pair}
         for lane in self.lanes:
             lane.is_vacant = lane not in overlaps or bool(lane.list_decoding_streams())
         lanes = [lane for lane in self.lanes if lane.is_vacant]
         if len(lanes) < len(self.lanes):
-            self._choose_groups(lanes)
-        has_rows = {lane: self._find_rows(lane) for lane in self.lanes}
+            self._choose_groups(lanes, has_rows)
         delays, lost = self._view.get_live_delays(self.index).tolist(), self._view.get_lost()
         for lane in self.lanes:
             lane.has_detour = _has_detour(lane, delays) and all(map(lost.isdisjoint, self._list_groups(lane)))
         fallbacks = [self._list_fallbacks(ring, has_rows) for ring in range(len(self._members))]
+        scheduled_delays = self._view.get_scheduled_delays(self.index).tolist()
         for lane in self.lanes:
-            lane.message = self._describe_lane(lane, [starts[lane] for starts in fallbacks])
+            message = self._describe_lane(lane, [starts[lane] for starts in fallbacks], scheduled_delays)
+            if message != lane.message:  # Placements with the same object compare faster.
+                lane.message = message
 
     def list_detoured_lanes(self) -> list[ScheduledLane]:
         """Return the decoding lanes for which update_groups has found no working link in some ring."""
@@ -124,23 +132,23 @@ class BandLanes:
         return bool((self._view.get_live_delays(self.index)[:, first:end] < np.inf).any(axis=1).all())
 
     def list_window(self, lane: ScheduledLane) -> list[int]:
-        """Return the lane's members, then its base pair and the nearest usable satellites on each side.
+        """Return the lane's members, then its base pair and the nearest usable satellites on each side."""
+        is_usable = self._view.get_usable()[self._members]
+        if (inputs := is_usable.tobytes()) != self._neighborhood_inputs:
+            self._neighborhoods, self._neighborhood_inputs = {}, inputs
+        if lane.base_index not in self._neighborhoods:
+            self._neighborhoods[lane.base_index] = self._list_neighborhood(lane.base_index, is_usable)
+        return list(dict.fromkeys(chain(*self._list_groups(lane), self._neighborhoods[lane.base_index])))
 
-        A column that is lost in all rings may partition the network, so no mirror is beyond one.
-        """
-        rings, is_usable, base_index = (
-            self._members.tolist(),
-            self._view.get_usable()[self._members],
-            lane.base_index,
-        )
-        satellites = [key for ring, span in zip(rings, lane.spans, strict=True) for key in ring[slice(*span)]]
-        is_connected = is_usable.any(axis=0)
-        for ring, flags in zip(rings, is_usable, strict=True):
+    def _list_neighborhood(self, base_index: int, is_usable: np.ndarray) -> list[int]:
+        """A column that is lost in all rings may partition the network, so no mirror is beyond one."""
+        satellites, is_connected = [], np.asarray(is_usable.any(axis=0))
+        for ring, flags in zip(self._rings, is_usable, strict=True):
             satellites += ring[base_index : base_index + 2]
             for side in (range(base_index - 1, -1, -1), range(base_index + 2, len(ring))):
                 columns = filter(flags.item, takewhile(is_connected.item, side))
                 satellites += [ring[column] for column in islice(columns, self._mirror_count)]
-        return list(dict.fromkeys(satellites))
+        return satellites
 
     def _update_revision(self) -> None:
         is_failed = self._view.get_live_delays(self.index) == np.inf
@@ -183,20 +191,19 @@ class BandLanes:
 
     def _find_rows(self, lane: ScheduledLane) -> np.ndarray:
         """Return whether each member could compute the lane's passes now, [ring, column]."""
-        has_rows = self._view.get_usable().copy()
-        decoding_streams = lane.list_decoding_streams()
+        has_rows: np.ndarray = self._view.get_usable()[self._members]
+        indexes = self._flat_indexes
         for stream in lane.streams:
-            if stream not in decoding_streams:
-                has_rows &= self._budget.find_room(stream.requirements)
-        for stream in decoding_streams:
-            is_ready = np.zeros(len(has_rows), bool)
-            is_ready[list(stream.requirements.ready_holders or ())] = True
-            has_rows &= is_ready
-        members: np.ndarray = has_rows[self._members]
+            if stream.lane is lane and (holders := stream.requirements.ready_holders) is not None:
+                is_ready = np.zeros(has_rows.shape, bool)
+                is_ready.put([indexes[key] for key in holders if key in indexes], True)
+                has_rows &= is_ready
+            else:
+                has_rows &= self._budget.find_room(stream.requirements)[self._members]
         for stream in lane.streams:
             if stream.copy_times is not None:
-                self._prefer_holders(lane, members, stream.copy_times[self._members] <= HIDDEN_COPY_S)
-        return members
+                self._prefer_holders(lane, has_rows, stream.copy_times[self._members] <= HIDDEN_COPY_S)
+        return has_rows
 
     def _prefer_holders(self, lane: ScheduledLane, has_rows: np.ndarray, is_holder: np.ndarray) -> None:
         """Limit has_rows to is_holder in each ring where that leaves a free, linked pair in the window."""
@@ -208,16 +215,13 @@ class BandLanes:
         rings = is_pair[:, first:end].any(axis=1)
         has_rows[rings] = is_ready[rings]
 
-    def _choose_groups(self, lanes: list[ScheduledLane]) -> None:
+    def _choose_groups(self, lanes: list[ScheduledLane], has_rows: dict[ScheduledLane, np.ndarray]) -> None:
         if not lanes:
             return
         groups = np.array([lane.spans for lane in lanes], np.int64)
-        delays, has_rows = (
-            self._view.get_live_delays(self.index),
-            np.array([self._find_rows(lane) for lane in lanes]),
-        )
+        delays, rows = self._view.get_live_delays(self.index), np.array([has_rows[lane] for lane in lanes])
         lane_search.choose_groups(
-            self._pricings, self._model.layer_times, delays, self._describe_loads(lanes), has_rows, groups
+            self._pricings, self._model.layer_times, delays, self._describe_loads(lanes), rows, groups
         )
         for lane, spans in zip(lanes, groups.tolist(), strict=True):
             lane.spans = [(first, end) for first, end in spans]
@@ -250,16 +254,18 @@ class BandLanes:
         }
 
     def _list_groups(self, lane: ScheduledLane) -> tuple[Group, ...]:
-        rings = zip(self._members.tolist(), lane.spans, strict=True)
+        rings = zip(self._rings, lane.spans, strict=True)
         return tuple(tuple(ring[first:end]) for ring, (first, end) in rings)
 
-    def _describe_lane(self, lane: ScheduledLane, fallback_starts: list[list[int]]) -> Lane:
-        delays, rings = self._view.get_scheduled_delays(self.index), self._members.tolist()
+    def _describe_lane(
+        self, lane: ScheduledLane, fallback_starts: list[list[int]], delays: list[list[float]]
+    ) -> Lane:
+        """delays are the scheduled ones, [ring, link]."""
         fallbacks = tuple(
             tuple((ring[start], ring[start + 1]) for start in starts)
-            for ring, starts in zip(rings, fallback_starts, strict=True)
+            for ring, starts in zip(self._rings, fallback_starts, strict=True)
         )
-        delay_s = max(delays[ring, first : end - 1].max() for ring, (first, end) in enumerate(lane.spans))
+        delay_s = max(max(delays[ring][first : end - 1]) for ring, (first, end) in enumerate(lane.spans))
         delay_index = self._model.get_delay_index(delay_s)
         band = self._view.bands[self.index]
         return Lane(lane.lane_id, band, self._list_groups(lane), fallbacks, delay_index, self._revision)

@@ -247,5 +247,6 @@ class LaneAllocator:
         stream.update_placement(self._view)
 
     def _set_holders(self, stream: ScheduledStream, holders: set[int]) -> None:
-        stream.holders = holders
+        if holders != stream.holders:
+            stream.holders, stream.ring_holders = holders, ()
         self._budget.set_holders(stream.requirements, holders)

@@ -78,7 +78,7 @@ class RowBudget:
 
     def can_mirror(self, requirements: StreamRequirements, satellite: int) -> bool:
         if satellite in self._reservations[requirements.key].holders:
-            return bool(self._free_rows[satellite] >= 0)
+            return bool(self._free_rows.item(satellite) >= 0)
         shared_count = self._segments.count_satellite_rows(requirements.segment_digests, satellite)
         required_count = self._layer_count * (requirements.reserved_count - shared_count)
         remaining_count = self._free_rows[satellite] - required_count
@@ -95,6 +95,8 @@ class RowBudget:
     def set_holders(self, requirements: StreamRequirements, holders: set[int]) -> None:
         reservation = self._reservations[requirements.key]
         added, removed = holders - reservation.holders, reservation.holders - holders
+        if not (added or removed):
+            return
         reservation.holders = holders
         for satellite in added:
             reservation.layers[satellite].update(range(self._layer_count))

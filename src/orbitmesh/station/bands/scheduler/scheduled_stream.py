@@ -43,8 +43,12 @@ class ScheduledStream:
     is_stranded: bool = False
     """Whether a search for a slot that it needs has failed since the last heartbeat to its station."""
     holders: set[int] = field(default_factory=set)
+    ring_holders: tuple[tuple[int, ...], ...] = ()
+    """holders by ring, or empty if they have changed since the last update_placement."""
     prefill: PrefillAssignment = field(default_factory=PrefillAssignment)
     placement: Placement | None = None
+    is_confirmed: bool = False
+    """Whether placement is known to equal that of requirements."""
     copy_times: FloatArray | None = None
     """Until the stream decodes, estimate_copy_times as of its first slot."""
     failover_count: int = 0
@@ -62,12 +66,14 @@ class ScheduledStream:
     def update_placement(self, view: FleetView) -> None:
         """Call after a change of holders, prefill or the lane's groups."""
         if self.lane and self.lane.message:
-            holders: list[list[int]] = [[] for _ in self.lane.spans]
-            for satellite in sorted(self.holders):
-                holders[view.coordinates[satellite][1]].append(satellite)
-            self.placement = Placement(
+            if not self.ring_holders:
+                rings: list[list[int]] = [[] for _ in self.lane.spans]
+                for satellite in sorted(self.holders):
+                    rings[view.coordinates[satellite][1]].append(satellite)
+                self.ring_holders = tuple(map(tuple, rings))
+            placement = Placement(
                 self.lane.message,
-                tuple(map(tuple, holders)),
+                self.ring_holders,
                 self.prefill.workers,
                 self.prefill.job_number,
                 self.lane.is_vacant,
@@ -76,6 +82,8 @@ class ScheduledStream:
                 failover_count=self.failover_count,
                 is_failover=self.lane.is_failover,
             )
+            if placement != self.placement:
+                self.placement, self.is_confirmed = placement, False
 
     def get_missing_shares(self) -> FloatArray | float:
         """Return the part of the stream's cached rows that each satellite would have to copy."""

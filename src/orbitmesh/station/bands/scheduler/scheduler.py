@@ -57,7 +57,7 @@ class BandScheduler:
         self._allocator.invalidate_bands(self.view.record_drains(nodes))
 
     def record_requirements(self, station: int, message: StationRequirements, now: float) -> None:
-        """Replace the station's streams."""
+        """Replace the station's streams. One that is the same object as before has not changed."""
         self._cell.budget.advance_time(now)
         self._admission.record_lateness(station, message.lateness_s)
         if message.suspects:
@@ -73,10 +73,12 @@ class BandScheduler:
             if (known := streams.get(requirements.key)) is None:
                 streams[requirements.key] = self._adopt_stream(station, requirements, now)
                 continue
+            if requirements is known.requirements:
+                continue
             if requirements.ready_holders != known.requirements.ready_holders:
                 self._allocator.invalidate_groups(lane.band for lane in (known.lane, known.next_lane) if lane)
             self._cell.budget.record_requirements(requirements)
-            known.requirements = requirements
+            known.requirements, known.is_confirmed = requirements, False
             if requirements.ready_holders is not None:
                 known.copy_times = None
             known.is_reassigned = known.is_reassigned and requirements.ready_holders is None
@@ -119,10 +121,9 @@ class BandScheduler:
         """Return those that differ from what the station last said that it has."""
         placements = {}
         for key, stream in self._streams.get(station, {}).items():
-            if stream.placement and stream.placement is not (confirmed := stream.requirements.placement):
-                if stream.placement == confirmed:
-                    stream.placement = confirmed  # Later calls then skip the comparison.
-                else:
+            if stream.placement and not stream.is_confirmed:
+                stream.is_confirmed = stream.placement == stream.requirements.placement
+                if not stream.is_confirmed:
                     placements[key] = stream.placement
         return placements
 
