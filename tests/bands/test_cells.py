@@ -124,6 +124,17 @@ def test_next_turn_takes_the_cell_of_its_prefix_at_any_station(cluster):
     assert get_cell(cluster, other) != get_cell(cluster, first)
 
 
+def test_prompt_that_follows_an_outdated_offer_moves_to_a_cell_with_room(cluster, monkeypatch):
+    prompt = create_token_ids(100)
+    first = open_stream(cluster, prompt, 300)
+    first.wait_for_tokens(10)
+    (scheduler,) = list_schedulers(cluster, get_cell(cluster, first))
+    monkeypatch.setattr(scheduler._admission, "_has_prompt_room", lambda _item: False)
+    turn = open_stream(cluster, (*prompt, *create_token_ids(20, seed=1)), 5)
+    turn.check_reply()
+    assert get_cell(cluster, turn) != get_cell(cluster, first)
+
+
 def test_stream_of_a_drained_cell_holds_two_slots_while_it_moves_without_a_restart(cluster):
     stream = open_stream(cluster, create_token_ids(300), 120)
     stream.wait_for_tokens(5)

@@ -68,6 +68,7 @@ class SlotAdmission:
                 resuming_scopes.add(item.scope)
                 continue
             if item.prefill_count and not item.is_resume and not self._has_prompt_room(item):
+                stream.is_stranded = not self._cell.view.is_whole_shell
                 continue
             self._cell.budget.release_earlier_generations(item)
             if self._allocator.require_lane(stream):
@@ -93,7 +94,9 @@ class SlotAdmission:
         scopes = tuple(scope for scope, load in loads.items() if load > 1)
         self._backlogged_scopes = None if new_scope_load > 1 else scopes
         open_load = max([new_scope_load, *(load for load in loads.values() if load <= 1)])
-        share = math.ceil((1 - open_load) * backlog.prompt_limit / len(self._cell.context.nodes.stations))
+        # Each station reports less often the more cells there are, and mostly to the nearest ones.
+        station_count = len(self._cell.context.nodes.stations) * self._cell.shell_share
+        share = math.ceil((1 - open_load) * backlog.prompt_limit / station_count)
         free_count = 0 if self._is_full else max(self._allocator.count_slots() - len(streams), 1)
         self._free_slot_count = min(free_count, max(share, 1))
         slot_share = 1 - free_count / max(free_count + len(streams), 1)

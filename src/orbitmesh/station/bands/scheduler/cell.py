@@ -25,6 +25,7 @@ class Cell:
         self._plans = plans
         self.closed_bands = closed_bands
         self.shell_band_count = len(plans)
+        self.shell_share = float(area.is_owned.mean()) if area else 1.0
         self.ring_count = len(plans[0].stages)
         self.view = FleetView(context.contact_plan, plans, context.nodes.dead_satellites, now, area)
         self.budget = RowBudget(context, plans[0], self.view.satellite_count)

@@ -41,7 +41,7 @@ class ScheduledStream:
     is_reassigned: bool = False
     """Whether it has changed its slot since it last decoded."""
     is_stranded: bool = False
-    """Whether a search for a slot that it needs has failed since the last heartbeat to its station."""
+    """Whether it has lacked a slot, or room for its prompt, since the last heartbeat to its station."""
     holders: set[int] = field(default_factory=set)
     ring_holders: tuple[tuple[int, ...], ...] = ()
     """holders by ring, or empty if they have changed since the last update_placement."""
