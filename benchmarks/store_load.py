@@ -237,7 +237,7 @@ def measure_load(options, etcd, pipes, station_pids):
         duration_s, etcd_cpu_s, station_cpu_s = (times_s - previous_times_s).tolist()
         all_latencies.append(latencies)
         totals += counts
-        status = asyncio.run(etcd.call_member(etcd.members[0], "maintenance/status", {}))
+        status = asyncio.run(etcd.call_member(etcd.members[0], "Maintenance/Status", {}))
         percentiles = np.percentile(
             latencies if len(latencies) else [math.inf], [50, 99, 100], method="higher"
         )
@@ -251,7 +251,7 @@ def measure_load(options, etcd, pipes, station_pids):
             "etcd cores": etcd_cpu_s / duration_s,
             "station cores": station_cpu_s / duration_s,
             "heap MB": max((info := each.memory_info()).rss - info.shared for each in members) // 10**6,
-            "data MB": int(status["dbSizeInUse"]) // 10**6,
+            "data MB": status.dbSizeInUse // 10**6,
         }
         print_row(row, has_header=end_s == options.window_s)
     time.sleep(3)

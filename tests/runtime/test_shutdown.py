@@ -21,7 +21,7 @@ from orbitmesh.runtime.launcher.launcher import Launcher
 from orbitmesh.scenario.loading import load_scenario
 from orbitmesh.scenario.nodes import NodeDirectory
 from orbitmesh.store.embedded.sqlite import SqliteStore
-from orbitmesh.store.etcd.gateway import EtcdGateway
+from orbitmesh.store.etcd.channel import EtcdChannel
 from orbitmesh.store.interface import StoreUnavailableError
 from tests.support.cluster import start_cluster
 
@@ -29,9 +29,9 @@ HOST = Host(name="c", address="127.0.0.1")
 TIMEOUT_S = 0.1
 
 
-async def call_gateway(port, _monkeypatch):
-    async with aclosing(EtcdGateway([f"127.0.0.1:{port}"], None, TIMEOUT_S)) as gateway:
-        await gateway.call_method("kv/txn", {})
+async def call_channel(port, _monkeypatch):
+    async with aclosing(EtcdChannel([f"127.0.0.1:{port}"], None, TIMEOUT_S)) as channel:
+        await channel.call_method("KV/Txn", {})
 
 
 async def poll_peer(port, monkeypatch):
@@ -43,7 +43,7 @@ async def poll_peer(port, monkeypatch):
 
 
 @pytest.mark.parametrize("iteration_count", range(4))
-@pytest.mark.parametrize("send_request", [call_gateway, poll_peer])
+@pytest.mark.parametrize("send_request", [call_channel, poll_peer])
 def test_cancellation_that_coincides_with_a_timeout_ends_the_task(send_request, iteration_count, monkeypatch):
     async def cancel_at_timeout(port):
         task = asyncio.create_task(send_request(port, monkeypatch))

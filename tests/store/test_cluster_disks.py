@@ -13,7 +13,7 @@ import httpx
 import pytest
 
 from orbitmesh.runtime.common.disks import TEMPORARY_NAME
-from orbitmesh.store.etcd.gateway import EtcdGateway
+from orbitmesh.store.etcd.channel import EtcdChannel
 from orbitmesh.store.etcd.log import LogPosition
 from orbitmesh.store.etcd.members import MemberReport
 from orbitmesh.store.etcd.start import find_blocking_members
@@ -213,10 +213,10 @@ def test_etcd_with_a_space_alarm_starts_and_serves_again(etcd_cluster, tmp_path,
     tls = TlsFiles(*(state / "tls" / name for name in ("ca.pem", "certificate.pem", "key.pem")))
 
     async def raise_alarm():
-        async with aclosing(EtcdGateway([address], tls, 60)) as gateway:
-            member_id = (await gateway.call_method("maintenance/status", {}))["header"]["member_id"]
+        async with aclosing(EtcdChannel([address], tls, 60)) as channel:
+            member_id = (await channel.call_method("Maintenance/Status", {})).header.member_id
             arguments = {"action": "ACTIVATE", "alarm": "NOSPACE", "memberID": member_id}
-            await gateway.call_method("maintenance/alarm", arguments)
+            await channel.call_method("Maintenance/Alarm", arguments)
 
     stream = create_stream(etcd_cluster)
     etcd_cluster.process.send_signal(signal.SIGSTOP)

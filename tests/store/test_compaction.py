@@ -8,8 +8,8 @@ import pytest
 
 from orbitmesh.protocol.transactions import Transaction
 from orbitmesh.store.client import create_store_client
+from orbitmesh.store.etcd import channel, compaction
 from orbitmesh.store.etcd import client as etcd_client
-from orbitmesh.store.etcd import compaction, gateway
 from tests.support.store_processes import EtcdCluster, execute_with_retries
 
 
@@ -42,7 +42,7 @@ def cluster(tmp_path_factory):
 @pytest.fixture
 def clock(monkeypatch):
     clock = ManualClock()
-    monkeypatch.setattr(gateway, "CALL_TIMEOUT_S", 60)
+    monkeypatch.setattr(channel, "CALL_TIMEOUT_S", 60)
     monkeypatch.setattr(compaction, "asyncio", SimpleNamespace(sleep=clock.sleep))
     monkeypatch.setattr(compaction, "time", SimpleNamespace(monotonic=lambda: clock.now))
     return clock
@@ -51,14 +51,14 @@ def clock(monkeypatch):
 @pytest.fixture
 def compactions(monkeypatch):
     """Receives the revision of each compaction."""
-    revisions, call_method = [], gateway.EtcdGateway.call_method
+    revisions, call_method = [], channel.EtcdChannel.call_method
 
     async def record_call(self, method, arguments, *rest, **options):
-        if method == "kv/compaction":
+        if method == "KV/Compact":
             revisions.append(arguments["revision"])
         return await call_method(self, method, arguments, *rest, **options)
 
-    monkeypatch.setattr(gateway.EtcdGateway, "call_method", record_call)
+    monkeypatch.setattr(channel.EtcdChannel, "call_method", record_call)
     return revisions
 
 

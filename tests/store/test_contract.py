@@ -13,8 +13,8 @@ from orbitmesh.station.streams.entries import BLOCK_TOKEN_COUNT, MAX_PACK_BYTES
 from orbitmesh.station.streams.retention import SWEEP_BATCH_SIZE
 from orbitmesh.station.streams.usage_ledger import SETTLEMENT_BATCH_SIZE
 from orbitmesh.store.client import create_store_client
+from orbitmesh.store.etcd import channel as etcd_channel
 from orbitmesh.store.etcd import client as etcd_client
-from orbitmesh.store.etcd import gateway as etcd_gateway
 from tests.station.test_settler import read_settled_counts
 from tests.support.store_processes import EmbeddedStoreProcess, EtcdCluster, execute_with_retries
 from tests.support.stream_cluster import FakeStation, StreamCluster, create_request, list_token_keys
@@ -40,7 +40,7 @@ def runner():
 @pytest.fixture
 def client(store, runner, monkeypatch):
     # A timeout is a valid outcome, and a loaded host causes it. test_etcd_faults.py keeps the real value.
-    monkeypatch.setattr(etcd_gateway, "CALL_TIMEOUT_S", 60)
+    monkeypatch.setattr(etcd_channel, "CALL_TIMEOUT_S", 60)
     client = create_store_client(store.url, None, store.tls)
     runner.run(execute_with_retries(client, Transaction(delete_prefixes=("",))))
     yield client

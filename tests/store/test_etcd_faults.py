@@ -15,9 +15,9 @@ from orbitmesh.errors import UsageError
 from orbitmesh.protocol.transactions import Transaction
 from orbitmesh.runtime.host.ports import find_free_ports
 from orbitmesh.store.client import create_store_client
+from orbitmesh.store.etcd import channel as etcd_channel
 from orbitmesh.store.etcd import client as etcd_client
 from orbitmesh.store.etcd import compaction
-from orbitmesh.store.etcd import gateway as etcd_gateway
 from orbitmesh.store.etcd import maintenance as etcd_maintenance
 from orbitmesh.store.etcd.log import LogPosition, read_log_position
 from orbitmesh.store.etcd.members import QUOTA_VARIABLE, MemberDisk, MemberReport, create_command
@@ -109,7 +109,7 @@ async def wait_for_peer_port(cluster, member):
     """Return once it lists all members, which another member requires before it starts."""
     while True:
         with suppress(StoreUnavailableError):
-            if len(await etcd_gateway.request_peer_port(member.peer_url, "/members", cluster.tls) or ()) == 3:
+            if len(await etcd_channel.request_peer_port(member.peer_url, "/members", cluster.tls) or ()) == 3:
                 return
         await asyncio.sleep(0.05)
 
@@ -125,11 +125,9 @@ async def start_members(cluster, members, delays_s=(0, 0, 0)):
 def test_paused_leader_lost_quorum_and_full_restart_lose_nothing(cluster, client, run):
     write_key(run, client, "first")
     statuses = {
-        member: run(cluster.call_member(member, "maintenance/status", {})) for member in cluster.members
+        member: run(cluster.call_member(member, "Maintenance/Status", {})) for member in cluster.members
     }
-    leader = next(
-        member for member, status in statuses.items() if status["leader"] == status["header"]["member_id"]
-    )
+    leader = next(member for member, status in statuses.items() if status.leader == status.header.member_id)
     pause_process(cluster.processes[leader])
     write_key(run, client, "second")
 
@@ -147,7 +145,7 @@ def test_paused_leader_lost_quorum_and_full_restart_lose_nothing(cluster, client
 def test_first_start_succeeds_when_one_member_is_early(tmp_path, run):
     with closing(EtcdCluster(tmp_path)) as cluster:
         run(start_members(cluster, cluster.members, [0, 1, 1]))
-        assert len(run(cluster.call_member(cluster.members[2], "cluster/member/list", {}))["members"]) == 3
+        assert len(run(cluster.call_member(cluster.members[2], "Cluster/MemberList", {})).members) == 3
 
 
 @pytest.mark.parametrize("disk", ["old", "empty"])
@@ -210,7 +208,7 @@ def test_start_does_not_wait_for_a_paused_peer_when_the_other_is_down(cluster, r
     pause_process(cluster.processes[paused])
     for member in (down, restarted):
         stop_process(cluster.processes[member])
-    monkeypatch.setattr(etcd_gateway, "CALL_TIMEOUT_S", 3600)
+    monkeypatch.setattr(etcd_channel, "CALL_TIMEOUT_S", 3600)
     cluster.unreachable_hosts = {paused}
     assert "the host of store-0" in run(get_waiting_reason(cluster, restarted))
 
@@ -328,11 +326,11 @@ def test_log_position_ends_before_a_damaged_record(cluster, client, run):
     write_key(run, client, "first", b"the first value")
     write_key(run, client, "second")
     run(cluster.start_member(member))
-    status = run(cluster.call_member(member, "maintenance/status", {}))
+    status = run(cluster.call_member(member, "Maintenance/Status", {}))
     cluster.close()
     data_directory = cluster.get_disk(member).data_directory
     position = read_log_position(data_directory)
-    assert position == (int(status["raftTerm"]), int(status["raftIndex"]))
+    assert position == (status.raftTerm, status.raftIndex)
     (segment,) = data_directory.glob("member/wal/*.wal")
     segment.write_bytes(segment.read_bytes().replace(b"the first value", b"the first walue"))
     assert 0 < read_log_position(data_directory).entry_index <= position.entry_index - 2
@@ -347,7 +345,7 @@ def test_history_is_compacted(cluster, client, run, monkeypatch):
 
     async def read_first_revision_until_error():
         while True:
-            await cluster.call_member(cluster.members[0], "kv/range", {"key": b"any", "revision": 1})
+            await cluster.call_member(cluster.members[0], "KV/Range", {"key": b"any", "revision": 1})
             await asyncio.sleep(0.05)
 
     with pytest.raises(StoreUnavailableError, match="compacted"):
@@ -445,7 +443,7 @@ async def wait_for_log_replay(cluster, member):
     async with asyncio.timeout(60):
         while True:
             with suppress(StoreUnavailableError):
-                version = await etcd_gateway.request_peer_port(member.peer_url, "/version", cluster.tls)
+                version = await etcd_channel.request_peer_port(member.peer_url, "/version", cluster.tls)
                 if version["etcdcluster"] != "not_decided":
                     return
             await asyncio.sleep(0.05)
@@ -481,7 +479,7 @@ def test_snapshot_survives_the_loss_of_the_member_that_it_reads(cluster, client,
         write_key(run, client, key)
 
     def get_contacted_process():
-        return cluster.processes[cluster.members[client._gateway._member_index]]
+        return cluster.processes[cluster.members[client._channel._member_index]]
 
     async def read_snapshot_keys():
         (paused_process := get_contacted_process()).send_signal(signal.SIGSTOP)
@@ -506,7 +504,7 @@ def test_member_without_a_leader_counts_as_responsive(cluster, run):
     async def wait_for_reply():
         with pytest.raises(StoreUnavailableError, match="no leader"):
             while True:
-                await cluster.call_member(member, "maintenance/status", {})
+                await cluster.call_member(member, "Maintenance/Status", {})
                 await asyncio.sleep(0.1)
         maintenance = asyncio.create_task(maintainer.maintain_member())
         while not maintainer.reply_time:

@@ -7,8 +7,8 @@ import pytest
 
 from orbitmesh.protocol.transactions import Transaction
 from orbitmesh.store.client import create_store_client
+from orbitmesh.store.etcd.channel import EtcdChannel
 from orbitmesh.store.etcd.client import list_store_ids
-from orbitmesh.store.etcd.gateway import EtcdGateway
 from orbitmesh.store.interface import StaleStoreError, StoreRefusedError
 from orbitmesh.store.retries import retry_store_call
 from orbitmesh.store.witness import Witness
@@ -37,11 +37,11 @@ def write_and_read(etcd, store_id, writes, witness=None):
 
 
 def find_store_ids(etcd):
-    async def use_gateway():
-        async with aclosing(EtcdGateway([each.client_address for each in etcd.members], etcd.tls)) as gateway:
-            return await retry_store_call(lambda: list_store_ids(gateway))
+    async def use_channel():
+        async with aclosing(EtcdChannel([each.client_address for each in etcd.members], etcd.tls)) as channel:
+            return await retry_store_call(lambda: list_store_ids(channel))
 
-    return asyncio.run(use_gateway())
+    return asyncio.run(use_channel())
 
 
 def test_each_id_has_its_own_entries_and_revision(etcd):
@@ -56,8 +56,8 @@ def test_each_id_has_its_own_entries_and_revision(etcd):
 
 def test_migrated_store_is_refused_with_another_generation(etcd):
     for key, value in {b"orbitmesh/generation": b"7", b"orbitmesh/v1/saved": b"1"}.items():
-        put = {"key": key, "value": value}
-        asyncio.run(retry_store_call(lambda put=put: etcd.call_member(etcd.members[0], "kv/put", put)))
+        put = {"success": [{"request_put": {"key": key, "value": value}}]}
+        asyncio.run(retry_store_call(lambda put=put: etcd.call_member(etcd.members[0], "KV/Txn", put)))
     for store_id in ("v1-other-0", "v1-other-8"):
         with pytest.raises(StoreRefusedError, match="another store"):
             write_and_read(etcd, store_id, {"saved": b"2"})

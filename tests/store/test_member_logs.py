@@ -12,7 +12,7 @@ from orbitmesh.protocol.transactions import Transaction
 from orbitmesh.runtime.host.ports import find_free_ports
 from orbitmesh.store.client import create_store_client
 from orbitmesh.store.etcd import start as etcd_start
-from orbitmesh.store.etcd.gateway import request_peer_port
+from orbitmesh.store.etcd.channel import request_peer_port
 from orbitmesh.store.retries import retry_store_call
 from orbitmesh.store.witness import Witness
 from tests.store.test_etcd_faults import (

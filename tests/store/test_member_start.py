@@ -9,6 +9,7 @@ from orbitmesh.errors import UsageError
 from orbitmesh.store.etcd import start as etcd_start
 from orbitmesh.store.etcd.log import LogPosition
 from orbitmesh.store.etcd.members import EtcdMember, MemberReport
+from orbitmesh.store.etcd.messages import get_method
 from orbitmesh.store.etcd.start import MemberStarter, UnprovenStartError, update_peer_url
 from orbitmesh.store.witness import EvidenceTable
 
@@ -55,6 +56,7 @@ def test_member_compares_no_logs_before_every_witness_has_answered():
 def test_member_list_that_release_0_1_0_left_incomplete_is_refused(is_learner):
     entries = [{"name": each.name, "peerURLs": [each.peer_url]} for each in MEMBERS]
     entries[2:] = [entries[2] | {"isLearner": True}] if is_learner else []
-    gateway = AsyncMock(call_method=AsyncMock(return_value={"members": entries}))
+    _, _, reply_class = get_method("Cluster/MemberList")
+    channel = AsyncMock(call_method=AsyncMock(return_value=reply_class(members=entries)))
     with pytest.raises(UsageError, match=r"2 voters.*backup --offline"):
-        asyncio.run(update_peer_url(gateway, MEMBERS[0]))
+        asyncio.run(update_peer_url(channel, MEMBERS[0]))

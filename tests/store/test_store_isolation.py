@@ -17,7 +17,7 @@ from orbitmesh.runtime.host.store_migration import migrate_store
 from orbitmesh.runtime.launcher.store.agreement import StoreClaim
 from orbitmesh.runtime.launcher.store.host_store import HostStore, prepare_store_files
 from orbitmesh.store.embedded.sqlite import SqliteStore
-from orbitmesh.store.etcd.gateway import request_peer_port
+from orbitmesh.store.etcd.channel import request_peer_port
 from orbitmesh.store.etcd.tls import get_host_files
 from orbitmesh.store.interface import StoreUnavailableError
 from orbitmesh.store.witness import Evidence, Witness
@@ -145,7 +145,7 @@ def test_member_accepts_no_host_of_another_store_or_cluster_file(tmp_path, monke
 
     key, tls = open_host("member", STORE_ID, HOSTS)
     monkeypatch.setattr(store_processes, "write_host_credentials", lambda *_: tls)
-    monkeypatch.setattr("orbitmesh.store.etcd.gateway.CALL_TIMEOUT_S", 60)
+    monkeypatch.setattr("orbitmesh.store.etcd.channel.CALL_TIMEOUT_S", 60)
     with closing(EtcdCluster(tmp_path)) as cluster:
         asyncio.run(cluster.start_all_members())
         url = cluster.members[0].peer_url

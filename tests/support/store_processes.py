@@ -12,8 +12,8 @@ from pathlib import Path
 
 from orbitmesh.protocol.transactions import Transaction, TransactionResult
 from orbitmesh.runtime.host.ports import find_free_ports
+from orbitmesh.store.etcd.channel import EtcdChannel
 from orbitmesh.store.etcd.client import check_store_version
-from orbitmesh.store.etcd.gateway import EtcdGateway
 from orbitmesh.store.etcd.maintenance import MemberMaintainer
 from orbitmesh.store.etcd.members import EtcdMember, MemberDisk, MemberReport, get_etcd_url
 from orbitmesh.store.etcd.start import MemberStarter
@@ -91,9 +91,9 @@ class EtcdCluster:
     async def request_report(self, member: EtcdMember) -> MemberReport | None:
         return None if member in self.unreachable_hosts else self.get_disk(member).read_report()
 
-    async def call_member(self, member: EtcdMember, method: str, arguments: dict) -> dict:
-        async with aclosing(EtcdGateway([member.client_address], self.tls, 30)) as gateway:
-            return await gateway.call_method(method, arguments)
+    async def call_member(self, member: EtcdMember, method: str, arguments: dict):
+        async with aclosing(EtcdChannel([member.client_address], self.tls, 30)) as channel:
+            return await channel.call_method(method, arguments)
 
     async def wait_for_proof(self, member: EtcdMember) -> tuple[list[str], int]:
         starter = MemberStarter(
@@ -108,12 +108,12 @@ class EtcdCluster:
 
     async def start_member(self, member: EtcdMember) -> None:
         """Return once the member serves. Like the supervisor, restart it if it exits."""
-        async with asyncio.timeout(60), aclosing(EtcdGateway([member.client_address], self.tls)) as gateway:
+        async with asyncio.timeout(60), aclosing(EtcdChannel([member.client_address], self.tls)) as channel:
             while True:
                 if member not in self.processes or self.processes[member].poll() is not None:
                     await self.start_process(member)
                 try:
-                    await check_store_version(gateway, Witness().table)
+                    await check_store_version(channel, Witness().table)
                     return
                 except StoreUnavailableError:
                     await asyncio.sleep(0.05)

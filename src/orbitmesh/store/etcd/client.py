@@ -2,14 +2,13 @@
 
 import asyncio
 import re
-from base64 import b64decode
 from collections.abc import AsyncIterator, Iterator, Sequence
 from functools import partial
 from typing import Any
 
 from orbitmesh.protocol.transactions import Transaction, TransactionResult
+from orbitmesh.store.etcd.channel import EtcdChannel
 from orbitmesh.store.etcd.compaction import CompactionPostponement, compact_periodically
-from orbitmesh.store.etcd.gateway import EtcdGateway
 from orbitmesh.store.etcd.log import LogPosition
 from orbitmesh.store.etcd.tls import TlsFiles
 from orbitmesh.store.interface import (
@@ -65,7 +64,7 @@ class EtcdStoreClient:
             self._root += f"{external_store_id}/"
         self._addresses = addresses
         self._tls = tls
-        self._gateway = EtcdGateway(addresses, tls)
+        self._channel = EtcdChannel(addresses, tls)
         self._revision = 0
         self._compaction_task: asyncio.Task[None] | None = None
 
@@ -76,13 +75,12 @@ class EtcdStoreClient:
             operations = [{"request_txn": _encode_transaction(namespace, each)} for each in batch]
             has_writes = any(transaction.writes for transaction in batch)
             reply = await self._call_with_version_check(operations, has_writes)
-            self._revision = int(reply["header"]["revision"])
+            self._revision = reply.header.revision
             if self._compaction_task is None:
-                compaction = compact_periodically(EtcdGateway(self._addresses, self._tls), self._revision)
+                compaction = compact_periodically(EtcdChannel(self._addresses, self._tls), self._revision)
                 self._compaction_task = asyncio.create_task(compaction)
             batch_results = [
-                _decode_result(namespace, response["response_txn"])
-                for response in reply["responses"][: len(batch)]
+                _decode_result(namespace, response.response_txn) for response in reply.responses[: len(batch)]
             ]
             pairs = zip(batch, batch_results, strict=True)
             if not has_writes and any(each.delete_prefixes and result.succeeded for each, result in pairs):
@@ -92,8 +90,8 @@ class EtcdStoreClient:
 
     async def read_snapshot(self) -> AsyncIterator[dict[str, bytes]]:
         reply = await retry_store_call(partial(self._call_with_version_check, [], False))
-        postponement = CompactionPostponement(self._gateway)
-        async for page in _read_pages(self._gateway, reply["header"]["revision"], self._root):
+        postponement = CompactionPostponement(self._channel)
+        async for page in _read_pages(self._channel, reply.header.revision, self._root):
             await postponement.renew_if_due()
             yield page
 
@@ -101,7 +99,7 @@ class EtcdStoreClient:
         if self._compaction_task is not None:
             self._compaction_task.cancel()
             await asyncio.wait([self._compaction_task])
-        await self._gateway.aclose()
+        await self._channel.aclose()
 
     async def _call_with_version_check(self, operations: list[dict[str, Any]], has_writes: bool) -> Any:
         """Run the operations atomically with a check that the store has the witnessed revision."""
@@ -112,12 +110,12 @@ class EtcdStoreClient:
             "success": [*operations, {"request_put" if has_writes else "request_range": {"key": key}}],
             "failure": [{"request_range": {"key": key}}],
         }
-        reply = await self._gateway.call_method("kv/txn", request)
-        if not reply.get("succeeded"):
+        reply = await self._channel.call_method("KV/Txn", request)
+        if not reply.succeeded:
             _check_revision(reply, min_revision)
             raise StoreRefusedError("the etcd cluster has another store; put the right one at its address")
         # A read is witnessed too, because the writer of what it returns may never have got its reply.
-        revision = int(reply["header"]["revision"]) if has_writes else _decode_revision(reply)
+        revision = reply.header.revision if has_writes else _decode_revision(reply)
         if revision > self._witness.table.get_revision():
             await self._save_evidence(revision, revision)
         return reply
@@ -137,21 +135,16 @@ class EtcdStoreClient:
 
     async def _read_log_position(self, etcd_revision: int) -> LogPosition:
         """Return a committed position at or after etcd_revision. A transaction's reply has no index."""
-        status = await self._gateway.call_method("maintenance/status", {})
-        if int(status["header"]["revision"]) < etcd_revision:  # The gateway has moved to another member.
-            await check_store_version(self._gateway, self._witness.table)
-            status = await self._gateway.call_method("maintenance/status", {})
-        if int(status["header"]["revision"]) < etcd_revision:
+        status = await self._channel.call_method("Maintenance/Status", {})
+        if status.header.revision < etcd_revision:  # The channel has moved to another member.
+            await check_store_version(self._channel, self._witness.table)
+            status = await self._channel.call_method("Maintenance/Status", {})
+        if status.header.revision < etcd_revision:
             raise StoreUnavailableError(f"no etcd member reports the log index of revision {etcd_revision}")
-        return decode_log_position(status)
+        return LogPosition(status.raftTerm, status.raftIndex)  # The last applied term, and the commit index.
 
 
-def decode_log_position(status: dict[str, Any]) -> LogPosition:
-    """Return the term of the last applied entry and the commit index, from a reply of maintenance/status."""
-    return LogPosition(int(status.get("raftTerm", 0)), int(status.get("raftIndex", 0)))
-
-
-async def _read_pages(gateway: EtcdGateway, revision: int, root: str) -> AsyncIterator[dict[str, bytes]]:
+async def _read_pages(channel: EtcdChannel, revision: int, root: str) -> AsyncIterator[dict[str, bytes]]:
     """etcd visits every key of a range, whatever the limit, so a large range is split by key prefix."""
     namespace = root + _ENTRY_PREFIX
     start, prefix_length = namespace.encode(), len(namespace)
@@ -159,23 +152,23 @@ async def _read_pages(gateway: EtcdGateway, revision: int, root: str) -> AsyncIt
         end = start[:prefix_length] + b"\xff"
         arguments = {"key": start, "range_end": end, "limit": SNAPSHOT_PAGE_SIZE, "revision": revision}
         reply = await retry_store_call(
-            partial(gateway.call_method, "kv/range", arguments, SNAPSHOT_TIMEOUT_S)
+            partial(channel.call_method, "KV/Range", arguments, SNAPSHOT_TIMEOUT_S)
         )
-        yield dict(_decode_entry(namespace, entry) for entry in reply.get("kvs", ()))
-        if reply.get("more"):
-            start = b64decode(reply["kvs"][-1]["key"]) + b"\x00"
-            prefix_length += int(reply["count"]) > 16 * SNAPSHOT_PAGE_SIZE
+        yield dict(_decode_entry(namespace, entry) for entry in reply.kvs)
+        if reply.more:
+            start = reply.kvs[-1].key + b"\x00"
+            prefix_length += reply.count > 16 * SNAPSHOT_PAGE_SIZE
         else:
             start, prefix_length = end, prefix_length - 1
 
 
-async def list_store_ids(gateway: EtcdGateway) -> list[str]:
+async def list_store_ids(channel: EtcdChannel) -> list[str]:
     """Return the ids of the stores in an external etcd."""
     store_ids: list[str] = []
     generation, (start, end) = 0, get_key_range(KEY_ROOT)
     while True:
         arguments = {"key": start, "range_end": end, "limit": 1}
-        if not (entries := (await gateway.call_method("kv/range", arguments, SNAPSHOT_TIMEOUT_S)).get("kvs")):
+        if not (entries := (await channel.call_method("KV/Range", arguments, SNAPSHOT_TIMEOUT_S)).kvs):
             return store_ids
         key, value = _decode_entry(KEY_ROOT, entries[0])
         name = key.partition("/")[0]
@@ -188,19 +181,20 @@ async def list_store_ids(gateway: EtcdGateway) -> list[str]:
         _, start = get_key_range(f"{KEY_ROOT}{name}/")
 
 
-async def check_store_version(gateway: EtcdGateway, evidence: EvidenceTable) -> int:
+async def check_store_version(channel: EtcdChannel, evidence: EvidenceTable) -> int:
     """Return the revision, once the launched member has applied all commits. Raises StaleStoreError."""
     min_revision, read = evidence.get_revision(), {"key": (KEY_ROOT + _REVISION_KEY).encode()}
-    reply = await gateway.call_method("kv/txn", {"success": [{"request_range": read}]})
+    reply = await channel.call_method("KV/Txn", {"success": [{"request_range": read}]})
     return _check_revision(reply, min_revision)
 
 
-def _decode_revision(reply: dict[str, Any]) -> int:
+def _decode_revision(reply: Any) -> int:
     """The last operation of the request has read _REVISION_KEY."""
-    return int(reply["responses"][-1]["response_range"].get("kvs", [{}])[0].get("mod_revision", 0))
+    entries = reply.responses[-1].response_range.kvs
+    return int(entries[0].mod_revision) if entries else 0
 
 
-def _check_revision(reply: dict[str, Any], min_revision: int) -> int:
+def _check_revision(reply: Any, min_revision: int) -> int:
     if (revision := _decode_revision(reply)) < min_revision:
         raise StaleStoreError(revision, min_revision)
     return revision
@@ -307,15 +301,14 @@ def _encode_transaction(namespace: str, transaction: Transaction) -> dict[str, A
     return {"compare": comparisons, "success": [*reads, *deletions, *puts], "failure": reads}
 
 
-def _decode_entry(namespace: str, entry: dict[str, str]) -> tuple[str, bytes]:
-    return b64decode(entry["key"]).decode().removeprefix(namespace), b64decode(entry.get("value", ""))
+def _decode_entry(namespace: str, entry: Any) -> tuple[str, bytes]:
+    return entry.key.decode().removeprefix(namespace), entry.value
 
 
-def _decode_result(namespace: str, reply: dict[str, Any]) -> TransactionResult:
-    """Decode a nested transaction's reply, in which the gateway omits false and empty fields."""
+def _decode_result(namespace: str, reply: Any) -> TransactionResult:
     entries = sorted(
         _decode_entry(namespace, entry)
-        for response in reply.get("responses", ())
-        for entry in response.get("response_range", {}).get("kvs", ())
+        for response in reply.responses
+        for entry in response.response_range.kvs
     )
-    return TransactionResult(reply.get("succeeded", False), dict(entries))
+    return TransactionResult(reply.succeeded, dict(entries))

@@ -23,8 +23,8 @@ from typing import Any
 
 from orbitmesh.errors import UsageError
 from orbitmesh.scenario.nodes import STORE_COUNT
+from orbitmesh.store.etcd.channel import EtcdChannel, request_peer_port
 from orbitmesh.store.etcd.client import check_store_version
-from orbitmesh.store.etcd.gateway import EtcdGateway, request_peer_port
 from orbitmesh.store.etcd.members import EtcdMember, MemberDisk, MemberReport, create_command
 from orbitmesh.store.etcd.tls import TlsFiles
 from orbitmesh.store.interface import RECOVERY_ADVICE, StaleStoreError, StoreUnavailableError
@@ -160,9 +160,9 @@ class MemberStarter:
             await asyncio.gather(*tasks, return_exceptions=True)
 
     async def _is_peer_serving(self, peer: EtcdMember) -> bool:
-        async with aclosing(EtcdGateway([peer.client_address], self.tls)) as gateway:
+        async with aclosing(EtcdChannel([peer.client_address], self.tls)) as channel:
             try:
-                await check_store_version(gateway, self.evidence)
+                await check_store_version(channel, self.evidence)
             except StaleStoreError:
                 raise
             except StoreUnavailableError:
@@ -172,19 +172,19 @@ class MemberStarter:
     async def _prepare_peers(self) -> list[dict[str, Any]]:
         """Move the leadership, because a leader never resends acknowledged entries. Return the members."""
         async with AsyncExitStack() as stack:
-            gateways = [
-                await stack.enter_async_context(aclosing(EtcdGateway([peer.client_address], self.tls)))
+            channels = [
+                await stack.enter_async_context(aclosing(EtcdChannel([peer.client_address], self.tls)))
                 for peer in self._peers
             ]
-            statuses = [await gateway.call_method("maintenance/status", {}) for gateway in gateways]
-            member_ids = [status["header"]["member_id"] for status in statuses]
-            leader_index = int(statuses[0].get("leader") == member_ids[1])
-            leader = gateways[leader_index]
+            statuses = [await channel.call_method("Maintenance/Status", {}) for channel in channels]
+            member_ids = [status.header.member_id for status in statuses]
+            leader_index = int(statuses[0].leader == member_ids[1])
+            leader = channels[leader_index]
             entries = await update_peer_url(leader, self.member)
             arguments = {"targetID": member_ids[1 - leader_index]}
-            await leader.call_method("maintenance/transfer-leadership", arguments)
-            for gateway in gateways:
-                await check_store_version(gateway, self.evidence)
+            await leader.call_method("Maintenance/MoveLeader", arguments)
+            for channel in channels:
+                await check_store_version(channel, self.evidence)
             return entries
 
     async def _request_reports(self) -> dict[str, MemberReport]:
@@ -259,21 +259,29 @@ def find_entry(entries: Sequence[dict[str, Any]], member: EtcdMember) -> dict[st
     return None
 
 
-async def update_peer_url(gateway: EtcdGateway, member: EtcdMember) -> list[dict[str, Any]]:
+async def update_peer_url(channel: EtcdChannel, member: EtcdMember) -> list[dict[str, Any]]:
     """Record the member's address if it has changed, under the same id. Return the member list.
 
-    The gateway's member must have applied all that is committed. Raises UsageError.
+    The channel's member must have applied all that is committed. Raises UsageError.
     """
-    entries: list[dict[str, Any]] = (await gateway.call_method("cluster/member/list", {}))["members"]
+    entries = _decode_members(await channel.call_method("Cluster/MemberList", {}))
     if (voter_count := sum(not entry.get("isLearner") for entry in entries)) < STORE_COUNT:
         raise UsageError(
             f"etcd has {voter_count} voters, because release 0.1.0 was stopped during a member's restart; "
             "stop every host, and run `orbitmesh backup --offline` and `orbitmesh restore`"
         )
     if (entry := find_entry(entries, member)) and member.peer_url not in entry["peerURLs"]:
-        arguments = {"ID": entry["ID"], "peerURLs": [member.peer_url]}
-        entries = (await gateway.call_method("cluster/member/update", arguments))["members"]
+        arguments = {"ID": entry["id"], "peerURLs": [member.peer_url]}
+        entries = _decode_members(await channel.call_method("Cluster/MemberUpdate", arguments))
     return entries
+
+
+def _decode_members(reply: Any) -> list[dict[str, Any]]:
+    """Return the member list in the form in which a peer port gives it."""
+    return [
+        {"id": each.ID, "name": each.name, "peerURLs": list(each.peerURLs), "isLearner": each.isLearner}
+        for each in reply.members
+    ]
 
 
 def _get_cluster_option(peer_urls: Mapping[str, str]) -> str:

@@ -39,8 +39,8 @@ from orbitmesh.scenario.nodes import STORE_COUNT, NodeDirectory
 from orbitmesh.store.backup import is_store_initialized
 from orbitmesh.store.client import DeferredStoreClient, StoreClient, create_store_client
 from orbitmesh.store.embedded.sqlite import SqliteStore
+from orbitmesh.store.etcd.channel import EtcdChannel
 from orbitmesh.store.etcd.client import list_store_ids
-from orbitmesh.store.etcd.gateway import EtcdGateway
 from orbitmesh.store.etcd.log import CommittedEntries
 from orbitmesh.store.etcd.maintenance import MemberMaintainer
 from orbitmesh.store.etcd.members import EtcdMember, MemberDisk, MemberReport, get_quota_bytes
@@ -334,10 +334,10 @@ class HostStore:
         if not self._is_external:
             return ""
         addresses = self._layout.store.partition("://")[2].split(",")
-        async with aclosing(EtcdGateway(addresses, self._tls)) as gateway:
+        async with aclosing(EtcdChannel(addresses, self._tls)) as channel:
             while True:
                 try:
-                    store_ids = await retry_store_call(partial(list_store_ids, gateway))
+                    store_ids = await retry_store_call(partial(list_store_ids, channel))
                     break
                 except StoreUnavailableError as error:
                     logger.warning("still waiting for the store at %s: %s", self._layout.store, error)

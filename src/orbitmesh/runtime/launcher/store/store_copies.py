@@ -23,8 +23,8 @@ from orbitmesh.runtime.host.ports import find_free_ports
 from orbitmesh.store.backup import StoreReader
 from orbitmesh.store.client import create_store_client
 from orbitmesh.store.embedded.sqlite import SqliteStore
+from orbitmesh.store.etcd.channel import EtcdChannel
 from orbitmesh.store.etcd.client import check_store_version
-from orbitmesh.store.etcd.gateway import EtcdGateway
 from orbitmesh.store.etcd.log import commit_last_entry
 from orbitmesh.store.etcd.members import EtcdMember, create_command, get_etcd_url
 from orbitmesh.store.etcd.tls import TlsFiles, write_host_credentials
@@ -91,8 +91,8 @@ async def open_etcd_copy(data_directory: Path, temporary_directory: Path) -> Asy
             )
         )
         stack.callback(process.kill)
-        gateway = await stack.enter_async_context(aclosing(EtcdGateway([member.client_address], tls)))
-        revision = await _wait_for_revision(gateway, process, log_path)
+        channel = await stack.enter_async_context(aclosing(EtcdChannel([member.client_address], tls)))
+        revision = await _wait_for_revision(channel, process, log_path)
         client = create_store_client(get_etcd_url([member]), None, tls)
         stack.push_async_callback(client.close)
         yield StoreCopy(revision, client)
@@ -110,13 +110,13 @@ async def open_external_store(url: str, tls: TlsFiles | None, store_id: str) -> 
         await client.close()
 
 
-async def _wait_for_revision(gateway: EtcdGateway, process: subprocess.Popen[bytes], log_path: Path) -> int:
+async def _wait_for_revision(channel: EtcdChannel, process: subprocess.Popen[bytes], log_path: Path) -> int:
     """Return once the member has applied its whole log."""
     with suppress(TimeoutError):
         async with asyncio.timeout(START_TIMEOUT_S):
             while process.poll() is None:
                 with suppress(StoreUnavailableError):
-                    return await check_store_version(gateway, EvidenceTable(1))
+                    return await check_store_version(channel, EvidenceTable(1))
                 await asyncio.sleep(POLL_INTERVAL_S)
     first_line = log_path.read_text(errors="replace").partition("\n")[0]
     raise StoreUnavailableError(f"etcd does not start from it: {first_line[:MAX_REPORTED_LOG_LENGTH]}")

@@ -1,9 +1,9 @@
-"""Calls to etcd's JSON gateway, with failover between members."""
+"""Calls to etcd, with failover between members."""
 
 import asyncio
 import random
 from collections.abc import Sequence
-from typing import Any
+from typing import TYPE_CHECKING, Any
 
 import aiohttp
 import msgspec
@@ -11,23 +11,24 @@ import msgspec
 from orbitmesh.store.etcd.tls import TlsFiles
 from orbitmesh.store.interface import StoreFullError, StoreUnavailableError
 
+if TYPE_CHECKING:
+    from orbitmesh.store.etcd.connection import MemberConnection
+
 CALL_TIMEOUT_S = 1.5
 """Longer than an election, and short enough to try every member before a stream times out."""
 
-_HEADERS = {"Grpc-Metadata-Hasleader": "true"}
-"""A member without a leader then fails at once, instead of queueing the call."""
 
-
-class EtcdGateway:
+class EtcdChannel:
     def __init__(
         self, addresses: Sequence[str], tls: TlsFiles | None, timeout_s: float | None = None
     ) -> None:
         self._timeout_s = timeout_s or CALL_TIMEOUT_S
         self._addresses = addresses
-        self._scheme = "https" if tls else "http"
         self._ssl_context = tls.create_client_context() if tls else None
+        if self._ssl_context is not None:
+            self._ssl_context.set_alpn_protocols(["h2"])
         self._member_index = random.randrange(len(addresses))
-        self._session: aiohttp.ClientSession | None = None
+        self._connections: list[MemberConnection] = []
 
     async def call_method(
         self,
@@ -37,43 +38,36 @@ class EtcdGateway:
         *,
         requires_leader: bool = True,
     ) -> Any:
-        """Post arguments (bytes become base64) to /v3/METHOD, and return the decoded reply.
+        """Call a method of messages.py with the request fields in arguments, and return the reply message.
 
         A failure makes the next member the current one. The call is repeated there only if it was
         never sent, because a repeated transaction could report that its own write made it fail.
         """
-        if self._session is None:
-            connector = aiohttp.TCPConnector(ssl=self._ssl_context or True)
-            self._session = aiohttp.ClientSession(connector=connector, timeout=aiohttp.ClientTimeout())
-        body = msgspec.json.encode(arguments)
-        headers = _HEADERS if requires_leader else None
+        # Only a process that calls etcd loads gRPC. Satellites inherit the launcher's modules.
+        from orbitmesh.store.etcd.connection import CallFailedError, MemberConnection
+
+        if not self._connections:
+            self._connections = [MemberConnection(address, self._ssl_context) for address in self._addresses]
         first_index = self._member_index
         for offset in range(len(self._addresses)):
             index = (first_index + offset) % len(self._addresses)
-            url = f"{self._scheme}://{self._addresses[index]}/v3/{method}"
             try:
-                # aiohttp's own timeout swallows a cancellation that coincides with it.
-                async with (
-                    asyncio.timeout(timeout_s or self._timeout_s),
-                    self._session.post(url, data=body, headers=headers, allow_redirects=False) as response,
-                ):
-                    payload = await response.read()
-                if response.status == 200:
-                    return msgspec.json.decode(payload)
-                failure: object = payload[:200].decode(errors="replace")
-            except (aiohttp.ClientError, TimeoutError, msgspec.DecodeError) as error:
+                return await self._connections[index].call_method(
+                    method, arguments, timeout_s or self._timeout_s, requires_leader
+                )
+            except CallFailedError as error:
                 failure = error
             if self._member_index == index:
                 self._member_index = (index + 1) % len(self._addresses)
-            if not isinstance(failure, aiohttp.ClientConnectorError):
+            if not failure.is_repeatable:
                 break
         if "database space exceeded" in str(failure):
             raise StoreFullError("the store is full (database space exceeded) until streams expire")
-        raise StoreUnavailableError(f"etcd call {url} failed: {str(failure) or repr(failure)}")
+        raise StoreUnavailableError(f"etcd call {method} at {self._addresses[index]} failed: {failure}")
 
     async def aclose(self) -> None:
-        if self._session is not None:
-            await self._session.close()
+        for connection in self._connections:
+            connection.close()
 
 
 async def request_peer_port(peer_url: str, path: str, tls: TlsFiles) -> Any:
@@ -82,7 +76,7 @@ async def request_peer_port(peer_url: str, path: str, tls: TlsFiles) -> Any:
         async with (
             asyncio.timeout(CALL_TIMEOUT_S),
             aiohttp.ClientSession() as session,
-            session.get(f"{peer_url}{path}", ssl=tls.create_client_context()) as response,
+            session.get(peer_url + path, ssl=tls.create_client_context(), allow_redirects=False) as response,
         ):
             return msgspec.json.decode(await response.read())
     except (aiohttp.ClientError, TimeoutError, msgspec.DecodeError) as error:
