@@ -50,6 +50,15 @@ def test_second_sweep_of_a_stream_keeps_the_key_that_a_new_stream_has_taken(monk
     assert not any(expired.stream_id in key for key in cluster.read_stream_keys())
 
 
+def test_sweep_reads_no_range_with_the_entry_of_a_retained_stream():
+    cluster = StreamCluster(retention_s=100)
+    start_station(cluster).create_stream(create_request(3, scope="a"))
+    cluster.run_for(60)
+    (key,) = cluster.read_keys("retention/")
+    pages = [each for request in cluster.requests for each in request if "retention/" in each.read_prefixes]
+    assert pages and all("retention/" < page.read_end_key < key for page in pages)
+
+
 def test_key_is_free_after_a_sweep_of_a_damaged_retention_entry():
     cluster = StreamCluster(retention_s=5)
     station, request = start_station(cluster), create_request(3, scope="a", idempotency_key="key")

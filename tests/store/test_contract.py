@@ -110,6 +110,15 @@ def test_read_start_key_skips_lower_keys_under_its_own_prefix_only(execute):
     assert list(execute(transaction)[0].values) == ["a", "b/2", "b/3", "c"]
 
 
+def test_read_end_key_skips_itself_and_higher_keys_under_its_own_prefix_only(execute):
+    execute(Transaction(writes=dict.fromkeys(["a", "b/1", "b/2", "b/3", "b/4", "c"], b"")))
+    for start_key, expected in {"": ["b/1", "b/2"], "b/2": ["b/2"], "b/3": [], "b/4": []}.items():
+        transaction = Transaction(
+            read_prefixes=("a", "b/", "c"), read_start_key=start_key, read_end_key="b/3"
+        )
+        assert list(execute(transaction)[0].values) == ["a", *expected, "c"]
+
+
 def test_conditions_distinguish_absent_empty_and_other_values(execute):
     execute(Transaction(writes={"empty": b"", "full": b"\x00\xff"}))
     for key, actual in {"absent": None, "empty": b"", "full": b"\x00\xff"}.items():

@@ -21,9 +21,8 @@ class Transaction(msgspec.Struct, frozen=True, kw_only=True):
     """The most entries to read under each prefix, lowest keys first. 0 means all."""
     read_start_key: str = ""
     """Under a prefix of this key, lower keys are not read."""
-
-    def get_first_read_key(self, prefix: str) -> str:
-        return self.read_start_key if self.read_start_key.startswith(prefix) else prefix
+    read_end_key: str = ""
+    """Under a prefix of this key, only lower keys are read. read_limit does not bound etcd's work."""
 
 
 class TransactionResult(msgspec.Struct, frozen=True):

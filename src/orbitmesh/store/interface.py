@@ -59,6 +59,16 @@ def get_key_range(prefix: str) -> tuple[bytes, bytes]:
     return start, start + b"\xff"  # The byte 0xff never occurs in UTF-8.
 
 
+def get_read_range(transaction: Transaction, prefix: str) -> tuple[bytes, bytes]:
+    """Return the half-open range of the keys that transaction reads under prefix."""
+    start, end = get_key_range(prefix)
+    if transaction.read_start_key.startswith(prefix):
+        start = transaction.read_start_key.encode()
+    if transaction.read_end_key and transaction.read_end_key.startswith(prefix):
+        end = transaction.read_end_key.encode()
+    return start, end
+
+
 def get_migrated_generation(store_id: str) -> int | None:
     """Return None for a store that was created with its id."""
     return int(store_id.rpartition("-")[2]) if store_id.startswith(MIGRATED_ID_PREFIX) else None

@@ -73,8 +73,12 @@ class RetentionSweeper:
         delay_s = SWEEP_INTERVAL_S * self._environment.random.uniform(0.5, 1.5)
         self._environment.call_at(self._environment.now + delay_s, self._start_sweep)
 
+    def _get_expiry_limit(self) -> int:
+        """Return the earliest end of a lease whose stream has not expired."""
+        return math.ceil(min(self._clocks.list_wall_times()) - self._retention_s)
+
     def _is_expired(self, active_until: int) -> bool:
-        return min(self._clocks.list_wall_times()) - active_until > self._retention_s
+        return active_until < self._get_expiry_limit()
 
     def _start_sweep(self) -> None:
         if self._settler_lease.is_held_by_other_node():
@@ -94,7 +98,10 @@ class RetentionSweeper:
         start_key = RETENTION_PREFIX
         while True:
             page = Transaction(
-                read_prefixes=(RETENTION_PREFIX,), read_start_key=start_key, read_limit=SWEEP_BATCH_SIZE
+                read_prefixes=(RETENTION_PREFIX,),
+                read_start_key=start_key,
+                read_end_key=get_retention_key("", self._get_expiry_limit()),
+                read_limit=SWEEP_BATCH_SIZE,
             )
             if not (results := (yield [page])) or not (due := self._list_due_entries(results[0].values)):
                 return

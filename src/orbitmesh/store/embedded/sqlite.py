@@ -10,7 +10,7 @@ from pathlib import Path
 
 from orbitmesh.errors import UsageError
 from orbitmesh.protocol.transactions import Transaction, TransactionResult
-from orbitmesh.store.interface import ACCEPT_OPTION, StoreUnavailableError, get_key_range
+from orbitmesh.store.interface import ACCEPT_OPTION, StoreUnavailableError, get_key_range, get_read_range
 
 SCHEMA_VERSION = 2
 SNAPSHOT_PAGE_BYTES = 2**17
@@ -156,8 +156,7 @@ class SqliteStore:
         execute = self._connection.execute
         rows: list[tuple[bytes, bytes]] = []
         for prefix in transaction.read_prefixes:
-            _, end = get_key_range(prefix)
-            entries = _read_range(self._connection, transaction.get_first_read_key(prefix).encode(), end)
+            entries = _read_range(self._connection, *get_read_range(transaction, prefix))
             rows += islice(entries, transaction.read_limit or None)
         succeeded = all(self._get_value(key) == value for key, value in transaction.conditions.items())
         if succeeded:

@@ -21,6 +21,7 @@ from orbitmesh.store.interface import (
     StoreUnavailableError,
     get_key_range,
     get_migrated_generation,
+    get_read_range,
 )
 from orbitmesh.store.retries import retry_store_call
 from orbitmesh.store.witness import Evidence, EvidenceTable, Witness
@@ -258,8 +259,7 @@ def _encode_key(namespace: str, key: str) -> bytes:
 
 
 def _encode_read(namespace: str, transaction: Transaction, prefix: str) -> dict[str, Any]:
-    start = _encode_key(namespace, transaction.get_first_read_key(prefix))
-    _, end = get_key_range(namespace + prefix)
+    start, end = (namespace.encode() + key for key in get_read_range(transaction, prefix))
     return {"key": start, "range_end": end, "limit": transaction.read_limit}
 
 
