@@ -14,7 +14,7 @@ from orbitmesh.station.bands.scheduler.row_budget import count_member_layers
 from orbitmesh.station.bands.scheduler.scheduled_stream import ScheduledLane, ScheduledStream
 
 RECOVERY_COST_PER_S = 200.0
-"""The cost of the route delay from a lost lane, whose streams have no token until their rows are copied."""
+"""The cost of the route delay from a lost lane or a replica, whose streams wait for a copy of their rows."""
 MOVE_GAIN = 35.0
 """A stream moves to another lane, which costs it one long gap, only to save this cost."""
 MOVING_SHARE = 0.02
@@ -108,7 +108,7 @@ class StreamMover:
         for stream in streams:
             is_on_replica = stream.lane and stream.lane.is_failover and stream.requirements.ready_holders
             if is_on_replica and stream.next_lane is None and self._move_quota > 0:
-                self._try_move(stream, np.inf)
+                self._try_move(stream, np.inf, RECOVERY_COST_PER_S)
                 yield
         self._move_quota -= (FAILOVER_LIMIT_FACTOR - 1) * limit
         for stream in streams:
@@ -133,11 +133,11 @@ class StreamMover:
             return False
         return len({view.coordinates[key][1] for key in holders - view.get_lost()}) < self._cell.ring_count
 
-    def _try_move(self, stream: ScheduledStream, max_cost: float) -> bool:
+    def _try_move(self, stream: ScheduledStream, max_cost: float, delay_cost: float = 0.0) -> bool:
         if not self._has_time_to_move(stream):
             return False
         self._move_quota -= 1
-        has_moved = self._move_quota >= 0 and self._allocator.assign_lane(stream, max_cost)
+        has_moved = self._move_quota >= 0 and self._allocator.assign_lane(stream, max_cost, delay_cost)
         stream.is_reassigned |= has_moved and not stream.requirements.prefill_count
         return has_moved
 
