@@ -77,6 +77,8 @@ class RealTimeCluster(StreamCluster):
 class Session:
     """The client and the generator of one stream after another."""
 
+    progress_count = 0
+
     def __init__(self, station):
         self._station = station
         self._timer = None
