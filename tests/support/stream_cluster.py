@@ -165,6 +165,9 @@ class FakeStation:
             handler = station._message_handlers[type(message)]
             station.call_at(station.now + delay_s, handler, self.node_id, message)
 
+    def list_siblings(self):
+        return []
+
     def send_to_stations(self, message):
         for node_id in self.cluster.stations.keys() - {self.node_id}:
             self.send(node_id, message)

@@ -59,6 +59,8 @@ class GroupCommitter:
         self._transaction_rate = 0.0
         """A moving average as of _flushed_at."""
         self._cluster_stream_count = 0
+        self.count_processes: Callable[[], int] = lambda: 1
+        """Returns those that share the station's streams. More of them must not mean more requests."""
         self.request_count = 0
         self.failed_request_count = 0
 
@@ -105,7 +107,8 @@ class GroupCommitter:
 
     def _enqueue_operations(self, operations: list[_Operation]) -> None:
         if not self._group:
-            interval_s = get_coalescing_interval(self._transaction_rate, self._cluster_stream_count)
+            station_rate = self._transaction_rate * self.count_processes()
+            interval_s = get_coalescing_interval(station_rate, self._cluster_stream_count)
             flush_time = max(self._environment.now, self._flushed_at + interval_s)
             self._environment.call_at(flush_time, self._flush_group)
         self._group += operations
