@@ -201,3 +201,18 @@ def test_stream_fails_over_to_its_replica_in_a_cell_of_later_bands(tiny_model):
     token_count = len(stream.tokens)
     stream.check_reply()
     assert stream.get_satellites(token_count) == set(replica)
+
+
+def test_status_names_the_cells_their_schedulers_and_a_replica(cluster):
+    stream = open_stream(cluster, create_token_ids(10), 60)
+    generation = wait_for_replica(cluster)
+    (status,) = cluster.get_node(stream.station).get_status()["streams"]
+    assert sorted(chain(*status["replica"])) == sorted(list_replica(generation))
+    cells = cluster.get_status()["cells"]
+    areas = [(list(area.bands), list(area.columns)) for area in create_cell_map(cluster).areas]
+    assert [(cell["bands"], cell["columns"]) for cell in cells] == areas
+    (name,) = cells[0]["schedulers"]
+    cluster.inject("kill", {cluster.nodes.get_id(name)}, 60)
+    assert cluster.get_status()["cells"][0]["schedulers"] == []
+    cluster.run_for(5)
+    assert all(len(cell["schedulers"]) == 1 for cell in cluster.get_status()["cells"])

@@ -47,6 +47,7 @@ def create_status(nodes, contact_plan, station_url):
         "layout": "lanes",
         "band_lanes": [],
         "prefill_pipelines": [],
+        "cells": [],
         "epoch": 3,
         "migrated_bytes": 500_000_000,
         "migrations": [migration],

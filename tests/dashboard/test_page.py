@@ -227,6 +227,35 @@ def test_nodes_show_their_layers_and_streams_and_a_fault_shows_its_effect(dashbo
     expect(page.locator("#faults")).to_contain_text("moved to sat-02-02, 3 more tokens, longest gap 1.2 s")
 
 
+def test_overlays_follow_the_pipelines_replicas_and_cells(dashboard, page):
+    overlay, status = page.get_by_label("Overlay"), dashboard.status
+    expect(overlay).to_be_hidden()
+    stream = create_stream("00000007", 10, lane=7)
+    get_entry(status, "station-00")["details"].update(streams=[stream], lane_groups={"7": [[2, 34], [3, 35]]})
+    status["layout"] = "bands"
+    cells = [{"bands": [0], "columns": [0, 1], "schedulers": names} for names in (["station-11"], [])]
+    for name, expected, add_item in [
+        ("pipelines", "1 pipeline", lambda: status["prefill_pipelines"].append(["sat-09-09", "sat-00-01"])),
+        ("replicas", "1 replica", lambda: stream.update(replica=[[1, 33], [4, 36]])),
+        ("cells", "2 cells", lambda: status.update(cells=cells)),
+    ]:
+        overlay.select_option(name)
+        expect(page.locator(f"[data-overlay={name}]").first).to_be_visible()
+        empty_image = get_map_image(page)
+        add_item()
+        expect(page.locator("#subtitle")).to_contain_text(expected)
+        assert get_map_image(page) != empty_image
+    expect(page.locator("#service-state")).to_contain_text("Degradedcell 1 has no scheduler")
+    for query, expected in [
+        ("sat-00-01", "stop 1 of pipeline 0 · cell 0 · cell 1 · 0 streams · 1 replica"),
+        ("station-11", "schedules cell 0"),
+        ("sat-00-02", "1 stream"),
+    ]:
+        page.get_by_label("Node").fill(query)
+        expect(page.locator("#selection-summary")).to_contain_text(expected)
+    expect(page.locator("#selection-streams")).to_contain_text("replica on sat-00-01, sat-01-01, sat-00-04")
+
+
 def test_chat_keeps_its_input_resumes_and_draws_routes(dashboard, page):
     station, log, message = dashboard.station, page.locator("#chat-log"), page.get_by_label("Message")
     station.token_limit = 150

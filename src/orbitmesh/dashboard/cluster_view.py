@@ -67,6 +67,8 @@ class ClusterView:
             "utilizations": status["utilizations"],
             "links": [(a, b, (a, b) not in down_links) for a, b in links],
             "band_lanes": [[list(map(get_id, group)) for group in lane] for lane in status["band_lanes"]],
+            "pipelines": [list(map(get_id, stops)) for stops in status["prefill_pipelines"]],
+            "cells": status["cells"],
             "streams": [stream for stream in streams.values() if not stream.has_ended],
             **_describe_drains([entries[node] for node in self._nodes.stations]),
             "fault_count": len(status["faults"]),

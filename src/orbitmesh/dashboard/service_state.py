@@ -39,6 +39,11 @@ def get_service_state(status: dict[str, Any], labels: Mapping[str, str], scraped
         causes.append(f"only {scraped_count} of {len(stations)} stations answer HTTP requests in time")
     if not any(entry.get("leader") for entry in status["nodes"]):
         causes.append("no controller is the leader, so plans cannot change")
+    causes += [
+        f"cell {index} has no scheduler, so it starts no streams"
+        for index, cell in enumerate(status["cells"])
+        if not cell["schedulers"]
+    ]
     return ServiceState(
         "down" if not serving_count else "degraded" if causes else "serving", serving_count, causes
     )

@@ -22,6 +22,8 @@ class StreamStatus(msgspec.Struct):
     token_count: int
     longest_gap_s: float
     satellites: list[int]
+    replica: list[list[int]] = []
+    """The groups of its last complete replica, by ring."""
 
     @property
     def has_ended(self) -> bool:

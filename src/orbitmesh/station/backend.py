@@ -2,7 +2,7 @@
 
 from collections.abc import Callable, Set
 from dataclasses import dataclass
-from typing import ClassVar, Protocol
+from typing import Any, ClassVar, Protocol
 
 from orbitmesh.protocol.accounts import AccountTable
 from orbitmesh.protocol.context import NodeContext
@@ -81,5 +81,5 @@ class GenerationBackend(Protocol):
     def get_lane_groups(self) -> dict[str, tuple[tuple[int, ...], ...]]:
         """Return, by lane id, the groups of this station's lanes, unless the plan determines them."""
 
-    def list_pipelines(self) -> list[tuple[int, ...]]:
-        """Return the satellites of each prefill pipeline, if this station has the scheduler."""
+    def get_scheduler_status(self) -> dict[str, Any]:
+        """Return the cells whose scheduler runs in this process, and their pipelines' satellites."""

@@ -170,7 +170,7 @@ class Generator:
             **self.get_counts(),
             "draining_stream_count": self._count_draining_streams(),
             "lane_groups": self._backend.get_lane_groups() if self._backend else {},
-            "pipelines": self._backend.list_pipelines() if self._backend else [],
+            **(self._backend.get_scheduler_status() if self._backend else {}),
             "streams": [*self._stopped_statuses, *self._iterate_running_statuses()],
             "is_delegating": self._outage.can_delegate,
             "is_host_congested": self._window.is_congested,

@@ -34,6 +34,12 @@ export class Cluster {
     return links.map(([a, b, isUp]) => [a === node ? b : a, isUp]);
   }
 
+  /** Returns the satellites of a cell, as the part of each of its rings. */
+  listCellRings({ bands, columns }) {
+    const rings = this.lanes.filter(({ lane }) => bands.includes(lane)).flatMap(({ stages }) => stages);
+    return rings.map((members) => columns.map((column) => members[column]));
+  }
+
   /** Returns the node whose name is query, or else all nodes whose label contains it. Ignores case. */
   searchNodes(query) {
     const text = query.trim().toLowerCase();

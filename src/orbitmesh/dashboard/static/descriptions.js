@@ -21,7 +21,16 @@ export function describeNode(cluster, node) {
   }
   const group = state.band_lanes.flat().find((members) => members.includes(node));
   if (group) parts.push(`decodes with ${cluster.joinLabels(group.filter((member) => member !== node))}`);
+  state.pipelines.forEach((stops, pipeline) => {
+    if (stops.includes(node)) parts.push(`stop ${stops.indexOf(node)} of pipeline ${pipeline}`);
+  });
+  state.cells.forEach((cell, index) => {
+    if (cell.schedulers.includes(cluster.names[node])) parts.push(`schedules cell ${index}`);
+    if (state.cells.length > 1 && cluster.listCellRings(cell).flat().includes(node)) parts.push(`cell ${index}`);
+  });
   if (node < cluster.drawnNodeCount) parts.push(formatCount(listStreams(cluster, node).length, "stream"));
+  const replicaCount = state.streams.filter(({ replica }) => replica.flat().includes(node)).length;
+  if (replicaCount) parts.push(formatCount(replicaCount, "replica"));
   return parts.join(" · ");
 }
 
@@ -34,7 +43,8 @@ export function describeTarget(cluster, [node, neighbor]) {
 }
 
 export function describeStream(cluster, stream) {
-  return `${stream.id} at ${cluster.labels[stream.station]}: ${stream.state}, ${formatCount(stream.token_count, "token")}`;
+  const replica = stream.replica.length ? `, replica on ${cluster.joinLabels(stream.replica.flat())}` : "";
+  return `${stream.id} at ${cluster.labels[stream.station]}: ${stream.state}, ${formatCount(stream.token_count, "token")}${replica}`;
 }
 
 /** Compares a stream's status before a fault with that after it, which is null if no station reports the stream. */

@@ -72,6 +72,7 @@ const selection = new Selection(cluster, viewport, () => {
 });
 const faultPanel = new FaultPanel(cluster, selection, () => chatBox.streamId);
 attachMapInput(cluster, viewport, requestRedraw, (nodes) => selection.selectNodes(nodes));
+getElement("overlay").addEventListener("change", requestRedraw);
 const resizeObserver = new ResizeObserver(requestRedraw);
 for (const canvas of document.querySelectorAll("canvas")) resizeObserver.observe(canvas);
 

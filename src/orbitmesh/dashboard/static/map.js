@@ -1,15 +1,14 @@
 // Draws the constellation. It is redrawn only when the data or the viewport changes.
 
 import { COLORS, drawLabel, fillCircle, getLoadColor, prepareCanvas, strokeSegments } from "./canvas.js";
+import { drawOverlay } from "./overlays.js";
 
-/** As a share of the map's width. A wider polygon is near a pole, where it would misrepresent its nodes. */
-const MAX_POLYGON_RADIUS = 0.08;
 const LABEL_HEIGHT = 13;
 
 export function drawMap(cluster, viewport, landPolygons, selectedNodes) {
   const { context } = prepareCanvas(viewport.canvas);
   if (viewport.isEarth) drawLand(context, viewport, landPolygons);
-  (cluster.hasBands ? drawBands : drawLanes)(context, cluster, viewport);
+  drawOverlay(context, cluster, viewport, selectedNodes);
   drawLinks(context, cluster, viewport);
   drawSelection(context, cluster, viewport, selectedNodes);
   drawNodes(context, cluster, viewport);
@@ -41,49 +40,6 @@ function drawLand(context, viewport, polygons) {
     }
   }
   context.fill("evenodd");
-}
-
-const getHue = (lane) => 150 + ((lane * 61) % 160);
-
-/** Draws each ring as a line in the color of its band, and fills the lanes that decode now. */
-function drawBands(context, cluster, viewport) {
-  const getChain = (members) => members.slice(1).flatMap((member, index) => viewport.getSegments(members[index], member));
-  for (const { lane, stages } of cluster.lanes) {
-    const strokeStyle = `hsl(${getHue(lane)} 70% 62% / 0.35)`;
-    strokeSegments(context, stages.flatMap(getChain), { strokeStyle, lineWidth: 3 });
-  }
-  context.fillStyle = `rgb(from ${COLORS.attention} r g b / 0.4)`;
-  for (const groups of cluster.state.band_lanes) {
-    groups.slice(1).forEach((group, ring) => fillPolygon(context, viewport, [...groups[ring], ...group]));
-    strokeSegments(context, groups.flatMap(getChain), { strokeStyle: COLORS.attention, lineWidth: 3 });
-  }
-}
-
-/** Tints each ring, which is two consecutive stages, in the color of its lane. */
-function drawLanes(context, cluster, viewport) {
-  for (const { lane, stages } of cluster.lanes) {
-    const hue = getHue(lane);
-    context.fillStyle = `hsl(${hue} 70% 58% / 0.2)`;
-    const segments = stages.flatMap((members, index) => {
-      const nextMembers = stages[(index + 1) % stages.length];
-      fillPolygon(context, viewport, [...members, ...nextMembers]);
-      return viewport.getSegments(members[0], nextMembers[0]);
-    });
-    strokeSegments(context, segments, { strokeStyle: `hsl(${hue} 70% 62% / 0.55)`, lineWidth: 1 });
-  }
-}
-
-function fillPolygon(context, viewport, nodes) {
-  const points = nodes.map((node) => viewport.unwrapPoint(viewport.points[node], viewport.points[nodes[0]]));
-  const [centerX, centerY] = [0, 1].map((axis) => points.reduce((sum, point) => sum + point[axis], 0) / points.length);
-  if (viewport.isEarth && points.some(([x]) => Math.abs(x - centerX) > MAX_POLYGON_RADIUS * viewport.width)) return;
-  const getAngle = ([x, y]) => Math.atan2(y - centerY, x - centerX);
-  points.sort((a, b) => getAngle(a) - getAngle(b));
-  for (const shift of [-viewport.width, 0, viewport.width]) {
-    context.beginPath();
-    for (const [x, y] of points) context.lineTo(x + shift, y);
-    context.fill();
-  }
 }
 
 function drawLinks(context, cluster, viewport) {

@@ -59,11 +59,11 @@ export function renderFigures({ layout, state, lanes, satelliteCount, hasBands }
   updateChildren(getElement("figures"), Object.entries(figures).map(([label, value]) =>
     createElement("div", {}, createElement("dt", {}, label), createElement("dd", {}, value))));
   getElement("figure-window").textContent = `ITL, tokens/s and lateness cover the last ${layout.window_s} s`;
-  getElement("ring-legend").textContent = hasBands ? "ring, by band" : "lane and its rings";
-  getElement("lane-legend").hidden = !hasBands;
-  const shape = hasBands
-    ? `${formatCount(lanes.length, "band")}, ${formatCount(state.band_lanes.length, "lane")}`
-    : formatCount(lanes.length, "lane");
+  const replicas = state.streams.filter(({ replica }) => replica.length);
+  const parts = hasBands
+    ? { cell: state.cells, band: lanes, lane: state.band_lanes, pipeline: state.pipelines, replica: replicas }
+    : { lane: lanes };
+  const shape = Object.entries(parts).map(([noun, items]) => formatCount(items.length, noun)).join(", ");
   getElement("subtitle").textContent = [
     layout.scenario, state.placement, shape, state.leader ?? "no controller", `t = ${state.time.toFixed(0)} s`,
   ].join(" · ");

@@ -16,6 +16,7 @@ from orbitmesh.runtime.common.deployment import Deployment
 from orbitmesh.runtime.common.link_states import LinkStates
 from orbitmesh.runtime.common.plan_history import PlanHistory
 from orbitmesh.runtime.common.rollouts import describe_rollout
+from orbitmesh.station.bands.scheduler.cell_map import divide_bands
 
 FLEET_COUNTERS = ("migrated_bytes", "sent_frames", "retransmitted_frames", "dropped_packets")
 """The satellites' details whose sums continue through restarts."""
@@ -95,6 +96,7 @@ class StatusBuilder:
             "layout": "bands" if self._deployment.context.group_model else "lanes",
             "band_lanes": self._describe_band_lanes(entries),
             "prefill_pipelines": self._describe_pipelines(entries),
+            "cells": self._describe_cells(entries),
             "dead_satellites": [self._nodes.get_name(node) for node in sorted(self._faults.dead_satellites)],
             "excluded_satellites": [item.model_dump() for item in ephemeris.excluded] if ephemeris else [],
             **describe_rollout(self._deployment, self._plans, leader),
@@ -183,6 +185,25 @@ class StatusBuilder:
             if set(chain(*layout)).isdisjoint(chain(*pipelines)):
                 pipelines += layout
         return [list(map(self._nodes.get_name, keys)) for keys in pipelines]
+
+    def _describe_cells(self, entries: list[dict[str, Any]]) -> list[dict[str, Any]]:
+        """Return each cell's bands and columns, and the stations that run a scheduler for it."""
+        plans = self._plans.get_current_plans()
+        if not plans or not self._deployment.context.group_model:
+            return []
+        rings, cell_size = plans[0].stages, self._deployment.scenario.service.cell_size
+        areas = divide_bands(len(plans), len(rings), len(rings[0].members), cell_size)
+        running = [entry for entry in entries if entry["state"] == "running"]
+        return [
+            {
+                "bands": list(bands),
+                "columns": list(columns),
+                "schedulers": [
+                    entry["name"] for entry in running if cell in entry["details"].get("scheduled_cells", ())
+                ],
+            }
+            for cell, (bands, columns) in enumerate(areas)
+        ]
 
     def _describe_node(self, node: int, status: NodeStatus) -> dict[str, Any]:
         report = status.report

@@ -2,7 +2,7 @@
 
 from collections import deque
 from collections.abc import Callable, Set
-from typing import ClassVar
+from typing import Any, ClassVar
 
 from orbitmesh.protocol.context import NodeContext
 from orbitmesh.protocol.streams import StreamError, StreamRequest
@@ -108,5 +108,5 @@ class LaneBackend:
     def get_lane_groups(self) -> dict[str, tuple[tuple[int, ...], ...]]:
         return {}
 
-    def list_pipelines(self) -> list[tuple[int, ...]]:
-        return []
+    def get_scheduler_status(self) -> dict[str, Any]:
+        return {}

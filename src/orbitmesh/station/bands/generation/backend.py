@@ -4,7 +4,7 @@ import math
 import zlib
 from collections.abc import Callable, Sequence, Set
 from statistics import fmean
-from typing import ClassVar
+from typing import Any, ClassVar
 
 from orbitmesh.protocol.context import NodeContext
 from orbitmesh.protocol.decode_messages import Group
@@ -19,7 +19,7 @@ from orbitmesh.station.bands.kv.prefix_spread import PrefixSpread, get_spread_li
 from orbitmesh.station.bands.prefill.running_prefills import RunningPrefills
 from orbitmesh.station.bands.run_directory import RunDirectory
 from orbitmesh.station.bands.scheduler.band_lanes import get_stream_limit
-from orbitmesh.station.bands.scheduler.cell_hosts import CellHosts
+from orbitmesh.station.bands.scheduler.cell_hosts import CellHosts, describe_schedulers
 from orbitmesh.station.bands.scheduler.row_budget import get_row_limit
 from orbitmesh.station.bands.scheduler.scheduler_host import HEARTBEAT_INTERVAL_S, get_batch_delay
 from orbitmesh.station.bands.services import BandServices
@@ -133,8 +133,8 @@ class BandBackend:
         lanes = (generation.get_decoding_lane() for generation in self._list_running())
         return {str(lane.lane_id): lane.groups for lane in lanes if lane}
 
-    def list_pipelines(self) -> list[tuple[int, ...]]:
-        return [pipeline for host in self._hosts for pipeline in host.list_pipelines()]
+    def get_scheduler_status(self) -> dict[str, Any]:
+        return describe_schedulers(self._hosts)
 
     def _may_request_slot(self, generation: BandGeneration) -> bool:
         """The offers limit each key's requests that wait at the schedulers.

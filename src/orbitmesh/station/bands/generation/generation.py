@@ -5,6 +5,7 @@ import math
 from collections.abc import Collection, Hashable, Sequence
 from enum import Enum
 from itertools import chain
+from typing import Any
 
 from orbitmesh.protocol.decode_messages import Lane, Route
 from orbitmesh.protocol.holder_messages import HolderAbsent, RowsHeld
@@ -91,6 +92,10 @@ class BandGeneration(GenerationBase):
 
     def list_satellites(self) -> list[int]:
         return [*self._prefill.list_satellites(), *self._replicas.list_satellites()]
+
+    def get_status(self, now: float) -> dict[str, Any]:
+        replica = None if self.is_stopped else self._replicas.remote.get_complete_lane()
+        return super().get_status(now) | {"replica": replica.groups if replica else ()}
 
     def break_cycles(self) -> None:
         if hasattr(self, "_prefill"):

@@ -1,5 +1,7 @@
 """A station's SchedulerHost for each cell, and the delivery of messages to them."""
 
+from typing import Any
+
 from orbitmesh.protocol.context import NodeContext
 from orbitmesh.protocol.environment import Environment
 from orbitmesh.protocol.link_messages import LINK_REPORT_INTERVAL_S, LinkReport, LinkReportAcknowledgement
@@ -79,3 +81,10 @@ class CellHosts:
                 # A notice replaces the previous one, so one scheduler announces the silences of all cells.
                 self._outages.announce_outage(silent | foreign)
             host.send_heartbeats()
+
+
+def describe_schedulers(hosts: list[SchedulerHost]) -> dict[str, Any]:
+    return {
+        "pipelines": [pipeline for host in hosts for pipeline in host.list_pipelines()],
+        "scheduled_cells": [cell for cell, host in enumerate(hosts) if host.has_scheduler],
+    }

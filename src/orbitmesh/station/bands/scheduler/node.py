@@ -5,7 +5,7 @@ from typing import Any
 from orbitmesh.protocol.context import NodeContext
 from orbitmesh.protocol.environment import Environment
 from orbitmesh.routing.network import Network
-from orbitmesh.station.bands.scheduler.cell_hosts import CellHosts
+from orbitmesh.station.bands.scheduler.cell_hosts import CellHosts, describe_schedulers
 from orbitmesh.station.bands.scheduler.scheduler_host import SchedulerHost
 from orbitmesh.station.plan_directory import PlanDirectory
 
@@ -26,10 +26,7 @@ class SchedulerNode:
         self._wait_for_plans()
 
     def get_status(self) -> dict[str, Any]:
-        return {
-            "pipelines": [pipeline for host in self.hosts for pipeline in host.list_pipelines()],
-            "scheduled_cells": [cell for cell, host in enumerate(self.hosts) if host.has_scheduler],
-        }
+        return describe_schedulers(self.hosts)
 
     def _wait_for_plans(self) -> None:
         if self._directory.lanes:
