@@ -4,7 +4,7 @@
 
 Cores are CPU seconds of this process per emulated second, without HTTP and the store's client. The last rows
 follow the loss of one host's satellites and stations. The exit status is 1 if a row after the ramp exceeds
-MAX_CORES or MAX_TRANSACTIONS_PER_TOKEN.
+MAX_CORES or MAX_TRANSACTIONS_PER_TOKEN, or if a request was refused.
 """
 
 import argparse
@@ -141,7 +141,7 @@ def main():
         row = measure_window(simulation, meter, options.window_s)
         print_row(row, has_header=not start_s)
         is_over_limit = row["max cores"] > MAX_CORES or row["transactions/token"] > MAX_TRANSACTIONS_PER_TOKEN
-        has_failed |= is_over_limit and start_s >= options.ramp_s
+        has_failed |= row["refused"] > 0 or (is_over_limit and start_s >= options.ramp_s)
     sys.exit(int(has_failed))
 
 
