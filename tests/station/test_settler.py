@@ -59,6 +59,16 @@ def run_procedure(cluster, procedure, transactions):
             transactions = procedure.send(cluster.store.execute(transactions))
 
 
+def test_settler_removes_pending_usage_only_after_its_stream_has_stopped():
+    cluster = StreamCluster()
+    client = FakeStation(cluster).create_stream(create_request(max_tokens=150))
+    senders = record_senders(cluster, lambda each: PENDING_PREFIX in "".join(each.delete_prefixes))
+    cluster.run_for(29)
+    assert client.ending is None and read_settled_counts(cluster)[1] > 50 and not senders
+    cluster.run_for(25)
+    assert read_settled_counts(cluster)[1] == 150 and cluster.read_keys(PENDING_PREFIX) == []
+
+
 def test_one_of_48_stations_settles_3300_streams_in_43_round_trips():
     cluster = StreamCluster()
     for node_id in range(48):

@@ -52,6 +52,8 @@ class SettlementProgress:
     page_size: int = SETTLEMENT_PAGE_SIZE
     stream_count: int = 0
     """The pending streams before start_key."""
+    recent_times: range = range(0)
+    """A stream whose last save has one of these wall times stays pending. Its removal would likely fail."""
 
 
 def settle_usage(random: Random, progress: SettlementProgress | None = None) -> Procedure[None]:
@@ -63,7 +65,7 @@ def settle_usage(random: Random, progress: SettlementProgress | None = None) -> 
     (page,) = yield [_build_page_read(PENDING_PREFIX, progress.start_key, progress.page_size)]
     while page.values:
         streams = [StreamEntries(key.removeprefix(PENDING_PREFIX)) for key in page.values]
-        updates, removals = yield from _prepare_settlement(streams, random.random())
+        updates, removals = yield from _prepare_settlement(streams, random.random(), progress.recent_times)
         next_key = max(page.values) + "\0"
         results = yield [*updates, *removals, _build_page_read(PENDING_PREFIX, next_key, progress.page_size)]
         if results[len(updates) - 1].succeeded:  # Otherwise another settlement has changed a total.
@@ -94,7 +96,7 @@ def _build_page_read(prefix: str, start_key: str, page_size: int) -> Transaction
 
 
 def _prepare_settlement(
-    streams: list[StreamEntries], nonce: float
+    streams: list[StreamEntries], nonce: float, recent_times: range
 ) -> Procedure[tuple[list[Transaction], list[Transaction]]]:
     """Return a chain of updates, each conditional on its predecessor, and the removals of pending usage.
 
@@ -103,7 +105,10 @@ def _prepare_settlement(
     size = SETTLEMENT_BATCH_SIZE
     batches = [streams[start : start + size] for start in range(0, len(streams), size)]
     head, *states = yield [Transaction(read_prefixes=(REVISION_KEY,)), *map(_build_state_read, batches)]
-    changes = [_compute_changes(batch, state.values) for batch, state in zip(batches, states, strict=True)]
+    changes = [
+        _compute_changes(batch, state.values, recent_times)
+        for batch, state in zip(batches, states, strict=True)
+    ]
     total_reads = yield [Transaction(read_prefixes=tuple(each.increments)) for each in changes]
     totals = {key: value for result in total_reads for key, value in result.values.items()}
     previous = head.values.get(REVISION_KEY)
@@ -125,7 +130,9 @@ def _build_state_read(streams: list[StreamEntries]) -> Transaction:
     return Transaction(read_prefixes=tuple(keys))
 
 
-def _compute_changes(streams: list[StreamEntries], values: Mapping[str, bytes]) -> _Changes:
+def _compute_changes(
+    streams: list[StreamEntries], values: Mapping[str, bytes], recent_times: range
+) -> _Changes:
     changes = writes, increments, removals = _Changes({}, {}, [])
     for entries in streams:
         pending_key, counted_key = entries.pending_usage_key, entries.counted_usage_key
@@ -135,6 +142,8 @@ def _compute_changes(streams: list[StreamEntries], values: Mapping[str, bytes]) 
             if counted := _decode_or_log(values, counted_key, TokenUsage, TokenUsage()):
                 increment = increments.get(key := pending.get_total_key(), TokenUsage())
                 increments[key] = increment.add_counts(pending.usage).add_counts(counted, -1)
+            if pending.wall_time in recent_times:
+                continue
         # A stream that has saved a further token stays pending.
         removals.append(Transaction(conditions=conditions, delete_prefixes=(pending_key,)))
     return changes

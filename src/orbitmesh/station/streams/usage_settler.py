@@ -23,6 +23,8 @@ from orbitmesh.station.streams.usage_records import LOAD_KEY, SettledLoad, get_u
 from orbitmesh.store.lease import RENEWAL_INTERVAL_S, Lease
 
 SETTLEMENT_INTERVAL_S = 10.0
+RECENT_SAVE_S = 1
+"""A stream that has saved a token this long before a settlement, or during it, probably still generates."""
 
 _logger = logging.getLogger(__name__)
 
@@ -38,7 +40,12 @@ class UsageSettler:
         environment.call_at(environment.now + RENEWAL_INTERVAL_S, self._start_settlement)
 
     def _start_settlement(self) -> None:
-        self._start_time, self._progress = self._environment.now, SettlementProgress()
+        wall_time = int(self._environment.wall_time)
+        recent_times = range(wall_time - RECENT_SAVE_S, wall_time + int(SETTLEMENT_INTERVAL_S))
+        self._start_time, self._progress = (
+            self._environment.now,
+            SettlementProgress(recent_times=recent_times),
+        )
         self._start_procedure()
 
     def _start_procedure(self) -> None:
