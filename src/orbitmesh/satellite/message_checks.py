@@ -113,8 +113,6 @@ class MessageChecks:
         )
 
     def are_valid_tokens(self, position: int, token_ids: Sequence[int], capacity: int) -> bool:
-        return (
-            0 <= position < position + len(token_ids) <= capacity
-            and min(token_ids) >= 0
-            and max(token_ids) < self._vocabulary_size
+        return 0 <= position < position + len(token_ids) <= capacity and all(
+            0 <= token_id < self._vocabulary_size for token_id in token_ids
         )

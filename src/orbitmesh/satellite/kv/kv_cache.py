@@ -51,6 +51,12 @@ class StreamRows:
         """The rows per layer that count against the KV memory. The others are never written."""
         self.run_count = 0
         self.expiry_time = 0.0
+        self.end_position = 0
+        """The end of the furthest position whose token id has been recorded."""
+        self._known_count = 0
+        """The leading positions whose token ids are known."""
+        self._chain_digests: dict[int, bytes] = {}
+        """By row count. A copy needs the same ones in each layer."""
         self._addresses = (-1, b"")
         """The number of layers, which only grows, and get_layer_addresses for them."""
 
@@ -62,6 +68,10 @@ class StreamRows:
                 return False
         for index, token_id in enumerate(token_ids):
             self._ids[position + index] = token_id
+        if token_ids:
+            self.end_position = max(self.end_position, position + len(token_ids))
+        while self._known_count < self.end_position and self._ids[self._known_count] != UNKNOWN_TOKEN_ID:
+            self._known_count += 1
         return True
 
     def read_tokens(self, position: int, end_position: int) -> tuple[int, ...]:
@@ -78,21 +88,22 @@ class StreamRows:
 
     def count_known_tokens(self, limit: int) -> int:
         """Return the number of leading positions, up to limit, whose token ids are known."""
-        token_ids = self.read_tokens(0, limit)
-        return token_ids.index(UNKNOWN_TOKEN_ID) if UNKNOWN_TOKEN_ID in token_ids else len(token_ids)
+        return min(self._known_count, limit)
 
     def get_chain_digest(self, row_count: int) -> bytes:
         """Return the identity of the first row_count rows: the model, the scope and the token ids."""
         self.extend_page_digests()
-        return self._hash_tokens(
-            min(max(row_count - 1, 0) // PAGE_ROW_COUNT, len(self.page_digests)), row_count
-        )
+        digest = self._chain_digests.get(row_count)
+        if digest is None:
+            page_count = min(max(row_count - 1, 0) // PAGE_ROW_COUNT, len(self.page_digests))
+            digest = self._hash_tokens(page_count, row_count)
+            if row_count <= self._known_count:
+                self._chain_digests[row_count] = digest
+        return digest
 
     def extend_page_digests(self) -> None:
         """Add the pages whose token ids have become known."""
-        while (end := (len(self.page_digests) + 1) * PAGE_ROW_COUNT) <= self.capacity:
-            if UNKNOWN_TOKEN_ID in self.read_tokens(end - PAGE_ROW_COUNT, end):
-                return
+        while (end := (len(self.page_digests) + 1) * PAGE_ROW_COUNT) <= self._known_count:
             self.page_digests.append(self._hash_tokens(len(self.page_digests), end))
 
     def has_page(self, index: int, digest: bytes) -> bool:
@@ -199,8 +210,7 @@ class KvCache:
     def release_stream(self, stream: StreamRows, expiry_time: float) -> None:
         """Keep the rows until at least expiry_time. A stream's runs can close in any order."""
         if stream.run_count == 1:
-            known_positions = np.flatnonzero(stream.token_ids != UNKNOWN_TOKEN_ID)
-            stream.reserved_count = min(int(known_positions.max(initial=-1)) + 1, stream.reserved_count)
+            stream.reserved_count = min(stream.end_position, stream.reserved_count)
             self._update_pages(stream)
             for rows in stream.layers.values():
                 self.pool.unpin_pages(rows.pages)

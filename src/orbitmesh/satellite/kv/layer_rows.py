@@ -23,8 +23,10 @@ class LayerRows:
 
     __slots__ = (
         "_bytes",
+        "_has_waiters",
         "_is_present",
         "_page_table",
+        "_present_end",
         "_row_bytes",
         "_sealed_count",
         "_waiters",
@@ -51,6 +53,9 @@ class LayerRows:
         self._is_present = bytearray(len(rows) + 1)
         """Marks the rows that arrived after a gap."""
         self._waiters: dict[int, list[Callable[[], None]]] = {}
+        # These two spare each write the cache misses in _is_present and _waiters.
+        self._present_end = 0
+        self._has_waiters = False
 
     def read_rows(self, position: int, end_position: int) -> bytes:
         size, sealed_end = self._row_bytes, min(self._sealed_count * PAGE_ROW_COUNT, end_position)
@@ -94,19 +99,22 @@ class LayerRows:
             self.row_count = max(previous_count, position + count)
         else:
             self._is_present[position : position + count] = b"\x01" * count
-        while self._is_present[self.row_count]:
+            self._present_end = max(self._present_end, position + count)
+        while self.row_count < self._present_end and self._is_present[self.row_count]:
             self.row_count += 1
-        if self._waiters:
+        if self._has_waiters:
             for row_count in range(previous_count + 1, self.row_count + 1):
                 for callback in self._waiters.pop(row_count, ()):
                     callback()
+            self._has_waiters = bool(self._waiters)
 
     def wait_for_rows(self, row_count: int, callback: Callable[[], None]) -> None:
         self._waiters.setdefault(row_count, []).append(callback)
+        self._has_waiters = True
 
     def get_next_event_count(self) -> int:
         """Return the least row_count that calls a waiter or closes a gap, or the capacity plus 1."""
-        count = self._is_present.find(1, self.row_count)
+        count = self._is_present.find(1, self.row_count) if self.row_count < self._present_end else -1
         count = len(self._is_present) if count < 0 else count
         for awaited_count in self._waiters:
             if self.row_count < awaited_count < count:

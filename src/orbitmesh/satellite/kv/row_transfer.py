@@ -128,8 +128,6 @@ class RowTransfers:
 
     def get_window_size(self, holder: int) -> int:
         """Return the number of outstanding chunks with which a copy from holder uses a link's whole rate."""
-        if self.environment.lateness_s > MAX_LATENESS_S:
-            return LATE_WINDOW_SIZE
         round_trip_s = 2 * self.network.get_route_delay(holder)
         return int(min(WINDOW_SIZE + round_trip_s / self._chunk_s, MAX_WINDOW_SIZE))
 
@@ -322,7 +320,11 @@ class RowCopy:
         is_owner = len(source.holders) == 1 and self._is_in_tree
         self._window_limit = self._max_window_size = OWNER_WINDOW_SIZE if is_owner else MAX_WINDOW_SIZE
         """As in TCP, 1 after a timeout and 1 more per reply, so that congestion causes few duplicates."""
+        self._window_sizes: dict[int, int] = {}
+        """By holder, the result of get_window_size."""
         self._timer: Cancellable | None = None
+        self._deadline = inf
+        """Of the outstanding requests. Each reply postpones it, and the timer follows only when it fires."""
         self.refused_layers: set[int] = set()
         """Those with rows that every holder has said that it lacks, as opposed to a timeout."""
         transfers.open_copies.append(self)
@@ -358,7 +360,7 @@ class RowCopy:
         for copy in open_copies:
             if copy._leader is self:
                 copy._timer = environment.call_at(environment.now, copy._start_requests)
-        self._leader = None
+        self._leader, self._deadline = None, inf
         for request_id in [*self._requests, *self._overdue_requests]:
             del self._transfers.copies[request_id]
         self._requests.clear()
@@ -463,11 +465,12 @@ class RowCopy:
         """Return the first of _chunks, after dropping those that have arrived or have no holder left."""
         while self._chunks:
             chunk = self._chunks[0]
-            chunk.holders = tuple(
-                holder
-                for holder in chunk.holders
-                if chunk.first_row < self._end_rows.get((holder, chunk.layer), chunk.end_row)
-            )
+            if self._end_rows:
+                chunk.holders = tuple(
+                    holder
+                    for holder in chunk.holders
+                    if chunk.first_row < self._end_rows.get((holder, chunk.layer), chunk.end_row)
+                )
             if self.stream.layers[chunk.layer].row_count < chunk.end_row:
                 if chunk.holders:
                     return chunk
@@ -475,7 +478,14 @@ class RowCopy:
             self._chunks.popleft()
         return None
 
-    def _handle_timeout(self) -> None:
+    def _start_timer(self) -> None:
+        self._timer = self._transfers.environment.call_at(self._deadline, self._handle_timer, self._deadline)
+
+    def _handle_timer(self, time: float) -> None:
+        if time < self._deadline:
+            self._start_timer()
+            return
+        self._deadline = inf
         self._timeout_count += 1
         self._expired_timeout_s, self._window_limit = self._timeout_s, 1
         for chunk in self._requests.values():
@@ -491,44 +501,52 @@ class RowCopy:
             self._chunks.appendleft(replace(head, end_row=head.first_row + 1))
         self._send_requests()
 
+    def _get_window_size(self, holder: int) -> int:
+        if self._transfers.environment.lateness_s > MAX_LATENESS_S:
+            return LATE_WINDOW_SIZE
+        if holder not in self._window_sizes:
+            self._window_sizes[holder] = self._transfers.get_window_size(holder)
+        return min(self._window_sizes[holder], self._window_limit)
+
     def _send_requests(self) -> None:
-        environment = self._transfers.environment
-        ranges: defaultdict[int, list[RowRange]] = defaultdict(list)
         chunk = self._get_next_chunk()
-        window_size = (
-            min(self._transfers.get_window_size(chunk.holders[0]), self._window_limit) if chunk else 0
-        )
+        window_size = self._get_window_size(chunk.holders[0]) if chunk else 0
         copied_layers = () if self._is_announced else tuple(self._source.holders)
         if not self._is_announced:
             window_size, self._is_announced = 1, True
-        free_count = window_size - len(self._requests)
-        is_batch_due = 2 * free_count >= min(window_size, WINDOW_SIZE)
-        while chunk is not None and is_batch_due and len(self._requests) < window_size:
+        if chunk is not None and 2 * (window_size - len(self._requests)) >= min(window_size, WINDOW_SIZE):
+            self._send_batch(window_size, copied_layers)
+        if not self._requests:
+            self.cancel()
+            self._handle_progress(True)
+            return
+        has_timer = self._deadline < inf
+        now: float = self._transfers.environment.now
+        self._deadline = max(now, self._due_time) + self._timeout_s
+        if not has_timer:
+            self._start_timer()
+
+    def _send_batch(self, window_size: int, copied_layers: tuple[int, ...]) -> None:
+        """Request the next chunks until window_size are outstanding."""
+        ranges: dict[int, list[RowRange]] = {}
+        source, request_id = self._source, self._transfers.environment.random.getrandbits(61)
+        while len(self._requests) < window_size and (chunk := self._get_next_chunk()) is not None:
             self._chunks.popleft()
-            chunk.holders = tuple(sorted(chunk.holders, key=self._transfers.get_holder_rank))
-            request_id = environment.random.getrandbits(62)
+            if self._transfers.timeout_times:
+                chunk.holders = tuple(sorted(chunk.holders, key=self._transfers.get_holder_rank))
+            request_id += 1
             self._requests[request_id] = chunk
             self._transfers.copies[request_id] = self
-            known_count = min(chunk.end_row, self._source.row_count - self._source.pending_count)
+            known_count = min(chunk.end_row, source.row_count - source.pending_count)
             digest = self.stream.get_chain_digest(known_count)
             is_probe = self._timeout_count > 0 and chunk.end_row == chunk.first_row + 1
             part = RowRange(
                 request_id, chunk.layer, chunk.first_row, chunk.end_row, known_count, digest, is_probe
             )
-            ranges[chunk.holders[0]].append(part)
-            chunk = self._get_next_chunk()
-        for holder in ranges:
-            source = self._source
+            ranges.setdefault(chunk.holders[0], []).append(part)
+        for holder, parts in ranges.items():
             may_wait, awaits_prefill = source.may_wait or holder == self._peer, source.awaits_prefill
             request = RowsRequest(
-                source.stream_id, ranges[holder], may_wait, awaits_prefill, (), self._prefix, copied_layers
+                source.stream_id, parts, may_wait, awaits_prefill, (), self._prefix, copied_layers
             )
             self._transfers.network.send(holder, request)
-        if self._timer:
-            self._timer.cancel()
-        if self._requests:
-            deadline = max(environment.now, self._due_time) + self._timeout_s
-            self._timer = environment.call_at(deadline, self._handle_timeout)
-        else:
-            self.cancel()
-            self._handle_progress(True)

@@ -26,11 +26,16 @@ def list_served(member: int, group: Group, receivers: Sequence[int], id_offset: 
 
     Ids ascend along a ring, and those of the receivers' ring are higher by id_offset in each column.
     """
-    return [
-        other
-        for other in receivers
-        if min(group, key=lambda sender: abs(sender + id_offset - other)) == member
-    ]
+    return [other for other in receivers if _find_nearest(group, other - id_offset) == member]
+
+
+def _find_nearest(group: Group, node: int) -> int:
+    """Compiled, this touches far less memory than min with a key."""
+    nearest = group[0]
+    for member in group:
+        if abs(member - node) < abs(nearest - node):
+            nearest = member
+    return nearest
 
 
 def replace_group(route: Route, ring: int, group: Group, absent_members: Group, now: float) -> Route:

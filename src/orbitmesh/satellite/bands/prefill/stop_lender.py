@@ -130,8 +130,8 @@ class StopLender:
                 operation_stops.append(lent.stop)
                 if self._address + offset == running_address:
                     board.running = operation
-        for stop, handle in zip(operation_stops, self._environment.return_board(board), strict=True):
-            stop.operation = handle
+        for index, handle in enumerate(self._environment.return_board(board)):
+            operation_stops[index].operation = handle
         if unsent_address:
             self._network.send(receiver, read_chunk(self._memory, unsent_address - self._address))
         for lent in stops:
