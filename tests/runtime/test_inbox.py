@@ -42,7 +42,9 @@ def read_datagrams(inbox):
 
 
 def create_datagram(source, number, kind=FRAME_KIND):
-    return HEADER.pack(kind, source, 0.0, number, 0, 1) + struct.pack("II", source, number) * (number % 50)
+    return HEADER.pack(kind, source, 0.0, 0.0, number, 0, 1) + struct.pack("II", source, number) * (
+        number % 50
+    )
 
 
 def create_open_inbox():

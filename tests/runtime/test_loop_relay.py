@@ -4,14 +4,17 @@ import socket
 import time
 from contextlib import ExitStack
 
+import numpy as np
 import pytest
 
 from orbitmesh.emulation.faults import LinkFaults
 from orbitmesh.protocol.kv_messages import RowsReply
+from orbitmesh.routing.channel_state import ACKNOWLEDGEMENT_DELAY_S
 from orbitmesh.runtime.common.deployment import create_deployment
+from orbitmesh.runtime.host.lateness import get_percentile_ms
 from orbitmesh.runtime.simulator.simulation import Simulation
 from orbitmesh.runtime.transport import host_transport
-from orbitmesh.runtime.transport.inbox_memory import SLOT_COUNT
+from orbitmesh.runtime.transport.inbox_memory import SLOT_COUNT, WAKE_INTERVAL_S
 from orbitmesh.scenario.loading import load_scenario
 from tests.support.driver_turns import TURN_S, DriverTurns, remove_nondeterminism
 
@@ -88,6 +91,43 @@ def test_loop_relays_at_the_simulated_times_without_the_interpreter(tiny_model, 
     assert chain.arrival_times == pytest.approx(expected_times, abs=2e-5)
     assert chain.interpreted_count == 0
     assert chain.get_count(RELAY, "relayed_packets") > len(delays_s)
+
+
+@pytest.mark.parametrize(
+    ("options", "has_slack"),
+    [
+        ({}, False),
+        ({"is_lazy": True, "is_repeated": True}, False),
+        ({"is_lazy": True}, True),
+        ({"is_bulk": True}, True),
+    ],
+)
+def test_relay_of_a_lazy_packet_wakes_by_the_arrival_at_the_next_hop(tiny_model, options, has_slack):
+    chain = Chain(tiny_model)
+    chain.send(0.001, 0)  # The loop publishes a link when it first sends on it.
+    chain.run_for(0.3)
+    inbox, clock = chain.inboxes[RELAY], chain.shared.clock
+    inbox.set_wake_time(time.monotonic() + 3600)
+    delay_s = chain.networks[SOURCE].get_route_delay(RELAY)
+    arrival_time = clock.get_monotonic_time(chain.time + 0.001 + delay_s)
+    chain.send(0.001, 1, **options)
+    chain.run_for(TURN_S, [SOURCE])
+    slack_s = inbox.state["wake_time"].item() - arrival_time
+    limit_s = min(delay_s, ACKNOWLEDGEMENT_DELAY_S) if has_slack else WAKE_INTERVAL_S
+    assert limit_s - WAKE_INTERVAL_S <= slack_s <= limit_s + 2e-5
+
+
+def test_relay_after_its_slack_counts_as_late(tiny_model):
+    chain = Chain(tiny_model)
+    chain.send(0.001, 0)
+    chain.run_for(0.3)
+    chain.send(0.001, 1, is_bulk=True)
+    chain.run_for(0.1, [SOURCE])
+    counts = np.asarray(chain.shared.get_lateness_counts(RELAY))
+    previous_counts, driver = counts.copy(), chain.drivers[RELAY]
+    driver.environment.call_at(chain.time, int)
+    driver.run_next_events()
+    assert get_percentile_ms(counts - previous_counts, 1.0) > 60
 
 
 def test_ends_of_a_route_leave_their_link_layer_to_the_loop(tiny_model):

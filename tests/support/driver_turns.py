@@ -37,7 +37,8 @@ class DriverTurns:
         """With udp_sockets, by node, each node is a host of its own."""
         compile_wait_loop(deployment)
         self.shared = shared = SharedMemory(deployment.scenario, max(nodes) + 1)
-        inboxes, disks = create_inboxes(list(nodes)), {node: MemoryDisk() for node in nodes}
+        self.inboxes = inboxes = create_inboxes(list(nodes))
+        disks = {node: MemoryDisk() for node in nodes}
 
         def create_endpoint(node):
             if udp_sockets is None:

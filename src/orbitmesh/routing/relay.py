@@ -59,19 +59,6 @@ def find_channel(table: int, neighbor: int) -> int:
 
 
 @compile_inline
-def find_next_deadline(table: int) -> tuple[float, int]:
-    """Return the earliest deadline of an acknowledgement, retry or bulk packet, and its channel's address."""
-    next_deadline, next_channel = np.inf, 0
-    for channel in list_channels(table):
-        state = view_channel(channel)
-        bulk_time = state.idle_time if state.first_bulk_packet else np.inf
-        deadline = min(state.acknowledgement_deadline, state.retry_deadline, bulk_time)
-        if deadline < next_deadline:
-            next_deadline, next_channel = deadline, channel
-    return next_deadline, next_channel
-
-
-@compile_inline
 def is_own_packet(table: int, packet: Any) -> bool:
     node = view_table(table)
     return bool(packet.destination == node.node_id and packet.source < node.node_count)

@@ -9,6 +9,7 @@ from typing import Any, Final
 import numpy as np
 
 from orbitmesh.emulation.transmitter import (
+    get_link_delay,
     is_routine_frame,
     reserve_routine_frame,
     send_routine_frame,
@@ -48,6 +49,7 @@ from orbitmesh.routing.relay import (
     write_relayed_packet,
 )
 from orbitmesh.routing.route_repair import MAX_GROWTH_BYTES, repair_route
+from orbitmesh.runtime.drivers.loop_slack import publish_link
 from orbitmesh.runtime.drivers.loop_state import (
     DATAGRAM_HEADER_BYTES,
     find_port,
@@ -145,6 +147,7 @@ def _transmit_packet(
             loop, channel, port, now, FRAME_KIND, frame_bytes, packet.extra_bytes, count_copies(packet)
         )
         end_time = link.idle_time
+    publish_link(loop.inbox, port_index, port.neighbor, get_link_delay(link, end_time), link.seconds_per_byte)
     add_transmission(channel, view_memory(data, size, np.uint8), -np.inf, end_time, now)
 
 

@@ -5,8 +5,12 @@ from typing import Final
 import numpy as np
 
 from orbitmesh.jit import compile_cached
-from orbitmesh.pointers import view_memory
-from orbitmesh.runtime.drivers.loop_state import DATAGRAM_HEADER_BYTES, read_present, view_loop
+from orbitmesh.runtime.drivers.loop_state import (
+    DATAGRAM_HEADER_BYTES,
+    read_present,
+    view_loop,
+    write_datagram,
+)
 from orbitmesh.runtime.transport.datagram_format import MAX_FRAGMENT_BYTES
 from orbitmesh.runtime.transport.host_packets import (
     INVALID_PACKET,
@@ -17,7 +21,7 @@ from orbitmesh.runtime.transport.host_packets import (
     view_packet_header,
     view_transport,
 )
-from orbitmesh.runtime.transport.inbox_memory import add_datagram, view_header
+from orbitmesh.runtime.transport.inbox_memory import add_datagram
 from orbitmesh.runtime.transport.system_calls import WALL_CLOCK, read_clock
 
 MAX_PACKET_COUNT: Final = 256
@@ -40,8 +44,6 @@ def receive_remote_frames(address: int) -> bool:
         kind, source = packet.kind, packet.source
         time = get_arrival_time(loop.transport, read_clock(WALL_CLOCK), read_present(loop), loop.time_scale)
         # The datagram's header replaces the end of the packet's.
-        datagram = view_transport(loop.transport).buffer + PACKET_HEADER_BYTES - DATAGRAM_HEADER_BYTES
-        header = view_header(datagram)
-        header.kind, header.source, header.time, header.fragment_count = kind, source, time, 1
-        add_datagram(loop.inbox, view_memory(datagram, DATAGRAM_HEADER_BYTES + size, np.uint8), np.inf)
+        start = view_transport(loop.transport).buffer + PACKET_HEADER_BYTES - DATAGRAM_HEADER_BYTES
+        add_datagram(loop.inbox, write_datagram(loop, loop.inbox, start, kind, source, size, time), np.inf)
     return True

@@ -8,13 +8,14 @@ import numpy as np
 
 from orbitmesh.model.kernels.arithmetic import compile_inline
 from orbitmesh.pointers import view_memory
+from orbitmesh.runtime.drivers.loop_slack import get_frame_slack
 from orbitmesh.runtime.transport.datagram_format import (
     HEADER_DTYPE,
     MAX_FRAGMENT_BYTES,
     PASSIVE_FRAME_KIND,
 )
 from orbitmesh.runtime.transport.host_packets import send_whole_payload, view_peer
-from orbitmesh.runtime.transport.inbox_memory import add_datagram, round_wake_time
+from orbitmesh.runtime.transport.inbox_memory import add_datagram, round_wake_time, view_header
 from orbitmesh.runtime.transport.system_calls import MONOTONIC_CLOCK, read_clock
 
 DATAGRAM_HEADER_BYTES: Final = HEADER_DTYPE.itemsize
@@ -29,6 +30,7 @@ class LoopState(ctypes.Structure):
         ("limit_time", c_double),  # Of the loop's next event, which the interpreter must not run past.
         ("deadline", c_double),  # The next one of the link layer.
         ("deadline_channel", c_int64),
+        ("deadline_due_time", c_double),  # The earliest of all its deadlines with their slack.
         ("payload_source", c_int64),  # -1 unless the buffer has a payload for the node.
         ("unrouted_receiver", c_int64),  # -1 unless route_cache has lacked the route of a stop's output.
         # The node.
@@ -104,15 +106,25 @@ def get_wake_time(loop: Any, time: float) -> float:
 
 
 @compile_inline
+def write_datagram(
+    loop: Any, inbox: int, address: int, kind: int, source: int, frame_bytes: int, arrival_time: float
+) -> Any:
+    """Write the header before a frame for inbox, and return the datagram that starts at address."""
+    header = view_header(address)
+    header.kind, header.source, header.time, header.fragment_count = kind, source, arrival_time, 1
+    if kind == PASSIVE_FRAME_KIND:
+        header.slack_s = np.inf
+    else:
+        header.slack_s = get_frame_slack(inbox, address + DATAGRAM_HEADER_BYTES, frame_bytes, loop.time_scale)
+    return view_memory(address, DATAGRAM_HEADER_BYTES + frame_bytes, np.uint8)
+
+
+@compile_inline
 def send_buffer(loop: Any, port: Any, kind: int, frame_bytes: int, arrival_time: float) -> None:
     """Send the frame that follows the room for a header in the loop's buffer."""
     if port.peer:
         frame = view_memory(loop.buffer + DATAGRAM_HEADER_BYTES, frame_bytes, np.uint8)
         send_whole_payload(loop.transport, port.peer, kind, arrival_time, read_present(loop), frame)
         return
-    header = view_memory(loop.buffer, 1, HEADER_DTYPE)[0]
-    header.kind, header.source, header.fragment_count = kind, loop.node_id, 1
-    header.time = arrival_time
-    datagram = view_memory(loop.buffer, DATAGRAM_HEADER_BYTES + frame_bytes, np.uint8)
-    wake_time = np.inf if kind == PASSIVE_FRAME_KIND else get_wake_time(loop, arrival_time)
-    add_datagram(port.inbox, datagram, wake_time)
+    datagram = write_datagram(loop, port.inbox, loop.buffer, kind, loop.node_id, frame_bytes, arrival_time)
+    add_datagram(port.inbox, datagram, get_wake_time(loop, arrival_time + view_header(loop.buffer).slack_s))

@@ -15,7 +15,6 @@ from orbitmesh.pointers import allocate_stack, call_function, copy_memory, view_
 from orbitmesh.protocol.chunk_format import CHUNK_MARKER
 from orbitmesh.protocol.step_loan import CONTINUE, LOAN_HEADER_DTYPE, OUTBOX_SIZE, REJECT
 from orbitmesh.protocol.stop_loan import call_stop_loan, view_stop_loan
-from orbitmesh.routing.relay import find_next_deadline
 from orbitmesh.routing.route_cache import MAX_TEMPLATE_BYTES, write_routed_packet
 from orbitmesh.runtime.common.loan_bursts import reserve_next_burst
 from orbitmesh.runtime.drivers.loop_prefetch import prefetch_addresses, record_addresses
@@ -28,6 +27,7 @@ from orbitmesh.runtime.drivers.loop_relay import (
     send_packet,
 )
 from orbitmesh.runtime.drivers.loop_remote import receive_remote_frames
+from orbitmesh.runtime.drivers.loop_slack import update_deadline
 from orbitmesh.runtime.drivers.loop_state import (
     DATAGRAM_HEADER_BYTES,
     find_port,
@@ -64,20 +64,19 @@ _POLLIN: Final = select.POLLIN
 
 @compile_inline
 def _find_first_frame(inbox: int) -> tuple[int, float, float]:
-    """Return the slot and arrival time of the first frame, and that of the first which is not passive.
+    """Return the slot and arrival time of the first frame, and the earliest due time of all frames.
 
     Frames stay in their slots until then, so that the interpreter need not see them.
     """
-    slot_bits, slot, first_slot, first_time, active_time = get_filled_slots(inbox), 0, 0, np.inf, np.inf
+    slot_bits, slot, first_slot, first_time, due_time = get_filled_slots(inbox), 0, 0, np.inf, np.inf
     while slot_bits >> slot:
         if slot_bits >> slot & 1:
             header = view_header(locate_datagram(inbox, slot))
             if header.time < first_time:
                 first_slot, first_time = slot, header.time
-            if header.kind != PASSIVE_FRAME_KIND:
-                active_time = min(active_time, header.time)
+            due_time = min(due_time, header.time + header.slack_s)
         slot += 1
-    return first_slot, first_time, active_time
+    return first_slot, first_time, due_time
 
 
 @compile_cached
@@ -131,7 +130,7 @@ def _send_stop_output(address: int) -> bool:
             loop.unrouted_receiver = loan.receiver
         elif send_packet(address, channel, view_memory(packet, size, np.uint8), loop.time):
             loan.output = 0
-            loop.deadline, loop.deadline_channel = find_next_deadline(loop.channel_table)
+            update_deadline(loop)
     return not loan.output
 
 
@@ -174,7 +173,7 @@ def _run_frame(address: int, datagram: int, time: float) -> tuple[int, int]:
     result = handle_frame(address, view_header(datagram).source, frame, size, time)
     if result == FRAME_REJECTED:
         return REJECT, 0
-    loop.deadline, loop.deadline_channel = find_next_deadline(loop.channel_table)
+    update_deadline(loop)
     if result > 0 and loop.stop_loan and view_memory(loop.buffer, 1, np.uint8)[0] == CHUNK_MARKER:
         status = call_stop_loan(loop.stop_loan, loop.buffer, result, time)
         if status != REJECT:
@@ -187,7 +186,7 @@ def _run_frame(address: int, datagram: int, time: float) -> tuple[int, int]:
 def _run_events(address: int, timer_time: float, resume_time: float) -> int:
     loop = view_loop(address)
     loan = view_memory(loop.loan, 1, LOAN_HEADER_DTYPE)[0]
-    loop.deadline, loop.deadline_channel = find_next_deadline(loop.channel_table)
+    update_deadline(loop)
     is_remote_readable = loop.transport != 0
     while True:
         if is_remote_readable and not receive_remote_frames(address):
@@ -203,16 +202,16 @@ def _run_events(address: int, timer_time: float, resume_time: float) -> int:
             step_time = view_stop_loan(loop.stop_loan).wake_time
         return_time = min(timer_time, loan.deadline) if loop.loan else timer_time
         present = read_present(loop)
-        slot, frame_time, active_time = _find_first_frame(loop.inbox)
-        next_time = min(active_time, step_time, loop.deadline, return_time)
-        if min(next_time, frame_time) > present:
-            wake_time = get_wake_time(loop, next_time)
+        slot, frame_time, frame_due_time = _find_first_frame(loop.inbox)
+        due_time = min(frame_due_time, step_time, loop.deadline_due_time, return_time)
+        if min(due_time, frame_time, loop.deadline) > present:
+            wake_time = get_wake_time(loop, due_time)
             if wake_time == loop.armed_time:
                 record_addresses(loop)
                 is_remote_readable = _wait_for_timer(loop)
                 prefetch_addresses(loop)
             elif loop.deadline < np.inf and send_early_acknowledgements(address, loop.time):
-                loop.deadline, loop.deadline_channel = find_next_deadline(loop.channel_table)
+                update_deadline(loop)
             else:
                 loop.armed_time = wake_time
                 set_wake_time(loop.inbox, wake_time)
@@ -224,9 +223,7 @@ def _run_events(address: int, timer_time: float, resume_time: float) -> int:
         is_frame = frame_time == event_time != loop.deadline
         is_passive = is_frame and view_header(datagram).kind == PASSIVE_FRAME_KIND
         time = max(loop.time, event_time)
-        if is_passive:
-            event_time = min(next_time, present)  # It is not late until it delays another event.
-        lateness_s = present - max(event_time, resume_time)
+        lateness_s = present - max(due_time, resume_time)  # Negative within the event's slack.
         is_paused, status, payload_bytes = lateness_s > loop.pause_threshold_s, CONTINUE, 0
         if is_frame:
             size = get_datagram_bytes(datagram)
@@ -235,7 +232,8 @@ def _run_events(address: int, timer_time: float, resume_time: float) -> int:
                 copy_memory(loop.buffer, datagram, size)
             release_slots(loop.inbox, 1 << slot)
             if status == REJECT:
-                view_header(loop.buffer).time = event_time
+                if is_passive:  # The interpreter would count the time since its arrival as lateness.
+                    view_header(loop.buffer).time = event_time = min(due_time, present)
                 loop.limit_time = max(_get_limit_time(loop), event_time)
                 return size
             if is_passive and loop.payload_source < 0:
@@ -244,7 +242,7 @@ def _run_events(address: int, timer_time: float, resume_time: float) -> int:
             if is_paused or not handle_deadline(address, loop.deadline_channel, time):
                 loop.limit_time = frame_time
                 return DEADLINE_DUE
-            loop.deadline, loop.deadline_channel = find_next_deadline(loop.channel_table)
+            update_deadline(loop)
         elif is_paused:
             return TIMER_DUE
         elif loop.stop_loan:
@@ -252,7 +250,8 @@ def _run_events(address: int, timer_time: float, resume_time: float) -> int:
         else:
             status = call_function(loan.function, loop.loan, 0, time)
         loop.time = time
-        loop.lateness_s = record_lateness(loop.lateness_counts, loop.lateness_s, lateness_s)
+        if lateness_s >= 0:
+            loop.lateness_s = record_lateness(loop.lateness_counts, loop.lateness_s, lateness_s)
         is_sent = _send_outbox(address) if loop.loan else not loop.stop_loan or _send_stop_output(address)
         if loop.payload_source >= 0 or not is_sent or status != CONTINUE:
             loop.limit_time = _get_limit_time(loop)

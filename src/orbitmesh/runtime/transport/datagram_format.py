@@ -18,6 +18,7 @@ HEADER_DTYPE: Final = np.dtype(
         ("kind", np.uint32),
         ("source", np.uint32),
         ("time", np.float64),  # Of the arrival.
+        ("slack_s", np.float64),  # How much later the wait loop may handle a frame (loop_slack.py).
         ("payload_number", np.uint32),
         ("fragment_index", np.uint16),
         ("fragment_count", np.uint16),

@@ -37,7 +37,7 @@ class AddressBook:
 
 
 def send_fault_notice(inbox: Inbox, time: float) -> None:
-    inbox.add_datagram(_pack_header(FAULT_NOTICE_KIND, 0, time, 0, 0, 1), 0.0)
+    inbox.add_datagram(_pack_header(FAULT_NOTICE_KIND, 0, time, 0.0, 0, 0, 1), 0.0)
 
 
 class DatagramEndpoint:
@@ -67,7 +67,7 @@ class DatagramEndpoint:
     def send_payload(self, kind: int, destination: int, time: float, payload: bytes) -> None:
         inbox = self._inboxes.get(destination)
         if inbox is not None and len(payload) <= MAX_FRAGMENT_BYTES:
-            header = _pack_header(kind, self._node_id, time, 0, 0, 1)
+            header = _pack_header(kind, self._node_id, time, 0.0, 0, 0, 1)
             inbox.add_datagram(header + payload, self._clock.get_monotonic_time(time))
         elif inbox is not None:
             self._send_fragments(kind, inbox, time, payload)
@@ -120,8 +120,8 @@ class DatagramEndpoint:
 
     def decode_datagram(self, size: int) -> Arrival | None:
         """Return the payload that the datagram in the buffer completes."""
-        header: tuple[int, int, float, int, int, int] = _unpack_header(self._buffer)
-        kind, source, time, number, index, count = header
+        header: tuple[int, int, float, float, int, int, int] = _unpack_header(self._buffer)
+        kind, source, time, _, number, index, count = header
         body = self._buffer[HEADER_BYTES:size]
         if count == 1:
             return kind, source, time, body
@@ -145,6 +145,6 @@ class DatagramEndpoint:
         self._payload_number = (self._payload_number + 1) % 2**32
         offsets = range(0, len(payload), MAX_FRAGMENT_BYTES)
         for index, offset in enumerate(offsets):
-            header = _pack_header(kind, self._node_id, time, self._payload_number, index, len(offsets))
+            header = _pack_header(kind, self._node_id, time, 0.0, self._payload_number, index, len(offsets))
             # The node is woken at once, because its queue may be smaller than the payload.
             inbox.add_datagram(header + payload[offset : offset + MAX_FRAGMENT_BYTES], 0.0)

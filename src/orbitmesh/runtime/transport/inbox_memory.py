@@ -33,7 +33,13 @@ _ALL_SLOTS: Final = (1 << SLOT_COUNT) - 1
 _SOCKET_FLAG: Final = 1 << 2 * SLOT_COUNT
 _SLOT_BYTES: Final = MAX_DATAGRAM_BYTES + CACHE_LINE_BYTES
 """Not a multiple of the page size, so that the slots' headers use different cache sets."""
-INBOX_BYTES: Final = CACHE_LINE_BYTES + SLOT_COUNT * _SLOT_BYTES
+_LINK_DTYPE: Final = np.dtype(
+    [("neighbor", np.int32), ("delay_s", np.float32), ("seconds_per_byte", np.float32)]
+)
+_LINK_COUNT: Final = CACHE_LINE_BYTES // _LINK_DTYPE.itemsize
+_SLOTS_OFFSET: Final = 2 * CACHE_LINE_BYTES
+"""The first cache line has INBOX_DTYPE, and the second the links."""
+INBOX_BYTES: Final = _SLOTS_OFFSET + SLOT_COUNT * _SLOT_BYTES
 """Senders take the lowest free slot, so few of these pages ever use memory."""
 INBOX_DTYPE: Final = np.dtype(
     [
@@ -56,9 +62,15 @@ def view_inbox(inbox: int) -> Any:
 
 
 @compile_inline
+def list_links(inbox: int) -> Any:
+    """Return the outgoing links that the receiver has published."""
+    return view_memory(inbox + CACHE_LINE_BYTES, _LINK_COUNT, _LINK_DTYPE)
+
+
+@compile_inline
 def locate_datagram(inbox: int, slot: int) -> int:
     """Return the address of the slot's datagram, which follows its size."""
-    return inbox + CACHE_LINE_BYTES + slot * _SLOT_BYTES + 8
+    return inbox + _SLOTS_OFFSET + slot * _SLOT_BYTES + 8
 
 
 @compile_inline

@@ -1,0 +1,55 @@
+# Relays that wait for a wake-up
+
+Figures are measured on real processes: `lumara` with `chat` and 400 sessions, at `time_scale` 2 on 16 cores of a virtual machine whose other 16 were busy.
+
+## Problem
+
+The satellites took 20.2 ms of CPU per token (2c71000). A profile of that run, and counters in a second one, divide it as follows.
+
+| Part | Share | Events per token | Cost of one | Floor |
+| --- | --- | --- | --- | --- |
+| Kernel: sleeping, waking and setting timers | 26% | About 330 sleeps | 16 µs | 130 sleeps, one per member and step |
+| Numba: the wait loop, relays and the link layer | 12% | 187 relays, 33 lone acknowledgements | | |
+| Numba: steps and stops | 14% | 130 steps, 15 stops | 19 µs | Attention takes 2.3 µs with cached rows, and 10 with cold ones |
+| The interpreter, with the C library | 48% | 52 entries | 185 µs | |
+
+Most sleeps ended for a relay. These are the packets, without the chunks that lent stops send:
+
+| Message | Per token | Frames | Interpreter's CPU at the receiver (ms) |
+| --- | --- | --- | --- |
+| Copied rows, and their requests | 14.0 and 2.4 | 73 and 14 | 2.0 and 0.5 |
+| Replica writes | 3.9 | 20 | 0.7 |
+| Token reports | 1.0 | 17 | |
+| Prefill's plans, progress and interpreted chunks | 0.8, 0.1 and 2.0 | 5, 3 and 7 | 0.4, and 0.7 with the operations |
+| Handoffs and candidates | 4.2 and 2.0 | 8 | 1.0 and 0.2 |
+| Mirrors | 4.2 | 7 | 0.5 |
+| Holders' reports, and route updates | 0.4 and 0.3 | 7 and 5 | |
+| No message: the end of a stage or of the head | 8.9 | | 2.3 |
+| No message: status reports | 1.7 | | 0.4 |
+
+I had expected prefill's control messages to lead. They are 4% of these frames at the peak, and twice that in the ramp.
+
+## The slack
+
+A relay's only result is the frame at the next hop. For a chunk of rows that is due 4.4 to 7 ms after the arrival, and the physics lets real work overlap
+an emulated delay. So the sender of a lazy packet sets the relay's timer to that due time, less the rounding of wake-ups. A lane's member wakes every 7 ms anyway, and
+the frames of a copy come every 2.5 ms. Any wake-up first handles all frames that have arrived, in their order and at their emulated times, so the node behaves as before.
+A queued bulk packet has the same slack. Packets that a token waits for have none.
+
+The sender needs the relay's next link, which each satellite therefore publishes in its inbox. A bound from the scenario would need the least delay of any
+contact plan, and would lose the longer slack along a plane.
+
+**Lateness.** Such a relay is late from its due time. One that runs earlier adds no sample, so the slack cannot dilute the distribution. A host that misses the due time
+delivers the frame late, and the next hop counts that again. If its clock has passed the arrival, the frame is delayed in emulated time.
+
+One run switched the slack on and off every 3.1 s, because other work moves a whole run by more than the gain. Each window is compared with its two neighbors.
+
+| Interval | Windows | Satellites' CPU with the slack | Wake-ups | ITL p50 / p90, on and off | p99 lateness, on and off |
+| --- | --- | --- | --- | --- | --- |
+| 92 to 168 s | 49 | −8.5% ± 1.9 | −28% | 519.3 / 541.8 and 519.8 / 544.0 ms | 3.6 and 5.8 ms |
+| The ramp, 30 to 76 s | 30 | −0.4% ± 2.3 | −18% | 507.6 / 525.6 and 507.7 / 526.5 ms | 1.6 and 1.7 ms |
+
+I had predicted 12 to 14%. As [before](host-cost.md#one-wake-up-per-step), some cache misses of a saved wake-up move to the next.
+
+That run was saturated from 77 to 91 s, in both kinds of window, and four connections missed the 10 s promise. It began with a third more CPU for the same number of wake-ups,
+which suggests a slower host. The cause was not established. The recovery also raised the copies of the first interval.
