@@ -208,6 +208,8 @@ def create_command(member: EtcdMember, data_directory: Path, tls: TlsFiles) -> l
         f"--{'experimental-' * (_read_version(program) < (3, 6))}peer-skip-client-san-verification=true",
         f"--quota-backend-bytes={get_quota_bytes()}",
         "--snapshot-count=10000",
+        # A request copies a buffer as large as the largest batch so far (journal/store-throughput.md).
+        "--backend-batch-limit=1000",
         "--heartbeat-interval=50",
         "--election-timeout=500",
         "--pre-vote=true",
