@@ -123,3 +123,18 @@ CPU time per token in ms, which equals cores per 1,000 tokens/s:
 Launchers poll in wall-clock time, so `time_scale` 6 inflates their share. In the ramp the stations sent the store 2,700 requests per emulated second. At
 `time_scale` 1 that would take about 7 cores for each etcd member, and 1.7 for the average station, whose process can use only one (calculated). So the
 scheduler is the first limit, and 12 stations are the next.
+
+## `lumara-4x` with cells on real machines
+
+### The questions, written before the runs
+
+1,600 sessions make about 2,400 tokens/s. Their satellites need 55 cores of the 32-core machine's kind and about 90 GB, so that machine cannot run them at `time_scale` 1. Mock satellites
+show neither the relays' load nor lateness, and no real satellites have run more than a small shell with cells. Only several machines can answer these:
+
+1. Does `lumara-4x` serve 1,600 sessions of `chat` at `time_scale` 1 with etcd, with every token correct, no refusal or error, a p99 ITL within 600 ms, and first tokens within
+   1.25 times those of `lumara`, which is 5.1 s at p50 and 25 s at p99?
+2. With one host's power cut at that load, and later a partition of 60 s, do promises 1 to 4 hold, and is the output back at 90% within 60 s of each?
+
+**The size.** At the 47 ms per token [above](#lumara-on-eight-hosts), the satellites need 113 cores (calculated). Lateness rises steeply on a host that is over half busy, and the 32 bands
+divide among 16 or 32 hosts. So 32 hosts of 8 cores get one band each, and would be 44% busy, where 16 would be 88%. Stations and etcd need about 25 cores, and get four hosts of 8 without
+satellites. The clients get one of 4. That makes 292 cores.
