@@ -6,18 +6,20 @@ import shutil
 import signal
 from collections import Counter
 from contextlib import ExitStack
+from functools import partial
 from pathlib import Path
 
 import httpx
 import psutil
 import pytest
+from msgspec.structs import replace
 from typer.testing import CliRunner
 
 from orbitmesh.cli.main import create_app
 from orbitmesh.errors import UsageError
 from orbitmesh.placement.plan import LanePlan, Stage
 from orbitmesh.runtime.host.cluster_file import Host
-from orbitmesh.runtime.host.host_assignment import assign_nodes, create_layout
+from orbitmesh.runtime.host.host_assignment import assign_nodes, create_layout, divide_satellites
 from orbitmesh.runtime.host.options import LaunchOptions
 from orbitmesh.runtime.host.ports import find_free_ports
 from orbitmesh.scenario.loading import load_scenario
@@ -73,6 +75,14 @@ def test_hosts_get_only_the_nodes_of_their_roles():
     assert assign_lumara(bands, "", **roles, e=["store"], f=[]) == expected + "eee"
     with pytest.raises(UsageError, match='no host of --cluster has "store"'):
         assign_lumara(bands, "", **roles)
+
+
+def test_more_hosts_than_bands_get_one_cell_of_a_band_each():
+    rings = [range(slot, 66 * 64, 64) for slot in range(64)]
+    bands = [replace(create_lane(*rings[slot : slot + 2]), decode_mode="band") for slot in range(0, 64, 2)]
+    divide = partial(divide_satellites, load_scenario("lumara-4x"), bands)
+    assert divide(32) == [slot // 2 for _ in range(66) for slot in range(64)]
+    assert divide(64) == [slot // 2 * 2 + plane // 33 for plane in range(66) for slot in range(64)]
 
 
 def test_hosts_get_whole_planes_if_the_lanes_follow_the_planes():

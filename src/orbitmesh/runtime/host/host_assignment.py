@@ -5,7 +5,7 @@ import socket
 from bisect import bisect_right
 from dataclasses import dataclass
 from functools import cached_property
-from itertools import cycle
+from itertools import cycle, product
 from math import ceil, floor
 
 from orbitmesh.errors import UsageError
@@ -15,6 +15,7 @@ from orbitmesh.runtime.host.options import EMBEDDED_STORE, LOOPBACK_ADDRESS, MAN
 from orbitmesh.runtime.transport.host_transport import Address
 from orbitmesh.scenario.nodes import STORE_COUNT, NodeDirectory, Role
 from orbitmesh.scenario.settings import Scenario
+from orbitmesh.station.bands.scheduler.cell_map import divide_bands
 
 STORE_PORT_OFFSET = 1
 """Each store member has two ports from base_port + 1. The launcher itself listens on base_port."""
@@ -109,7 +110,29 @@ def list_role_hosts(hosts: tuple[Host, ...], role: Role) -> list[Host]:
 
 
 def divide_satellites(scenario: Scenario, plan: Plan, host_count: int) -> list[int]:
-    """Return each satellite's host index. A host gets consecutive slots of all planes, or consecutive planes.
+    """Return each satellite's host index. More hosts than bands also cut these, between the cells."""
+    parts = _list_cell_columns(scenario, plan) if host_count > len(plan) else []
+    if not parts or host_count % len(parts):
+        return _divide_shell(scenario, plan, host_count)
+    host_indices = [index * len(parts) for index in _divide_shell(scenario, plan, host_count // len(parts))]
+    for (offset, columns), lane in product(enumerate(parts), plan):
+        for stage in lane.stages:
+            for member in stage.members[columns.start : columns.stop]:
+                host_indices[member] += offset
+    return host_indices
+
+
+def _list_cell_columns(scenario: Scenario, plan: Plan) -> list[range]:
+    """Return the ranges of columns that no lane of a band leaves. Fixed lanes have none."""
+    if not plan or plan[0].decode_mode != "band":
+        return []
+    rings = plan[0].stages
+    cells = divide_bands(len(plan), len(rings), len(rings[0].members), scenario.service.cell_size)
+    return list(dict.fromkeys(columns for _, columns in cells))
+
+
+def _divide_shell(scenario: Scenario, plan: Plan, host_count: int) -> list[int]:
+    """Give each host consecutive slots of all planes, or consecutive planes.
 
     The division separates the fewest stages, whose members would pay the real network's delay twice per
     layer, and then the fewest lanes (journal/host-transport.md).
